@@ -18,6 +18,22 @@ Beside its position, the connector keeps the runs of offsets that it has jumped 
 
 ## Cost
 
-The metadata of the group's offset has a longer form after a restore. If the operator then goes back once more to the log that stood in, its records are copied again.
+The metadata of the group's offset has a longer form after a restore.
 
-By reading, a log that stood in without any jump, after [a rollback in place that nobody noticed](coordinators-rolled-back-in-place.md), can still make the copy skip or repeat records when the real log returns.
+## A log that stood in without a jump
+
+A review found the same after [a rollback in place](coordinators-rolled-back-in-place.md), which uses offsets again. When the real log returned, the copy went on from the position that it had reached in the other. It skipped records, or repeated them.
+
+The metadata now also has the offset and a checksum of the last record that was copied of each history, for up to 20 of them (`CopiedEnds`). A log that holds one of those records has been copied exactly that far.
+That also ends the repeats after a second return to the log that stood in. It costs one read of the log for each history when a turn begins, and up to 600 bytes of metadata.
+`KafkaBacklogTest.twoHistoriesWithTheSameOffsetsAreEachCopiedOnceHoweverTheyTakeTurns` fails without it.
+
+The webhook needs no such check. Its position is in the alert log, and goes back with it. A voter that has applied lost entries starts anew, and forgets the position that it had in memory.
+
+## What is left
+
+At the rollback itself, the log holds none of those records. The copy then goes back to the first record that was raised after all that it has copied. An alert that was raised before that, and waited at a coordinator
+which ran on through the rollback, can land on a reused offset ahead of it, and is skipped. No proposal is retried, so that takes a flood of alerts or a paused coordinator. If any witness has outlived the rollback, the topic gets its `gap` record.
+
+Checksums of a few earlier records would only show a place before the parting, and the copy would then repeat records after every ordinary restore. Finding the exact place means reading the topic back. We built neither.
+`KafkaBacklogTest.anAlertThatWaitedThroughARollbackIsCopiedFromAnOffsetThatIsUsedAgain` is expected to fail.

@@ -90,6 +90,18 @@ final class Broker implements AutoCloseable {
     }
   }
 
+  void createAnew(String topic) throws Exception {
+    try (Admin admin = admin()) {
+      admin.deleteTopics(List.of(topic)).all().get();
+    }
+    create(topic);
+  }
+
+  /** The file that holds the records of the topic's first partition. */
+  Path fileOf(String topic) {
+    return log.resolveSibling("data").resolve(topic + "-0").resolve("0".repeat(20) + ".log");
+  }
+
   Producer<String, String> producer() {
     return new KafkaProducer<>(
         Map.of("bootstrap.servers", address), new StringSerializer(), new StringSerializer());

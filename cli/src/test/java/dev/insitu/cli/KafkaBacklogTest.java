@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.sun.management.ThreadMXBean;
 import dev.insitu.coordinator.alertlog.AlertPage;
 import dev.insitu.node.api.CoordinatorApi;
@@ -26,14 +27,19 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.lang.management.ManagementFactory;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -47,6 +53,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A backlog in a real topic, read into a site that takes only so much at once. */
 @Timeout(60)
@@ -124,13 +131,66 @@ class KafkaBacklogTest implements SiteApi, Connector.Assignment {
             "gap/0", "gap/1", "gap/2", "gap/1000", "gap/1001", "gap/2000", "gap/2001", "gap/3000");
   }
 
-  /** One turn of the connector that copies alerts, on a log with records at these offsets. */
+  @Test
+  void offsetsThatARollbackUsesAgainAreCopiedAgain() throws Exception {
+    broker.create("reused");
+    copyRaised("reused", 1, 2, 3);
+    copyRaised("reused", 1, 11, 12, 13);
+
+    assertThat(raisedTimesIn("reused")).containsExactlyInAnyOrder(1L, 2L, 3L, 11L, 12L, 13L);
+  }
+
+  @Test
+  void twoHistoriesWithTheSameOffsetsAreEachCopiedOnceHoweverTheyTakeTurns() throws Exception {
+    broker.create("turns");
+    copyRaised("turns", 1, 2);
+    copyRaised("turns", 1, 11, 12, 13);
+    copyRaised("turns", 1, 2, 3, 4, 5);
+    copyRaised("turns", 1, 11, 12, 13, 14);
+    copyRaised("turns", 1, 2, 3, 4, 5, 21);
+
+    assertThat(raisedTimesIn("turns"))
+        .containsExactlyInAnyOrder(1L, 2L, 3L, 4L, 5L, 11L, 12L, 13L, 14L, 21L);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "where two histories part is told by when their records were raised",
+      withExceptions = AssertionError.class)
+  void anAlertThatWaitedThroughARollbackIsCopiedFromAnOffsetThatIsUsedAgain() throws Exception {
+    broker.create("waited");
+    copyRaised("waited", 1, 3);
+    copyRaised("waited", 1, 2, 11);
+
+    assertThat(raisedTimesIn("waited")).contains(2L);
+  }
+
+  private static List<Long> raisedTimesIn(String topic) throws Exception {
+    List<Long> times = new ArrayList<>();
+    for (ConsumerRecord<String, String> record : broker.read(topic)) {
+      times.add(new ObjectMapper().readTree(record.value()).get("raised_at").asLong());
+    }
+    return times;
+  }
+
+  /** One turn on a log without jumps, whose records were raised at these times. */
+  private void copyRaised(String topic, long... raisedMs) throws Exception {
+    copy(topic, at -> raisedMs[(int) at], LongStream.range(0, raisedMs.length).toArray());
+  }
+
+  /** Each record is raised at a later time than the one before. */
   private void copy(String topic, long... offsets) throws Exception {
+    copy(topic, at -> 100 + at, offsets);
+  }
+
+  /** One turn of the connector that copies alerts, on a log with records at these offsets. */
+  private void copy(String topic, LongUnaryOperator raisedMs, long[] offsets) throws Exception {
     InvocationHandler log =
         (proxy, method, arguments) ->
             switch (method.getName()) {
               case "records" ->
-                  completedFuture(pageOf(offsets, (long) arguments[1], (int) arguments[2]));
+                  completedFuture(
+                      pageOf(offsets, raisedMs, (long) arguments[1], (int) arguments[2]));
               case "nextOffset" -> LongStream.of(offsets).max().orElse(-1) + 1;
               default -> 0L;
             };
@@ -145,13 +205,14 @@ class KafkaBacklogTest implements SiteApi, Connector.Assignment {
     new KafkaSink(kafka, topic, coordinator, () -> completedFuture(true)).work(this);
   }
 
-  /** Each record is raised at a later time than the one before. The turn ends with the log. */
-  private AlertPage pageOf(long[] offsets, long from, int limit) {
+  /** The turn ends with the log. */
+  private AlertPage pageOf(long[] offsets, LongUnaryOperator raisedMs, long from, int limit) {
     List<AlertPage.Item> items =
         LongStream.of(offsets)
             .filter(at -> at >= from)
             .limit(limit)
-            .mapToObj(at -> new AlertPage.Item(at, new Command.Gap("*", 0, 0, 100 + at)))
+            .mapToObj(
+                at -> new AlertPage.Item(at, new Command.Gap("*", 0, 0, raisedMs.applyAsLong(at))))
             .toList();
     if (items.isEmpty()) {
       recordsLeft = 0;
@@ -209,6 +270,61 @@ class KafkaBacklogTest implements SiteApi, Connector.Assignment {
 
     assertThat(saved.contains(0L)).isEqualTo(when == Failover.BEFORE_THE_SAVE);
     assertThat(broker.read(topic + "-dead")).hasSize(saved.contains(0L) ? 0 : 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 8})
+  void aTopicThatWasCreatedAnewIsReadFromItsStart(int records) throws Exception {
+    String topic = "anew-" + records;
+    broker.create(topic, topic + "-dead");
+    read(topic, 5, KafkaBacklogTest::event);
+    broker.createAnew(topic);
+    write(topic, 5, 5 + records);
+    work(topic, 1);
+    write(topic, 5 + records, 6 + records);
+    work(topic, 1);
+
+    assertThat(saved).isEqualTo(LongStream.range(0, 6 + records).boxed().toList());
+  }
+
+  /** One partition is still shorter than it was, and the other has grown past its bookmark. */
+  @Test
+  @Timeout(120)
+  void recordsInPlaceOfThoseThatTheBrokerHasLostAreSaved() throws Exception {
+    Map<String, Integer> replacements = new TreeMap<>(Map.of("longer", 8, "shorter", 1));
+    Map<String, Long> keptBytes = new HashMap<>();
+    for (String topic : replacements.keySet()) {
+      broker.create(topic, topic + "-dead");
+      write(topic, 0, 3);
+      keptBytes.put(topic, Files.size(broker.fileOf(topic)));
+      write(topic, 3, 6);
+      work(topic, 6);
+    }
+    broker.close();
+    for (String topic : replacements.keySet()) {
+      try (FileChannel file = FileChannel.open(broker.fileOf(topic), StandardOpenOption.WRITE)) {
+        file.truncate(keptBytes.get(topic));
+      }
+    }
+    broker.start();
+
+    for (String topic : replacements.keySet()) {
+      int end = 6 + replacements.get(topic);
+      saved.clear();
+      write(topic, 6, end);
+      work(topic, 1);
+      write(topic, end, end + 1);
+      work(topic, 1);
+      assertThat(saved).isEqualTo(LongStream.rangeClosed(6, end).boxed().toList());
+    }
+  }
+
+  private static void write(String topic, int from, int until) throws Exception {
+    try (var producer = broker.producer()) {
+      for (int n = from; n < until; n++) {
+        producer.send(new ProducerRecord<>(topic, 0, null, event(n))).get();
+      }
+    }
   }
 
   private static String event(int n) {

@@ -28,7 +28,8 @@ public record Batch(
    * The batch is saved only if the bookmark of this name stands at {@code from}, and moves it.
    *
    * @param refused the positions between the two that were not saved, in rising order. The site
-   *     remembers them until the next move, each as a bookmark of its own.
+   *     remembers them until the next move, each as a bookmark of its own. A negative number among
+   *     them is no position, but a note that the reader keeps with the move.
    */
   public record Bookmark(String name, long from, long to, List<Long> refused) {
     public Bookmark(String name, long from, long to) {

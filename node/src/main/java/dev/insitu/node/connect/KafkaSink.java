@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -63,6 +64,8 @@ public final class KafkaSink implements Connector {
    */
   private final NavigableMap<Long, Long> jumps = new TreeMap<>();
 
+  private final CopiedEnds ends = new CopiedEnds();
+
   /** The barrier completes once this coordinator has applied all that the log has committed. */
   public KafkaSink(
       KafkaSettings kafka,
@@ -111,16 +114,22 @@ public final class KafkaSink implements Connector {
     List<TopicPartition> partitions = clients.partitionsOf(topic);
     OffsetAndMetadata position = clients.consumer().committed(Set.of(positionKey)).get(positionKey);
     jumps.clear();
+    ends.load(position == null ? "" : position.metadata());
     if (position != null) {
       // An offset that an operator has set has no metadata.
-      boolean dated = METADATA.matcher(position.metadata()).matches();
-      String[] numbers = dated ? position.metadata().split("[ -]", -1) : new String[] {"0"};
+      String metadata = CopiedEnds.FORM.matcher(position.metadata()).replaceAll("");
+      boolean dated = METADATA.matcher(metadata).matches();
+      String[] numbers = dated ? metadata.split("[ -]", -1) : new String[] {"0"};
       newestCopiedMs = Long.parseLong(numbers[0]);
       for (int i = 1; i < numbers.length; i += 2) {
         jumps.put(Long.parseLong(numbers[i]), Long.parseLong(numbers[i + 1]));
       }
       keptOffset = dated ? position.offset() : 0;
       barrier.get().get();
+      OptionalLong exact = ends.resumeIn(coordinator);
+      if (exact.isPresent()) {
+        return exact.getAsLong();
+      }
       return Math.min(
           firstJumpedOver(),
           AlertTail.resumeAt(
@@ -166,6 +175,7 @@ public final class KafkaSink implements Connector {
   private String metadata() {
     StringBuilder text = new StringBuilder(Long.toString(newestCopiedMs));
     jumps.forEach((from, until) -> text.append(' ').append(from).append('-').append(until));
+    ends.appendTo(text);
     return newestCopiedMs > 0 ? text.toString() : "";
   }
 
@@ -175,6 +185,9 @@ public final class KafkaSink implements Connector {
     for (AlertPage.Item item : page.items()) {
       noteCopied(item);
       producer.send(recordOf(topic, item, json));
+    }
+    if (!page.items().isEmpty()) {
+      ends.onCopiedUpTo(page.items().get(page.items().size() - 1));
     }
     keptOffset = Math.max(keptOffset, page.next());
     producer.sendOffsetsToTransaction(

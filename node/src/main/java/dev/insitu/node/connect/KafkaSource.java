@@ -16,13 +16,17 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.LogTruncationException;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -110,24 +114,81 @@ public final class KafkaSource implements Connector {
 
   /** Points the consumer at each partition's bookmark, and returns their empty backlogs. */
   private Map<TopicPartition, PartitionBacklog> resume(KafkaClients clients)
-      throws ExecutionException, InterruptedException {
+      throws IOException, ExecutionException, InterruptedException {
+    // What Kafka says must be newer than the bookmarks, or it would seem to have lost records.
+    Map<String, Long> saved = savedBookmarks.get().get();
     List<TopicPartition> partitions = clients.partitionsOf(source.topic());
     clients.consumer().assign(partitions);
+    Map<TopicPartition, Long> ends = clients.consumer().endOffsets(partitions);
+    int topic = topicOf(clients);
     Map<TopicPartition, Long> oldest = clients.consumer().beginningOffsets(partitions);
-    Map<String, Long> saved = savedBookmarks.get().get();
+    // The consumer answers no question about a position while any partition has none.
+    oldest.forEach(clients.consumer()::seek);
     Map<TopicPartition, PartitionBacklog> backlogs = new HashMap<>();
     for (TopicPartition partition : partitions) {
-      long bookmark = saved.getOrDefault(partition.toString(), 0L);
+      PartitionBacklog backlog = new PartitionBacklog(partition.toString(), topic, saved);
       long oldestKept = Objects.requireNonNull(oldest.get(partition));
+      if (backlog.history().isOfOtherTopicThan(topic)) {
+        LOG.error("{} is not of the topic that was read before, so it is read anew", partition);
+        backlog.goBackTo(0);
+      } else if (backlog.bookmark() > oldestKept) {
+        checkForLostEnd(clients, partition, backlog, Objects.requireNonNull(ends.get(partition)));
+      }
+      long bookmark = backlog.bookmark();
       long lost = oldestKept - bookmark;
       if (bookmark > 0 && lost > 0) {
         LOG.error("Kafka deleted up to {} records of {} before they were read", lost, partition);
       }
-      PartitionBacklog backlog = new PartitionBacklog(partition.toString(), saved);
       backlogs.put(partition, backlog);
-      clients.consumer().seek(partition, Math.max(backlog.firstOffset(), oldestKept));
+      // With the epoch, the consumer also fails if the end is lost before it has read a record.
+      Optional<Integer> epoch = lost < 0 ? backlog.history().knownEpoch() : Optional.empty();
+      long first = Math.max(backlog.firstOffset(), oldestKept);
+      clients.consumer().seek(partition, new OffsetAndMetadata(first, epoch, ""));
     }
     return backlogs;
+  }
+
+  /** Goes back to the first record that the partition has in place of one that was read. */
+  private static void checkForLostEnd(
+      KafkaClients clients, TopicPartition partition, PartitionBacklog backlog, long end)
+      throws IOException {
+    Optional<Integer> epoch = backlog.history().knownEpoch();
+    long bookmark = backlog.bookmark();
+    if (epoch.isEmpty()) {
+      if (end < bookmark) {
+        LOG.error(
+            "{} ends at offset {}, but was read up to {}. It is read on from its end, and records"
+                + " that were written between the loss and now are not saved",
+            partition,
+            end,
+            bookmark);
+        backlog.goBackTo(end);
+      }
+      return;
+    }
+    try {
+      clients.consumer().seek(partition, new OffsetAndMetadata(bookmark, epoch, ""));
+      clients.consumer().position(partition);
+    } catch (LogTruncationException truncation) {
+      OffsetAndMetadata parting = truncation.divergentOffsets().get(partition);
+      if (parting == null) {
+        throw truncation;
+      }
+      LOG.error(
+          "Kafka has lost the records of {} from offset {} on, so it is read again from there",
+          partition,
+          parting.offset());
+      backlog.goBackTo(parting.offset());
+    } catch (TimeoutException silence) {
+      throw new IOException(
+          ("no broker that leads %s knows the leader epoch %d, in which it was last read."
+                  + " If Kafka was restored from a backup, create the topic anew")
+              .formatted(partition, epoch.get()));
+    }
+  }
+
+  private int topicOf(KafkaClients clients) {
+    return PartitionHistory.digestOf(TrimmedFetches.topicId(clients.consumer(), source.topic()));
   }
 
   /**
@@ -158,6 +219,10 @@ public final class KafkaSource implements Connector {
       KafkaClients clients, Map<TopicPartition, PartitionBacklog> backlogs, Assignment assignment)
       throws IOException, ExecutionException, InterruptedException {
     fetch(clients, backlogs);
+    int topic = topicOf(clients);
+    if (backlogs.values().stream().anyMatch(backlog -> backlog.topic() != topic)) {
+      return false;
+    }
     writeDeadLetters(clients, backlogs.values());
     do {
       if (!settle(offer(backlogs.values()), assignment)) {

@@ -29,7 +29,15 @@ final class PartitionBacklog {
   private final List<ConsumerRecord<byte[], byte[]>> readAgain = new ArrayList<>();
   private final List<PartitionBatch.DeadLetter> unwritten = new ArrayList<>();
 
+  /** The digest of the id of the topic that is being read. */
+  private final int topic;
+
   private long bookmark;
+
+  /** Where the site has the bookmark. It differs only until a step back has been saved. */
+  private long savedBookmark;
+
+  private PartitionHistory history;
   private boolean lastMoveRefused;
   private int mostRecords = Integer.MAX_VALUE;
 
@@ -37,10 +45,38 @@ final class PartitionBacklog {
   private @Nullable String refusal;
 
   PartitionBacklog(String name, Map<String, Long> savedBookmarks) {
+    this(name, PartitionHistory.UNKNOWN.topic(), savedBookmarks);
+  }
+
+  PartitionBacklog(String name, int topic, Map<String, Long> savedBookmarks) {
     this.name = name;
+    this.topic = topic;
     bookmark = savedBookmarks.getOrDefault(name, 0L);
     awaited = new TreeSet<>(Batch.Bookmark.lastRefused(name, savedBookmarks));
+    savedBookmark = bookmark;
+    Long note = awaited.lower(0L);
+    history = note == null ? PartitionHistory.UNKNOWN : PartitionHistory.ofNote(note);
+    awaited.headSet(0L).clear();
     lastMoveRefused = !awaited.isEmpty();
+  }
+
+  int topic() {
+    return topic;
+  }
+
+  long bookmark() {
+    return bookmark;
+  }
+
+  PartitionHistory history() {
+    return history;
+  }
+
+  /** The records from this offset on are not those that were read. Call it before any is added. */
+  void goBackTo(long offset) {
+    bookmark = Math.min(bookmark, offset);
+    awaited.tailSet(offset).clear();
+    history = offset == 0 ? new PartitionHistory(topic, -1) : history;
   }
 
   /** Where reading has to start. */
@@ -61,9 +97,10 @@ final class PartitionBacklog {
     return records.isEmpty();
   }
 
-  /** A batch without records lets the site forget the last refusals. */
+  /** A batch without records lets the site forget the last refusals, or saves a step back. */
   boolean hasNext() {
-    return !records.isEmpty() || (lastMoveRefused && awaited.isEmpty());
+    return !records.isEmpty()
+        || ((lastMoveRefused || bookmark != savedBookmark) && awaited.isEmpty());
   }
 
   PartitionBatch next(Intake intake) {
@@ -90,13 +127,25 @@ final class PartitionBacklog {
   }
 
   Batch.Bookmark move(PartitionBatch batch) {
-    List<Long> refused = batch.deadLetters().stream().map(it -> it.record().offset()).toList();
-    return new Batch.Bookmark(name, bookmark, batch.nextOffset(), refused);
+    List<Long> refused = new ArrayList<>();
+    if (!historyAfter(batch).equals(PartitionHistory.UNKNOWN)) {
+      refused.add(historyAfter(batch).toNote());
+    }
+    batch.deadLetters().forEach(it -> refused.add(it.record().offset()));
+    return new Batch.Bookmark(name, savedBookmark, batch.nextOffset(), refused);
+  }
+
+  private PartitionHistory historyAfter(PartitionBatch batch) {
+    return batch.records() == 0
+        ? history
+        : new PartitionHistory(topic, records.get(batch.records() - 1).leaderEpoch().orElse(-1));
   }
 
   void onSaved(PartitionBatch batch) {
+    history = historyAfter(batch);
     records.subList(0, batch.records()).clear();
     bookmark = batch.nextOffset();
+    savedBookmark = bookmark;
     unwritten.addAll(batch.deadLetters());
     lastMoveRefused = !batch.deadLetters().isEmpty();
     refusal = null;

@@ -9,13 +9,16 @@ import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.clients.KafkaClient;
+import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.RequestCompletionHandler;
 import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.Records;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Has a consumer unpack what it fetches with a {@link RecordTrimmer}. By itself it would allocate
@@ -34,6 +37,16 @@ final class TrimmedFetches {
       Object network = field(classic, "client").get(classic);
       Field client = field(network, "client");
       client.set(network, trimming((KafkaClient) client.get(network)));
+    } catch (ReflectiveOperationException otherRelease) {
+      throw new IllegalStateException("this release of Kafka's client is unknown", otherRelease);
+    }
+  }
+
+  /** The id under which the consumer fetches this topic, which it does not tell by itself. */
+  static @Nullable Uuid topicId(Consumer<?, ?> consumer, String topic) {
+    try {
+      Object classic = field(consumer, "delegate").get(consumer);
+      return ((Metadata) field(classic, "metadata").get(classic)).topicIds().get(topic);
     } catch (ReflectiveOperationException otherRelease) {
       throw new IllegalStateException("this release of Kafka's client is unknown", otherRelease);
     }

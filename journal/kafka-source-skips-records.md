@@ -1,0 +1,33 @@
+# A source skipped records when Kafka used offsets again
+
+It was found by a review.
+
+## How it showed
+
+A topic was deleted and created again, or a broker lost the end of a partition, as it does in an unclean election. While the partition was shorter than the site's bookmark, the source failed and read
+no partition of the topic. Once it had grown past the bookmark, the source went on from there. The new records below the bookmark were neither saved nor dead letters, and nothing said so.
+
+## Cause
+
+A bookmark was a bare offset, and Kafka's offsets name a record only within one history of a partition.
+
+## Fix
+
+Each move of a bookmark also notes a digest of the topic's id and the leader epoch of its last record (`PartitionHistory`). The note is saved in the same step as the events.
+A reader that starts and finds another id reads from the start. Otherwise it gives the epoch to Kafka's consumer, which asks the broker where that epoch ended, and goes back to there if that is before the bookmark.
+A reader that is running compares the id after each fetch, and the consumer checks the epoch at each change of leader. Either makes it start again.
+
+The note is a negative number among the refused offsets that a move has always carried. A field of its own would have needed a new data format, and so made every data folder unusable.
+
+## Test
+
+`KafkaBacklogTest.aTopicThatWasCreatedAnewIsReadFromItsStart` and `recordsInPlaceOfThoseThatTheBrokerHasLostAreSaved`, with a real broker whose file is cut short. An election among several brokers was not tried.
+
+## Cost
+
+Each batch from Kafka has ten more bytes. The consumer does not tell a topic's id, so we read it from a private field.
+A mirror of a topic has another id, so a site that is pointed at one reads it from its start.
+
+A broker that knows only earlier epochs may be a deposed leader, so the source waits for a better one. After a restore of Kafka from a backup it therefore fails, with that reason, until the topic is created anew.
+
+A bookmark from an earlier release has no note until its next move. If its partition is found shorter meanwhile, the source logs an error and goes on from the end.
