@@ -34,3 +34,20 @@ the needless gap, and `LogWitnessesTest.aRollbackThatNoWitnessOutlivesIsNoticed`
 ## Cost
 
 Two new messages and two new commands. An active gateway sends at most two marks a second, each of which is answered, and none once all its witnesses have the latest. The simulator does not model them, so its byte counts lack them.
+
+## One voter that is rolled back
+
+A review asked what a single such voter can do. On real processes it lost nothing by itself, nor while another voter was down, and all coordinators became ready again each time.
+
+Records are lost if a second voter lags and the third is down or paused. The one that was rolled back passes for intact, so it elects the one that lagged. Those two can't tell this from a plain restart
+while a voter is down, which the log must survive. The sites then showed the loss, and the alerts were raised again.
+
+But if the lost records were those of the last half second, no site had been told of them. The third voter had shown them to readers. On its return it gave them up without a word, and their offsets held other records.
+
+Each coordinator is now a witness of the last record that it has applied (`OwnMark`). It keeps a sealed mark in its own file `witness`, and proposes `Witnessed` if it has caught up with a log that lacks that record.
+So the first of the two cases above is left only if every coordinator that had the record is rolled back, or has lost power.
+
+`NodeTest.aLossThatNoSiteWasToldOfIsNoticedByACoordinatorThatHasShownTheRecord` fails without it, and `LogWitnessesTest` checks that a replay or another log causes no gap.
+The older test in `NodeTest` had emptied the voters' write marks, so they noticed the loss without any witness. It now rolls those back too.
+
+It costs a thread, two reads of the store for each entry, and an unsynced write of 24 bytes for each entry with records. No alert waits for that write.

@@ -26,6 +26,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
@@ -438,16 +439,25 @@ class NodeTest {
 
   @Test
   void aRollbackInPlaceOfAllVotersIsNoticedByASiteThatHasRestartedToo() throws Exception {
+    assertRollbackIsNoticedBy(NAMES.subList(0, 3));
+  }
+
+  /** As when one voter is rolled back, a second has lagged, and the third's entries are cut off. */
+  @Test
+  void aLossThatNoSiteWasToldOfIsNoticedByACoordinatorThatHasShownTheRecord() throws Exception {
+    assertRollbackIsNoticedBy(List.of("z"));
+  }
+
+  private void assertRollbackIsNoticedBy(List<String> witnesses) throws Exception {
     List<String> coordinators = NAMES.subList(3, 6);
     Map<Path, byte[]> snapshot = new HashMap<>();
     coordinators.forEach(name -> nodes.remove(name).close());
     for (String name : coordinators) {
       for (Path file : Folders.list(folder.data(name).resolve("log/raft"))) {
-        if (file.getFileName().toString().matches("term|segment-.*")) {
+        if (file.getFileName().toString().matches("term|mark|end|segment-.*")) {
           snapshot.put(file, Files.readAllBytes(file));
         }
       }
-      snapshot.put(folder.data(name).resolve("log/raft/mark"), new byte[0]);
     }
     startAll(coordinators);
     save("a", "+1,3000,1");
@@ -457,14 +467,32 @@ class NodeTest {
       Thread.sleep(50);
     }
     nodes.values().forEach(Node::close);
+    for (String name : NAMES) {
+      if (!witnesses.contains(name)) {
+        Files.deleteIfExists(folder.data(name).resolve("witness"));
+      }
+    }
     for (Map.Entry<Path, byte[]> file : snapshot.entrySet()) {
       Files.write(file.getKey(), file.getValue());
+    }
+    for (String name : coordinators) {
+      matchTimeIn(folder.data(name).resolve("log/raft/mark"));
     }
 
     startAll(NAMES);
     awaitAlert("+1");
     assertThat(call("z", "GET", "/v1/alerts?from=1&wait=30000", "").findValuesAsText("type"))
         .startsWith("gap");
+  }
+
+  /** A true rollback keeps the change times, so the time in the mark matches that of its file. */
+  private static void matchTimeIn(Path mark) throws IOException {
+    ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(mark));
+    long nowMs;
+    do {
+      nowMs = System.currentTimeMillis();
+      Files.write(mark, bytes.putLong(bytes.limit() - Long.BYTES, nowMs).array());
+    } while (Math.abs(Files.getLastModifiedTime(mark).toMillis() - nowMs) >= 15);
   }
 
   private Chassis awaitNewRun(String name, Chassis old) throws InterruptedException {

@@ -51,6 +51,8 @@ public final class AlertLogService implements Webhook.Progress {
   private final AlertReader reader;
   private final Retention retention;
   private final LogWitnesses witnesses;
+  private final CoreThread witnessThread;
+  private final OwnMark ownMark;
 
   private Optional<AlertProposer.Ticket> restoreTicket = Optional.empty();
 
@@ -79,6 +81,9 @@ public final class AlertLogService implements Webhook.Progress {
         Retention.byRunningTime(
             state, proposer, config.retention().age().toMillis(), config.retention().bytes());
     witnesses = new LogWitnesses(state, proposer, chassis.links());
+    witnessThread = chassis.newThread("witness");
+    ownMark =
+        new OwnMark(state, new WitnessFile(config.data().resolve("witness"), false), witnessThread);
     applyThread = chassis.newThread("alert-log");
     scrubThread = chassis.newThread("alert-scrub");
     scrubThread.repeat(SCRUB_STEP_MS, store::scrub);
@@ -148,7 +153,11 @@ public final class AlertLogService implements Webhook.Progress {
     // A gap's offset comes from the time.
     boolean timeIsKnown = chassis.clock().isSet();
     if (timeIsKnown && restoreTicket.map(AlertProposer.Ticket::isDone).orElse(true)) {
-      restoreTicket = replica.missingRestore().map(proposer::propose);
+      restoreTicket =
+          replica
+              .missingRestore()
+              .or(() -> ownMark.missingRecord(chassis.nowMs()))
+              .map(proposer::propose);
     }
     witnesses.poll(timeIsKnown ? siteMembers : List::of, chassis.nowMs(), chassis.monotonicMs());
   }
@@ -253,6 +262,7 @@ public final class AlertLogService implements Webhook.Progress {
   /** Call it once the replicated log is closed. */
   public void close() {
     applyThread.close();
+    witnessThread.close();
     scrubThread.close();
     reader.close();
     replica.close();
@@ -261,6 +271,7 @@ public final class AlertLogService implements Webhook.Progress {
   private final class Changes implements AlertLogReplica.Listener {
     @Override
     public void onApplied(byte[] entry) {
+      ownMark.onChange();
       proposer.onApplied(entry);
       reader.wake();
       mirroring.ifPresent(Mirroring::onApplied);
@@ -272,6 +283,7 @@ public final class AlertLogService implements Webhook.Progress {
 
     @Override
     public void onSnapshotLoaded() {
+      ownMark.onChange();
       proposer.onSnapshotLoaded();
       reader.wake();
     }

@@ -136,7 +136,10 @@ final class LogWitnesses {
   }
 
   private long sealOf(long offset, long checksum) {
-    Command.Secret secret = state.secret().orElseThrow();
+    return sealOf(state.secret().orElseThrow(), offset, checksum);
+  }
+
+  static long sealOf(Command.Secret secret, long offset, long checksum) {
     try {
       Mac mac = Mac.getInstance(SEAL_ALGORITHM);
       mac.init(new SecretKeySpec(Rows.of(secret.high(), secret.low()), SEAL_ALGORITHM));

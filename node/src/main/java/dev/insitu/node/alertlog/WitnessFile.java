@@ -15,20 +15,27 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The mark that a site's member keeps as one of the {@link LogWitnesses}. The file needs no
- * checksum, since a damaged mark no longer matches its seal.
+ * The mark that a site's member keeps as one of the {@link LogWitnesses}, or a coordinator's {@link
+ * OwnMark}. The file needs no checksum, since a damaged mark no longer matches its seal.
  */
 public final class WitnessFile {
   private static final Logger LOG = LoggerFactory.getLogger(WitnessFile.class);
   private static final int BYTES = 3 * Long.BYTES;
 
   private final Path file;
+  private final boolean synced;
   private volatile LogMark held;
   private LogMark written;
   private boolean failing;
 
   public WitnessFile(Path file) {
+    this(file, true);
+  }
+
+  /** A file that is not synced outlives its process, but may not outlive a power loss. */
+  WitnessFile(Path file, boolean synced) {
     this.file = file;
+    this.synced = synced;
     held = read(file);
     written = held;
   }
@@ -52,6 +59,14 @@ public final class WitnessFile {
     return held;
   }
 
+  LogMark held() {
+    return held;
+  }
+
+  void keep(LogMark mark) {
+    held = mark;
+  }
+
   /** Call it often, on a thread of its own since a disk may hang. */
   public void save() {
     LogMark mark = held;
@@ -61,8 +76,12 @@ public final class WitnessFile {
     ByteBuffer bytes = ByteBuffer.allocate(BYTES);
     bytes.putLong(mark.offset()).putLong(mark.checksum()).putLong(mark.seal());
     try {
-      Files.write(file, bytes.array(), CREATE, WRITE, DSYNC);
-      if (written.equals(LogMark.NONE)) {
+      if (synced) {
+        Files.write(file, bytes.array(), CREATE, WRITE, DSYNC);
+      } else {
+        Files.write(file, bytes.array(), CREATE, WRITE);
+      }
+      if (synced && written.equals(LogMark.NONE)) {
         LogFolder.sync(file.toAbsolutePath().resolveSibling("."));
       }
       written = mark;

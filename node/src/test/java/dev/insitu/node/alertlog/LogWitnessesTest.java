@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -132,6 +133,46 @@ class LogWitnessesTest {
       pass();
     }
     assertThat(entries).hasSize(length);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 10})
+  void aCoordinatorKeepsTheMarkOfALostRecordUntilAGapLiesBeyondIt(int grown) {
+    cutOff.addAll(MEMBERS);
+    publish(2);
+    int copy = entries.size();
+    publish(1);
+    assertThat(replayWithOwnMark()).isEmpty();
+    assertThat(replayWithOwnMark()).isEmpty();
+    restartWith(copy);
+    publish(grown);
+
+    assertThat(replayWithOwnMark()).isPresent();
+    proposer.propose(replayWithOwnMark().orElseThrow());
+    pass();
+    assertThat(lossesFrom(3)).isOne();
+    assertThat(replayWithOwnMark()).isEmpty();
+  }
+
+  @Test
+  void aCoordinatorsMarkOfAnotherLogShowsNoLoss() {
+    publish(3);
+    replayWithOwnMark();
+    restartWith(0);
+    pass();
+
+    assertThat(replayWithOwnMark()).isEmpty();
+  }
+
+  /** Starts another coordinator on the same folder each time, and returns what it would propose. */
+  private Optional<Command> replayWithOwnMark() {
+    AlertLogStateMachine replayed = new AlertLogStateMachine(TOPOLOGY, new InMemoryStore());
+    OwnMark own = new OwnMark(replayed, fileOf("coordinator"), Runnable::run);
+    for (int index = 0; index < entries.size(); index++) {
+      replayed.apply(index, entries.get(index));
+      own.onChange();
+    }
+    return own.missingRecord(nowMs);
   }
 
   private void restartWith(int length) {
