@@ -30,4 +30,4 @@ A mirror of a topic has another id, so a site that is pointed at one reads it fr
 
 A broker that knows only earlier epochs may be a deposed leader, so the source waits for a better one. After a restore of Kafka from a backup it therefore fails, with that reason, until the topic is created anew.
 
-A bookmark from an earlier release has no note until its next move. If its partition is found shorter meanwhile, the source logs an error and goes on from the end.
+A bookmark from an earlier release has no note until its next move. If its partition is found shorter meanwhile, the source logs an error and goes on from the end. So it does if the broker can't say where an epoch ended.

@@ -172,7 +172,10 @@ public final class KafkaSource implements Connector {
     } catch (LogTruncationException truncation) {
       OffsetAndMetadata parting = truncation.divergentOffsets().get(partition);
       if (parting == null) {
-        throw truncation;
+        LOG.error("Kafka can't tell whether {} has lost records that were read", partition);
+        backlog.forgetEpoch();
+        checkForLostEnd(clients, partition, backlog, end);
+        return;
       }
       LOG.error(
           "Kafka has lost the records of {} from offset {} on, so it is read again from there",

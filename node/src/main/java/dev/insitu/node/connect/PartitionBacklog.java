@@ -79,6 +79,10 @@ final class PartitionBacklog {
     history = offset == 0 ? new PartitionHistory(topic, -1) : history;
   }
 
+  void forgetEpoch() {
+    history = new PartitionHistory(history.topic(), -1);
+  }
+
   /** Where reading has to start. */
   long firstOffset() {
     return awaited.isEmpty() ? bookmark : awaited.first();
