@@ -106,7 +106,7 @@ public final class KeyEvaluation {
    * The first windows that may be hits, have no alert, and wait for unheard sites. It may stop
    * before the limit if the budget runs out.
    *
-   * @param listedMs the end of an earlier window of the key that is listed, or {@link
+   * @param listedMs the end of an earlier window of the key that is listed as evaluating, or {@link
    *     Time#MIN_TIME}
    * @throws WorkBudget.Exceeded if it runs out before any is found
    */
@@ -262,20 +262,21 @@ public final class KeyEvaluation {
             next < all.known().size() ? all.known().get(next).timeMs() : Time.MAX_TIME, Math::min);
   }
 
-  /** Of a hot key, a window is listed only if it holds the end of no other that is. */
+  /** A costly window is listed as evaluating, and stands for the costly ones that hold its end. */
   private void listPending(int limit, long listedMs, List<PendingWindow> found) {
     Span ends = input.ends();
     for (Span next; found.size() < limit && (next = nextEnded(ends)) != null; ) {
       long endMs = next.firstMs();
       List<PushedEvent> window = all.window(endMs);
-      boolean skipped = window.size() > COSTLY && endMs < listedMs + rule.withinMs();
+      boolean costly = window.size() > COSTLY;
+      boolean skipped = costly && endMs < listedMs + rule.withinMs();
       ends = new Span(skipped ? listedMs + rule.withinMs() : endMs + 1, ends.lastMs());
       List<String> awaited = skipped ? List.of() : awaited(window, endMs);
       if (!awaited.isEmpty()) {
-        listedMs = endMs;
+        listedMs = costly ? endMs : listedMs;
         found.add(
             new PendingWindow(
-                rule.name(), input.key().key(), endMs, all.probability(window), awaited));
+                rule.name(), input.key().key(), endMs, all.probability(window), awaited, costly));
       }
     }
   }

@@ -202,10 +202,13 @@ final class PendingLister {
     }
   }
 
-  /** The last of the first few listed ends in a span, or {@link Time#MIN_TIME}. */
+  /**
+   * The last end in a window's span that stands for others, or {@link Time#MIN_TIME}. Only the
+   * windows that are not costly come before the first such end.
+   */
   private long lastListedMs(LaneRule rule, OpenKey key, Span ends) {
-    return read(rule, key.state.key, ends, WINDOWS_PER_STEP).stream()
-        .filter(window -> evaluator.isUndecided(rule, window))
+    return read(rule, key.state.key, ends, KeyEvaluation.COSTLY + WINDOWS_PER_STEP).stream()
+        .filter(window -> window.evaluating() && evaluator.isUndecided(rule, window))
         .mapToLong(PendingWindow::endMs)
         .reduce(Time.MIN_TIME, Math::max);
   }
@@ -257,7 +260,7 @@ final class PendingLister {
         old.endMs(),
         Math.max(old.atLeast(), later.atLeast()),
         sites,
-        old.evaluating());
+        old.evaluating() || later.evaluating());
   }
 
   private List<PendingWindow> read(LaneRule rule, String key, Span ends, int limit) {

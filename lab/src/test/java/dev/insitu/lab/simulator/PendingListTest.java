@@ -46,6 +46,25 @@ class PendingListTest {
     assertThat(rows(stage)).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 400})
+  void theHeldMatchesOfABusyKeyAreListedOrOneSaysThatItStandsForThem(int callsInABatch) {
+    Stage stage = new Stage(WAITING);
+    stage.pass(2 * MINUTE_MS);
+    stage.cut("s2");
+    stage.pass(3_000);
+    long firstMs = nowMs(stage) - MINUTE_MS;
+    for (int call = 0; call < 400; call++) {
+      stage.offer("sender", stage.batch("s0", List.of("+1"), 1, firstMs + 100L * call));
+      stage.pass((call + 1) % callsInABatch == 0 ? 100 : 0);
+    }
+    stage.pass(5_000);
+
+    List<PendingWindow> listed = stage.pending(stage.active(), 1_000);
+    assertThat(listed).hasSizeBetween(255, 398).last().matches(PendingWindow::evaluating);
+    assertThat(listed).filteredOn(PendingWindow::evaluating).hasSize(1);
+  }
+
   /** The new owner has only the marks of those calls, and none of their values. */
   @ParameterizedTest
   @ValueSource(longs = {2_000, 30_000, 5 * MINUTE_MS})

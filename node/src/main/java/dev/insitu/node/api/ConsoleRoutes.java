@@ -118,8 +118,17 @@ final class ConsoleRoutes {
   }
 
   private CompletableFuture<Reply> rise(Request request) {
+    long offset = Request.number("the offset", request.arguments().get(0));
     return coordinator
-        .records(AlertFilter.ALL, Request.number("the offset", request.arguments().get(0)), 1, 0)
+        .records(AlertFilter.ALL, offset, 1, 0)
+        .thenCompose(
+            page ->
+                // Another coordinator may have served the alert already.
+                page.items().isEmpty()
+                    ? coordinator
+                        .catchUp()
+                        .thenCompose(done -> coordinator.records(AlertFilter.ALL, offset, 1, 0))
+                    : CompletableFuture.completedFuture(page))
         .thenCompose(
             page -> {
               if (page.items().isEmpty()

@@ -467,11 +467,44 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
 
   @Override
   public CompletableFuture<KeyStatus> keyStatus(String rule, String key) {
-    return askActiveLocation(
-        () -> {
-          Rule live = RuleChanges.requireLive(alertLog(), rule, chassis.nowMs());
-          return coordinator.keyStatus(rule, KeySpelling.of(live.key(), key), chassis.nowMs());
-        });
+    Supplier<String> spelling =
+        () -> KeySpelling.of(RuleChanges.requireLive(alertLog(), rule, chassis.nowMs()).key(), key);
+    return underOneSpelling(
+        askActiveLocation(() -> completedFuture(spelling.get())),
+        () -> chassis.askUpToDate(spelling),
+        spelt -> askActiveLocation(() -> coordinator.keyStatus(rule, spelt, chassis.nowMs())));
+  }
+
+  /**
+   * This node spells the key by its own copy of the log, which may be behind that of the key's
+   * owner. So the log must confirm a refusal, and the spelling that an answer is for.
+   */
+  static CompletableFuture<KeyStatus> underOneSpelling(
+      CompletableFuture<String> own,
+      Supplier<CompletableFuture<String>> latest,
+      Function<String, CompletableFuture<KeyStatus>> ask) {
+    return own.exceptionallyCompose(
+            failure ->
+                isUnavailability(failure) ? CompletableFuture.failedFuture(failure) : latest.get())
+        .thenCompose(
+            spelt ->
+                ask.apply(spelt)
+                    .thenCompose(
+                        status ->
+                            latest
+                                .get()
+                                .thenApply(
+                                    confirmed -> {
+                                      if (!confirmed.equals(spelt)) {
+                                        throw Problem.unavailable(
+                                            "the rule's key has just changed");
+                                      }
+                                      return status;
+                                    })));
+  }
+
+  private static boolean isUnavailability(Throwable failure) {
+    return failure.getCause() instanceof Problem problem && problem.status() == 503;
   }
 
   @Override
