@@ -45,27 +45,28 @@ final class PendingWindowScan {
   private final Collection<LaneEvaluator> lanes;
   private final ListedWindows listed;
   private final BooleanSupplier hasAllKeys;
+  private final BooleanSupplier isReplayOverdue;
   private final long askedMs;
   private final NavigableMap<Cursor, PendingWindow> found = new TreeMap<>();
   private final Deque<PendingWindow> read = new ArrayDeque<>();
   private @Nullable List<OpenKey> fetching;
   private @Nullable Deque<Range> unread;
 
-  /** Whether nothing was found of the page's key, which a replay may have yet to name. */
-  private boolean awaitsReplay;
-
   /**
    * @param hasAllKeys whether every key is open or listed that the last owner may have left open
+   * @param isReplayOverdue whether an {@link OwedReplay} is
    */
   PendingWindowScan(
       Page page,
       Collection<LaneEvaluator> lanes,
       ListedWindows listed,
-      BooleanSupplier hasAllKeys) {
+      BooleanSupplier hasAllKeys,
+      BooleanSupplier isReplayOverdue) {
     this.page = page;
     this.lanes = lanes;
     this.listed = listed;
     this.hasAllKeys = hasAllKeys;
+    this.isReplayOverdue = isReplayOverdue;
     this.askedMs = nowMs();
   }
 
@@ -82,7 +83,7 @@ final class PendingWindowScan {
     if (unread != null) {
       return true;
     } else if (!lanes.stream().allMatch(lane -> lane.state.context().hasWatermark())
-        || (awaitsReplay || !lanesWithUnheard().isEmpty()) && !hasAllKeys.getAsBoolean()) {
+        || awaitsReplay()) {
       return false;
     } else if (isLate()) {
       return true;
@@ -105,6 +106,16 @@ final class PendingWindowScan {
     fetching.removeIf(key -> !isRestated(key) || key.isOverdue(nowMs));
     return fetching.isEmpty()
         && lanesWithUnheard().stream().noneMatch(lane -> lane.lister.hasDue());
+  }
+
+  /**
+   * A page that lists the keys of a replay needs only their names. The whole list has them only if
+   * they may wait for a site.
+   */
+  private boolean awaitsReplay() {
+    return page.key().isEmpty() && lanesWithUnheard().isEmpty()
+        ? isReplayOverdue.getAsBoolean()
+        : !hasAllKeys.getAsBoolean();
   }
 
   private long nowMs() {
@@ -132,10 +143,6 @@ final class PendingWindowScan {
     boolean full =
         next != null && found.size() == page.limit() && found.higherKey(next.cursor()) == null;
     if (!full && !(read.isEmpty() && unread.isEmpty())) {
-      return Optional.empty();
-    } else if (found.isEmpty() && !page.key().isEmpty() && !hasAllKeys.getAsBoolean()) {
-      awaitsReplay = true;
-      unread = null;
       return Optional.empty();
     }
     return Optional.of(List.copyOf(found.values()));
@@ -317,7 +324,9 @@ final class PendingWindowScan {
     if (ends.isEmpty() || key.isOnlyListed) {
       return false;
     }
-    boolean overdue = key.isOverdue(nowMs) || isLate() && isRestated(key);
+    // A key that a replay has only just named may have waited long for that.
+    boolean overdue =
+        key.isOverdue(nowMs) || isLate() && isRestated(key) || !key.urgent && !page.key().isEmpty();
     BooleanSupplier mayBeHeld = () -> lane.state.mayWaitForASite(key.state.key, rule, ends);
     if (key.awaitsLookup) {
       return overdue && (key.urgent || !page.key().isEmpty() || mayBeHeld.getAsBoolean());

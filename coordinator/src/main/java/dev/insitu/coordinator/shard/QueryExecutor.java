@@ -45,6 +45,7 @@ final class QueryExecutor {
   private final Collection<LaneEvaluator> evaluators;
   private final ListedWindows listed;
   private final BooleanSupplier hasAllKeys;
+  private final BooleanSupplier isReplayOverdue;
   private final ShardEnvironment environment;
   private final Executor shard;
   private final Set<KeyQuestion> keys = new LinkedHashSet<>();
@@ -56,12 +57,14 @@ final class QueryExecutor {
       Collection<LaneEvaluator> evaluators,
       ListedWindows listed,
       BooleanSupplier hasAllKeys,
+      BooleanSupplier isReplayOverdue,
       ShardEnvironment environment,
       Executor shard) {
     this.lanes = lanes;
     this.evaluators = evaluators;
     this.listed = listed;
     this.hasAllKeys = hasAllKeys;
+    this.isReplayOverdue = isReplayOverdue;
     this.environment = environment;
     this.shard = shard;
   }
@@ -78,7 +81,7 @@ final class QueryExecutor {
 
   void ask(PendingWindowScan.Page page, CompletableFuture<List<PendingWindow>> answer) {
     pages.add(
-        new PageQuestion(new PendingWindowScan(page, evaluators, listed, hasAllKeys), answer));
+        new PageQuestion(new PendingWindowScan(page, evaluators, listed, hasAllKeys, isReplayOverdue), answer));
   }
 
   boolean isIdle() {

@@ -60,6 +60,7 @@ final class ShardProcessor {
   private final Map<String, Long> workByRule = new HashMap<>();
 
   private final Rescans rescans = new Rescans(lanes);
+  private final OwedReplay owedReplay = new OwedReplay(lanes.values());
   private final RecoveredEvents recovered;
   private final KnownEventScan knownScan;
   private final ListedWindows listed;
@@ -101,7 +102,7 @@ final class ShardProcessor {
     this.listedScan = new ListedKeyScan(lanes.values(), listed, coverage);
     this.queries =
         new QueryExecutor(
-            lanes.values(), evaluators.values(), listed, this::hasAllKeys, environment, mailbox);
+            lanes.values(), evaluators.values(), listed, this::hasAllKeys, () -> owedReplay.isOverdue(nowMs), environment, mailbox);
     this.spiller = new KeySpiller(id, environment, lanes);
     first.contexts().forEach(this::addLane);
     for (Command.Checkpoint.OpenKey open : start.openKeys()) {
@@ -111,6 +112,7 @@ final class ShardProcessor {
       }
     }
     apply(first);
+    owedReplay.onAcquired(start.beat(), nowMs);
   }
 
   QueryExecutor queries() {
@@ -121,6 +123,9 @@ final class ShardProcessor {
     Set<String> unheardBefore = unheard;
     updateLanes(batch.contexts());
     boolean returned = progress.update(batch.sites());
+    if (returned || progress.hasAskedForReplay()) {
+      owedReplay.onAsked(nowMs);
+    }
     if (!unheardBefore.containsAll(unheard)) {
       knownScan.restart(progress.absent());
     }
@@ -303,6 +308,7 @@ final class ShardProcessor {
     lanes.values().forEach(lane -> lane.leftovers().evictSome());
     evaluators.values().forEach(LaneEvaluator::tick);
     spiller.tick();
+    owedReplay.tick(hasAllKeys(), nowMs);
     earnWork();
   }
 

@@ -36,6 +36,7 @@ final class ShardProgress {
   private final Collection<LaneState> lanes;
   private final Map<SiteId, Long> owedSinceBeat = new LinkedHashMap<>();
   private List<SiteId> absent = List.of();
+  private boolean hasAskedForReplay;
 
   ShardProgress(
       int shard, ShardEnvironment environment, Collection<LaneState> lanes, Checkpoint start) {
@@ -56,6 +57,7 @@ final class ShardProgress {
   /** Asks for the replays that are due, and returns whether an absent site is heard again. */
   boolean update(ShardBatch.Sites sites) {
     List<SiteId> before = absent;
+    hasAskedForReplay = false;
     absent =
         sites.unheard().stream()
             .filter(site -> Shards.contains(sites.positions().get(site.seat()).loading(), shard))
@@ -69,10 +71,16 @@ final class ShardProgress {
       SitePosition position = sites.positions().get(owed.getKey().seat());
       if (position.heard() && !Shards.contains(position.recovering(), shard)) {
         environment.output().accept(new ShardOutput.Replay(shard, owed.getValue()));
+        hasAskedForReplay = true;
         each.remove();
       }
     }
     return !absent.containsAll(before);
+  }
+
+  /** Whether the last {@link #update} did. */
+  boolean hasAskedForReplay() {
+    return hasAskedForReplay;
   }
 
   boolean hasAbsentSite() {

@@ -121,6 +121,72 @@ class ListedBacklogTest {
     assertThat(missing).isEmpty();
   }
 
+  /** No site has more of these matches than of any other key, so nothing puts them first. */
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void theWholeListDoesNotLeaveOutAMatchThatIsDue(boolean allCoordinatorsWereDown) {
+    Stage stage = stage(BUDGET_BYTES, 100);
+    List<String> phones = phones(8_000);
+    List<String> matches = IntStream.range(0, 7).mapToObj(i -> phones.get(i * 1_000)).toList();
+    if (allCoordinatorsWereDown) {
+      stage.world.coordinators.forEach(Machine::kill);
+      stage.save("s0", phones, 0.9, stage.world.sites.get("s0").get(0).nowMs());
+      stage.save("s1", matches, 0.9, stage.world.sites.get("s1").get(0).nowMs());
+      stage.pass(20_000);
+      stage.world.coordinators.forEach(Machine::start);
+      stage.pass(1_000);
+    } else {
+      save(stage, "s1", matches);
+      stage.pass(15_000);
+      returnAfterATakeover(stage, phones);
+    }
+    stage.pass(6_000);
+    assertThat(stage.alerts()).hasSizeLessThan(matches.size());
+
+    assertThat(missingFromPages(stage, matches, 40_000)).isNotEmpty().containsOnly(0);
+    assertThat(stage.alerts()).hasSameSizeAs(matches);
+  }
+
+  @Test
+  void aPageOfOneKeyThatHasOneRulesWindowDoesNotLeaveOutAnotherRulesMatch() {
+    String busy = Stage.RULES.substring(Stage.RULES.indexOf("CREATE RULE"));
+    String plain = busy.replace("busy", "plain").replace("WHERE premium", "WHERE NOT premium");
+    Stage stage = new Stage(Stage.RULES + plain, 1, Plan.CENTRAL, hardware(100), world -> {});
+    stage.call("s0", 1, 1);
+    stage.pass(2_000);
+    stage.cut("s0");
+    stage.pass(3_000);
+    stage.call("s1", 1, 0.59);
+    stage.call("s0", 2, 0);
+    save(stage, "s0", phones(8_000));
+    stage.pass(3_000);
+    assertThat(stage.pending(stage.active(), 10))
+        .extracting(PendingWindow::rule)
+        .containsExactly("busy");
+    stage.active().kill();
+    stage.pass(8_000);
+    stage.heal("s0");
+    for (int tenth = 0; tenth < 50 && !stage.active().coordinator().unreachable().isEmpty(); tenth++) {
+      stage.pass(100);
+    }
+    List<Boolean> shown = new ArrayList<>();
+    for (int question = 0; question < 120; question++) {
+      stage
+          .active()
+          .coordinator()
+          .pending("+1", PendingWindow.Cursor.START, 10, now(stage))
+          .thenAccept(
+              page ->
+                  shown.add(
+                      stage.alerts().stream().anyMatch(alert -> alert.rule().equals("plain"))
+                          || page.stream().anyMatch(window -> window.rule().equals("plain"))));
+      stage.pass(250);
+    }
+
+    assertThat(shown).isNotEmpty().containsOnly(true);
+    assertThat(stage.alerts()).extracting(Command.Alert::rule).contains("plain");
+  }
+
   @Test
   @ExpectedToFail(
       value = "It takes eight late keys to make a rule lag.",

@@ -1,0 +1,64 @@
+package dev.insitu.coordinator.shard;
+
+import dev.insitu.coordinator.liveness.Timeouts;
+import dev.insitu.protocol.Time;
+import java.util.Collection;
+
+/**
+ * Follows a shard's replay of keys that nobody may have decided: those of a site that has returned,
+ * or of a long time without a checkpoint. Any of them may be a match. Once those are due, a list
+ * without them would be wrong, and there may be too many keys to list them all.
+ */
+final class OwedReplay {
+  /** The matches that an outage has held back are due so long after it. */
+  private static final long CATCH_UP_MS = 5_000;
+
+  /** An owner that kept up until its successor came has left a younger checkpoint. */
+  private static final long OLD_CHECKPOINT_MS = 15_000;
+
+  private final Collection<LaneState> lanes;
+  private long sinceMs = Time.MAX_TIME;
+  private long askedMs;
+
+  OwedReplay(Collection<LaneState> lanes) {
+    this.lanes = lanes;
+  }
+
+  void onAcquired(long checkpointBeat, long nowMs) {
+    if (lanes.stream()
+        .anyMatch(lane -> checkpointBeat < (nowMs - OLD_CHECKPOINT_MS) / lane.context().beatMs())) {
+      onAsked(nowMs);
+    }
+  }
+
+  void onAsked(long nowMs) {
+    sinceMs = Math.min(sinceMs, nowMs);
+    askedMs = nowMs;
+  }
+
+  /**
+   * Call it about once a second. A replay that was only just asked for may not have begun.
+   *
+   * @param named whether the sites have named all keys of the replays that have begun
+   */
+  void tick(boolean named, long nowMs) {
+    if (sinceMs < Time.MAX_TIME
+        && named
+        && Math.abs(nowMs - askedMs) >= Timeouts.ALERT_DEADLINE_MS
+        && lanes.stream().noneMatch(OwedReplay::awaitsLookups)) {
+      sinceMs = Time.MAX_TIME;
+    }
+  }
+
+  boolean isOverdue(long nowMs) {
+    return sinceMs < nowMs - CATCH_UP_MS;
+  }
+
+  private static boolean awaitsLookups(LaneState lane) {
+    return lane.parkedCounts().inProgress() > lane.parkedCounts().overdue()
+        || lane.openKeys().stream()
+            .anyMatch(
+                key ->
+                    !key.urgent && !key.isOnlyListed && !lane.coverage().isComplete(key.state.key));
+  }
+}
