@@ -1,6 +1,7 @@
 package dev.insitu.coordinator.ingress;
 
 import dev.insitu.coordinator.evaluation.EvaluationContext;
+import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.shard.OverdueKeys;
 import dev.insitu.coordinator.shard.ShardOutput;
 import dev.insitu.protocol.LaneRule;
@@ -80,8 +81,15 @@ final class LateBacklogs {
     backlogs.keySet().retainAll(busy);
   }
 
+  boolean isLate(String rule) {
+    Backlog backlog = backlogs.get(rule);
+    return backlog != null && backlog.isLate;
+  }
+
   private boolean mayTurnLate(Backlog backlog, long nowMs) {
+    // Any lag is shown only from the deadline of an alert on, and this one begins when they are due.
     return !backlog.isLate
-        && nowMs - Math.max(backlog.sinceMs, shards.sitesChangedMs()) > CATCH_UP_MS;
+        && nowMs - backlog.sinceMs > CATCH_UP_MS
+        && nowMs - shards.sitesChangedMs() > CATCH_UP_MS + Timeouts.ALERT_DEADLINE_MS;
   }
 }

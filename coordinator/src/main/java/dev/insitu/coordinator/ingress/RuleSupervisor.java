@@ -82,6 +82,10 @@ public final class RuleSupervisor {
     long hopelessSinceMs = Time.MAX_TIME;
     long onTimeSinceMs = Time.MAX_TIME;
     long loggedMs = Time.MIN_TIME;
+
+    /** Whether the lag has been only a backlog of this lead's, whose end nothing can feign. */
+    boolean isOwnBacklog;
+
     boolean overdueAtFirstSight;
     long seenMs;
     long watchedMs;
@@ -262,7 +266,11 @@ public final class RuleSupervisor {
         progress.lagMs() > 0 || member.isPreparing() || shards.isReplaying()
             ? Time.MAX_TIME
             : Math.min(watch.onTimeSinceMs, nowMs);
+    watch.isOwnBacklog =
+        now.behindSinceMs() == Time.MAX_TIME
+            && (logged.lagMs() > 0 ? watch.isOwnBacklog : lateBacklogs.isLate(name));
     if (progress.lagMs() == 0
+        && !watch.isOwnBacklog
         && logged.lagMs() > 0
         && nowMs - watch.onTimeSinceMs < LAG_GONE_MS
         && !member.isPreparing()) {

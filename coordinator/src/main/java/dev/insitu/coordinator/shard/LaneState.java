@@ -230,6 +230,11 @@ final class LaneState {
     return !parked.isEmpty();
   }
 
+  /** Whether a key may be parked that was weighed, and that this rule was then in doubt about. */
+  boolean hasParkedKeysOf(LaneRule rule) {
+    return parkedBehindMs.containsKey(rule.id());
+  }
+
   /** No parked key has been part of the rule's backlog for longer. */
   long parkedBehindSinceMs(LaneRule rule) {
     return parkedBehindMs.getOrDefault(rule.id(), Time.MAX_TIME);

@@ -7,7 +7,8 @@ import java.util.Map;
 /**
  * How many keys may owe a rule a verdict that is late, and not because they are costly themselves.
  *
- * @param parked how many of them there was no room for, although they need no lookup
+ * @param parked how many of them there was no room for, although they need no lookup. It is 0
+ *     unless some parked key is known to concern the rule.
  */
 public record OverdueKeys(long all, long parked) {
   public static final OverdueKeys NONE = new OverdueKeys(0, 0);
@@ -40,7 +41,7 @@ public record OverdueKeys(long all, long parked) {
       if (open[i] + parked > 0 && !rule.isPreparing()) {
         byRule.merge(
             rule.rule().name(),
-            new OverdueKeys(open[i] + parked, forWantOfRoom),
+            new OverdueKeys(open[i] + parked, lane.hasParkedKeysOf(rule) ? forWantOfRoom : 0),
             OverdueKeys::plus);
       }
     }

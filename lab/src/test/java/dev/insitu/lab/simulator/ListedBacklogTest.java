@@ -102,6 +102,24 @@ class ListedBacklogTest {
         .noneMatch(answer -> answer.join().verdict() == KeyStatus.Verdict.CLEAR);
   }
 
+  /** The last of 800 alerts comes a second after it is due, and that of 1,400 five seconds. */
+  @ParameterizedTest
+  @CsvSource({"800, 0", "1400, 3500"})
+  void aRuleDoesNotLagOnceItsBacklogIsWorkedOff(int matches, long noticeMs) {
+    Stage stage = stage(BUDGET_BYTES, 100);
+    returnAfterATakeover(stage, twice(phones(matches)));
+    for (int step = 0; step < 60 && stage.alerts().size() < matches; step++) {
+      stage.pass(250);
+    }
+    assertThat(stage.alerts()).hasSize(matches);
+    stage.pass(noticeMs);
+
+    for (int step = 0; step < 12; step++) {
+      assertThat(status(stage).state()).isEqualTo(RuleStatus.State.LIVE);
+      stage.pass(500);
+    }
+  }
+
   @Test
   void aPageOfOneKeyDoesNotLeaveOutAMatchThatTheReplayHasYetToName() {
     Stage stage = stage(BUDGET_BYTES, 100);
@@ -203,9 +221,6 @@ class ListedBacklogTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A key that awaits its lookup or is parked does not tell its rules.",
-      withExceptions = AssertionError.class)
   void aRuleThatReadsNoneOfTheEventsDoesNotLagWithTheBacklog() {
     String busy = Stage.RULES.substring(Stage.RULES.indexOf("CREATE RULE"));
     String other = busy.replace("busy", "other").replace("WHERE premium", "WHERE caller = 'x'");
