@@ -35,6 +35,12 @@ final class PendingWindowScan {
   /** A key that the sites take longer to restate is listed as evaluating. */
   private static final long PATIENCE_MS = Timeouts.ALERT_DEADLINE_MS / 2;
 
+  /**
+   * The first page of the list has waited that long already. Pages are worked out one at a time, so
+   * a few clients that each waited as long for every page would all be given up.
+   */
+  private static final long LATER_PAGES_PATIENCE_MS = PATIENCE_MS / 4;
+
   /** The first windows after a cursor; of one key, unless that is empty. */
   record Page(String key, Cursor after, int limit) {}
 
@@ -72,7 +78,8 @@ final class PendingWindowScan {
 
   /** Whether it has waited so long that keys which are still due are listed as evaluating. */
   boolean isLate() {
-    return nowMs() - askedMs >= PATIENCE_MS;
+    boolean isLaterPage = page.key().isEmpty() && !page.after().equals(Cursor.START);
+    return nowMs() - askedMs >= (isLaterPage ? LATER_PAGES_PATIENCE_MS : PATIENCE_MS);
   }
 
   /**

@@ -72,6 +72,20 @@ class BusyShardTest implements Workers {
     assertThat(page.join()).hasSize(10).allMatch(PendingWindow::evaluating);
   }
 
+  @Test
+  void aLaterPageDoesNotWaitAsLongAgainAndLacksNoneOfThoseKeys() {
+    shard.acquire(new Command.Checkpoint(Shards.only(0), 0, Map.of(), List.of()), batch(START_MS));
+    PendingWindow.Cursor after = new PendingWindow.Cursor("any", "60250/1989", Time.MAX_TIME);
+    CompletableFuture<List<PendingWindow>> page = shard.pending("", after, 10);
+    shard.deliver(batch(START_MS + 250), START_MS + 250);
+    turns.remove().run();
+
+    assertThat(page).isCompleted();
+    assertThat(page.join())
+        .extracting(PendingWindow::key)
+        .startsWith("60250/199", "60250/1990", "60250/1991");
+  }
+
   private static ShardBatch batch(long nowMs) {
     long never = Time.MIN_TIME;
     List<SitePosition> positions =
