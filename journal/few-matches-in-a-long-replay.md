@@ -9,19 +9,25 @@ Until then the rule said `live`, and `/v1/pending?key=` answered 200 with no win
 
 A new owner learns of such a key only when the site's replay names it. With all sites heard, a page did not wait for the replay. And a rule lags only once [eight keys are late](listing-under-a-backlog.md).
 
+Two more cases turned up in a review. A page of one key that had one rule's window did not wait for the replay, and so lacked another rule's match. And a key was not listed in the first second after it was named.
+
 ## Fix
 
-A page of one key that would be empty now waits for the replay, and answers 503 if that takes too long.
+- A page of one key waits until the replay has named all keys, and answers 503 if that takes too long. It lists a key of the replay from the moment that it is named.
+- With all sites heard, the whole list waits while a replay is overdue (`OwedReplay`). That is one which follows a site's return, or a checkpoint that is over 15 s old, and whose keys have not all been named and looked up after 5 s.
+  Listing those keys instead [was tried before](listing-under-a-backlog.md#what-is-left), and slowed the replay to a fifth of its pace.
 
 ## Test
 
-`ListedBacklogTest.aPageOfOneKeyDoesNotLeaveOutAMatchThatTheReplayHasYetToName`.
+In `ListedBacklogTest`: `aPageOfOneKeyDoesNotLeaveOutAMatchThatTheReplayHasYetToName`, `aPageOfOneKeyThatHasOneRulesWindowDoesNotLeaveOutAnotherRulesMatch` and `theWholeListDoesNotLeaveOutAMatchThatIsDue`.
 
 ## Cost
 
-After a takeover, such a page has no answer for as long as the replay lasts, also if the key has nothing open.
+After any takeover, a page of one key has no answer for as long as the replay lasts, also if the key has nothing open. Nor has the whole list while a replay is overdue, even if it holds no match. In a storm that can be tens of seconds.
 
 ## What is left
 
-The rule still says `live`, and the whole list still lacks those keys. `aRuleIsNotLiveWhileAFewMatchesWaitForTheReplay` is expected to fail.
-Calling every rule `lagging` during any long replay has not been tried. It would be untrue after most takeovers, and a rule that lags waits for idle workers, so its alerts would come later still.
+While another site is unheard, the whole list does not wait for the lookups, as it is needed most then. It has all windows that may wait for that site, and the rule says `pending`, but it can lack a match of the replay that waits for no site.
+Nor does it wait after an outage of the coordinators that was so short that the checkpoint is under 15 s old.
+
+The rule still says `live`. `aRuleIsNotLiveWhileAFewMatchesWaitForTheReplay` is expected to fail.

@@ -87,7 +87,8 @@ final class LateBacklogs {
   }
 
   private boolean mayTurnLate(Backlog backlog, long nowMs) {
-    // Any lag is shown only from the deadline of an alert on, and this one begins when they are due.
+    // Any lag is shown only from the deadline of an alert on, and this one begins when they are
+    // due.
     return !backlog.isLate
         && nowMs - backlog.sinceMs > CATCH_UP_MS
         && nowMs - shards.sitesChangedMs() > CATCH_UP_MS + Timeouts.ALERT_DEADLINE_MS;

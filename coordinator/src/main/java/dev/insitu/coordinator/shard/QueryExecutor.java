@@ -81,7 +81,8 @@ final class QueryExecutor {
 
   void ask(PendingWindowScan.Page page, CompletableFuture<List<PendingWindow>> answer) {
     pages.add(
-        new PageQuestion(new PendingWindowScan(page, evaluators, listed, hasAllKeys, isReplayOverdue), answer));
+        new PageQuestion(
+            new PendingWindowScan(page, evaluators, listed, hasAllKeys, isReplayOverdue), answer));
   }
 
   boolean isIdle() {

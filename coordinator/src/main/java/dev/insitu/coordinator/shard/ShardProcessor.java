@@ -102,7 +102,13 @@ final class ShardProcessor {
     this.listedScan = new ListedKeyScan(lanes.values(), listed, coverage);
     this.queries =
         new QueryExecutor(
-            lanes.values(), evaluators.values(), listed, this::hasAllKeys, () -> owedReplay.isOverdue(nowMs), environment, mailbox);
+            lanes.values(),
+            evaluators.values(),
+            listed,
+            this::hasAllKeys,
+            () -> owedReplay.isOverdue(nowMs),
+            environment,
+            mailbox);
     this.spiller = new KeySpiller(id, environment, lanes);
     first.contexts().forEach(this::addLane);
     for (Command.Checkpoint.OpenKey open : start.openKeys()) {

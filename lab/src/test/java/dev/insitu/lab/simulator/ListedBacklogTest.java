@@ -184,7 +184,9 @@ class ListedBacklogTest {
     stage.active().kill();
     stage.pass(8_000);
     stage.heal("s0");
-    for (int tenth = 0; tenth < 50 && !stage.active().coordinator().unreachable().isEmpty(); tenth++) {
+    for (int tenth = 0;
+        tenth < 50 && !stage.active().coordinator().unreachable().isEmpty();
+        tenth++) {
       stage.pass(100);
     }
     List<Boolean> shown = new ArrayList<>();
