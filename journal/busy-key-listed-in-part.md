@@ -11,7 +11,7 @@ Of the windows with over 256 events, only one in each `WITHIN` is listed, since 
 The first such window is always listed, and with the reason `evaluating`, which tells a reader that it stands for others of its key (`KeyEvaluation.listPending`).
 
 ## Test
-`PendingListTest.theHeldMatchesOfABusyKeyAreListedOrOneSaysThatItStandsForThem`.
+`PendingListTest.theHeldMatchesOfABusyKeyAreListedOrOneSaysThatItStandsForThem`. In the tester's case the list now ends with such a window. The three later matches still have no row of their own.
 
 ## Cost
 While a site is away, listing a busy key reads up to 272 of its rows, where it read 16.

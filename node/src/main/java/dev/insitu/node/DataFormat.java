@@ -74,17 +74,27 @@ final class DataFormat {
 
   /** The logs count time in beats, so under another length they would be misread. */
   static void claimBeat(Path folder, int beatMs) throws IOException {
-    Path marker = folder.resolve("beat");
+    claimSetting(folder, "beat", "beatMs", beatMs);
+  }
+
+  /** The logs hold allowances that were cut into so many shares. */
+  static void claimShares(Path folder, int shares) throws IOException {
+    claimSetting(folder, "shares", "roster.shares", shares);
+  }
+
+  private static void claimSetting(Path folder, String file, String setting, int value)
+      throws IOException {
+    Path marker = folder.resolve(file);
     if (!Files.exists(marker)) {
-      mark(folder, "beat", Integer.toString(beatMs));
+      mark(folder, file, Integer.toString(value));
       return;
     }
     String found = Files.readString(marker, StandardCharsets.ISO_8859_1).strip();
-    if (!found.equals(Integer.toString(beatMs))) {
+    if (!found.equals(Integer.toString(value))) {
       throw new IOException(
-          ("%s was written with a beatMs of %s, and the deployment file now has %d. Put the earlier"
-                  + " beatMs back. If the cluster never had that one, delete %s.")
-              .formatted(folder, found, beatMs, marker));
+          ("%s was written with a %s of %s, and the deployment file now has %d. Put the earlier"
+                  + " value back. If the cluster never had that one, delete %s.")
+              .formatted(folder, setting, found, value, marker));
     }
   }
 

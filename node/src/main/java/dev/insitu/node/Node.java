@@ -54,6 +54,7 @@ public final class Node implements AutoCloseable {
   private synchronized void run() throws IOException {
     DataFormat.claim(config.data());
     DataFormat.claimBeat(config.data(), config.topology().beatMs());
+    DataFormat.claimShares(config.data(), config.topology().roster().shares());
     if (config.isCoordinator()) {
       DataFormat.claimSharding(config.data(), config.shardSecret());
     }

@@ -287,6 +287,15 @@ class NodeTest {
   }
 
   @Test
+  void aNodeWithAnotherNumberOfSharesIsRefused() throws Exception {
+    nodes.remove("a").close();
+    String settings = Files.readString(folder.deploymentFile());
+    Files.writeString(folder.deploymentFile(), settings.replaceAll("(\"shares\" *: *)", "$19"));
+
+    assertThatThrownBy(() -> start("a")).hasMessageContaining("roster.shares of");
+  }
+
+  @Test
   void aNodeDoesNotStartOnItsDiskWithAnotherBeat() throws Exception {
     save("a", "+1,600,0.5");
     nodes.remove("a").close();

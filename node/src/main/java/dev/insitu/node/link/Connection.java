@@ -90,9 +90,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
       Datagrams datagrams,
       Executor codecThreads,
       int beatMs,
+      int shares,
       ShardSecret secret) {
-    // Peers must also agree on the beat, in which their messages count time.
-    this.ownSharding = secret.fingerprint() + beatMs - Topology.DEFAULT_BEAT_MS;
+    // Peers must also agree on the beat, in which their messages count time, and on the number of
+    // shares, or the sites' allowances could add up to a hit.
+    this.ownSharding =
+        secret.fingerprint() + beatMs - Topology.DEFAULT_BEAT_MS + ((long) shares << Integer.SIZE);
     this.codec = new CodecQueue(channel.eventLoop(), this::runAside, this::fail);
     this.incoming = codec;
     this.codecThreads = codecThreads;
@@ -137,7 +140,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private void read(String from, byte[] payload) {
     if (theirSharding != ownSharding) {
-      refuse("its deployment file has another shardSecret or beatMs, so it would be misunderstood");
+      refuse("its deployment file has another shardSecret, beatMs or number of shares");
       return;
     }
     inbox.adjust(payload.length);

@@ -266,6 +266,7 @@ public final class Links implements Network, AutoCloseable {
                 datagrams,
                 codecThreads,
                 config.topology().beatMs(),
+                config.topology().roster().shares(),
                 config.shardSecret());
         Sockets.watch(channel, dialed != null);
         channel

@@ -16,6 +16,7 @@ import dev.insitu.protocol.Message;
 import dev.insitu.protocol.Message.Ping;
 import dev.insitu.protocol.Message.Relay;
 import dev.insitu.protocol.Request;
+import dev.insitu.protocol.Roster;
 import dev.insitu.protocol.ShardSecret;
 import dev.insitu.protocol.Shards;
 import dev.insitu.protocol.Statement;
@@ -129,6 +130,24 @@ class LinksTest {
 
     assertThat(coordinator.next()).isEqualTo(new Received("s1a", new Ping(1)));
     assertThat(site.received()).noneMatch(it -> it.from().equals("c0"));
+  }
+
+  @Test
+  void norDoNodesWithDifferentNumbersOfShares() throws Exception {
+    End coordinator = nodes.open("c0");
+    Topology old = nodes.topology;
+    Roster more = new Roster(old.roster().seats(), old.roster().shares() + 1);
+    nodes.topology = new Topology(old.sites(), old.teams(), old.beatMs(), more);
+    End site = nodes.open("s0a");
+    await(
+        () -> {
+          site.links().send("c0", new Ping(0));
+          coordinator.links().send("s0a", new Ping(0));
+          return site.links().distant().get(Count.CONNECTIONS) > 3
+              || !coordinator.received().isEmpty();
+        });
+
+    assertThat(coordinator.received()).isEmpty();
   }
 
   @Test
