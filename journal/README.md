@@ -129,6 +129,7 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [An alert got no revision once one of its sites had been removed](revision-after-a-removal.md)
 - [Matches that had waited for all sites expired under another site's gap](gap-of-a-rule-that-waits.md)
 - [A site's gap for lost events stood in for later gaps](gap-under-a-loss.md)
+- [`insitu send` refused a valid file](send-refuses-a-valid-file.md)
 - [An edited number of shares let matches go unseen](edited-shares.md)
 - [A coordinator that was behind with a rule called a matching key clear](key-asked-at-a-stale-coordinator.md)
 - [A start without the volumes undid changes of rules](stale-catalog-passed-on.md)
@@ -150,6 +151,7 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [A rule whose window was changed during a cut alerted a held window](marks-of-a-retuned-window.md)
 - [A flooding key left the pending list while its verdicts still waited](flood-that-left-the-pending-list.md)
 - [The pending list left out a busy key's later windows without saying so](busy-key-listed-in-part.md)
+- [One long key made the rest of the pending list unreachable](cursor-too-long.md)
 - [A key whose alerts came a few at a time was not listed as evaluating](slow-key-is-not-listed.md)
 - [A flooding key was not listed under a rule with a small claim](slow-pull-under-a-small-claim.md)
 - [Under a backlog, the pending list and the rules' status left out what was owed](listing-under-a-backlog.md)

@@ -144,7 +144,8 @@ public final class Nodes {
     if (response.statusCode() == 200) {
       return answer;
     }
-    if (response.statusCode() == 429) {
+    boolean tooLarge = response.statusCode() == 400 || response.statusCode() == 413;
+    if (response.statusCode() == 429 || tooLarge && answer.path("max_events").asInt() > 0) {
       throw new Overloaded(answer);
     }
     if (response.statusCode() >= 500) {

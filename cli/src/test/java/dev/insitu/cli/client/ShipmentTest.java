@@ -15,18 +15,18 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ShipmentTest {
   private final List<String> saved = new CopyOnWriteArrayList<>();
 
-  @Test
-  void aBatchThatIsTooCostlyIsSentInParts() throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {429, 400, 413})
+  void aBatchThatIsTooCostlyIsSentInParts(int refusal) throws Exception {
     HttpServer site =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    site.createContext("/", this::saveAtMostTwo);
+    site.createContext("/", exchange -> saveAtMostTwo(exchange, refusal));
     site.start();
     try {
       String url = "http://localhost:" + site.getAddress().getPort();
@@ -93,14 +93,14 @@ class ShipmentTest {
     }
   }
 
-  private void saveAtMostTwo(HttpExchange exchange) throws IOException {
+  private void saveAtMostTwo(HttpExchange exchange, int refusal) throws IOException {
     String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
     long count = body.lines().count() - 1;
     if (count <= 2) {
       saved.add(body);
     }
     String answer = count <= 2 ? "{\"site\":\"s0\",\"count\":" + count + "}" : "{\"max_events\":2}";
-    exchange.sendResponseHeaders(count <= 2 ? 200 : 429, 0);
+    exchange.sendResponseHeaders(count <= 2 ? 200 : refusal, 0);
     exchange.getResponseBody().write(answer.getBytes(UTF_8));
     exchange.close();
   }

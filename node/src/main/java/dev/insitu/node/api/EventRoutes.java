@@ -136,6 +136,9 @@ final class EventRoutes {
           Problem.badRequest(Objects.requireNonNull(bad.getMessage()))
               .with("line", bad.line())
               .with("reason", bad.reason());
+      if (bad.maxEvents() > 0) {
+        problem.with("max_events", bad.maxEvents());
+      }
       // What is bad now may have been saved before it grew too old, or before a rule summed it.
       return site.receiptFor(identity.orElseThrow(() -> problem))
           .thenApply(receipt -> answer(receipt.orElseThrow(() -> problem)));

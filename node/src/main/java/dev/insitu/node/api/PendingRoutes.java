@@ -9,6 +9,10 @@ import dev.insitu.node.http.Request;
 import dev.insitu.node.http.Route;
 import dev.insitu.protocol.PendingWindow;
 import dev.insitu.protocol.PendingWindow.Cursor;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.util.Base64;
 import java.util.Comparator;
 import java.util.List;
@@ -16,10 +20,15 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import java.util.zip.DeflaterInputStream;
+import java.util.zip.InflaterInputStream;
 
 /** Lists the windows that wait for unreachable sites or a long evaluation, a page at a time. */
 final class PendingRoutes {
   private static final int MAX_PAGE = 500;
+
+  /** More than the longest key has, with every byte escaped. */
+  private static final int MAX_CURSOR_BYTES = 32 << 10;
 
   private final CoordinatorApi coordinator;
   private final KeyQuestionPacer pacer;
@@ -87,17 +96,26 @@ final class PendingRoutes {
         });
   }
 
-  /** The key comes last, as only it may hold the separator. */
+  /**
+   * The key comes last, as only it may hold the separator. The text is compressed, since a key's
+   * escapes can make it six times as long as its parts, which no request's line has room for.
+   */
   private static String encode(Cursor cursor) {
     String text = cursor.endMs() + "/" + cursor.rule() + "/" + cursor.key();
-    return Base64.getUrlEncoder().withoutPadding().encodeToString(text.getBytes(UTF_8));
+    try (InputStream packed =
+        new DeflaterInputStream(new ByteArrayInputStream(text.getBytes(UTF_8)))) {
+      return Base64.getUrlEncoder().withoutPadding().encodeToString(packed.readAllBytes());
+    } catch (IOException impossible) {
+      throw new UncheckedIOException(impossible);
+    }
   }
 
   private static Cursor decode(String encoded) {
-    try {
-      String[] parts = new String(Base64.getUrlDecoder().decode(encoded), UTF_8).split("/", 3);
+    try (InputStream text =
+        new InflaterInputStream(new ByteArrayInputStream(Base64.getUrlDecoder().decode(encoded)))) {
+      String[] parts = new String(text.readNBytes(MAX_CURSOR_BYTES), UTF_8).split("/", 3);
       return new Cursor(parts[1], parts[2], Long.parseLong(parts[0]));
-    } catch (IllegalArgumentException | IndexOutOfBoundsException notOurs) {
+    } catch (IOException | IllegalArgumentException | IndexOutOfBoundsException notOurs) {
       throw Problem.badRequest("after must be the 'next' of an earlier page");
     }
   }

@@ -20,8 +20,8 @@ import java.util.List;
  */
 @SuppressWarnings("NullAway.Init") // Netty calls handlerAdded first.
 final class RequestDecoder extends HttpRequestDecoder {
-  /** Room for the longest key with every byte escaped, and a cursor that holds it. */
-  private static final int REQUEST_LINE_BYTES = 8192;
+  /** Room for a key of four full texts with every byte percent-encoded, or for any cursor. */
+  private static final int REQUEST_LINE_BYTES = 16 << 10;
 
   private static final int CHUNK_BYTES = 64 << 10;
   private static final int MOST_HEADERS = 64;

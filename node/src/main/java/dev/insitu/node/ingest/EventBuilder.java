@@ -106,13 +106,13 @@ final class EventBuilder {
       }
     }
     if (filledBytes > MAX_FILLED_BYTES) {
-      throw bad("the batch is too large with its NULL and DEFAULT values: send it in parts");
+      throw tooLarge("the batch is too large with its NULL and DEFAULT values: send it in parts");
     }
     if (eventBytes > MAX_EVENT_BYTES) {
       throw bad("the event is too large: its texts and outcomes may take 256 KiB together");
     }
     if (events.size() == MAX_EVENTS) {
-      throw bad("the batch is too large: send at most " + MAX_EVENTS + " events at a time");
+      throw tooLarge("the batch is too large: send at most " + MAX_EVENTS + " events at a time");
     }
     if (!timed) {
       setTime(intake.untimedMs() - intake.shiftMs());
@@ -132,7 +132,7 @@ final class EventBuilder {
         throw bad(complaint.get());
       }
     } catch (WorkBudget.Exceeded tooCostly) {
-      throw bad(
+      throw tooLarge(
           "the batch has too many negative values to test against the rules: send it in parts");
     }
   }
@@ -202,6 +202,10 @@ final class EventBuilder {
     }
     eventBytes += (long) OUTCOME_BYTES * outcomes.size();
     return new Value.Choice(List.copyOf(outcomes));
+  }
+
+  private BadBatch tooLarge(String reason) {
+    return new BadBatch(line, reason, events.size());
   }
 
   BadBatch bad(String reason) {

@@ -316,7 +316,8 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   public CompletableFuture<Receipt> save(Batch batch, String source) {
     byte[] encoded = BatchCodec.encode(batch);
     if (encoded.length > MAX_BATCH_BYTES) {
-      throw Problem.tooLarge("the batch is too large to save at once: send it in parts");
+      throw Problem.tooLarge("the batch is too large to save at once: send it in parts")
+          .with("max_events", batch.events().size() / 2);
     }
     CompletableFuture<Receipt> receipt =
         chassis.core().ask(() -> enqueue(batch, encoded, source)).thenCompose(Function.identity());

@@ -20,7 +20,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -185,6 +187,23 @@ class CoordinatorRoutesTest {
             """
             {"windows":[{"rule":"r","key":"+2","end":9,"at_least":0.5,"waiting_for":["s3"]}]}""");
     assertThat(client.get("/v1/pending?after=nonsense").status()).isEqualTo(400);
+  }
+
+  @Test
+  void aPageCanEndOnTheLongestKey() {
+    Random random = new Random(1);
+    String escapes =
+        random.ints(4 * 1_024, 0, 32).mapToObj("\\u%04x"::formatted).collect(Collectors.joining());
+    coordinator.windows.add(new PendingWindow("r", escapes, 1, 0.5, List.of("s3")));
+    coordinator.windows.add(new PendingWindow("r", "fraud", 2, 0.5, List.of("s3")));
+    String next = client.get("/v1/pending?limit=1").json().get("next").asText();
+
+    assertThat(client.get("/v1/pending?after=" + next).body()).contains("fraud");
+  }
+
+  @Test
+  void aKeyOfFourFullTextsCanBeAskedFor() {
+    assertThat(client.get("/v1/pending?key=" + "%D0%B6".repeat(2_048)).status()).isEqualTo(200);
   }
 
   @Test

@@ -55,6 +55,15 @@ class EventRoutesTest {
   }
 
   @Test
+  void aBatchWhoseSizeAloneIsWrongIsToldTheSizeOfItsParts() {
+    Answer refusal = post("caller,premium\n" + "+1,0.5\n".repeat(50_001));
+
+    assertThat(refusal.status()).isEqualTo(400);
+    assertThat(refusal.json().path("max_events").asInt()).isEqualTo(50_000);
+    assertThat(post("caller,premium\n+1,0.5\n+1,2\n").json().has("max_events")).isFalse();
+  }
+
+  @Test
   void aMemberThatIsBehindItsSiteRefusesNoBatchForGood() {
     String widened = "caller,premium,cell\n+1,0.5,7";
     site.behind = true;
