@@ -11,7 +11,7 @@ So a version with other tests, or a new rule, found none.
 ## Fix
 A rule now also reads the marks that other tests have left on the same stream and key, for the time before it came (`RecoveredEvents.inheritedMarks`). It weighs them in this order:
 
-1. If the owner or the log has the events of a mark, with the columns that the rule reads, the events decide.
+1. If the owner or the log provably has all the events of a mark, with the columns that the rule reads, the events decide.
 2. If the two texts prove that the rule reads all such events, or none, that decides (`Overlap`).
 3. Otherwise nobody can know. The mark then counts if its site has not been heard since the rule became live, because a late answer is better than a wrong one.
 
@@ -26,15 +26,37 @@ An independent tester broke it in three ways, on real processes. The first two a
 | An alert of another rule showed the first and last event of a mark, but not the one between. | A mark was taken as known if its ends were. | Evidence no longer stands for a mark. Nor do logged events if they are so many that some were left out, or events of which one lacks a column that the rule reads. |
 | A new rule with another `AT SITES` waited for an event that it rejects. | It is in another lane, and looked for the old rule's text and events only in its own. | It finds the lane that made the mark, and uses its text and the events that the owner holds there. |
 
+## A mark gives way only to a proof
+After that, a mark still counted as known if events were known at both of its ends. That alerted a held window in five more ways, all in the simulator.
+An independent tester found the first three, and a review the others.
+
+| how it showed | what was missing between the ends |
+| --- | --- |
+| A key's events were on disk. | The log gets only a sample of such a key. |
+| Two sites were cut off, and the one with a flood returned. | The log had a sample for both, which no longer looked like one. |
+| The edit also made the window longer. | The log had only the old window's events. |
+| A late event came between two cuts. | The log had only the events of the first cut. |
+| An event came behind a lost report. | It leaves a mark, but is in no state. |
+
+Now the events decide only in two cases, and otherwise the mark holds its windows.
+
+- **The owner has them all** (`RecoveredEvents.unseenOf`). The site has restated the key, nothing of the span was evicted or is on disk, and nothing has come out of turn.
+  Nor does a claim lie over the span, as a violation that was never pulled would.
+- **The log has them all** (`isLogged`). An owner that has them all logs each with a proof: how many there are of its instant, and how far back there is no other.
+  A reader follows these from the end of the mark to its beginning, so it notices any event that was left out or lost. The proofs lapse when the site closes a later beat,
+  and the owner withdraws them if a statement comes out of turn or trails the loss.
+
+Counting the events in the mark itself was no option. Events are marked again at each replay, and one inside a mark is not written at all.
+
 ## Test
 `SentEventHoldsItsWindowTest.soDoesOneWhoseWhereIsEditedDuringTheCut` and the two tests after it. The next one checks that no window is held without cause. `OverlapTest` has the proofs.
-The tests from `anEditedWhereTestsBothEventsOfOneInstant` to `aNewRuleAtOtherSitesWaitsOnlyForEventsThatItMayRead` are for the later fixes.
+The tests from `anEditedWhereTestsBothEventsOfOneInstant` to `aNewRuleAtOtherSitesWaitsOnlyForEventsThatItMayRead` are for the later fixes, and those with `anEditedWhere…Waits` in their names for the proofs.
 
 ## Cost
 In the third case a match can wait for a cut-off site whose sent event the new rule would reject. That case includes an event that a successor knows only as evidence, or only from the log of another lane. The digest in a mark is made differently, which is part of data format 7.
+A match also waits where the proof fails although the rule rejects every event: for a key on disk, a key with 1,024 logged events, or a site with a claim on the key.
+A logged event takes up to 15 bytes more, and is written again at each cut. That is data format 8 and link version 16.
 While a site is unheard, a rule whose windows reach back before its put scans a key's marks once for each evaluation.
 
 ## What is left
 A new rule with another `PARTITION BY` can't use the marks, which name only the old key. `soDoesANewRuleWithAnotherKey` shows that, and is expected to fail. And a mark of the third kind stops counting once its site has been heard with the rule in force, even if the event was not sent again.
-
-A mark does not count its events, so one whose ends are known is still taken as known. That is wrong for a key so large that its events were on disk, of which the log gets only a sample. `anEditedWhereWaitsForAnEventInsideAFloodOnDisk` shows that, and is expected to fail.

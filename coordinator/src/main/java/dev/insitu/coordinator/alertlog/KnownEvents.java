@@ -10,6 +10,7 @@ import dev.insitu.protocol.Shards;
 import dev.insitu.protocol.wire.CommandCodec;
 import dev.insitu.rules.KeyedHash;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
@@ -37,9 +38,11 @@ public final class KnownEvents {
     sites = loaded;
   }
 
+  /** Whether it has the event, and its proof too if it comes with one. */
   public boolean has(Command.Known known) {
-    return sites.contains(known.event().site())
-        && store.get(STATE, rowOf(known, encode(known))) != null;
+    byte[] stored = sites.contains(known.event().site()) ? store.get(STATE, rowOf(known)) : null;
+    return stored != null
+        && (known.proof().equals(Command.Known.Proof.NONE) || Arrays.equals(stored, encode(known)));
   }
 
   public Collection<Command.Known> of(int lane, String key) {
@@ -60,8 +63,7 @@ public final class KnownEvents {
     if (sites.add(site)) {
       batch.put(STATE, Rows.of(SITE_PREFIX + site), Rows.of(site));
     }
-    byte[] encoded = encode(known);
-    batch.put(STATE, rowOf(known, encoded), encoded);
+    batch.put(STATE, rowOf(known), encode(known));
   }
 
   /** Forgets the events of all other sites, which can report for themselves again. */
@@ -80,11 +82,12 @@ public final class KnownEvents {
     store.scan(STATE, prefix, endOf(prefix), (row, value) -> found.add(decode(value)));
   }
 
-  private static byte[] rowOf(Command.Known known, byte[] encoded) {
+  /** An event has one row, so a later proof replaces an earlier one. */
+  private static byte[] rowOf(Command.Known known) {
     return Rows.of(
         prefixOf(known.event().site(), known.lane(), known.key()),
         known.event().time(),
-        KeyedHash.shared(new String(encoded, ISO_8859_1)));
+        KeyedHash.shared(new String(encode(known.withoutProof()), ISO_8859_1)));
   }
 
   private static String prefixOf(String site) {

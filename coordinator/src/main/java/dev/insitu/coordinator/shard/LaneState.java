@@ -256,6 +256,7 @@ final class LaneState {
         from.site(),
         own,
         key == null ? from.sinceBeat() : Math.min(from.sinceBeat(), key.sinceBeat));
+    recovered.onStatements(context, from, own.get(0).key(), () -> peek(own.get(0).key()));
     if (from.kind() == ShardBatch.Kind.OUT_OF_TURN) {
       return;
     } else if (from.kind() != ShardBatch.Kind.LOADED) {

@@ -13,10 +13,12 @@ import dev.insitu.coordinator.state.Span;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Lane;
 import dev.insitu.protocol.LaneRule;
+import dev.insitu.protocol.Level;
 import dev.insitu.protocol.Overlap;
 import dev.insitu.protocol.Relevance;
 import dev.insitu.protocol.Shards;
 import dev.insitu.protocol.Statement;
+import dev.insitu.protocol.Steps;
 import dev.insitu.protocol.Time;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.KeyedHash;
@@ -37,6 +39,8 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,7 +66,7 @@ final class RecoveredEvents {
   }
 
   /** Its units are those of {@link PushedEvent#units}. */
-  private record Unlogged(AlertProposer.Ticket ticket, int units) {}
+  private record Unlogged(Command.Known known, AlertProposer.Ticket ticket, int units) {}
 
   /** The evidence at unheard sites in a key's alerts before an offset of the log. */
   private static final class Shown {
@@ -75,9 +79,16 @@ final class RecoveredEvents {
   private final ShardEnvironment environment;
   private final AlertLogStateMachine alertLog;
   private final Collection<LaneState> lanes;
+
+  /** By the event without its proof. */
   private final Map<Command.Known, Unlogged> unlogged = new LinkedHashMap<>();
+
   private final Map<Subject, Shown> shown = new HashMap<>();
   private final Map<Digests, Overlap> overlaps = new HashMap<>();
+
+  /** By site, the last beat in which statements came out of turn, or trailed its loss. */
+  private final Map<SiteId, Long> doubtedBeats = new HashMap<>();
+
   private long unloggedUnits;
 
   RecoveredEvents(ShardEnvironment environment, Collection<LaneState> lanes) {
@@ -88,6 +99,39 @@ final class RecoveredEvents {
 
   EventMarker newMarker(LaneState lane) {
     return new EventMarker(lane, environment);
+  }
+
+  /**
+   * Statements that come out of turn are in no state. Those that trail a site's loss are in no
+   * proof, and close no beat that would tell a successor so. The key's proofs are then withdrawn.
+   */
+  void onStatements(
+      EvaluationContext context, ShardBatch.Statements from, String key, Supplier<KeyState> state) {
+    SiteId site = from.site();
+    boolean trails =
+        (from.kind() == ShardBatch.Kind.NEWS || from.kind() == ShardBatch.Kind.ANSWERS)
+            && !context.hears(site)
+            && context.positionOf(site).closedBeat() <= lostBeatOf(site, context);
+    if (from.kind() != ShardBatch.Kind.OUT_OF_TURN && !trails) {
+      return;
+    }
+    long beat = context.nowMs() / context.beatMs();
+    doubtedBeats.put(site, beat);
+    if (!context.hears(site)) {
+      int lane = context.lane().id();
+      Stream<Command.Known> proposed =
+          state.get().eventsOf(Set.of(site), Span.from(Time.MIN_TIME)).stream()
+              .map(pushed -> new Command.Known(lane, key, pushed.event(), pushed.columns()))
+              .filter(unlogged::containsKey);
+      Stream.concat(alertLog.knownEvents().of(lane, key).stream(), proposed)
+          .filter(known -> known.event().site().equals(site.name()))
+          .findFirst()
+          .ifPresent(known -> propose(known.with(Command.Known.Proof.withdrawingUntil(beat))));
+    }
+  }
+
+  private static long lostBeatOf(SiteId site, EvaluationContext context) {
+    return context.positionOf(site).changedMs() / context.beatMs();
   }
 
   /** The marks of unheard sites on the key that meet a span, whether or not they are logged yet. */
@@ -168,8 +212,9 @@ final class RecoveredEvents {
   }
 
   /**
-   * What is left of a key's inherited marks with one digest, where their events can be tested. An
-   * alert's evidence can't stand for a mark, because it is only a choice of the events.
+   * What is left of a key's inherited marks with one digest, where their events can be tested. A
+   * mark gives way only to events that are proved to be all of its own. An alert's evidence never
+   * is, because it is only a choice of the events.
    */
   private List<Command.Mark> afterTesting(
       List<Command.Mark> inherited,
@@ -178,51 +223,133 @@ final class RecoveredEvents {
       Supplier<KeyState> state,
       Span span) {
     String key = inherited.get(0).key();
-    long gapMs = rule.relevance().gapMs();
-    Span around = new Span(span.firstMs() - gapMs, span.lastMs() + gapMs);
-    LaneState other = otherLaneReading(inherited.get(0).relevance().digest(), context.lane());
+    long digest = inherited.get(0).relevance().digest();
+    LaneState other = otherLaneReading(digest, context.lane());
     KeyState sentTo = other == null ? state.get() : other.peek(key);
-    if (other != null && sentTo.isPaged()) {
-      return inherited;
-    }
-    List<PushedEvent> known = new ArrayList<>(sentTo.eventsOf(context.unheard(), around));
+    List<LaneRule> members = (other == null ? context.lane() : other.lane()).members();
+    List<LaneRule> readers =
+        members.stream().filter(member -> member.relevance().digest() == digest).toList();
+    List<PushedEvent> held = sentTo.isPaged() ? List.of() : sentTo.eventsOf(context.unheard(), span);
+    Collection<Command.Known> logged =
+        other == null ? alertLog.knownEvents().of(context.lane().id(), key) : List.of();
     // An evaluation tests the events of its own lane's state, but may miss any of the others.
-    int evaluated = other == null ? known.size() : 0;
-    if (other == null) {
-      known.addAll(logged(context, key));
-    }
-    if (known.size() - evaluated >= MOST_RECORDED) {
-      // They are too many to test here, and the log may have left some out.
-      known.subList(evaluated, known.size()).clear();
-    }
-    Map<String, NavigableMap<Long, Boolean>> testable = new HashMap<>();
+    List<PushedEvent> untested = other == null ? atUnheardSites(logged, context) : held;
+    boolean tooMany = untested.size() >= MOST_RECORDED;
     List<Command.Mark> read = new ArrayList<>();
-    for (int i = 0; i < known.size(); i++) {
-      PushedEvent pushed = known.get(i);
-      String site = pushed.site().name();
+    for (PushedEvent pushed : tooMany ? List.<PushedEvent>of() : untested) {
       long timeMs = pushed.timeMs();
-      boolean hasColumns = pushed.columns().covers(rule.columns());
-      testable
-          .computeIfAbsent(site, unused -> new TreeMap<>())
-          .merge(timeMs, hasColumns, Boolean::logicalAnd);
-      if (i >= evaluated
-          && hasColumns
+      if (pushed.columns().covers(rule.columns())
           && span.contains(new Span(timeMs, timeMs))
           && rule.evaluator().isRelevant(pushed.event())) {
-        read.add(new Command.Mark(rule.relevance(), key, site, timeMs, timeMs));
+        read.add(new Command.Mark(rule.relevance(), key, pushed.site().name(), timeMs, timeMs));
       }
     }
     List<Command.Mark> left = new ArrayList<>(Command.Mark.joined(read));
-    inherited.stream()
-        .filter(mark -> !isMadeOf(mark, testable.get(mark.site()), span))
-        .forEach(left::add);
+    for (Command.Mark mark : inherited) {
+      SiteId site = Objects.requireNonNull(environment.sites().named(mark.site()));
+      // Of a mark for longer windows only an end is left, which stands for the events before it.
+      boolean isEnd = mark.relevance().gapMs() > rule.relevance().gapMs();
+      Span part = span.within(isEnd ? Time.MIN_TIME : mark.firstMs(), mark.lastMs());
+      Steps unseen = unseenOf(site, context, sentTo, readers.isEmpty() ? members : readers);
+      boolean isHeld =
+          (other == null || !tooMany)
+              && unseen.highest(part.firstMs(), part.lastMs()) == Level.NONE
+              && fits(mark, part, held, rule);
+      if (!isHeld && (tooMany || !isLogged(site, part, logged, context, rule))) {
+        left.add(mark);
+      }
+    }
     return left;
   }
 
-  /** The key's events at unheard sites that an owner has written to the log. */
-  private List<PushedEvent> logged(EvaluationContext context, String key) {
+  /**
+   * Is {@link Level#NONE} wherever the state lists every event that the site has sent, or has named
+   * as a violation of one of these rules. A violation lies under a claim until it is pulled.
+   */
+  private Steps unseenOf(
+      SiteId site, EvaluationContext context, KeyState state, List<LaneRule> rules) {
+    if (state.isPaged()
+        || context.lacksReports(site, state.key)
+        || context.positionOf(site).closedBeat()
+            <= doubtedBeats.getOrDefault(site, Long.MIN_VALUE)) {
+      return Steps.UNLIMITED;
+    }
+    for (KeyState.Party party : state.parties()) {
+      if (party.site.equals(site)) {
+        Steps unseen = Steps.NONE;
+        for (LaneRule rule : rules) {
+          unseen = unseen.max(party.terms().of(rule.id()).ceiling(Steps.NONE));
+        }
+        return party.isMissing(Time.MIN_TIME)
+            ? unseen.set(Time.MIN_TIME, party.knownFromMs(), Level.UNLIMITED)
+            : unseen;
+      }
+    }
+    return Steps.UNLIMITED;
+  }
+
+  /** Whether the events in a part of a mark have the rule's columns, and include the mark's ends. */
+  private static boolean fits(Command.Mark mark, Span part, List<PushedEvent> held, LaneRule rule) {
+    List<PushedEvent> own =
+        PushedEvent.between(held, part.firstMs(), part.lastMs()).stream()
+            .filter(pushed -> pushed.site().name().equals(mark.site()))
+            .toList();
+    return own.stream().allMatch(pushed -> pushed.columns().covers(rule.columns()))
+        && LongStream.of(mark.firstMs(), mark.lastMs())
+            .filter(endMs -> part.contains(new Span(endMs, endMs)))
+            .filter(endMs -> !SentMarks.isEdgeOfPeriod(endMs))
+            .noneMatch(endMs -> PushedEvent.between(own, endMs, endMs).isEmpty());
+  }
+
+  /**
+   * Whether the log has all that the site has sent in a span, with the rule's columns. The proof of
+   * each event leads to the one before it.
+   */
+  private boolean isLogged(
+      SiteId site,
+      Span span,
+      Collection<Command.Known> logged,
+      EvaluationContext context,
+      LaneRule rule) {
+    long heardBeat =
+        logged.stream()
+            .filter(known -> known.event().site().equals(site.name()) && known.proof().count() > 0)
+            .mapToLong(known -> known.proof().lostBeat())
+            .reduce(
+                Math.max(alertLog.heardBeat(site.name()), context.positionOf(site).closedBeat()),
+                Math::max);
+    NavigableMap<Long, List<Command.Known>> byTime =
+        logged.stream()
+            .filter(known -> known.event().site().equals(site.name()))
+            .collect(
+                Collectors.groupingBy(
+                    known -> known.event().time(), TreeMap::new, Collectors.toList()));
+    for (Long timeMs = byTime.ceilingKey(span.lastMs()); timeMs != null; ) {
+      List<Command.Known> current =
+          byTime.getOrDefault(timeMs, List.of()).stream()
+              .filter(known -> known.proof().count() > 0 && known.proof().lostBeat() >= heardBeat)
+              .toList();
+      if (current.isEmpty()) {
+        return false;
+      }
+      Command.Known.Proof proof = current.get(0).proof();
+      if (current.size() != proof.count()
+          || proof.fromMs() > timeMs
+          || !current.stream()
+              .allMatch(it -> it.proof().equals(proof) && it.columns().covers(rule.columns()))) {
+        return false;
+      } else if (proof.fromMs() <= span.firstMs()) {
+        return true;
+      }
+      timeMs = proof.fromMs() - 1;
+    }
+    return false;
+  }
+
+  private List<PushedEvent> atUnheardSites(
+      Collection<Command.Known> logged, EvaluationContext context) {
     List<PushedEvent> events = new ArrayList<>();
-    for (Command.Known known : alertLog.knownEvents().of(context.lane().id(), key)) {
+    for (Command.Known known : logged) {
       SiteId site = unheardSiteOf(known.event(), context);
       if (site != null) {
         events.add(
@@ -231,28 +358,6 @@ final class RecoveredEvents {
       }
     }
     return events;
-  }
-
-  /**
-   * Whether these are the events of a mark in a span. They then tell more than the mark does.
-   *
-   * @param times for each instant with known events, whether they all have the rule's columns
-   */
-  private static boolean isMadeOf(
-      Command.Mark mark, @Nullable NavigableMap<Long, Boolean> times, Span span) {
-    if (times == null) {
-      return false;
-    }
-    Command.Mark part = mark.within(span.firstMs(), span.lastMs());
-    for (long endMs : new long[] {part.firstMs(), part.lastMs()}) {
-      boolean isEvent =
-          (endMs == mark.firstMs() || endMs == mark.lastMs()) && !SentMarks.isEdgeOfPeriod(endMs);
-      long reachMs = isEvent ? 0 : mark.relevance().gapMs();
-      if (!times.subMap(endMs - reachMs, true, endMs + reachMs, true).containsValue(true)) {
-        return false;
-      }
-    }
-    return !times.subMap(part.firstMs(), true, part.lastMs(), true).containsValue(false);
   }
 
   /** What the marks with one digest prove to a rule with a window of this length. */
@@ -330,18 +435,66 @@ final class RecoveredEvents {
   /** Sees that the log has the key's events at unheard sites in a span. */
   void record(EvaluationContext context, KeyState state, Span span) {
     Map<SiteId, Long> lastGrainMs = new HashMap<>();
+    Map<SiteId, Map<Long, Command.Known.Proof>> proofs = new HashMap<>();
     int count = 0;
-    for (PushedEvent pushed : state.eventsOf(context.unheard(), span)) {
+    List<PushedEvent> events = state.eventsOf(context.unheard(), span);
+    for (PushedEvent pushed : events) {
       Long grainMs = Time.floor(pushed.timeMs());
       if (++count <= MOST_RECORDED || !grainMs.equals(lastGrainMs.put(pushed.site(), grainMs))) {
+        // A flood is never tested in the log, and so needs no proof.
+        Command.Known.Proof proof =
+            events.size() >= MOST_RECORDED
+                ? Command.Known.Proof.NONE
+                : proofs
+                    .computeIfAbsent(pushed.site(), site -> proofsOf(site, context, state, span))
+                    .getOrDefault(pushed.timeMs(), Command.Known.Proof.NONE);
         Command.Known known =
-            new Command.Known(context.lane().id(), state.key, pushed.event(), pushed.columns());
-        if (!unlogged.containsKey(known) && !alertLog.knownEvents().has(known)) {
-          unlogged.put(known, new Unlogged(environment.proposer().propose(known), pushed.units()));
-          unloggedUnits += pushed.units();
+            new Command.Known(
+                context.lane().id(), state.key, pushed.event(), pushed.columns(), proof);
+        if (!unlogged.containsKey(known.withoutProof())) {
+          propose(known);
         }
       }
     }
+  }
+
+  private void propose(Command.Known known) {
+    if (!alertLog.knownEvents().has(known)) {
+      int units = PushedEvent.unitsOf(known.event().values());
+      Unlogged sent = new Unlogged(known, environment.proposer().propose(known), units);
+      unloggedUnits += unlogged.put(known.withoutProof(), sent) == null ? units : 0;
+    }
+  }
+
+  /** By the instants of the site's events in a span. They do not depend on where that begins. */
+  private Map<Long, Command.Known.Proof> proofsOf(
+      SiteId site, EvaluationContext context, KeyState state, Span span) {
+    Steps unseen = unseenOf(site, context, state, context.lane().members());
+    if (unseen.equals(Steps.UNLIMITED)) {
+      return Map.of();
+    }
+    long fromMs = Time.MIN_TIME;
+    NavigableMap<Long, Set<List<?>>> byTime = new TreeMap<>();
+    for (PushedEvent pushed : state.eventsOf(Set.of(site), new Span(fromMs, span.lastMs()))) {
+      if (pushed.timeMs() < span.firstMs()) {
+        fromMs = pushed.timeMs() + 1;
+      } else {
+        byTime
+            .computeIfAbsent(pushed.timeMs(), unused -> new HashSet<>())
+            .add(List.of(pushed.event(), pushed.columns()));
+      }
+    }
+    long lostBeat = lostBeatOf(site, context);
+    Map<Long, Command.Known.Proof> proofs = new HashMap<>();
+    for (Map.Entry<Long, Set<List<?>>> instant : byTime.entrySet()) {
+      long timeMs = instant.getKey();
+      if (unseen.at(timeMs) == Level.NONE) {
+        fromMs = Math.max(fromMs, unseen.start(unseen.stepAt(timeMs)));
+        proofs.put(timeMs, new Command.Known.Proof(fromMs, instant.getValue().size(), lostBeat));
+      }
+      fromMs = timeMs + 1;
+    }
+    return proofs;
   }
 
   int unlogged() {
@@ -356,13 +509,15 @@ final class RecoveredEvents {
   /** Proposes again what did not reach the log, as long as its site is unheard. */
   void retry(Set<String> unheard) {
     unlogged
-        .keySet()
+        .values()
         .removeIf(
-            known -> !unheard.contains(known.event().site()) || alertLog.knownEvents().has(known));
+            sent ->
+                !unheard.contains(sent.known().event().site())
+                    || alertLog.knownEvents().has(sent.known()));
     unlogged.replaceAll(
-        (known, last) ->
+        (unused, last) ->
             last.ticket().isDone()
-                ? new Unlogged(environment.proposer().propose(known), last.units())
+                ? new Unlogged(last.known(), environment.proposer().propose(last.known()), last.units())
                 : last);
     unloggedUnits = unlogged.values().stream().mapToLong(Unlogged::units).sum();
   }

@@ -7,6 +7,7 @@ import dev.insitu.protocol.Command;
 import dev.insitu.protocol.KeyStatus;
 import dev.insitu.protocol.Plan;
 import dev.insitu.protocol.wire.CommandCodec;
+import dev.insitu.protocol.Time;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Value;
 import dev.insitu.site.Batch;
@@ -344,15 +345,89 @@ class SentEventHoldsItsWindowTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The log gets a sample of a key that is on disk, which passes for the whole mark.",
-      withExceptions = AssertionError.class)
   void anEditedWhereWaitsForAnEventInsideAFloodOnDisk() {
     String rule = timedRule("busy", "", "duration >= 600").replace(">= 1 ", ">= 900 ");
     Stage stage =
         new Stage(TIMED_STREAM + rule + ";", 1, Plan.CENTRAL, world -> world.eventsOfOneKey = 200);
     sendCalls(stage, 1, IntStream.range(0, 600).map(i -> i == 301 ? 900 : 700).toArray());
     cutBeforeATakeover(stage);
+    put(stage, timedRule("busy", "", "duration >= 800"));
+
+    assertMatch(stage, 900, true);
+  }
+
+  /** The log takes only a sample of two sites' calls, and then the site with the flood returns. */
+  @Test
+  void anEditedWhereWaitsForAnEventThatAnotherSitesFloodKeptFromTheLog() {
+    Stage stage = timedStage(timedRule("busy", "", "duration >= 600").replace(">= 1 ", ">= 900 "));
+    long grainMs = Time.floor(stage.active().nowMs() - 10_000);
+    for (int i = 0; i < 1_100; i++) {
+      timedCall(stage, "s2", grainMs - 5_000 + i, 700, 0.5);
+    }
+    timedCall(stage, "s0", grainMs + 1, 700, 0.5);
+    timedCall(stage, "s0", grainMs + 1_000, 900, 0.5);
+    timedCall(stage, "s0", grainMs + 5_000, 700, 0.5);
+    stage.pass(3_000);
+    stage.cut("s2");
+    cutBeforeATakeover(stage);
+    stage.heal("s2");
+    stage.pass(10_000);
+    put(stage, timedRule("busy", "", "duration >= 800"));
+
+    assertMatch(stage, 900, true);
+  }
+
+  /** The log takes only the last of the three calls, as the old window holds no more. */
+  @Test
+  void anEditedWhereWithALongerWindowWaitsForAnEventThatWasTooOldForTheLog() {
+    Stage stage = timedStage(timedRule("busy", "", "duration >= 600"));
+    long nowMs = stage.active().nowMs();
+    timedCall(stage, "s0", nowMs - 655_000, 700, 0.5);
+    timedCall(stage, "s0", nowMs - 615_000, 900, 0.5);
+    timedCall(stage, "s0", nowMs - 593_000, 700, 0.5);
+    stage.pass(3_000);
+    cutBeforeATakeover(stage);
+    put(stage, timedRule("busy", "", "duration >= 800").replace("10 MINUTES", "11 MINUTES"));
+
+    assertMatch(stage, 900, true);
+  }
+
+  /** What the log has from the first cut was complete then. */
+  @Test
+  void anEditedWhereWaitsForALateEventThatCameBetweenTwoCuts() {
+    Stage stage = timedStage(timedRule("busy", "", "duration >= 600").replace(">= 1 ", ">= 9 "));
+    long betweenMs = stage.active().nowMs() - 1_500;
+    sendCalls(stage, 1_000, 700, 700);
+    stage.cut("s0");
+    stage.pass(5_000);
+    timedCall(stage, "s0", betweenMs, 900, 0.5);
+    stage.heal("s0");
+    stage.pass(2_500);
+    loseWithAllCoordinators(stage, "s0");
+    put(stage, timedRule("busy", "", "duration >= 800"));
+
+    assertMatch(stage, 900, true);
+  }
+
+  /** The owner has the first call and the last, and only a mark of the one between them. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anEditedWhereWaitsForAnEventThatCameBehindALostReport(boolean takeover) {
+    Stage stage = timedStage(timedRule("busy", "", "duration >= 600").replace(">= 1 ", ">= 9 "));
+    long betweenMs = stage.active().nowMs() - 1_500;
+    sendCalls(stage, 1_000, 700, 700);
+    stage.pass(200);
+    stage.cut("s0");
+    stage.pass(500);
+    stage.world.topology.teams().forEach(team -> stage.world.fabric.heal("s0", team.name()));
+    timedCall(stage, "s0", betweenMs, 900, 0.5);
+    stage.pass(600);
+    stage.world.topology.teams().forEach(team -> stage.world.fabric.cut("s0", team.name()));
+    stage.pass(3_000);
+    if (takeover) {
+      stage.restartCoordinators();
+      stage.pass(10_000);
+    }
     put(stage, timedRule("busy", "", "duration >= 800"));
 
     assertMatch(stage, 900, true);

@@ -9,6 +9,7 @@ import dev.insitu.protocol.Plan;
 import dev.insitu.protocol.Relevance;
 import dev.insitu.protocol.SiteList;
 import dev.insitu.protocol.Topology;
+import dev.insitu.protocol.Projection;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Value;
 import java.util.ArrayList;
@@ -210,6 +211,11 @@ public final class CommandCodec {
         out.writeKey(known.key());
         event(known.event(), new Value.Text(known.key()));
         Plain.writeProjection(out, known.columns());
+        out.writeVarLong(known.proof().count());
+        if (known.proof().count() > 0) {
+          out.writeSignedLong(known.event().time() - known.proof().fromMs());
+          out.writeSignedLong(known.proof().lostBeat());
+        }
       } else if (command instanceof Command.Sent sent) {
         out.writeByte(SENT);
         out.writeSignedLong(sent.beat());
@@ -470,7 +476,14 @@ public final class CommandCodec {
     private Command.Known known() {
       int lane = in.readVarInt();
       String key = in.readKey();
-      return new Command.Known(lane, key, event(new Value.Text(key)), Plain.readProjection(in));
+      Event event = event(new Value.Text(key));
+      Projection columns = Plain.readProjection(in);
+      int count = in.readVarInt();
+      Command.Known.Proof proof =
+          count <= 0
+              ? Command.Known.Proof.NONE
+              : new Command.Known.Proof(event.time() - in.readSignedLong(), count, in.readSignedLong());
+      return new Command.Known(lane, key, event, columns, proof);
     }
 
     private Command.Mark mark() {
