@@ -48,15 +48,38 @@ Now the events decide only in two cases, and otherwise the mark holds its window
 
 Counting the events in the mark itself was no option. Events are marked again at each replay, and one inside a mark is not written at all.
 
+## A rule with another key
+Marks name only the key that an event was sent under, so a new rule with another `PARTITION BY` found none, and alerted the window. An independent tester showed that.
+A review found two relatives, in which the rule came before the cut and the site had no reason to send the event again: the rule was at other sites, or the key had over 4,096 events, of which only some were tested.
+
+When a rule with new tests or a new key comes, every shard now tests the earlier events of the same stream for it, and marks those that it reads under its own key (`EarlierEventMarker`).
+It takes them from all its lanes, from the events that the log has of lost sites, and, while a site is unheard, from the evidence of alerts. The marks reach the owner of the new key through the log.
+The rule stays `preparing` until the coordinator that activates it has finished, within the usual 60 s. Its teammates do the same work at the same time, but are not waited for.
+
 ## Test
 `SentEventHoldsItsWindowTest.soDoesOneWhoseWhereIsEditedDuringTheCut` and the two tests after it. The next one checks that no window is held without cause. `OverlapTest` has the proofs.
 The tests from `anEditedWhereTestsBothEventsOfOneInstant` to `aNewRuleAtOtherSitesWaitsOnlyForEventsThatItMayRead` are for the later fixes, and those with `anEditedWhere…Waits` in their names for the proofs.
+`aNewRuleWithAnotherKeyWaitsJustForTheSentEventsOfThatKey` and `aRuleThatCameBeforeTheCutWaitsForAnEventThatWasNotSentAgain` are for the earlier events.
 
 ## Cost
 In the third case a match can wait for a cut-off site whose sent event the new rule would reject. That case includes an event that a successor knows only as evidence, or only from the log of another lane. The digest in a mark is made differently, which is part of data format 7.
 A match also waits where the proof fails although the rule rejects every event: for a key on disk, a key with 1,024 logged events, or a site with a claim on the key.
 A logged event takes up to 15 bytes more, and is written again at each cut. That is data format 8 and link version 16.
 While a site is unheard, a rule whose windows reach back before its put scans a key's marks once for each evaluation.
+A rule with new tests or a new key costs one pass over the events that the owners hold, and a mark for each that it reads. The pass is made again after a takeover within its first window.
 
 ## What is left
-A new rule with another `PARTITION BY` can't use the marks, which name only the old key. `soDoesANewRuleWithAnotherKey` shows that, and is expected to fail. And a mark of the third kind stops counting once its site has been heard with the rule in force, even if the event was not sent again.
+**An event whose value for the new key is nowhere.** If the owner was lost together with the site, before the rule came, and no alert shows the event, only its mark is left.
+`soDoesANewRuleWithAnotherKey` shows that, and is expected to fail. The same goes for an event that was sent without that column.
+
+Take two runs that differ only in that value. In one it is the key of a match at the other sites, and in the other it is not. The log and all living nodes are the same in both, so they do the same in both.
+Promise 2 demands the alert in the second run, so it goes out in the first too, with the site `unheard`, and is revised. These ways round that were weighed, and not built:
+
+| option | why not |
+| --- | --- |
+| Let any mark of the stream hold all keys of the new rule | A busy site always has one. The rule would raise no alert for a whole window, against promise 2. |
+| Log every sent event, or mark it under each of its columns | Every cluster would pay for it with each event, several times what marks cost now. A key can be any expression, and most events are sent without the other columns. |
+
+**An event that can't be tested, at a site that has been heard with the rule in force.** It came without a column that the rule reads, was only named as a violation, was evicted, or is one of more than 65,536 of its key.
+Its mark of the third kind stops counting. The site has then tested the event itself, and either rejected it or kept it under its ceiling, as it does any event that was never sent.
+To let the mark count would hold, at any cut in the rule's first window, each key that the site had sent for some other rule.

@@ -297,15 +297,16 @@ public sealed interface Command {
   }
 
   /** An event of an unreachable site that keeps some of a key's windows pending. */
-  record Known(int lane, String key, Event event, Projection columns, Proof proof) implements Command {
+  record Known(int lane, String key, Event event, Projection columns, Proof proof)
+      implements Command {
     /**
      * What an owner knew of the site's other events of the key. A reader can then tell whether the
      * log has all that were sent in a span.
      *
      * @param fromMs the site had sent none that happened from this instant until before the event
      * @param count how many different ones it had sent of the event's own instant
-     * @param lostBeat the beat in which it became unheard. If it closes a later one, or another
-     *     of these proofs has a later one, it may have sent more.
+     * @param lostBeat the beat in which it became unheard. If it closes a later one, or another of
+     *     these proofs has a later one, it may have sent more.
      */
     public record Proof(long fromMs, int count, long lostBeat) {
       public static final Proof NONE = new Proof(0, 0, 0);

@@ -9,10 +9,12 @@ import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Shards;
 import dev.insitu.protocol.wire.CommandCodec;
 import dev.insitu.rules.KeyedHash;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
 
@@ -23,6 +25,37 @@ import java.util.concurrent.ConcurrentSkipListSet;
 public final class KnownEvents {
   /** A row with this and its name marks each site that has events. */
   private static final String SITE_PREFIX = "known site/";
+
+  /** Reads the events of one shard, a few at a time. */
+  public final class Cursor {
+    private final Queue<byte[]> prefixes = new ArrayDeque<>();
+    private byte[] from = {};
+
+    public boolean isDone() {
+      return prefixes.isEmpty();
+    }
+
+    /** It may find none although it is not done. */
+    public List<Command.Known> next(int most) {
+      List<Command.Known> found = new ArrayList<>();
+      byte[] prefix = prefixes.peek();
+      if (prefix != null) {
+        store.scan(
+            STATE,
+            from.length == 0 ? prefix : from,
+            endOf(prefix),
+            (row, value) -> {
+              from = Arrays.copyOf(row, row.length + 1);
+              return found.add(decode(value)) && found.size() < most;
+            });
+        if (found.size() < most) {
+          prefixes.remove();
+          from = new byte[0];
+        }
+      }
+      return found;
+    }
+  }
 
   private final KeyValueStore store;
   private volatile Set<String> sites = new ConcurrentSkipListSet<>();
@@ -49,6 +82,12 @@ public final class KnownEvents {
     List<Command.Known> found = new ArrayList<>(0);
     sites.forEach(site -> read(prefixOf(site, lane, key), found));
     return found;
+  }
+
+  public Cursor ofShard(int shard) {
+    Cursor cursor = new Cursor();
+    sites.forEach(site -> cursor.prefixes.add(Rows.of(prefixOf(site, shard))));
+    return cursor;
   }
 
   /** They may not fit the heap, so this is only for checks. */

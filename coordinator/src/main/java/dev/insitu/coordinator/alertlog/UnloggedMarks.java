@@ -106,6 +106,10 @@ public final class UnloggedMarks {
         .reduce(Long.MAX_VALUE, Math::min);
   }
 
+  public synchronized int queued() {
+    return count;
+  }
+
   public synchronized boolean areMany() {
     return count >= MANY;
   }

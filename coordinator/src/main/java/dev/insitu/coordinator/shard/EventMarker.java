@@ -38,10 +38,10 @@ final class EventMarker {
   private static final long UNITS_PER_EVENT = 50;
 
   /** A new rule has about so many of a key's earlier events tested, at most. */
-  private static final int MOST_HELD = 4_096;
+  static final int MOST_HELD = 4_096;
 
   /** A site whose clock is lost takes events that are a day ahead. Only a liar's are later. */
-  private static final long FARTHEST_AHEAD_MS = 25 * 3_600_000;
+  static final long FARTHEST_AHEAD_MS = 25 * 3_600_000;
 
   /** Some events of one key at one site, which are to be tested for one relevance. */
   private static final class Task {
@@ -166,7 +166,12 @@ final class EventMarker {
     LaneRule rule = mayCount(timeMs) ? lane.lane().member(raise.rule()) : null;
     if (rule != null) {
       Mark mark =
-          new Mark(markedAs(rule.relevance(), timeMs), raise.key(), site.name(), timeMs, timeMs);
+          new Mark(
+              markedAs(rule.relevance(), timeMs, lane.context().nowMs()),
+              raise.key(),
+              site.name(),
+              timeMs,
+              timeMs);
       handOn(raise.key(), List.of(mark), sinceBeat);
     }
   }
@@ -235,7 +240,7 @@ final class EventMarker {
       if (rule == null || !mayCount(timeMs)) {
         continue;
       }
-      Relevance own = markedAs(task.relevance(), timeMs);
+      Relevance own = markedAs(task.relevance(), timeMs, lane.context().nowMs());
       if (looked == null || !looked.contains(new Span(timeMs, timeMs)) || !own.equals(relevance)) {
         relevance = own;
         looked = new Span(timeMs - Time.COARSE_GRAIN_MS, timeMs + Time.COARSE_GRAIN_MS);
@@ -256,8 +261,8 @@ final class EventMarker {
    * A version that is put later answers only for windows that end later still. If such a window
    * meets a mark of past events, it therefore holds the last of them, however short it is.
    */
-  private Relevance markedAs(Relevance relevance, long timeMs) {
-    boolean ahead = timeMs > lane.context().nowMs() + Time.CLOCK_TOLERANCE_MS;
+  static Relevance markedAs(Relevance relevance, long timeMs, long nowMs) {
+    boolean ahead = timeMs > nowMs + Time.CLOCK_TOLERANCE_MS;
     return ahead ? relevance.ahead() : relevance;
   }
 

@@ -229,7 +229,8 @@ final class RecoveredEvents {
     List<LaneRule> members = (other == null ? context.lane() : other.lane()).members();
     List<LaneRule> readers =
         members.stream().filter(member -> member.relevance().digest() == digest).toList();
-    List<PushedEvent> held = sentTo.isPaged() ? List.of() : sentTo.eventsOf(context.unheard(), span);
+    List<PushedEvent> held =
+        sentTo.isPaged() ? List.of() : sentTo.eventsOf(context.unheard(), span);
     Collection<Command.Known> logged =
         other == null ? alertLog.knownEvents().of(context.lane().id(), key) : List.of();
     // An evaluation tests the events of its own lane's state, but may miss any of the others.
@@ -288,7 +289,9 @@ final class RecoveredEvents {
     return Steps.UNLIMITED;
   }
 
-  /** Whether the events in a part of a mark have the rule's columns, and include the mark's ends. */
+  /**
+   * Whether the events in a part of a mark have the rule's columns, and include the mark's ends.
+   */
   private static boolean fits(Command.Mark mark, Span part, List<PushedEvent> held, LaneRule rule) {
     List<PushedEvent> own =
         PushedEvent.between(held, part.firstMs(), part.lastMs()).stream()
@@ -517,7 +520,8 @@ final class RecoveredEvents {
     unlogged.replaceAll(
         (unused, last) ->
             last.ticket().isDone()
-                ? new Unlogged(last.known(), environment.proposer().propose(last.known()), last.units())
+                ? new Unlogged(
+                    last.known(), environment.proposer().propose(last.known()), last.units())
                 : last);
     unloggedUnits = unlogged.values().stream().mapToLong(Unlogged::units).sum();
   }

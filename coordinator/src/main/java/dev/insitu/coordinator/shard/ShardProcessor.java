@@ -63,6 +63,7 @@ final class ShardProcessor {
   private final OwedReplay owedReplay = new OwedReplay(lanes.values());
   private final RecoveredEvents recovered;
   private final KnownEventScan knownScan;
+  private final EarlierEventMarker earlier;
   private final ListedWindows listed;
   private final ListedKeyScan listedScan;
   private final Revisions revisions;
@@ -98,6 +99,7 @@ final class ShardProcessor {
     this.recovered = new RecoveredEvents(environment, lanes.values());
     this.revisions = new Revisions(id, lanes.values(), environment, mailbox);
     this.knownScan = new KnownEventScan(id, lanes.values(), environment.alertLog().marks(), start);
+    this.earlier = new EarlierEventMarker(id, lanes, environment);
     this.listed = new ListedWindows(id, environment);
     this.listedScan = new ListedKeyScan(lanes.values(), listed, coverage);
     this.queries =
@@ -150,7 +152,11 @@ final class ShardProcessor {
     if (returned) {
       coverage.forgetPartialLookups();
     }
+    boolean wasLoading = coverage.isLoading();
     coverage.setLoading(Shards.contains(batch.sites().loading(), id));
+    if (wasLoading && !coverage.isLoading()) {
+      earlier.onLoaded();
+    }
     replayed = !Shards.contains(batch.sites().replaying(), id);
     progress.onOpened(rescans.sinceBeat());
     if (batch.moved()) {
@@ -192,7 +198,9 @@ final class ShardProcessor {
   }
 
   List<RescanRequest.Scope> unfinishedRescans() {
-    return rescans.scopes();
+    return earlier.isDone()
+        ? rescans.scopes()
+        : Stream.concat(rescans.scopes().stream(), earlier.unfinished()).toList();
   }
 
   void close() {
@@ -241,6 +249,7 @@ final class ShardProcessor {
         | listing
         | sharing
         | scan()
+        | earlier.advance(turnUnits())
         | knownScan.advance(environment.limits(), coverage, environment.memory())
         | listedScan.advance(environment.limits())
         | revisions.hasDue()
@@ -301,7 +310,7 @@ final class ShardProcessor {
             || !listed.isLogged()
             || lostSiteScan != null;
     for (LaneEvaluator lane : evaluators.values()) {
-      if (lane.hasProposals()) {
+      if (lane.hasProposals() || !earlier.isDone()) {
         return Shard.Interest.POLLS;
       }
       waits |= !lane.state.openKeys().isEmpty();
@@ -443,6 +452,7 @@ final class ShardProcessor {
       revisions.restart();
       listedScan.restart();
     }
+    earlier.update(contexts);
     if (!nowUnheard.equals(unheard)) {
       onUnheardChanged(nowUnheard);
     }
@@ -469,6 +479,9 @@ final class ShardProcessor {
     unheard = nowUnheard;
     recovered.forgetEvidence();
     listedScan.restart();
+    if (lost) {
+      earlier.onSiteLost();
+    }
     lostSiteScan =
         lost
             ? new KeyScan(KeyStateStore.Selection.WITH_EVENTS)

@@ -6,11 +6,12 @@ import dev.insitu.coordinator.shard.ShardStats;
 import dev.insitu.protocol.Command;
 import dev.insitu.protocol.KeyStatus;
 import dev.insitu.protocol.Plan;
-import dev.insitu.protocol.wire.CommandCodec;
 import dev.insitu.protocol.Time;
+import dev.insitu.protocol.wire.CommandCodec;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Value;
 import dev.insitu.site.Batch;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -250,7 +251,7 @@ class SentEventHoldsItsWindowTest {
 
   @Test
   @ExpectedToFail(
-      value = "Marks name only the key of the rule that an event was sent for.",
+      value = "The owner is lost with the site, and no mark or alert has the event's other key.",
       withExceptions = AssertionError.class)
   void soDoesANewRuleWithAnotherKey() {
     String rules = Stage.RULES.replace("caller TEXT,", "caller TEXT, callee TEXT,");
@@ -264,6 +265,82 @@ class SentEventHoldsItsWindowTest {
     stage.pass(3_000);
 
     assertThat(stage.alerts()).map(Command.Alert::rule).isEmpty();
+  }
+
+  /** The owner has the event, or the log has it, or an alert shows it. */
+  @ParameterizedTest
+  @CsvSource({
+    "never, +1, true",
+    "never, +3, false",
+    "after the cut, +1, true",
+    "after the cut, +3, false",
+    "with the cut and after an alert, +1, true",
+    "with the cut and after an alert, +3, false",
+    "with the cut and after the put, +1, true",
+    "with the cut and after the put, +3, false"
+  })
+  void aNewRuleWithAnotherKeyWaitsJustForTheSentEventsOfThatKey(
+      String takeover, String caller, boolean held) {
+    String first =
+        Stage.RULES
+            .replace("caller TEXT,", "caller TEXT, callee TEXT,")
+            .replace("busy", "first")
+            .replace("BY caller", "BY callee");
+    Stage stage = new Stage(takeover.endsWith("alert") ? first.replace(">= 2", ">= 1") : first, 2);
+    String busy = RULE.replace(";", "").replace(">= 2", ">= 40");
+    callWithCallee(stage, "s0");
+    stage.pass(1_500);
+    if (takeover.endsWith("put")) {
+      add(stage, busy);
+    }
+    switch (takeover) {
+      case "never" -> stage.cut("s0");
+      case "after the cut" -> cutBeforeATakeover(stage);
+      default -> loseWithAllCoordinators(stage, "s0");
+    }
+    stage.pass(3_000);
+    if (!takeover.endsWith("put")) {
+      add(stage, busy);
+    }
+    List<Value> row = List.of(new Value.Text(caller), new Value.Text("+4"), new Value.Chance(1));
+    List<Event> calls = Collections.nCopies(40, new Event(stage.active().nowMs(), "s1", row));
+    assertThat(stage.offer("", new Batch(stage.world.script.streams().get(0), null, 0, calls)))
+        .isTrue();
+    stage.pass(2_000);
+
+    assertThat(stage.alerts()).filteredOn(it -> it.rule().equals("busy")).hasSize(held ? 0 : 1);
+    assertThat(stage.pending(stage.active(), 10).stream().anyMatch(it -> it.rule().equals("busy")))
+        .isEqualTo(held);
+    stage.heal("s0");
+    stage.pass(5_000);
+    assertThat(stage.alerts()).filteredOn(it -> it.rule().equals("busy")).hasSize(1);
+  }
+
+  /** The site is heard with the new rule, which is in another lane or reads one call of a flood. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4_200})
+  void aRuleThatCameBeforeTheCutWaitsForAnEventThatWasNotSentAgain(int calls) {
+    String first = timedRule("first", "", "duration >= 600").replace(">= 1 ", ">= 2 ");
+    Stage stage =
+        new Stage(
+            TIMED_STREAM + first + " QUIET 1 HOUR;",
+            1,
+            calls == 1 ? Plan.ADAPTIVE : Plan.CENTRAL,
+            world -> {});
+    for (int sent = 0; sent < calls; sent += 1_400) {
+      IntStream some = IntStream.range(sent, Math.min(calls, sent + 1_400));
+      sendCalls(stage, 0, some.map(i -> i == calls / 2 ? 900 : 700).toArray());
+    }
+    add(
+        stage,
+        timedRule("busy", calls == 1 ? "AT SITES (s0, s1)" : "", "duration >= 800")
+            .replace(">= 1 ", ">= 40 "));
+    loseWithAllCoordinators(stage, "s0");
+    for (int i = 0; i < 39; i++) {
+      timedCall(stage, "s1", stage.active().nowMs(), 900, 1);
+    }
+
+    assertMatch(stage, 900, true);
   }
 
   private static void callWithCallee(Stage stage, String site) {

@@ -6,10 +6,10 @@ import dev.insitu.protocol.Command;
 import dev.insitu.protocol.Message;
 import dev.insitu.protocol.PendingWindow;
 import dev.insitu.protocol.Plan;
+import dev.insitu.protocol.Projection;
 import dev.insitu.protocol.Relevance;
 import dev.insitu.protocol.SiteList;
 import dev.insitu.protocol.Topology;
-import dev.insitu.protocol.Projection;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Value;
 import java.util.ArrayList;
@@ -482,7 +482,8 @@ public final class CommandCodec {
       Command.Known.Proof proof =
           count <= 0
               ? Command.Known.Proof.NONE
-              : new Command.Known.Proof(event.time() - in.readSignedLong(), count, in.readSignedLong());
+              : new Command.Known.Proof(
+                  event.time() - in.readSignedLong(), count, in.readSignedLong());
       return new Command.Known(lane, key, event, columns, proof);
     }
 

@@ -318,7 +318,11 @@ final class Samples {
 
       case 7 ->
           new Command.Known(
-              lane(), text(), new Event(time(), text(), values()), Projection.of(values()), flag() ? Command.Known.Proof.NONE : new Command.Known.Proof(time(), 2, number()));
+              lane(),
+              text(),
+              new Event(time(), text(), values()),
+              Projection.of(values()),
+              flag() ? Command.Known.Proof.NONE : new Command.Known.Proof(time(), 2, number()));
       case 8 ->
           flag()
               ? new Command.Pending(few(this::loggedWindow))
