@@ -17,8 +17,13 @@ While the snapshots load, the rescan visits the keys that have been looked up. I
 ## Cost
 A rescan that falls into a load is made twice.
 
+## A key that one snapshot had brought
+The rescan also passed over a key that only the last owner had evaluated, although the snapshot of its own site had come. So the slowest site's snapshot held it up, even if that site had nothing of it.
+The rescan for a risen allowance now weighs such keys by what is there, and has those that are in doubt looked up. `RisingAllowanceTest.soIsAKeyThatOnlyTheLastOwnerKnew` shows it.
+That costs a lookup for each such key. The rescan asks for none while 128 are under way in its shard, and leaves the other keys to its second pass.
+
 ## Still open
 A key that came near a hit before a takeover, and of which no site has spoken since, is unknown to the new owner until a snapshot brings it. If a site raises its allowance
-in that time, and a light event there completes the match, the alert waits for the end of the load. `RisingAllowanceTest.soIsAKeyThatOnlyTheLastOwnerKnew` is expected to fail.
+before that, and a light event there completes the match, the alert waits for the end of the load. `RisingAllowanceTest.soIsAKeyThatNoSnapshotHasBroughtYet` is expected to fail.
 A fix would keep sites from raising their allowances while any owner loads, which needs a new message.
 Or the owner could have the sites name the heavy keys of the last window, as they name suspects. In a storm that is nearly as much work as the snapshots, and the keys that it opens must not hold the checkpoints back. Neither was built.

@@ -70,3 +70,10 @@ During a cut in a storm, the shards took six to nine times the processor time th
 
 In an independent check after these fixes, a rule that was replaced during a cut in a storm still had alerts up to 42 s late. By reading, a match that needs the absent site's events is no known hit, so it waits for an idle worker with all other keys of the rule that lags.
 After a takeover the old version's keys join that queue too, since a lag is logged by the rule's name. `HeldMatchesTest.soDoThoseThatNeedTheSitesEventUnderAVersionThatItMissed` shows late matches of that kind, and is expected to fail.
+
+When we traced that test, most of its delay came from the three copies of the site's backlog, for each of which the simulator charges the full work. With only the direct path healed, its matches come after 3.3 s.
+If the site is also slow to catch up with the version, so that the keys do wait for an idle worker, they come after 12.7 s.
+We then tried to let the waiting keys take turns by the weight of their pushed events. That gained 0.1 s, and was dropped. It seems that a match waits behind the answers to the storm's pulls, whichever key is evaluated first.
+
+A rule that was not replaced is hit too, once it shows as lagging after a takeover: its replayed keys get no turn while the storm keeps every worker busy. On overloaded machines, their alerts were up to 57 s late.
+A fixed share of the workers for them would be taken from live alerts, so we did not build that.

@@ -82,6 +82,7 @@ A put that finds no room waits up to 4 s at its coordinator, and then gets 429 b
 
 **Tests.** The client of `ManyRulesTest` sends a put again when it was turned away. All 197 rules are taken in 427 s, and none lags until about 190 are. Then six of the last lag for 6 to 13 s each, one or two at a time.
 So the test is still expected to fail, and fails for real if rules lag together earlier, or if one is not live in the end. A limit of 16 in place of 20 did not mend that.
+Nor did a third limit, of 8 once a version has taken 40 s, or of 12 after 30 s: the last versions still took over 50 s each, and up to five lagged at once.
 No rule lagged when 48 others were put in one instant. `RuleChangesTest` has the limits and the 429.
 
 **Cost.** Under that load a cluster takes about one rule every two seconds, and `insitu rules` gives up after 10 s of 429. Twenty versions that are slow to prepare keep any other put waiting, for up to 40 s.

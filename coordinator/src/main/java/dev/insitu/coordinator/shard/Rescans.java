@@ -17,8 +17,9 @@ import java.util.TreeMap;
  * A shard's passes over its keys for the rules that have asked for one. Each rule has its own, and
  * they take turns. So a rule that joins neither sets back the pass of another nor waits for it.
  *
- * <p>While the sites' snapshots are loading, a pass visits the keys that have been looked up. It is
- * made again once all keys are there.
+ * <p>While the sites' snapshots are loading, a pass visits the keys that have been looked up. One
+ * for a risen allowance also has those looked up that the snapshots so far show to be near a hit.
+ * It is made again once all keys are there.
  */
 final class Rescans {
   /**
@@ -27,9 +28,17 @@ final class Rescans {
    */
   private static final int WINDOW = 16;
 
+  /** A pass asks for no lookup while so many are under way in its shard. */
+  private static final int MOST_LOOKUPS = 128;
+
   private final class Pass {
     final RescanRequest request;
     final KeyScan scan;
+
+    /**
+     * A rule that joins, or a replay, would have far more keys looked up than an allowance does.
+     */
+    final boolean looksUp;
 
     /** The keys that it has opened, until they no longer wait for a turn or for answers. */
     final List<OpenKey> opened = new ArrayList<>();
@@ -43,7 +52,11 @@ final class Rescans {
 
     Pass(RescanRequest request) {
       this.request = request;
-      this.scan = new KeyScan(selection());
+      KeyStateStore.Selection selection = selection();
+      this.scan = new KeyScan(selection);
+      this.looksUp =
+          selection == KeyStateStore.Selection.NOTABLE
+              && !request.scope().equals(RescanRequest.Scope.ALL_RULES);
     }
 
     private KeyStateStore.Selection selection() {
@@ -88,7 +101,8 @@ final class Rescans {
           scanned,
           window,
           (lane, key) -> {
-            if (lane.coverage().isComplete(key)
+            boolean mayLookUp = looksUp && lane.coverage().lookupsUnderWay() < MOST_LOOKUPS;
+            if ((mayLookUp || lane.coverage().isComplete(key))
                 && lane.isInDoubt(key, ends, rules.getOrDefault(lane.id(), List.of()))) {
               opened.add(lane.reopen(key, ends, request.sinceBeat()));
             }

@@ -37,11 +37,19 @@ class RisingAllowanceTest {
   }
 
   @Test
+  void soIsAKeyThatOnlyTheLastOwnerKnew() {
+    takeOver(this::comeNearAHit);
+
+    assertALightCallCompletesTheMatch();
+  }
+
+  /** Its calls are at the site whose snapshot is slow. */
+  @Test
   @ExpectedToFail(
       value = "The new owner knows nothing of the key until the snapshot brings it.",
       withExceptions = AssertionError.class)
-  void soIsAKeyThatOnlyTheLastOwnerKnew() {
-    takeOver(this::comeNearAHit);
+  void soIsAKeyThatNoSnapshotHasBroughtYet() {
+    takeOver(() -> stage.call("s1", 2, 0.774));
 
     assertALightCallCompletesTheMatch();
   }
