@@ -72,7 +72,7 @@ A rule with new tests or a new key costs one pass over the events that the owner
 **An event whose value for the new key is nowhere.** If the owner was lost together with the site, before the rule came, and no alert shows the event, only its mark is left.
 `soDoesANewRuleWithAnotherKey` shows that, and is expected to fail. The same goes for an event that was sent without that column,
 and, after any takeover, for one that the log was not given: it gets only the old rule's last window, and only a sample of a flood.
-A random search of about 360 simulated edits, cuts, floods and takeovers found three alerts on a sent event, all of this kind.
+A random search of about 360 simulated edits, cuts, floods and takeovers found five alerts on a sent event, all of this kind.
 
 Take two runs that differ only in that value. In one it is the key of a match at the other sites, and in the other it is not. The log and all living nodes are the same in both, so they do the same in both.
 Promise 2 demands the alert in the second run, so it goes out in the first too, with the site `unheard`, and is revised. These ways round that were weighed, and not built:
