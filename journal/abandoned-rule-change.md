@@ -14,7 +14,7 @@ A change was dated when a coordinator got round to it, and applied to whatever v
 A change carries the earliest and the latest instant at which its request may have arrived, which after a pause are the start of that pause and the moment of reading. The log remembers the latest instant for each rule, also of a put that changed nothing,
 and ignores a put or a deletion whose earliest is over half a second before it. (It first remembered the earliest, and a second tester got round that with two pauses in a row.) So it does not matter where in the coordinator, or on the way to the log, the change was held up.
 
-A try that is held up in the network or a proxy looks new when it arrives. So `insitu rules` reads cluster time first, and sends it as `Asked-At` with every try, which then dates the change.
+A try that is held up in the network or a proxy looks new when it arrives. So `insitu rules` reads cluster time first, and sends it as `Asked-At` with every try, which then dates the change. An independent tester noticed that the console did not. It does now, and `ConsoleTour` checks that.
 The same header tells a repeated deletion from one of a rule that is not there. Before, `rules delete` exited with 2 if its first try had taken effect and the answer was lost.
 
 ## Test

@@ -223,7 +223,9 @@ final class ConsoleTour implements AutoCloseable {
 
     page.fill("#rule-text", text.replace("duraton", "duration"));
     assertThat(page.locator("#derived")).containsText("SUM(duration) must reach 20001");
-    page.click("#save-rule");
+    Assertions.assertThat(
+            page.waitForRequest("**/v1/rules/marathon", () -> page.click("#save-rule")).headers())
+        .containsKey("asked-at");
     assertThat(page.locator("#rule-outcome")).containsText("Version 1 applies from");
     assertThat(page.locator("#rule-list li:has-text('marathon')")).containsText("live");
     photograph("rule");

@@ -3,6 +3,7 @@ package dev.insitu.node.connect;
 import dev.insitu.coordinator.alertlog.AlertFilter;
 import dev.insitu.coordinator.alertlog.AlertPage;
 import dev.insitu.node.api.CoordinatorApi;
+import dev.insitu.protocol.Time;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import org.slf4j.Logger;
@@ -41,13 +42,19 @@ public final class AlertTail {
     return low;
   }
 
-  /** The next records from an offset on, or from the oldest that is left. */
+  /**
+   * The next records from an offset on, or from the oldest that is left.
+   *
+   * @param waitingSinceMs when the oldest undelivered record before the offset was raised, or
+   *     {@link Time#MAX_TIME}
+   */
   static AlertPage read(
       CoordinatorApi coordinator,
       Connector connector,
       Connector.Assignment assignment,
       long offset,
-      int limit)
+      int limit,
+      long waitingSinceMs)
       throws ExecutionException, InterruptedException {
     long first = coordinator.firstOffset();
     if (offset < first) {
@@ -61,10 +68,14 @@ public final class AlertTail {
         coordinator
             .records(AlertFilter.ALL, Math.max(offset, first), limit, Connector.POLL_MS)
             .get();
-    if (page.items().isEmpty()) {
+    long oldestMs =
+        page.items().isEmpty()
+            ? waitingSinceMs
+            : Math.min(waitingSinceMs, page.items().get(0).record().raisedAtMs());
+    if (oldestMs == Time.MAX_TIME) {
       assignment.caughtUp();
     } else {
-      assignment.reached(page.items().get(0).record().raisedAtMs());
+      assignment.reached(oldestMs);
     }
     return page;
   }

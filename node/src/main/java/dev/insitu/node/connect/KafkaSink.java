@@ -97,7 +97,8 @@ public final class KafkaSink implements Connector {
       long committedMs = coordinator.monotonicMs();
       while (assignment.lasts()) {
         AlertPage page =
-            AlertTail.read(coordinator, this, assignment, offset, RECORDS_PER_TRANSACTION);
+            AlertTail.read(
+                coordinator, this, assignment, offset, RECORDS_PER_TRANSACTION, Time.MAX_TIME);
         // A broker forgets an offset that nobody commits, so it is renewed even without records.
         if (page.next() > offset || coordinator.monotonicMs() - committedMs > CHECKPOINT_MS) {
           commit(clients, page);

@@ -74,6 +74,10 @@ public final class Webhook implements Connector {
   private int refusals;
 
   private final NavigableSet<Long> setAside = new TreeSet<>();
+
+  /** When the oldest of those was raised. It counts for the lag only while any is set aside. */
+  private long oldestAsideMs = Time.MAX_TIME;
+
   private long retryAsideMs = Time.MIN_TIME;
 
   public Webhook(WebhookSettings settings, CoordinatorApi coordinator, Progress progress) {
@@ -103,13 +107,14 @@ public final class Webhook implements Connector {
         noted = reached;
         notedMs = coordinator.monotonicMs();
       }
-      AlertPage page = AlertTail.read(coordinator, this, assignment, offset, PAGE);
+      AlertPage page =
+          AlertTail.read(coordinator, this, assignment, offset, PAGE, waitingSinceMs());
       for (AlertPage.Item item : page.items()) {
         if (!assignment.lasts()) {
           return;
         }
         offset = item.offset();
-        assignment.reached(item.record().raisedAtMs());
+        assignment.reached(Math.min(waitingSinceMs(), item.record().raisedAtMs()));
         deliver(item);
         offset++;
         assignment.carried(1);
@@ -121,6 +126,10 @@ public final class Webhook implements Connector {
       }
       offset = page.next();
     }
+  }
+
+  private long waitingSinceMs() {
+    return setAside.isEmpty() ? Time.MAX_TIME : oldestAsideMs;
   }
 
   /** Goes on from the log's note, if another node has come further, and returns that note. */
@@ -184,6 +193,9 @@ public final class Webhook implements Connector {
     }
     // After a restore of the log, the offset may hold nothing.
     List<AlertPage.Item> found = coordinator.records(AlertFilter.ALL, refused, 1, 0).get().items();
+    if (!found.isEmpty() && refused == setAside.first()) {
+      oldestAsideMs = found.get(0).record().raisedAtMs();
+    }
     return !found.isEmpty() && post(found.get(0)) / 100 == 2 && setAside.remove(refused);
   }
 

@@ -10,11 +10,11 @@ export const token = {
 };
 
 /** Resolves to the answer, or rejects with the fields of a problem document. */
-export async function call(method, path, body, limitMs = CALL_LIMIT_MS) {
+export async function call(method, path, body, limitMs = CALL_LIMIT_MS, headers = {}) {
   const response = await fetch(path, {
     method,
     body,
-    headers: { Authorization: `Bearer ${token.get()}` },
+    headers: { ...headers, Authorization: `Bearer ${token.get()}` },
     signal: AbortSignal.timeout(limitMs),
   }).catch(() => Promise.reject({ status: 0, detail: "this coordinator does not answer" }));
   const answer = JSON.parse(await response.text(), keepLongNumbers);

@@ -141,7 +141,10 @@ function showActions() {
 
 async function change(method, text) {
   try {
-    const done = await call(method, `v1/rules/${encodeURIComponent(checked.rule)}`, text);
+    const path = `v1/rules/${encodeURIComponent(checked.rule)}`;
+    // A change that is held up on its way must undo no later one.
+    const { now } = await call("GET", "v1/streams");
+    const done = await call(method, path, text, undefined, now === undefined ? {} : { "Asked-At": now });
     awaited = method === "PUT" ? { ...done, unlisted: 0 } : undefined;
     showProblem(undefined);
     show(byId("rule-outcome"), `Version ${done.version} ${awaited ? "is saved" : `no longer applies from ${clock(done.effective_at)}`}.`);

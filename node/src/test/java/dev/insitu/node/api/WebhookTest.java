@@ -38,6 +38,7 @@ class WebhookTest implements Webhook.Progress, Connector.Assignment {
   private long posted;
   private List<Long> refused = List.of();
   private int checksLeft;
+  private long reachedMs;
 
   WebhookTest() throws IOException {
     receiver.createContext("/", this::receive);
@@ -60,6 +61,19 @@ class WebhookTest implements Webhook.Progress, Connector.Assignment {
     run(webhook());
     assertThat(accepted).containsExactly(0, 2, 3, 1);
     assertThat(refused).isEmpty();
+  }
+
+  @Test
+  void aRecordThatIsSetAsideCountsForTheLagUntilItIsAccepted() throws Exception {
+    statusOfOffset = offset -> offset == 1 ? 422 : 200;
+    run(webhook());
+    assertThat(reachedMs).isEqualTo(3);
+    run(webhook());
+    assertThat(reachedMs).isEqualTo(3);
+
+    statusOfOffset = offset -> 200;
+    run(webhook());
+    assertThat(reachedMs).isEqualTo(Long.MAX_VALUE);
   }
 
   @ParameterizedTest
@@ -147,10 +161,13 @@ class WebhookTest implements Webhook.Progress, Connector.Assignment {
   }
 
   @Override
-  public void reached(long timeMs) {}
+  public void reached(long timeMs) {
+    reachedMs = timeMs;
+  }
 
   @Override
   public void caughtUp() {
+    reachedMs = Long.MAX_VALUE;
     checksLeft = Math.min(checksLeft, 1);
   }
 }
