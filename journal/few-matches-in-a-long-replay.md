@@ -16,18 +16,23 @@ Two more cases turned up in a review. A page of one key that had one rule's wind
 - A page of one key waits until the replay has named all keys, and answers 503 if that takes too long. It lists a key of the replay from the moment that it is named.
 - With all sites heard, the whole list waits while a replay is overdue (`OwedReplay`). That is one which follows a site's return, or a checkpoint that is over 15 s old, and whose keys have not all been named and looked up after 5 s.
   Listing those keys instead [was tried before](listing-under-a-backlog.md#what-is-left), and slowed the replay to a fifth of its pace.
+- A site that takes over 2 s to name a quarter of its [suspects](held-matches-after-a-takeover.md) is also asked for those that may be a hit by its own events alone (`HEAVY_SUSPECTS`). It passes over the rest without sending them, and those few are looked up first.
+  In the simulator, seven matches among 20,000 keys now come within the 5 s. Some were missing after 9 s before.
+  Asking every site whose suspects took over a second made two live alerts late on the very slow coordinators of `LateAlertsTest`.
 
 ## Test
 
-In `ListedBacklogTest`: `aPageOfOneKeyDoesNotLeaveOutAMatchThatTheReplayHasYetToName`, `aPageOfOneKeyThatHasOneRulesWindowDoesNotLeaveOutAnotherRulesMatch` and `theWholeListDoesNotLeaveOutAMatchThatIsDue`.
+In `ListedBacklogTest`: `aPageOfOneKeyDoesNotLeaveOutAMatchThatTheReplayHasYetToName`, `aPageOfOneKeyThatHasOneRulesWindowDoesNotLeaveOutAnotherRulesMatch`, `theWholeListDoesNotLeaveOutAMatchThatIsDue`, `aFewMatchesAmongManyKeysComeWithinFiveSecondsOfTheReturn` and `aRuleIsNotLiveWhileAFewMatchesWaitForTheReplay`.
 
 ## Cost
 
 After any takeover, a page of one key has no answer for as long as the replay lasts, also if the key has nothing open. Nor has the whole list while a replay is overdue, even if it holds no match. In a storm that can be tens of seconds.
+The link format has one more kind of scan, and a site with many suspects weighs its keys twice.
 
 ## What is left
 
 While another site is unheard, the whole list does not wait for the lookups, as it is needed most then. It has all windows that may wait for that site, and the rule says `pending`, but it can lack a match of the replay that waits for no site.
 Nor does it wait after an outage of the coordinators that was so short that the checkpoint is under 15 s old.
 
-The rule still says `live`. `aRuleIsNotLiveWhileAFewMatchesWaitForTheReplay` is expected to fail.
+A match that is light at each site still waits for the replay, and a site weighs only some tens of thousands of keys a second. If fewer than eight matches are late, the rule says `live`: those keys show as `evaluating`, or the list answers 503.
+Calling every rule `lagging` during any long replay would be untrue after most takeovers. We have not repeated the tester's run on real processes.

@@ -6,6 +6,7 @@ Both cases came with [the fix that lets a backlog show in a rule's status](listi
 
 1. The promise check saw a standard rule lag in three runs. We read the records of two. In one, 23 alerts came up to 1.3 s after they were due. The rule began to lag 0.3 s after the last of them, and did so for 21 s.
    In the other, the loading of ten minutes of history had delayed alerts by up to 7.5 s. The rule still lagged 6 s after the last of those.
+   In a later check, rules lagged although every alert was on time after a restart of all coordinators. They also did after a cut of 76 s, whose matches are not due within 5 s.
 2. An independent tester saw a rule lag that read none of the events of the backlog.
 
 ## Cause
@@ -16,16 +17,17 @@ Both cases came with [the fix that lets a backlog show in a rule's status](listi
 
 ## Fix
 
-1. After a site's return, alerts count only if they come 2 s after they were due (`LateBacklogs`). A lag that was only the lead's own backlog ends with that backlog (`RuleSupervisor`).
+1. After a takeover or a site's return, alerts count only if they come 2 s after they were due (`LateBacklogs`). Those that an outage of over a minute has held back are due after a minute, as in the lab's checker.
+   A lag that was only the lead's own backlog ends with that backlog (`RuleSupervisor`).
 2. Parked keys count only against the rules that some parked key was in doubt about (`OverdueKeys`).
 
 ## Test
 
-`ListedBacklogTest.aRuleDoesNotLagOnceItsBacklogIsWorkedOff` and `aRuleThatReadsNoneOfTheEventsDoesNotLagWithTheBacklog`.
+`ListedBacklogTest.aRuleDoesNotLagOnceItsBacklogIsWorkedOff`, `aRuleDoesNotLagForAlertsThatAreOnTimeAfterAllCoordinatorsWereDown` and `aRuleThatReadsNoneOfTheEventsDoesNotLagWithTheBacklog`.
 
 ## Cost
 
-After a return, a backlog shows in the status 2 s later than it did. Keys that were parked before their lookups make a rule lag only once its alerts come late.
+After a return, a backlog shows in the status 2 s later than it did. After an outage of over a minute it may show only in the pending list for the first minute, unless the heap is short. Keys that were parked before their lookups make a rule lag only once its alerts come late.
 
 ## What is left
 

@@ -217,7 +217,13 @@ public sealed interface Message {
        * Name those of the mentioned keys that weigh much at the site. Here a claim's level promises
        * nothing, and is only a guess at that weight.
        */
-      SUSPECTS
+      SUSPECTS,
+      /** The same, but only those that may be a hit by what that site alone holds. */
+      HEAVY_SUSPECTS;
+
+      public boolean isOfSuspects() {
+        return this == SUSPECTS || this == HEAVY_SUSPECTS;
+      }
     }
 
     /** What its lists of slots take on a link. */

@@ -113,7 +113,7 @@ final class KeyScanner {
   }
 
   private boolean isOfMentions() {
-    return isOfNews() || scan.scope() == Scan.Scope.SUSPECTS;
+    return isOfNews() || scan.scope().isOfSuspects();
   }
 
   private boolean isOfNews() {
@@ -167,7 +167,8 @@ final class KeyScanner {
         KeyHistory history = bucket.get(i);
         boolean selected =
             switch (scan.scope()) {
-              case MENTIONS, MISSED, SUSPECTS -> history.changedFromMs(sinceMs) < Time.MAX_TIME;
+              case MENTIONS, MISSED, SUSPECTS, HEAVY_SUSPECTS ->
+                  history.changedFromMs(sinceMs) < Time.MAX_TIME;
               case LOOKUP -> Arrays.binarySearch(wanted, first, end, history.slot) >= 0;
               case SNAPSHOT -> true;
             };
@@ -208,9 +209,10 @@ final class KeyScanner {
       return List.of(
           new Statement.Claim(
               lane.id(), history.key, Statement.ALL_RULES, changedFromMs, Level.NONE));
-    } else if (scan.scope() == Scan.Scope.SUSPECTS) {
+    } else if (scan.scope().isOfSuspects()) {
       int level = weigher.levelOf(cache, history, changedFromMs);
       return level == Level.NONE
+              || scan.scope() == Scan.Scope.HEAVY_SUSPECTS && Level.weight(level) < 1
           ? List.of()
           : List.of(
               new Statement.Claim(

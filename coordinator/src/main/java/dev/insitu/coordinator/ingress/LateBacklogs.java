@@ -6,6 +6,7 @@ import dev.insitu.coordinator.shard.OverdueKeys;
 import dev.insitu.coordinator.shard.ShardOutput;
 import dev.insitu.protocol.LaneRule;
 import dev.insitu.protocol.Shards;
+import dev.insitu.protocol.Time;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -22,6 +23,9 @@ final class LateBacklogs {
   /** The matches that an outage has held back are due so long after it. */
   private static final long CATCH_UP_MS = 5_000;
 
+  /** Those of an outage that has lasted so long get as long again. */
+  private static final long LONG_OUTAGE_MS = 60_000;
+
   /** Work is noticed only about so long after it has begun. */
   private static final long NOTICE_MS = 1_000;
 
@@ -30,11 +34,17 @@ final class LateBacklogs {
 
   private static final class Backlog {
     final long sinceMs;
+
+    /** When the outage ended that it began with, if it did. */
+    final long backMs;
+
     final Set<String> lateKeys = new HashSet<>();
+    long longOutageEndMs = Time.MIN_TIME;
     boolean isLate;
 
-    Backlog(long sinceMs) {
-      this.sinceMs = sinceMs;
+    Backlog(long nowMs, boolean isReplay) {
+      this.sinceMs = nowMs - NOTICE_MS;
+      this.backMs = isReplay ? sinceMs : Time.MIN_TIME;
     }
   }
 
@@ -49,7 +59,17 @@ final class LateBacklogs {
 
   void onAlert(ShardOutput.Alerted alert, long nowMs) {
     Backlog backlog = backlogs.get(alert.rule());
-    if (backlog != null && alert.latencyMs() > CATCH_UP_MS && mayTurnLate(backlog, nowMs)) {
+    if (backlog == null || alert.latencyMs() <= CATCH_UP_MS) {
+      return;
+    }
+    long savedMs = nowMs - alert.latencyMs();
+    if (savedMs < lastOutageEndMs(backlog) - LONG_OUTAGE_MS
+        && backlog.longOutageEndMs == Time.MIN_TIME) {
+      backlog.longOutageEndMs = lastOutageEndMs(backlog);
+    }
+    if (mayTurnLate(backlog, nowMs)
+        && (savedMs > backlog.longOutageEndMs
+            || nowMs > backlog.longOutageEndMs + LONG_OUTAGE_MS)) {
       backlog.lateKeys.add(alert.key());
       backlog.isLate = backlog.lateKeys.size() >= SEVERAL_KEYS;
     }
@@ -69,8 +89,7 @@ final class LateBacklogs {
                 || keys.all() >= SEVERAL_KEYS
                 || shards.isRescanning(lane.lane().id(), rule.id()))) {
           busy.add(name);
-          Backlog backlog =
-              backlogs.computeIfAbsent(name, unused -> new Backlog(nowMs - NOTICE_MS));
+          Backlog backlog = backlogs.computeIfAbsent(name, unused -> new Backlog(nowMs, naming));
           backlog.isLate |= keys.parked() >= SEVERAL_KEYS && mayTurnLate(backlog, nowMs);
           if (backlog.isLate) {
             late.accept(name, backlog.sinceMs);
@@ -91,6 +110,10 @@ final class LateBacklogs {
     // due.
     return !backlog.isLate
         && nowMs - backlog.sinceMs > CATCH_UP_MS
-        && nowMs - shards.sitesChangedMs() > CATCH_UP_MS + Timeouts.ALERT_DEADLINE_MS;
+        && nowMs - lastOutageEndMs(backlog) > CATCH_UP_MS + Timeouts.ALERT_DEADLINE_MS;
+  }
+
+  private long lastOutageEndMs(Backlog backlog) {
+    return Math.max(backlog.backMs, shards.sitesChangedMs());
   }
 }

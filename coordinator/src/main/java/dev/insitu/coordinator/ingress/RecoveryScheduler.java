@@ -83,6 +83,14 @@ public final class RecoveryScheduler {
   /** A lighter suspect is seldom a match, and is looked up like any other key. */
   private static final double LEAST_SUSPECT_WEIGHT = 0.5;
 
+  /**
+   * A site that takes longer for a quarter of its suspects will not have named them all in time.
+   */
+  private static final long MANY_SUSPECTS_MS = 2_000;
+
+  /** It is for a few keys. If there are many, the other suspects do not hide them. */
+  private static final int HEAVY_SUSPECTS_PART_BYTES = 256;
+
   /** While the list of pending windows waits for the replays, so many sites may send at once. */
   private static final int HURRIED_SITES = 4;
 
@@ -213,6 +221,7 @@ public final class RecoveryScheduler {
     }
     for (SiteStream stream : streams.all()) {
       stream.suspects.queue(dueReplays);
+      stream.heavySuspects.queue(dueReplays);
       stream.replay.queue(dueReplays);
     }
     suspects.forgetWeights(dueReplays.keySet().stream().mapToLong(Shards::only).sum());
@@ -319,6 +328,7 @@ public final class RecoveryScheduler {
       window.setHurried(afterReturn || longReplay && catchingUp);
       window.poll(() -> delayMs, nowMs);
     }
+    sites.forEach(site -> askForHeavySuspects(site, send));
     boolean open = scanWindow.isOpen(delayMs, nowMs);
     // Without room for further names, the lookups must not wait for them.
     boolean naming = sites.stream().anyMatch(site -> !site.suspects.isDone() && mayName(site));
@@ -342,6 +352,21 @@ public final class RecoveryScheduler {
       hurryReplays(sites, send);
     }
     scan(sites, longReplay, site -> open && !(onlySuspects && site.suspects.isDone()), send);
+  }
+
+  /**
+   * Suspects are named in the order of their hashes, so a match may come after very many others.
+   */
+  private void askForHeavySuspects(SiteStream site, BiConsumer<SiteId, Message> send) {
+    site.heavySuspects.retain(site.suspects.shards());
+    boolean areMany =
+        site.suspects.owedSinceMs() < nowMs - MANY_SUSPECTS_MS
+            && 4 * Long.bitCount(site.suspects.shards()) > 3 * Long.bitCount(dispatcher.owned());
+    if (!site.heavySuspects.isDone()
+        && (areMany || site.heavySuspects.owedSinceMs() < Time.MAX_TIME)
+        && mayName(site)) {
+      ask(site, site.heavySuspects, HEAVY_SUSPECTS_PART_BYTES, send);
+    }
   }
 
   /**
@@ -470,7 +495,7 @@ public final class RecoveryScheduler {
         switch (cursor.scope()) {
           // A site that was away for long must not hold itself up with all that it has said since.
           case MENTIONS -> cursor == stream.recent ? recentBeat : cursor.sinceBeat();
-          case MISSED, SUSPECTS -> cursor.sinceBeat();
+          case MISSED, SUSPECTS, HEAVY_SUSPECTS -> cursor.sinceBeat();
           case LOOKUP -> replayBeat;
           case SNAPSHOT -> recentBeat;
         };

@@ -368,7 +368,7 @@ public final class ReportReceiver implements SiteGateway.Owner {
     Scan.Page page = restated.page();
     boolean recent = scan == stream.recent;
     long sinceBeat = scan.sinceBeat();
-    if (scan.timesNextPage()) {
+    if (scan.timesNextPage() && scan != stream.heavySuspects) {
       recovery.onAnswer(stream, Math.max(0, nowMs - scan.askedMs()));
     }
     if (!scan.receive(page, inPlace && (stream.heard || recent), nowMs)) {
@@ -376,12 +376,12 @@ public final class ReportReceiver implements SiteGateway.Owner {
     }
     if (scan.scope() == Scan.Scope.LOOKUP) {
       recovery.onLookupPage(stream, scan);
-    } else if (!recent) {
+    } else if (!recent && scan != stream.heavySuspects) {
       recovery.onBulkPage(scan, page);
     }
     if (scan.scope() == Scan.Scope.LOOKUP || scan.scope() == Scan.Scope.SNAPSHOT) {
       dispatch(stream.site, restated.statements(), Long.MAX_VALUE, ShardBatch.Kind.LOADED);
-    } else if (scan.scope() == Scan.Scope.SUSPECTS) {
+    } else if (scan.scope().isOfSuspects()) {
       dispatch(
           stream.site,
           recovery.onSuspects(restated.statements()),

@@ -27,6 +27,10 @@ final class SiteStream {
   final ScanCursor recent = new ScanCursor(this, Scan.Scope.MENTIONS, Map.of());
 
   final ScanCursor suspects = new ScanCursor(this, Scan.Scope.SUSPECTS, Map.of());
+
+  /** It runs beside the suspects if those are many, and nothing waits for it. */
+  final ScanCursor heavySuspects = new ScanCursor(this, Scan.Scope.HEAVY_SUSPECTS, Map.of());
+
   final ScanCursor replay = new ScanCursor(this, Scan.Scope.MENTIONS, Map.of());
   final ScanCursor snapshot = new ScanCursor(this, Scan.Scope.SNAPSHOT, Map.of());
 
@@ -58,7 +62,7 @@ final class SiteStream {
   }
 
   List<ScanCursor> scans() {
-    return List.of(recent, suspects, replay, snapshot);
+    return List.of(recent, suspects, heavySuspects, replay, snapshot);
   }
 
   boolean hasUnfinishedScans() {

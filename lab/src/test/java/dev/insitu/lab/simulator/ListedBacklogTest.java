@@ -20,7 +20,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What clients are told while the coordinators work off the backlog of a site that is back. */
 class ListedBacklogTest {
@@ -120,6 +119,24 @@ class ListedBacklogTest {
     }
   }
 
+  /** The first are out about when they are due. After over a minute, five seconds do not apply. */
+  @ParameterizedTest
+  @CsvSource({"20000, 900", "70000, 1400"})
+  void aRuleDoesNotLagForAlertsThatAreOnTimeAfterAllCoordinatorsWereDown(long downMs, int matches) {
+    Stage stage = stage(BUDGET_BYTES, 100);
+    stage.world.coordinators.forEach(Machine::kill);
+    stage.save("s0", twice(phones(matches)), 0.9, stage.world.sites.get("s0").get(0).nowMs());
+    stage.pass(downMs);
+    stage.world.coordinators.forEach(Machine::start);
+    stage.pass(4_000);
+
+    for (int step = 0; step < 30; step++) {
+      assertThat(status(stage).state()).isEqualTo(RuleStatus.State.LIVE);
+      stage.pass(500);
+    }
+    assertThat(stage.alerts()).hasSize(matches);
+  }
+
   @Test
   void aPageOfOneKeyDoesNotLeaveOutAMatchThatTheReplayHasYetToName() {
     Stage stage = stage(BUDGET_BYTES, 100);
@@ -208,9 +225,6 @@ class ListedBacklogTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "It takes eight late keys to make a rule lag.",
-      withExceptions = AssertionError.class)
   void aRuleIsNotLiveWhileAFewMatchesWaitForTheReplay() {
     Stage stage = stage(BUDGET_BYTES, 100);
     List<String> matches = returnWithAFewMatchesAmongManyKeys(stage);
@@ -220,6 +234,15 @@ class ListedBacklogTest {
             stage.alerts().size() == matches.size()
                 || status(stage).state() != RuleStatus.State.LIVE)
         .isTrue();
+  }
+
+  @Test
+  void aFewMatchesAmongManyKeysComeWithinFiveSecondsOfTheReturn() {
+    Stage stage = stage(BUDGET_BYTES, 100);
+    List<String> matches = returnWithAFewMatchesAmongManyKeys(stage);
+    stage.pass(4_000);
+
+    assertThat(stage.alerts()).hasSameSizeAs(matches);
   }
 
   @Test
