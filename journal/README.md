@@ -129,6 +129,7 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [An alert got no revision once one of its sites had been removed](revision-after-a-removal.md)
 - [Matches that had waited for all sites expired under another site's gap](gap-of-a-rule-that-waits.md)
 - [A site's gap for lost events stood in for later gaps](gap-under-a-loss.md)
+- [A site's gap for lost events was too short for the rules that came after it](gap-too-short-for-a-later-rule.md)
 - [An alert that the webhook had set aside showed in no metric](set-aside-record-shows-nowhere.md)
 - [`insitu send` refused a valid file](send-refuses-a-valid-file.md)
 - [An edited number of shares let matches go unseen](edited-shares.md)

@@ -8,7 +8,7 @@ A window that needed the site's events was called `clear`, and another was alert
 A [removal's gap](removing-a-dead-site.md) was written only for a site that the log had listed before. An emptied log, or a copy from before the site was added, first hears of it as removed.
 
 ## Fix
-Any site that the log newly learns to be removed gets its gap, and so is named in the windows that may hold its events. A new log waits with that until it finds a loss, since it has no events to miss otherwise, and only then knows the rules' windows.
+Any site that the log newly learns to be removed gets its gap, and so is named in the windows that may hold its events. A new log waits with that until it finds a loss, since it has no events to miss otherwise.
 
 ## Test
 `RulebookTest.aSiteThatAnEmptiedLogKnowsOnlyAsRemovedGetsItsGapWithTheLoss`, and the test after it.

@@ -83,6 +83,10 @@ public final class AlertLogStateMachine {
   private final CommandMap<Command.Found> votes = map("votes", Command.Found.class);
   private final CommandMap<Command.Gap> lastGaps = map("gaps", Command.Gap.class);
   private final CommandMap<Command.Gap> losses = map("losses", Command.Gap.class);
+
+  /** By site, the span of its last gap for lost events, dated when the last of them was saved. */
+  private final CommandMap<Command.Gap> lostEvents = map("lost events", Command.Gap.class);
+
   private final CommandMap<Command.Gap> ruleGaps = map("rule gaps", Command.Gap.class);
   private final CommandMap<Command.Owed> owed = map("owed", Command.Owed.class);
   private final CommandMap<Command.Settled> settled = map("settled", Command.Settled.class);
@@ -249,7 +253,7 @@ public final class AlertLogStateMachine {
       return Time.MAX_TIME;
     }
     // A site that had left before the log began has no gap, until the log finds a loss.
-    Command.Gap last = lastGaps.get(site);
+    Command.Gap last = lostEvents.get(site);
     return last == null ? Time.MIN_TIME : last.raisedAtMs();
   }
 
@@ -597,10 +601,9 @@ public final class AlertLogStateMachine {
     lastGaps.put(batch, gap.site(), gap);
     losses.put(batch, Long.toString(atMs), gap);
     for (String site : siteList().removed()) {
-      // The log may have forgotten when it left, or the longest window that its gap must span.
-      Command.Gap last = lastGaps.get(site);
-      if (last == null || last.untilMs() < lastEndOf(last.raisedAtMs())) {
-        publish(batch, new Command.Gap(site, fromMs, lastEndOf(atMs), atMs));
+      // The log has forgotten when it left.
+      if (lostEvents.get(site) == null) {
+        publishLostEvents(batch, site, fromMs + Time.EVALUATED_MS, atMs, atMs);
       }
     }
   }
@@ -621,7 +624,7 @@ public final class AlertLogStateMachine {
       }
       // What was never settled may be part of an earlier loss, of which the site could not tell.
       long savedFromMs = Math.min(next.lostFromMs(), topology.timeOf(settledBeat(site)));
-      publishLostEvents(batch, gapForEvents(site, savedFromMs, next.sinceMs(), register.atMs()));
+      publishLostEvents(batch, site, savedFromMs, next.sinceMs(), register.atMs());
       changeRules(batch, register);
     }
     sites.put(batch, site, register);
@@ -654,7 +657,7 @@ public final class AlertLogStateMachine {
     leaving.removeAll(siteList().removed());
     for (String site : leaving) {
       long savedFromMs = Math.min(topology.timeOf(settledBeat(site)), file.atMs());
-      publishLostEvents(batch, gapForEvents(site, savedFromMs, file.atMs(), file.atMs()));
+      publishLostEvents(batch, site, savedFromMs, file.atMs(), file.atMs());
     }
     listed.put(batch, LATEST, new Command.ListSites(later, file.atMs()));
   }
@@ -662,12 +665,24 @@ public final class AlertLogStateMachine {
   /** Covers every window that could hold an event which the site saved in this span. */
   private Command.Gap gapForEvents(String site, long savedFromMs, long savedUntilMs, long atMs) {
     return new Command.Gap(
-        site, Math.max(0, savedFromMs - Time.EVALUATED_MS), lastEndOf(savedUntilMs), atMs);
+        site,
+        Math.max(0, savedFromMs - Time.EVALUATED_MS),
+        savedUntilMs + Time.EARLIEST_MS + rulebook.longestWindowMs(),
+        atMs);
   }
 
-  /** The last end of a window that could hold an event which was saved at this instant. */
-  private long lastEndOf(long savedMs) {
-    return savedMs + Time.EARLIEST_MS + rulebook.longestWindowMs();
+  /** A version that has come into force may have longer windows, which hold lost events too. */
+  private void extendGapsForEvents(Batch batch, long atMs) {
+    for (Command.Gap lost : List.copyOf(lostEvents.values())) {
+      long untilMs = rulebook.lastEndHolding(lost.site(), lost.raisedAtMs() + Time.EARLIEST_MS);
+      if (untilMs > lost.untilMs()) {
+        publish(batch, new Command.Gap(lost.site(), lost.fromMs(), untilMs, atMs));
+        lostEvents.put(
+            batch,
+            lost.site(),
+            new Command.Gap(lost.site(), lost.fromMs(), untilMs, lost.raisedAtMs()));
+      }
+    }
   }
 
   private void changeRules(Batch batch, Command command) {
@@ -675,6 +690,9 @@ public final class AlertLogStateMachine {
     if (command instanceof Command.Recover recover
         && !rulebook.lossFoundMs().equals(ruleSet.lossFoundMs())) {
       publishLoss(batch, recover.lostFromMs(), recover.atMs());
+      extendGapsForEvents(batch, recover.atMs());
+    } else if (command instanceof Command.ActivateRule activate) {
+      extendGapsForEvents(batch, activate.fromMs());
     }
     if (rulebook.catalog().version() != catalog().version()) {
       rulebook.save(batch);
@@ -857,9 +875,11 @@ public final class AlertLogStateMachine {
   }
 
   /** A site's loss or removal ends the wait for it, and its gap tells only of its own events. */
-  private void publishLostEvents(Batch batch, Command.Gap gap) {
-    long owedMs = owedFromMs(gap.site());
-    long atMs = gap.raisedAtMs();
+  private void publishLostEvents(
+      Batch batch, String site, long savedFromMs, long savedUntilMs, long atMs) {
+    Command.Gap gap = gapForEvents(site, savedFromMs, savedUntilMs, atMs);
+    lostEvents.put(batch, site, new Command.Gap(site, gap.fromMs(), gap.untilMs(), savedUntilMs));
+    long owedMs = owedFromMs(site);
     if (publish(batch, gap) && owedMs < atMs - Time.EVALUATED_MS) {
       publishHeld(batch, gap.site(), owedMs, atMs - Time.LATEST_MS, atMs);
     }

@@ -119,6 +119,19 @@ final class Rulebook {
         .orElse(0);
   }
 
+  /** The last end that any version answers for whose window can hold such an event of the site. */
+  long lastEndHolding(String site, long eventMs) {
+    long lastMs = Time.MIN_TIME;
+    for (LaneSpec.Member member : lanes.members().filter(it -> !it.preparing()).toList()) {
+      Rule rule = rules.ruleOf(member);
+      long endMs = Math.min(eventMs + rule.withinMs(), member.untilMs());
+      if (rule.covers(site) && endMs >= member.fromMs()) {
+        lastMs = Math.max(lastMs, endMs);
+      }
+    }
+    return lastMs;
+  }
+
   RuleSet ruleSet() {
     Map<RuleHistory.VersionId, Long> untilMs =
         lanes

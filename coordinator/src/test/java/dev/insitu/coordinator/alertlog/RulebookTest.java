@@ -107,7 +107,11 @@ class RulebookTest {
     }
 
     List<Command.Published> records() {
-      return state.records().read(AlertFilter.ALL, 0, 100).items().stream()
+      return records(0);
+    }
+
+    List<Command.Published> records(long offset) {
+      return state.records().read(AlertFilter.ALL, offset, 100).items().stream()
           .map(AlertPage.Item::record)
           .toList();
     }
@@ -323,10 +327,8 @@ class RulebookTest {
 
     log.then(new Command.Witnessed(5, 1, 105)).recover(lost.state.catalog(), 110);
 
-    assertThat(log.state.removedMs("s1")).isEqualTo(110);
-    assertThat(log.state.records().read(AlertFilter.ALL, 110_000, 100).items())
-        .map(AlertPage.Item::record)
-        .contains(new Command.Gap("s1", 0, 7_260_110, 110));
+    assertThat(log.state.removedMs("s1")).isEqualTo(105);
+    assertThat(log.records(110_000)).contains(new Command.Gap("s1", 0, 7_260_105, 110));
   }
 
   @Test
@@ -336,6 +338,34 @@ class RulebookTest {
     assertThat(log.then(new Command.ListSites(WITHOUT_S1, 110)).state.removedMs("s1"))
         .isEqualTo(110);
     assertThat(log.then(new Command.Restored(9, 2, 200)).state.removedMs("s1")).isEqualTo(110);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aSitesGapForLostEventsGrowsWithTheWindowsThatMayHoldThem(boolean takenBack) {
+    String slow = rule("slow", "b = 'y'").replaceFirst("WITHIN \\d+ \\w+", "WITHIN 2 HOURS");
+    Log log = founded().then(new Command.Register("s0", new Message.Incarnation(40, 30), 40));
+    if (takenBack) {
+      Log lost = founded().then(new Command.PutRule(slow, 20)).activate("slow", 20);
+      log.recover(lost.state.catalog(), 50);
+    } else {
+      log.then(new Command.PutRule(slow, 50)).activate("slow", 50);
+    }
+    long gaps = log.gaps();
+    log.put("another", "b = 'a'", 60);
+
+    assertThat(log.gaps()).isEqualTo(gaps);
+    assertThat(log.records(takenBack ? 50_000 : 0))
+        .contains(new Command.Gap("s0", 0, 7_260_040, 50));
+  }
+
+  @Test
+  void butNotWithARuleThatBeginsAfterThose() {
+    String slow = rule("slow", "b = 'y'").replaceFirst("WITHIN \\d+ \\w+", "WITHIN 2 HOURS");
+    Log log = founded().then(new Command.Register("s0", new Message.Incarnation(40, 30), 40));
+    log.then(new Command.PutRule(slow, 7_300_000)).activate("slow", 7_300_000);
+
+    assertThat(log.gaps()).isOne();
   }
 
   private static Log emptied(long atMs) {

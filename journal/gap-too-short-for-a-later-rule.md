@@ -1,0 +1,17 @@
+# A site's gap for lost events was too short for the rules that came after it
+
+## How it showed
+An independent tester found it on real processes. A rule's window was raised from a second to ten minutes. A site was then restored from backups that lacked two calls, and the coordinators from a copy that lacked the change.
+The rule came back from the site, but the site's gap ended 61 s after the loss. A third call completed the match in a window that no gap covered.
+
+## Cause
+The gap was measured by the longest window that the log knew when the loss was accepted. The site's rules are taken back only after that. A longer rule that was put after a loss or a removal had the same effect.
+
+## Fix
+The log keeps each site's last such gap. When a version becomes live or is taken back whose windows hold those events for longer, it writes the gap again with the later end (`AlertLogStateMachine.extendGapsForEvents`).
+
+## Test
+`RulebookTest.aSitesGapForLostEventsGrowsWithTheWindowsThatMayHoldThem`, and the test after it.
+
+## Cost
+One more `gap` record in that case, and one more row in the log's state for each site that has lost events.
