@@ -1,6 +1,6 @@
 # A source skipped records when Kafka used offsets again
 
-It was found by a review.
+It was found by a review, and an independent tester showed it on real processes.
 
 ## How it showed
 

@@ -45,17 +45,34 @@ final class Broker implements AutoCloseable {
   final String address;
   private final Path log;
   private final Path settings;
+  private final Uuid cluster;
+  private final int controllerPort;
   private Process process;
 
   Broker(Path folder) throws IOException, InterruptedException {
+    this(folder, Uuid.randomUuid(), PortBlocks.next().port(), SETTINGS);
+  }
+
+  /** Starts a broker with the id 2 in this one's cluster. */
+  Broker addSecond(Path folder) throws IOException, InterruptedException {
+    String plain =
+        SETTINGS
+            .replace("broker,controller", "broker")
+            .replace("node.id=1", "node.id=2")
+            .replace(",CONTROLLER://127.0.0.1:%2$d", "");
+    return new Broker(folder, cluster, controllerPort, plain);
+  }
+
+  private Broker(Path folder, Uuid cluster, int controllerPort, String template)
+      throws IOException, InterruptedException {
+    this.cluster = cluster;
+    this.controllerPort = controllerPort;
     this.log = Files.createDirectories(folder).resolve("broker.log");
     this.settings = folder.resolve("broker.properties");
     int port = PortBlocks.next().port();
     address = "127.0.0.1:" + port;
-    Files.writeString(
-        settings, SETTINGS.formatted(port, PortBlocks.next().port(), folder.resolve("data")));
-    Process format =
-        java("kafka.tools.StorageTool", "format", "-t", Uuid.randomUuid(), "-c", settings);
+    Files.writeString(settings, template.formatted(port, controllerPort, folder.resolve("data")));
+    Process format = java("kafka.tools.StorageTool", "format", "-t", cluster, "-c", settings);
     if (format.waitFor() != 0) {
       throw failure("could not format its storage");
     }
@@ -87,6 +104,22 @@ final class Broker implements AutoCloseable {
               Arrays.stream(topics).map(name -> new NewTopic(name, PARTITIONS, (short) 1)).toList())
           .all()
           .get();
+    }
+  }
+
+  /** Its first partition is only on this broker, and its other only on the second. */
+  void createOnBoth(String topic) throws Exception {
+    try (Admin admin = admin()) {
+      NewTopic placed = new NewTopic(topic, Map.of(0, List.of(1), 1, List.of(2)));
+      admin.createTopics(List.of(placed)).all().get();
+    }
+  }
+
+  void awaitAlone() throws Exception {
+    try (Admin admin = admin()) {
+      while (admin.describeCluster().nodes().get().size() > 1) {
+        Thread.sleep(100);
+      }
     }
   }
 

@@ -32,12 +32,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.function.IntFunction;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
@@ -68,7 +70,7 @@ class KafkaBacklogTest implements SiteApi, Connector.Assignment {
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
   private static Broker broker;
 
-  private final List<Long> saved = new ArrayList<>();
+  private final List<Long> saved = Collections.synchronizedList(new ArrayList<>());
   private final Map<String, Long> bookmarks = new HashMap<>();
   private Failover failover = Failover.NONE;
   private long passedMs;
@@ -317,6 +319,35 @@ class KafkaBacklogTest implements SiteApi, Connector.Assignment {
       work(topic, 1);
       assertThat(saved).isEqualTo(LongStream.rangeClosed(6, end).boxed().toList());
     }
+  }
+
+  @Test
+  @Timeout(120)
+  void aDeadBrokerHoldsUpNoPartitionOfAnother(@TempDir Path folder) throws Exception {
+    broker.create("split-dead");
+    FutureTask<Void> running =
+        new FutureTask<>(
+            () -> {
+              work("split", 2);
+              return null;
+            });
+    try (Broker second = broker.addSecond(folder)) {
+      second.createOnBoth("split");
+      try (var producer = broker.producer()) {
+        producer.send(new ProducerRecord<>("split", 1, null, event(0))).get();
+      }
+      new Thread(running).start();
+      while (saved.isEmpty() && !running.isDone()) {
+        Thread.sleep(50);
+      }
+    }
+    broker.awaitAlone();
+    write("split", 1, 2);
+    running.get();
+    write("split", 2, 3);
+    work("split", 1);
+
+    assertThat(saved).containsExactly(0L, 1L, 2L);
   }
 
   private static void write(String topic, int from, int until) throws Exception {

@@ -66,6 +66,14 @@ record KafkaClients(Consumer<byte[], byte[]> consumer, Producer<byte[], byte[]> 
     return partitions;
   }
 
+  /** Those of the partitions that have a leader. */
+  List<TopicPartition> ledPartitionsOf(String topic) {
+    return consumer.partitionsFor(topic).stream()
+        .filter(info -> info.leader() != null && !info.leader().isEmpty())
+        .map(info -> new TopicPartition(topic, info.partition()))
+        .toList();
+  }
+
   /** Abandons what has not been confirmed, for the next assignment to do again. */
   @Override
   public void close() {

@@ -78,16 +78,22 @@ public final class KafkaSource implements Connector {
     try (KafkaClients clients = KafkaClients.open(kafka, CONSUMER)) {
       TrimmedFetches.install(clients.consumer());
       Map<TopicPartition, PartitionBacklog> backlogs = resume(clients);
+      int partitions = clients.partitionsOf(source.topic()).size();
+      if (backlogs.size() < partitions) {
+        LOG.warn("Of {}, only {} have a leader and are read", source.topic(), backlogs.keySet());
+      }
       long countedMs = site.monotonicMs();
       Map<TopicPartition, Long> drainedMs = new HashMap<>();
       while (assignment.lasts()) {
         if (!save(clients, backlogs, assignment)) {
           return;
         }
-        noteProgress(clients, drainedMs, assignment);
+        if (backlogs.size() == partitions) {
+          noteProgress(clients, drainedMs, assignment);
+        }
         if (site.monotonicMs() - countedMs > CHECKPOINT_MS) {
           countedMs = site.monotonicMs();
-          if (clients.partitionsOf(source.topic()).size() != backlogs.size()) {
+          if (!backlogs.keySet().containsAll(clients.ledPartitionsOf(source.topic()))) {
             return;
           }
         }
@@ -112,12 +118,18 @@ public final class KafkaSource implements Connector {
     }
   }
 
-  /** Points the consumer at each partition's bookmark, and returns their empty backlogs. */
+  /**
+   * Points the consumer at each partition's bookmark, and returns their empty backlogs. One without
+   * a leader is left out, so that it holds up no other.
+   */
   private Map<TopicPartition, PartitionBacklog> resume(KafkaClients clients)
       throws IOException, ExecutionException, InterruptedException {
     // What Kafka says must be newer than the bookmarks, or it would seem to have lost records.
     Map<String, Long> saved = savedBookmarks.get().get();
-    List<TopicPartition> partitions = clients.partitionsOf(source.topic());
+    List<TopicPartition> partitions = clients.ledPartitionsOf(source.topic());
+    if (partitions.isEmpty()) {
+      throw new IOException("there is no topic %s, or it has no leader".formatted(source.topic()));
+    }
     clients.consumer().assign(partitions);
     Map<TopicPartition, Long> ends = clients.consumer().endOffsets(partitions);
     int topic = topicOf(clients);

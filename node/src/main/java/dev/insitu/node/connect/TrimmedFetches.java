@@ -10,7 +10,6 @@ import java.util.List;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.clients.KafkaClient;
 import org.apache.kafka.clients.Metadata;
-import org.apache.kafka.clients.RequestCompletionHandler;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
@@ -56,16 +55,17 @@ final class TrimmedFetches {
     return proxy(
         KafkaClient.class,
         (self, method, arguments) -> {
-          if (method.getName().equals("newClientRequest")
-              && arguments[arguments.length - 1] instanceof RequestCompletionHandler handler) {
-            RequestCompletionHandler trimFirst = response -> handler.onComplete(trim(response));
-            arguments[arguments.length - 1] = trimFirst;
+          Object result = call(client, method, arguments);
+          // The consumer looks at a response only after this. Its callbacks can't be wrapped,
+          // since it casts them back to its own class when a broker is lost.
+          if (method.getName().equals("poll") && result instanceof List<?> responses) {
+            responses.forEach(response -> trim((ClientResponse) response));
           }
-          return call(client, method, arguments);
+          return result;
         });
   }
 
-  private static ClientResponse trim(ClientResponse response) {
+  private static void trim(ClientResponse response) {
     if (response.responseBody() instanceof FetchResponse fetched) {
       for (var topic : fetched.data().responses()) {
         for (var partition : topic.partitions()) {
@@ -73,7 +73,6 @@ final class TrimmedFetches {
         }
       }
     }
-    return response;
   }
 
   private static Records trimming(Records records) {
