@@ -35,7 +35,10 @@ The simulator can now make the quota small, so that a few thousand keys fill it.
 
 ## What is left
 A heard site that had no outage can fill the quota all by itself. All verdicts then still wait, until there is room or it is left out as stalled.
-So they do if a backlog first fills the quota more than 5 s after the site's return. No test has these cases.
+So they do if a backlog first fills the quota more than 5 s after the site's return.
+`FullQuotaTest.aSiteThatFillsTheHeapWithoutAnOutageHoldsUpNoMatchAtAnotherSite` has the first case, and is expected to fail.
+[Later fixes](two-backlogs-stall-a-small-heap.md) shortened the wait: in one simulated burst, the slowest match at a healthy site took 6 s instead of 17 s.
+We see no safe way to end it. A verdict must wait for what a heard site has yet to report, and leaving that site out at once would name a healthy site, and pass over events that should hold a window.
 
 Before the review's change, we ran the tester's case again on real processes for 80 s, with 96 MB of heap and all twelve nodes on four cores. **It was no better:** 8 of 40 matches at the healthy site took over 2 s, and the slowest 5.7 s.
 That one and two others came while the returning site was unheard, so its dropped reports can't have held them up. The shards were seconds behind, but we did not trace the cause.

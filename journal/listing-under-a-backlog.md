@@ -52,6 +52,8 @@ The list kept the windows for the evaluation that was in progress, but the reope
   We tried listing all that were named. A client that paged through those 113,000 keys slowed the replay to a fifth of its pace, and had not reached the end after 90 s.
 - We also ran the case without a takeover, with 96 MB of heap and all twelve nodes on three cores. The site's reports were still dropped and restated, so it stayed `unheard` for 85 s, and the last alert came after about 140 s.
   No client got the whole list in the first 130 s, and those after that were complete. In a shorter run, 8 of 38 matches at the healthy site took over 2 s, and the slowest 5.5 s. Before the fix it was 12 of 30, and 8.3 s.
+- Where the processors are slow, taking in a backlog delays other sites' matches. `FullQuotaTest.aBacklogOnSlowProcessorsHoldsUpNoMatchAtAnotherSite` has that, and is expected to fail.
+  [Asking only for the restatements that fit](two-backlogs-stall-a-small-heap.md) cut the slowest match of that case from 53 s to 18 s.
 - A heard site's report that did not fit the quota was still dropped, and all verdicts then waited until its keys were restated. That [has its own entry](full-quota-stalls-all-keys.md).
 - Coordinators that have yet to read reports which are seconds old can give no complete page, and answer 503. `PendingInAStormTest` has that case, with 40% more work than they can do.
 - The first fix also called rules `lagging` that were not. That [has its own entry](lagging-without-a-backlog.md).

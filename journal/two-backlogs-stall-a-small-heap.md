@@ -1,4 +1,4 @@
-# Open: two backlogs at once can stall a coordinator with a small heap, or end it
+# Two backlogs at once stalled a coordinator with a small heap, or ended it
 
 ## How it showed
 
@@ -9,15 +9,44 @@ An independent tester cut off two sites, saved tens of thousands of matches of a
 
 Both also happened before [reports could wait for room](full-quota-stalls-all-keys.md).
 
-## Cause
+## Causes
 
-It has not been traced. On real processes some 52,000 open keys filled the quota and were hardly parked, so the restatements that the sites need to be heard again did not fit.
-In the simulator the keys are parked and the restatements go on, but too slowly. Apart from that, the quota admits 64 MB however small the heap is, and with the fixed needs that is more than a heap under 112 MB has.
+We traced it on real processes and in the simulator.
+
+1. **Restatements piled up.** A site whose reports were dropped was asked to restate all their keys at once. When a page did not fit it was asked anew, but it went on with the earlier answers too.
+   Some 15,000 statements a second were sent, decoded and dropped. That took the processors from the shards, which got a tenth of a core. A key can be parked only once it has been evaluated, so hardly any was.
+2. **Each further backlog added to the quota.** A site that held less than half as much as another was never refused. The second backlog thus took a whole budget beyond the limit of two, and a third would have taken another.
+3. **Whenever the unheard sites changed, all listed keys were opened again** (`ListedKeyScan`), parked or not, and no quota applied. In the simulator they took 3.6 budgets.
+4. **The quota admitted 64 MB however small the heap was.** With the fixed needs, that is more than a heap under 112 MB has.
+5. A report could wait for room only in the first 3 s after its site was refused. Later ones were dropped at once, and each set the restatements back to their start.
+6. Room that the shards had made was not used until the next round, a second later.
 
 ## Fix
 
-None has been tried.
+1. A site that has been refused is asked only for as much as there is room for, and for nothing while there is none (`RecoveryScheduler`).
+2. Light sites that are unheard or have just returned share a margin of an eighth of the budget (`SiteQuota`). The lighter a site is, the longer it gets some, so a flood does not keep another site from returning.
+   A light site without an outage is not refused, as before.
+3. That scan stops when the open keys take 1.5 budgets, but for one step a second (`KeySpiller`).
+4. A real coordinator's quota goes by its budget, down to a budget of 16 MB, which is that of a 64 MB heap (`MemoryBudget`).
+5. The 3 s count from the last report that had room (`RefusedReports`).
+6. While a site is refused, the quota is counted anew as soon as all shards have done their ticks.
 
 ## Test
 
-`FullQuotaTest.twoBacklogsOfARuleThatWaitsForAllSitesAreWorkedOff` has no alert for a minute after the second return, and is expected to fail. The lack of memory has no test.
+`FullQuotaTest.twoBacklogsOfARuleThatWaitsForAllSitesAreWorkedOff` had no alert for a minute after the second return. `SiteQuotaTest` has the causes 2, 4 and 6, `ParkedWindowsTest` has 3, and `RefusedReportsTest` has 5.
+
+We ran the tester's case on real processes with 104 MB of heap, 40,000 matches and four cores of a busy machine. Both sites were heard 75 s after the second return, and 27,000 alerts had come when the run ended, 130 s later.
+The live heap was 71 MB, and no coordinator ran out of memory. The alerts of that run were not checked against the events. On two cores, a build with most of the fix made steady progress, but had not heard both sites after 200 s.
+
+## Cost
+
+- A second backlog gets less room, so more of its reports are dropped and restated.
+- A refused site's restatements come a part at a time, and wait at the site behind its reports and urgent answers.
+- While the heap is short, the rows of the pending list are brought up to date more slowly after a cut or a return, and so the alerts of parked keys can come later.
+- Under 112 MB of heap, reports are refused sooner.
+
+## What is left
+
+- Such a backlog is still [worked off slowly](listing-under-a-backlog.md#what-is-left), and a rule that waits for all sites raises no alert until both are heard. Each second's chores pass over all open keys many times, and took about half of the workers' time.
+- Several light sites that had no outage can still pass the quota together. Their sources are refused long before that.
+- `PendingLister` remembers a few hundred bytes for each listed key that waits for an evaluation, which the budget does not count. In the one histogram that we took, with 16,000 keys open, it was at most 789 keys.

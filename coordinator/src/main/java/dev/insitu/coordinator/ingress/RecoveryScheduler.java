@@ -306,11 +306,27 @@ public final class RecoveryScheduler {
     List<SiteStream> unfinished =
         streams.all().stream().filter(SiteStream::hasUnfinishedScans).toList();
 
-    unfinished.forEach(stream -> ask(stream, stream.recent, Scan.URGENT, send));
+    askForRecent(unfinished, send);
     urgentLookups.beginRounds(streams.all(), limits.items(URGENT_SLOTS_PER_SHARD), nowMs);
     urgentLookups.forEachCursor((stream, cursor) -> askIfHeard(stream, cursor, Scan.URGENT, send));
     if (!unfinished.isEmpty() || slowLookups.hasWaiting()) {
       askForBulk(unfinished, send);
+    }
+  }
+
+  /**
+   * A site answers an urgent scan to its end, also after a page was refused and it has been asked
+   * anew. Such answers would pile up and fill its line, so it is then asked only for what fits.
+   */
+  private void askForRecent(List<SiteStream> unfinished, BiConsumer<SiteId, Message> send) {
+    List<SiteStream> sites = unfinished.stream().filter(site -> !site.recent.isDone()).toList();
+    long refused = sites.stream().filter(site -> site.isRefused).count();
+    for (SiteStream site : sites) {
+      int bytes =
+          site.isRefused ? dispatcher.quota().restatableBytes(site, refused, nowMs) : Scan.URGENT;
+      if (bytes > 0) {
+        ask(site, site.recent, bytes, send);
+      }
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.insitu.coordinator.ingress;
 
 import dev.insitu.coordinator.liveness.Timeouts;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,21 +19,32 @@ final class RefusedReports {
   /** Other sites' matches can wait so long, and still be on time. */
   private static final long PATIENCE_MS = Timeouts.ALERT_DEADLINE_MS / 4;
 
-  /** The bulk of a backlog follows the site's return within this time, as the answers to pulls. */
-  private static final long BACKLOG_MS = StalledSites.STALL_MS;
-
   private final Map<SiteStream, Long> sinceMs = new LinkedHashMap<>();
+
+  /** Since when none of a site's waiting reports has been taken. */
+  private final Map<SiteStream, Long> blockedMs = new HashMap<>();
 
   void note(SiteStream stream, long nowMs) {
     sinceMs.putIfAbsent(stream, nowMs);
+    stream.isRefused = true;
+  }
+
+  boolean isEmpty() {
+    return sinceMs.isEmpty();
   }
 
   boolean contains(SiteStream stream) {
     return sinceMs.containsKey(stream);
   }
 
+  /** A dropped report sets the site's restatements back to their start, so each gets its time. */
   boolean mayWait(SiteStream stream, long nowMs) {
-    return Math.abs(nowMs - sinceMs.getOrDefault(stream, nowMs)) < MOST_WAIT_MS;
+    return Math.abs(nowMs - blockedMs.computeIfAbsent(stream, unused -> nowMs)) < MOST_WAIT_MS;
+  }
+
+  /** A report with statements has had room, or none of the site's is left waiting. */
+  void onUnblocked(SiteStream stream) {
+    blockedMs.remove(stream);
   }
 
   /** About the heap that their waiting messages take together. */
@@ -45,18 +57,23 @@ final class RefusedReports {
    * heap is no reason for that, unless the site is still sending the backlog of an outage.
    */
   List<SiteStream> poll(long nowMs) {
-    sinceMs.keySet().removeIf(it -> it.early.isEmpty() && !it.hasDropped && it.isComplete());
+    for (SiteStream stream : sinceMs.keySet()) {
+      stream.isRefused = !stream.early.isEmpty() || stream.hasDropped || !stream.isComplete();
+    }
+    sinceMs.keySet().removeIf(stream -> !stream.isRefused);
     return sinceMs.isEmpty()
         ? List.of()
         : sinceMs.entrySet().stream()
             .filter(entry -> nowMs - entry.getValue() >= PATIENCE_MS)
-            .filter(entry -> Math.abs(entry.getValue() - entry.getKey().changedMs) < BACKLOG_MS)
+            .filter(entry -> entry.getKey().maySendBacklog(entry.getValue()))
             .map(Map.Entry::getKey)
             .filter(stream -> stream.heard)
             .toList();
   }
 
   void clear() {
+    sinceMs.keySet().forEach(stream -> stream.isRefused = false);
     sinceMs.clear();
+    blockedMs.clear();
   }
 }

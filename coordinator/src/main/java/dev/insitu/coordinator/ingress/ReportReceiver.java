@@ -134,6 +134,9 @@ public final class ReportReceiver implements SiteGateway.Owner {
 
   /** Takes in what was waiting for the log, or for room. */
   public void poll() {
+    if (!refused.isEmpty()) {
+      dispatcher.recountQuota();
+    }
     if (!busy.isEmpty()) {
       List.copyOf(busy).forEach(this::drain);
       busy.removeIf(stream -> stream.early.isEmpty());
@@ -250,7 +253,7 @@ public final class ReportReceiver implements SiteGateway.Owner {
         return;
       }
       long bytes = SiteQuota.bytesOf(statementsOf(next));
-      boolean fits = dispatcher.quota().admits(stream.site, stream.heard, next, bytes);
+      boolean fits = dispatcher.quota().admits(stream, next, bytes, nowMs);
       if (!fits && (isInTurn(next) || !stream.isComplete())) {
         refused.note(stream, nowMs);
       }
@@ -260,6 +263,9 @@ public final class ReportReceiver implements SiteGateway.Owner {
       }
       stream.early.remove();
       stream.earlyBytes -= bytesToKeep(next);
+      if (stream.early.isEmpty() || fits && bytes > 0 && isInTurn(next)) {
+        refused.onUnblocked(stream);
+      }
       if (!fits) {
         stream.hasDropped |= isInTurn(next);
         continue;

@@ -95,6 +95,9 @@ public final class ShardDispatcher {
   /** Whether some of what has been gathered is for alerts that a takeover has already delayed. */
   private boolean behind;
 
+  /** Whether the quota has yet to hear that the shards have done their last ticks. */
+  private boolean ticking;
+
   private long watermark;
   private long beat;
 
@@ -118,6 +121,15 @@ public final class ShardDispatcher {
     quota.startRound(shards.stream().noneMatch(Shard::isTicking), send);
     dispatch(Shards.ALL, nowMs);
     Shards.forEach(owned, id -> shards.get(id).tick());
+    ticking = true;
+  }
+
+  /** For sites that wait for room: they get what the shards have made before the round ends. */
+  void recountQuota() {
+    if (ticking && shards.stream().noneMatch(Shard::isTicking)) {
+      ticking = false;
+      quota.onCounted();
+    }
   }
 
   public Shard shard(int id) {

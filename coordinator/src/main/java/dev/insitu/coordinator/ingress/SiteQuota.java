@@ -32,6 +32,15 @@ final class SiteQuota {
   /** The keys that a replay names stay open until they are looked up, which needs room too. */
   private static final double HEAP_FOR_REPLAYS = 1.55;
 
+  /** Light sites with backlogs may together take so much more than any heavy site can fill. */
+  private static final double MARGIN = 0.125;
+
+  /** With less room than this, it is not worth asking a site to restate further keys. */
+  private static final double LEAST_ROOM_TO_ASK = 1.0 / 32;
+
+  /** Small keys take up to about so much heap for each byte of a scan. */
+  private static final int HEAP_PER_SCANNED_BYTE = 96;
+
   private static final double HEAP_FOR_EARLY = 0.125;
   private static final double DISK_FOR_HEAVY_SOURCES = 16;
   private static final double DISK = 32;
@@ -101,16 +110,30 @@ final class SiteQuota {
 
   /** Whether the site's replay may name further keys. */
   boolean hasRoomForReplay(SiteId site) {
-    return hasRoom(site, HEAP_FOR_REPLAYS, 0);
+    return roomFor(site, HEAP_FOR_REPLAYS, false) >= 0;
   }
 
-  boolean admits(SiteId site, boolean heard, Message message, long bytes) {
-    double forReports = heard ? HEAP_FOR_REPORTS : HEAP_FOR_UNHEARD_REPORTS;
+  /** How many bytes of restatements fit if so many sites are asked at once, or else 0. */
+  int restatableBytes(SiteStream stream, long askedSites, long nowMs) {
+    refund(stream.site);
+    long room = roomFor(stream.site, HEAP_FOR_RESTATEMENTS, stream.maySendBacklog(nowMs));
+    return room < LEAST_ROOM_TO_ASK * budgetBytes || !hasRoomOnDisk(stream.site)
+        ? 0
+        : (int) Math.min(room / askedSites / HEAP_PER_SCANNED_BYTE, Message.Scan.URGENT - 1);
+  }
+
+  boolean admits(SiteStream stream, Message message, long bytes, long nowMs) {
+    SiteId site = stream.site;
+    double forReports = stream.heard ? HEAP_FOR_REPORTS : HEAP_FOR_UNHEARD_REPORTS;
     double share = message instanceof Message.Reports ? forReports : HEAP_FOR_RESTATEMENTS;
     refund(site);
     // A report that only closes a beat takes no room, and all verdicts wait for it.
-    return memory.spillArea().bytesOf(site) <= DISK * budgetBytes
-        && (bytes == 0 || hasRoom(site, share, bytes));
+    return hasRoomOnDisk(site)
+        && (bytes == 0 || bytes <= roomFor(site, share, stream.maySendBacklog(nowMs)));
+  }
+
+  private boolean hasRoomOnDisk(SiteId site) {
+    return memory.spillArea().bytesOf(site) <= DISK * budgetBytes;
   }
 
   /** Answers to pulls and lookups are mostly on keys that are open, and counted, already. */
@@ -125,10 +148,19 @@ final class SiteQuota {
     totalBytes -= bytes;
   }
 
-  /** A site that takes less than half as much heap as another is not refused for that. */
-  private boolean hasRoom(SiteId site, double share, long bytes) {
-    return totalBytes + bytes <= share * budgetBytes
-        || 2 * (heapBytes[site.seat()] + bytes) < Arrays.stream(heapBytes).max().orElseThrow();
+  /**
+   * A site that takes less than half as much heap as another is not refused for that. But several
+   * backlogs would then outgrow any heap, so they share a margin. The less of that is left, the
+   * lighter a site must be to get more of it.
+   */
+  private long roomFor(SiteId site, double share, boolean isBacklog) {
+    long own = heapBytes[site.seat()];
+    double free = share * budgetBytes - totalBytes;
+    double whileLight = (Arrays.stream(heapBytes).max().orElseThrow() - 1) / 2.0 - own;
+    double leftOfMargin = (HEAP_FOR_REPORTS + MARGIN) * budgetBytes - totalBytes;
+    double inMargin = (leftOfMargin - MARGIN * own) / (1 + MARGIN);
+    return (long)
+        Math.floor(Math.max(free, isBacklog ? Math.min(whileLight, inMargin) : whileLight));
   }
 
   /** Counts statements that are on their way to the shards. */
@@ -136,6 +168,16 @@ final class SiteQuota {
     newBytes[site.seat()] += bytes;
     heapBytes[site.seat()] += bytes;
     totalBytes += bytes;
+  }
+
+  /** All shards have done their ticks, so they have counted what came before this round. */
+  void onCounted() {
+    for (SiteId site : sites.all()) {
+      refund(site);
+      uncountedBytes[site.seat()] = 0;
+      heapBytes[site.seat()] = memory.use().bytesOf(site) + newBytes[site.seat()];
+    }
+    totalBytes = Arrays.stream(heapBytes).sum();
   }
 
   /**

@@ -12,6 +12,9 @@ import java.util.Map;
 
 /** An owner's place in one site's reports, and in the scans that make up for what came before. */
 final class SiteStream {
+  /** The bulk of a backlog follows the site's return within this time, as the answers to pulls. */
+  private static final long BACKLOG_MS = StalledSites.STALL_MS;
+
   final SiteId site;
 
   /** Messages that wait for the alert log to reach their catalog, or for room in the heap. */
@@ -22,6 +25,9 @@ final class SiteStream {
 
   /** Whether a report has been dropped for want of room, and no later one has shown the gap yet. */
   boolean hasDropped;
+
+  /** Whether it is among the {@link RefusedReports}. */
+  boolean isRefused;
 
   /** For the last few beats of a new shard, or for lost reports. The watermark waits for it. */
   final ScanCursor recent = new ScanCursor(this, Scan.Scope.MENTIONS, Map.of());
@@ -101,6 +107,11 @@ final class SiteStream {
   /** Whether no report up to the closed beat is missing that verdicts would have to wait for. */
   boolean isComplete() {
     return hasStarted() && recent.isDone();
+  }
+
+  /** Whether the site is unheard, or has only just returned. */
+  boolean maySendBacklog(long nowMs) {
+    return !heard || Math.abs(nowMs - changedMs) < BACKLOG_MS;
   }
 
   boolean isCurrent(long nowBeat) {

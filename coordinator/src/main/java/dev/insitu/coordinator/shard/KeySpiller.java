@@ -56,6 +56,9 @@ final class KeySpiller {
   private KeyScan resuming = new KeyScan(KeyStateStore.Selection.PARKED);
   private long resumedPerTick;
 
+  /** So many of the shard's keys may be open before the next tick. */
+  private long mostOpenKeys = Long.MAX_VALUE;
+
   KeySpiller(int shard, ShardEnvironment environment, Map<Integer, LaneState> lanes) {
     this.shard = shard;
     this.environment = environment;
@@ -80,7 +83,27 @@ final class KeySpiller {
           excessOver(0) - (long) (SHARE_FOR_LOOKUPS * memory.quotaBytes()));
       spillAny();
     }
+    long keys = openKeys();
     resumeSome();
+    mostOpenKeys = Math.max(keys + keysIn(roomToOpen()), openKeys() + 1);
+  }
+
+  private long roomToOpen() {
+    MemoryBudget memory = environment.memory();
+    return (long) (SHARE_FOR_WAITING * memory.quotaBytes()) - memory.use().totalBytes();
+  }
+
+  /** Whether a scan, which no quota holds back, may open further keys. It may after each tick. */
+  boolean hasRoomToOpen() {
+    return openKeys() < mostOpenKeys;
+  }
+
+  private long openKeys() {
+    long keys = 0;
+    for (LaneState lane : lanes.values()) {
+      keys += lane.openKeys().size();
+    }
+    return keys;
   }
 
   void close() {

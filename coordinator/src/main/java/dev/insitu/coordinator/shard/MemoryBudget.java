@@ -90,6 +90,13 @@ public final class MemoryBudget {
     return Math.min(heapBytes / 5 * 2, Math.max(heapBytes / 4, (heapBytes - FIXED_BYTES) / 2));
   }
 
+  /**
+   * For a real heap. Twice the usual least quota, and the fixed part, would not fit a small one.
+   */
+  public static MemoryBudget forHeap(long heapBytes, KeyDisk disk, PageStore store) {
+    return new MemoryBudget(bytesFor(heapBytes), disk, store).withLeastQuota(LEAST_QUOTA_BYTES / 2);
+  }
+
   public long bytes() {
     return bytes;
   }
@@ -99,7 +106,7 @@ public final class MemoryBudget {
     return Math.max(leastQuotaBytes, bytes);
   }
 
-  /** For simulations whose messages are small. Call it before the budget is used. */
+  /** Call it before the budget is used. */
   public MemoryBudget withLeastQuota(long quotaBytes) {
     leastQuotaBytes = quotaBytes;
     return this;

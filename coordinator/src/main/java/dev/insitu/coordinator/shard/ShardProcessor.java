@@ -251,7 +251,7 @@ final class ShardProcessor {
         | scan()
         | earlier.advance(turnUnits())
         | knownScan.advance(environment.limits(), coverage, environment.memory())
-        | listedScan.advance(environment.limits())
+        | (spiller.hasRoomToOpen() && listedScan.advance(environment.limits()))
         | revisions.hasDue()
         | queries.hasDue();
   }

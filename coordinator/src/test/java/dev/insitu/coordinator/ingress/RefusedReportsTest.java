@@ -37,6 +37,16 @@ class RefusedReportsTest {
   }
 
   @Test
+  void aReportMayWaitHoweverLongItsSiteHasBeenRestating() {
+    refused.note(stream, 1_000);
+    assertThat(refused.mayWait(stream, 1_000)).isTrue();
+    assertThat(refused.mayWait(stream, 4_000)).isFalse();
+    refused.onUnblocked(stream);
+
+    assertThat(refused.mayWait(stream, 20_000)).isTrue();
+  }
+
+  @Test
   void aSiteThatWasNeverAwayIsNot() {
     refused.note(stream, 1_000);
 

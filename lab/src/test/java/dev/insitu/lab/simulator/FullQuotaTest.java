@@ -3,8 +3,11 @@ package dev.insitu.lab.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.protocol.Command;
+import dev.insitu.protocol.PendingWindow;
+import dev.insitu.protocol.Plan;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -66,9 +69,6 @@ class FullQuotaTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Sites whose backlogs did not fit stay unheard, and the rule waits for them.",
-      withExceptions = AssertionError.class)
   void twoBacklogsOfARuleThatWaitsForAllSitesAreWorkedOff() {
     stage = stageWith(Stage.RULES.replace("0.6;", "0.6 WAIT FOR ALL SITES;"));
     stage.cut("s0");
@@ -85,14 +85,79 @@ class FullQuotaTest {
     assertThat(alerts("+").size()).isPositive();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "All verdicts wait for the reports of a heard site, and those wait for room.",
+      withExceptions = AssertionError.class)
+  void aSiteThatFillsTheHeapWithoutAnOutageHoldsUpNoMatchAtAnotherSite() {
+    stage.pass(6_000);
+    save("s0", 0, 2);
+    save("s0", KEYS, 2);
+    matchAtS1ForSeconds(4);
+
+    assertOthersWereOnTime();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The workers are busy with the backlog's statements, which no site holds back.",
+      withExceptions = AssertionError.class)
+  void aBacklogOnSlowProcessorsHoldsUpNoMatchAtAnotherSite() {
+    saveBacklogForSlowProcessors();
+    stage.heal("s0");
+    matchAtS1ForSeconds(4);
+
+    assertOthersWereOnTime();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The same backlog delays no match unless a client asks for pages.",
+      withExceptions = AssertionError.class)
+  void aClientThatPagesThroughABacklogHoldsUpNoMatchAtAnotherSite() {
+    saveBacklogForSlowProcessors();
+    stage.active().kill();
+    stage.pass(8_000);
+    stage.heal("s0");
+    askForPagesWithoutAPause();
+    matchAtS1ForSeconds(4);
+
+    assertOthersWereOnTime();
+  }
+
+  private void saveBacklogForSlowProcessors() {
+    Hardware slow = new Hardware(10, 100, List.of(80), 4, 100, false);
+    stage = new Stage(Stage.RULES, 1, Plan.ADAPTIVE, slow, FullQuotaTest::makeHeapSmall);
+    stage.cut("s0");
+    stage.cut("s2");
+    stage.pass(3_000);
+    save("s0", 0, 2);
+  }
+
+  private void askForPagesWithoutAPause() {
+    CoordinatorMachine owner = stage.active();
+    CompletableFuture<?> unused =
+        owner
+            .coordinator()
+            .pending("", PendingWindow.Cursor.START, 500, owner.nowMs())
+            .whenComplete(
+                (page, failure) -> stage.world.timeline.after(10, this::askForPagesWithoutAPause));
+  }
+
+  private void matchAtS1ForSeconds(int seconds) {
+    for (int match = 0; match < 2 * seconds; match++) {
+      matchAtS1();
+    }
+    stage.pass(2_000);
+  }
+
+  private static void makeHeapSmall(World world) {
+    world.budgetBytes = BUDGET_BYTES;
+    world.leastQuotaBytes = BUDGET_BYTES;
+  }
+
   private static Stage stageWith(String rules) {
-    return new Stage(
-        rules,
-        1,
-        world -> {
-          world.budgetBytes = BUDGET_BYTES;
-          world.leastQuotaBytes = BUDGET_BYTES;
-        });
+    return new Stage(rules, 1, FullQuotaTest::makeHeapSmall);
   }
 
   private void save(String site, int first, int calls) {

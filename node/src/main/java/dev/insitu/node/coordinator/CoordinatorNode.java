@@ -155,7 +155,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
         config.topology(),
         chassis.script(),
         config.plan(),
-        new MemoryBudget(BUDGET_BYTES, keyDisk, scratch),
+        MemoryBudget.forHeap(Runtime.getRuntime().maxMemory(), keyDisk, scratch),
         chassis.links(),
         logService.state(),
         logService.proposer(),
