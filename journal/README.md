@@ -161,6 +161,7 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [A rule whose WHERE was changed during a cut alerted a held window](marks-of-another-where.md)
 
 **Crashes and hangs**
+- [A second start of a running coordinator deleted its alert store](second-start-of-a-node.md)
 - [Keys that were chosen to collide](colliding-keys.md)
 - [Valid input exhausted a site's heap](memory-of-a-site.md)
 - [A lost site's events exhausted the coordinators' heap](events-of-a-lost-site.md)

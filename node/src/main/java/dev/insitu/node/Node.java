@@ -7,6 +7,7 @@ import dev.insitu.node.replication.disk.LogFolder;
 import dev.insitu.node.site.SiteNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
 import java.time.Clock;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -27,10 +28,14 @@ public final class Node implements AutoCloseable {
   private final Clock wall;
   private final CompletableFuture<Void> end = new CompletableFuture<>();
 
+  /** Keeps a second start out of the data folder, of which a start empties some parts. */
+  private final FileChannel lock;
+
   /** Absent between two runs, and once the node is closed. */
   private Optional<Chassis> chassis = Optional.empty();
 
-  private Node(NodeConfig config, Clock wall) {
+  private Node(NodeConfig config, Clock wall, FileChannel lock) {
+    this.lock = lock;
     this.config = config;
     this.wall = wall;
   }
@@ -46,8 +51,14 @@ public final class Node implements AutoCloseable {
 
   /** Starts a node on a machine whose wall clock is this one. */
   public static Node start(NodeConfig config, Clock wall) throws IOException {
-    Node node = new Node(config, wall);
-    node.run();
+    DataFormat.claim(config.data());
+    Node node = new Node(config, wall, new LogFolder(config.data()).lock());
+    try {
+      node.run();
+    } catch (IOException | RuntimeException failure) {
+      node.close();
+      throw failure;
+    }
     return node;
   }
 
@@ -137,6 +148,11 @@ public final class Node implements AutoCloseable {
   @Override
   public synchronized void close() {
     stop();
+    try {
+      lock.close();
+    } catch (IOException failure) {
+      LOG.warn("{} can't unlock its data folder: {}", config.name(), failure.getMessage());
+    }
     end.complete(null);
   }
 }

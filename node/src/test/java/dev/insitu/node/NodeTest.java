@@ -287,6 +287,16 @@ class NodeTest {
   }
 
   @Test
+  void aSecondStartOfARunningNodeTouchesNoneOfItsFiles() throws Exception {
+    String name = NAMES.get(3);
+    Path data = NodeConfig.read(folder.nodeFile(name)).data();
+    Path file = Files.writeString(data.resolve("alerts/live/in-use"), "");
+
+    assertThatThrownBy(() -> start(name)).hasMessageContaining("in use");
+    assertThat(file).exists();
+  }
+
+  @Test
   void aNodeWithAnotherNumberOfSharesIsRefused() throws Exception {
     nodes.remove("a").close();
     String settings = Files.readString(folder.deploymentFile());
