@@ -47,6 +47,10 @@ The live heap was 71 MB, and no coordinator ran out of memory. The alerts of tha
 
 ## What is left
 
+- **The alerts can still stop.** In a second run of the same case, on a busier machine, both sites were heard after about 150 s. Then 7,052 of 40,000 alerts came, and none for the last 150 s of the run. The rule said `lagging`, and no coordinator died.
+  Nearly all of the 17,900 open keys were in a queue, and thread dumps showed the workers only at their chores, mostly counting the heap again in `KeySpiller.tick`.
+  So we take it that the keys waited for an idle worker, and that the chores left none idle. No fix was tried. We would give the backlog a share of each turn that has a tick, and count the heap once in a tick.
+  `PostponedBacklogTest.choresThatLeaveNoWorkerIdleDoNotHoldUpTheAlerts` is expected to fail.
 - Such a backlog is still [worked off slowly](listing-under-a-backlog.md#what-is-left), and a rule that waits for all sites raises no alert until both are heard. Each second's chores pass over all open keys many times, and took about half of the workers' time.
 - Several light sites that had no outage can still pass the quota together. Their sources are refused long before that.
 - `PendingLister` remembers a few hundred bytes for each listed key that waits for an evaluation, which the budget does not count. In the one histogram that we took, with 16,000 keys open, it was at most 789 keys.
