@@ -63,6 +63,7 @@ One file for each key decision: the problem, the options with their numbers, and
 One file for each bug: how it showed, its cause, the fix, its test and its cost. A file also says what is left of its bug.
 
 **Lost data**
+- [The Kafka source skipped records whose offsets were used again](kafka-source-skips-records.md)
 - [A fast wall clock made a site drop its events](fast-wall-clock.md)
 - [Two histories of one log](two-logs.md)
 - [A voter kept a history that the others had lost](overtaken-voter.md)
@@ -153,6 +154,7 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [A rule whose window was changed during a cut alerted a held window](marks-of-a-retuned-window.md)
 - [A flooding key left the pending list while its verdicts still waited](flood-that-left-the-pending-list.md)
 - [The pending list left out a busy key's later windows without saying so](busy-key-listed-in-part.md)
+- [A pending window outlived the version that had listed it](window-of-the-old-version.md)
 - [One long key made the rest of the pending list unreachable](cursor-too-long.md)
 - [A key whose alerts came a few at a time was not listed as evaluating](slow-key-is-not-listed.md)
 - [A flooding key was not listed under a rule with a small claim](slow-pull-under-a-small-claim.md)
@@ -201,6 +203,7 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [What a stolen member can always do to its own site](what-a-lying-leader-can-do.md)
 
 **Stalls**
+- [One dead Kafka broker stopped the source for all partitions](dead-kafka-broker.md)
 - [One broken link stopped the alerts](broken-links.md)
 - [A site's leader lost the wide area, and hid its site](site-leader-without-wide-area.md)
 - [A site at 85% of its cache budget silenced rules, and was never heard again](site-without-room-for-rules.md)

@@ -1,5 +1,6 @@
 package dev.insitu.protocol;
 
+import dev.insitu.rules.Rule;
 import java.util.Comparator;
 import java.util.List;
 
@@ -8,6 +9,8 @@ import java.util.List;
  *
  * @param waitingFor the sites that must return first
  * @param evaluating whether its key is costly, and is still being gathered or evaluated
+ * @param textHash in the alert log, of the text of the version that listed it, and elsewhere 0. A
+ *     window that ends ahead of time may come to belong to another version.
  */
 public record PendingWindow(
     String rule,
@@ -15,7 +18,18 @@ public record PendingWindow(
     long endMs,
     double atLeast,
     List<String> waitingFor,
-    boolean evaluating) {
+    boolean evaluating,
+    int textHash) {
+  public PendingWindow(
+      String rule,
+      String key,
+      long endMs,
+      double atLeast,
+      List<String> waitingFor,
+      boolean evaluating) {
+    this(rule, key, endMs, atLeast, waitingFor, evaluating, 0);
+  }
+
   public PendingWindow(
       String rule, String key, long endMs, double atLeast, List<String> waitingFor) {
     this(rule, key, endMs, atLeast, waitingFor, false);
@@ -39,6 +53,15 @@ public record PendingWindow(
   /** In the alert log, this takes the window off the list. */
   public PendingWindow decided() {
     return new PendingWindow(rule, key, endMs, 0, List.of());
+  }
+
+  public PendingWindow listedBy(Rule version) {
+    return new PendingWindow(
+        rule, key, endMs, atLeast, waitingFor, evaluating, version.text().hashCode());
+  }
+
+  public boolean isListedByAnother(Rule version) {
+    return textHash != 0 && textHash != version.text().hashCode();
   }
 
   public Cursor cursor() {

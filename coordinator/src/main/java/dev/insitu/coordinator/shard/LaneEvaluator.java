@@ -254,6 +254,7 @@ final class LaneEvaluator {
             .alertedEnds(window.rule(), window.key())
             .higher(window.endMs() - quietMs);
     return !window.waitingFor().isEmpty()
+        && !window.isListedByAnother(member.rule())
         && window.endMs() >= state.context().horizonMs()
         && (nearMs == null || nearMs - window.endMs() >= quietMs);
   }

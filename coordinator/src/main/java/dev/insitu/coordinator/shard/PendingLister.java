@@ -137,7 +137,7 @@ final class PendingLister {
     long doneMs = found.isEmpty() ? lastMs : lastOf(found).endMs();
     Predicate<PendingWindow> isKept = window -> key != null && isInProgress(rule, key, window);
     List<PendingWindow> done = before.stream().filter(window -> window.endMs() <= doneMs).toList();
-    replace(done, found, isKept);
+    replace(rule, done, found, isKept);
     done.stream()
         .filter(isKept)
         .forEach(window -> awaitEvaluation(rule, name, new Span(window.endMs(), window.endMs())));
@@ -198,6 +198,7 @@ final class PendingLister {
                           rule.rule().name(), key.state.key, end.timeMs(), 0, sites, true))
               .filter(window -> evaluator.isUndecided(rule, window))
               .limit(1)
+              .map(window -> window.listedBy(rule.rule()))
               .toList());
     }
   }
@@ -214,13 +215,16 @@ final class PendingLister {
   }
 
   private void replace(
-      List<PendingWindow> before, List<PendingWindow> found, Predicate<PendingWindow> isKept) {
+      LaneRule rule,
+      List<PendingWindow> before,
+      List<PendingWindow> found,
+      Predicate<PendingWindow> isKept) {
     Map<Long, PendingWindow> after = new TreeMap<>();
-    found.forEach(window -> after.put(window.endMs(), window));
+    found.forEach(window -> after.put(window.endMs(), window.listedBy(rule.rule())));
     for (PendingWindow old : before) {
       PendingWindow later = after.get(old.endMs());
-      if (!old.waitingFor().isEmpty() && knewMore(old)) {
-        after.put(old.endMs(), later == null ? old : both(old, later));
+      if (!old.waitingFor().isEmpty() && !old.isListedByAnother(rule.rule()) && knewMore(old)) {
+        after.put(old.endMs(), later == null ? old : both(old, later).listedBy(rule.rule()));
       } else if (later == null && !isKept.test(old)) {
         after.put(old.endMs(), old.decided());
       }

@@ -65,6 +65,32 @@ class PendingListTest {
     assertThat(listed).filteredOn(PendingWindow::evaluating).hasSize(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWindowThatLiesAheadIsListedOnlyByTheVersionThatWillAnswerForIt(boolean readsItsEvents) {
+    Stage stage = new Stage(WAITING);
+    stage.pass(5_000);
+    stage.cut("s2");
+    stage.pass(3_000);
+    stage.call("s0", 2, 1, nowMs(stage) + 50_000);
+    stage.pass(3_000);
+    assertThat(listedKeys(stage)).containsExactly("+1");
+
+    String rule = WAITING.substring(WAITING.indexOf("CREATE RULE")).strip();
+    String edited =
+        readsItsEvents
+            ? rule.replace("0.6", "0.7")
+            : rule.replace("WHERE premium", "WHERE NOT premium");
+    stage.world.alertLog.append(
+        stage.active(), CommandCodec.encode(List.of(new Command.PutRule(edited, nowMs(stage)))));
+    stage.pass(15_000);
+    assertThat(stage.active().coordinator().alertLog().rules().get(0).version()).isEqualTo(2);
+    assertThat(listedKeys(stage)).hasSize(readsItsEvents ? 1 : 0);
+    stage.restartCoordinators();
+    stage.pass(15_000);
+    assertThat(listedKeys(stage)).hasSize(readsItsEvents ? 1 : 0);
+  }
+
   /** The new owner has only the marks of those calls, and none of their values. */
   @ParameterizedTest
   @ValueSource(longs = {2_000, 30_000, 5 * MINUTE_MS})

@@ -92,10 +92,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       int beatMs,
       int shares,
       ShardSecret secret) {
-    // Peers must also agree on the beat, in which their messages count time, and on the number of
-    // shares, or the sites' allowances could add up to a hit.
-    this.ownSharding =
-        secret.fingerprint() + beatMs - Topology.DEFAULT_BEAT_MS + ((long) shares << Integer.SIZE);
+    this.ownSharding = shardingOf(secret, beatMs, shares);
     this.codec = new CodecQueue(channel.eventLoop(), this::runAside, this::fail);
     this.incoming = codec;
     this.codecThreads = codecThreads;
@@ -136,6 +133,17 @@ final class Connection extends ChannelInboundHandlerAdapter {
             transport().flush();
           }
         });
+  }
+
+  /**
+   * Peers must also agree on the beat, in which their messages count time, and on the number of
+   * shares, or the sites' allowances could add up to a hit.
+   */
+  static long shardingOf(ShardSecret secret, int beatMs, int shares) {
+    return secret.fingerprint()
+        + beatMs
+        - Topology.DEFAULT_BEAT_MS
+        + ((long) shares << Integer.SIZE);
   }
 
   private void read(String from, byte[] payload) {

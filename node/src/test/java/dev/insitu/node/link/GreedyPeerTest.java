@@ -122,7 +122,13 @@ class GreedyPeerTest {
             .connect(nodes.addresses.get("c0").link().resolve())
             .sync()
             .channel();
-    dialed.writeAndFlush(Unpooled.wrappedBuffer(Frames.VERSIONS.encode())).sync();
+    ByteBuf greeting = Unpooled.buffer().writeBytes(Frames.VERSIONS.encode());
+    int shares = nodes.topology.roster().shares();
+    Frames.write(
+        new Signal.Sharding(
+            Connection.shardingOf(nodes.shardSecret, Topology.DEFAULT_BEAT_MS, shares)),
+        greeting);
+    dialed.writeAndFlush(greeting).sync();
     return dialed;
   }
 }

@@ -278,6 +278,7 @@ public final class CommandCodec {
       if (!window.waitingFor().isEmpty()) {
         out.writeDouble(window.atLeast());
         out.writeBoolean(window.evaluating());
+        out.writeSignedLong(window.textHash());
       }
     }
 
@@ -454,7 +455,14 @@ public final class CommandCodec {
       List<String> sites = in.readList(this::name);
       return sites.isEmpty()
           ? new PendingWindow(rule, key, endMs, 0, sites)
-          : new PendingWindow(rule, key, endMs, in.readDouble(), sites, in.readBoolean());
+          : new PendingWindow(
+              rule,
+              key,
+              endMs,
+              in.readDouble(),
+              sites,
+              in.readBoolean(),
+              (int) in.readSignedLong());
     }
 
     private long beat() {

@@ -369,7 +369,8 @@ final class Samples {
             window.endMs(),
             window.atLeast(),
             window.waitingFor(),
-            flag());
+            flag(),
+            (int) number());
   }
 
   private PendingWindow window() {
