@@ -10,6 +10,8 @@ A [removal's gap](removing-a-dead-site.md) was written only for a site that the 
 ## Fix
 Any site that the log newly learns to be removed gets its gap, and so is named in the windows that may hold its events. A new log waits with that until it finds a loss, since it has no events to miss otherwise.
 
+The first fix also gave a new gap to a site whose removal the log remembered, if a longer rule had been put since. Another tester found that, and it went with [the extension of such gaps](gap-too-short-for-a-later-rule.md).
+
 ## Test
 `RulebookTest.aSiteThatAnEmptiedLogKnowsOnlyAsRemovedGetsItsGapWithTheLoss`, and the test after it.
 

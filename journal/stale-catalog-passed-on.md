@@ -10,11 +10,19 @@ Catalogs are ordered by the time of their last change. A log that took a catalog
 ## Fix
 The result is now dated one millisecond after the newest of its parts, and rules that came only from files count for nothing in that (`Rulebook.recover`).
 
+## What the first fix got wrong
+Another tester broke it in two ways, on real processes.
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| An emptied log gave its files' rules to a new site. Those later overruled the real rules. | A founding was dated by the clock, and so after every real change. | Rules that come only from files are dated before any change, and an earlier founding overrules a later one. |
+| The volumes were put back, but the log got no `gap`, and a reader of the other log got 416 for good. | Only a newer catalog counted as proof of a loss. | A catalog also says when its log began. One that began later than this log proves a loss. |
+
 ## Test
-`RulebookTest.anOldCatalogThatAnEmptiedLogHasTakenBackUndoesNothing` and `aMergedCatalogIsNewerThanBothOfItsParts`.
+`RulebookTest.anOldCatalogThatAnEmptiedLogHasTakenBackUndoesNothing` and `aMergedCatalogIsNewerThanBothOfItsParts`. `theFilesOfAnEmptiedLogOverruleNothingByWayOfANewSite` and the two tests after it are for the later fixes.
 
 ## Cost
-None.
+A catalog has one more field, as part of data format 8 and link format 16.
 
 ## What is left
 If a rule or stream is changed, or a preparing version becomes live, while the coordinators have only the old rules, their catalog is truly the newest. After a second restore, or the return of the volumes, it then overrules the changes that it never knew of.

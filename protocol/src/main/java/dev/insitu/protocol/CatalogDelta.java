@@ -59,6 +59,7 @@ public final class CatalogDelta {
     return new Message.Catalog(
         catalog.version(),
         catalog.changedMs(),
+        catalog.beganMs(),
         catalog.streams(),
         lanes,
         catalog.wantedWindowMs(),

@@ -297,7 +297,10 @@ public sealed interface Message {
    *
    * @param version rises with each change. Its low half is a checksum of all changes so far, so a
    *     log that was restored from a copy never gives an old number to a different catalog.
-   * @param changedMs when an operator last changed a stream or a rule
+   * @param changedMs when an operator last changed a stream or a rule. What comes only from rules
+   *     files has the negated time of its founding, so that any change and any earlier founding
+   *     overrule it.
+   * @param beganMs when the log that published it was founded, or last took a catalog back
    * @param wantedWindowMs the longest window of the rules that were refused for want of events, or
    *     0. Sites keep the events for it, so that the rule can be put again later.
    * @param signature by the coordinator that sent it to a site, which only keeps it. It is empty
@@ -306,6 +309,7 @@ public sealed interface Message {
   record Catalog(
       long version,
       long changedMs,
+      long beganMs,
       List<Schema> streams,
       List<LaneSpec> lanes,
       long wantedWindowMs,
@@ -315,20 +319,11 @@ public sealed interface Message {
     public static final Catalog NONE = new Catalog(0, Time.MIN_TIME, List.of(), List.of());
 
     public Catalog(long version, long changedMs, List<Schema> streams, List<LaneSpec> lanes) {
-      this(version, changedMs, streams, lanes, 0);
-    }
-
-    public Catalog(
-        long version,
-        long changedMs,
-        List<Schema> streams,
-        List<LaneSpec> lanes,
-        long wantedWindowMs) {
-      this(version, changedMs, streams, lanes, wantedWindowMs, "");
+      this(version, changedMs, 0, streams, lanes, 0, "");
     }
 
     public Catalog signed(String other) {
-      return new Catalog(version, changedMs, streams, lanes, wantedWindowMs, other);
+      return new Catalog(version, changedMs, beganMs, streams, lanes, wantedWindowMs, other);
     }
   }
 

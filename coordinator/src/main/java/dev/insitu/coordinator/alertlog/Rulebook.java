@@ -43,7 +43,7 @@ final class Rulebook {
 
   private long foundedMs;
 
-  /** When the newest catalog that was taken back from a site had last been changed. */
+  /** A site's catalog is taken back only if it was changed after this. */
   private long recoveredThroughMs = Time.MIN_TIME;
 
   private OptionalLong lossFoundMs = OptionalLong.empty();
@@ -168,7 +168,9 @@ final class Rulebook {
     found.rules().stream()
         .flatMap(text -> parse(text).stream())
         .forEach(rule -> rules.putInForce(rules.enter(rule, Time.MIN_TIME)));
-    publish(foundedMs);
+    // The same files of the same founding come back after the restore of a copy.
+    recoveredThroughMs = -foundedMs - 1;
+    publish(-foundedMs);
   }
 
   void put(Command.PutStream put) {
@@ -330,7 +332,7 @@ final class Rulebook {
     rules.clearParsed();
     boolean newest = lost.changedMs() > recoveredThroughMs;
     // Rules files never overrule the cluster, so all that came from them alone gives way.
-    boolean onlyFiles = newest && catalog.changedMs() == foundedMs;
+    boolean onlyFiles = newest && catalog.changedMs() == -foundedMs;
     if (onlyFiles) {
       streams.clear();
     }
@@ -348,9 +350,12 @@ final class Rulebook {
 
     int firstFree = lost.lanes().stream().mapToInt(LaneSpec::id).max().orElse(-1) + 1;
     lanes.skipTo(firstFree);
+    // Another log that began after this one has used offsets of its own, whatever rules it had.
+    if (newest || lost.beganMs() > catalog.beganMs()) {
+      lossFoundMs = OptionalLong.of(recover.atMs());
+    }
     if (newest) {
       recoveredThroughMs = lost.changedMs();
-      lossFoundMs = OptionalLong.of(recover.atMs());
       rules.rebaseOnto(lost, leastVersion);
     } else if (lanes.all().stream().anyMatch(lane -> lane.id() < firstFree)) {
       lanes.reopen(lanes.all());
@@ -381,15 +386,22 @@ final class Rulebook {
     rules.trimParsed();
     long wantedMs =
         rules.all().values().stream().mapToLong(NamedRule::wantedWindowMs).max().orElse(0);
+    long beganMs = lossFoundMs.orElse(foundedMs);
     ByteWriter content = new ByteWriter();
     Plain.writeCatalog(
-        content, new Message.Catalog(afterVersion, changed, schemas, specs, wantedMs));
+        content, new Message.Catalog(afterVersion, changed, beganMs, schemas, specs, wantedMs, ""));
     CRC32C checksum = new CRC32C();
     checksum.update(content.toByteArray());
     long count = (afterVersion >>> Integer.SIZE) + 1;
     catalog =
         new Message.Catalog(
-            count << Integer.SIZE | checksum.getValue(), changed, schemas, specs, wantedMs);
+            count << Integer.SIZE | checksum.getValue(),
+            changed,
+            beganMs,
+            schemas,
+            specs,
+            wantedMs,
+            "");
     history.putReadableSince(catalog.version(), catalog.version());
   }
 }

@@ -308,6 +308,42 @@ class RulebookTest {
   }
 
   @Test
+  void theFilesOfAnEmptiedLogOverruleNothingByWayOfANewSite() {
+    Log real = founded().then(new Command.DeleteRule("first", 20)).put("fresh", "b = 'f'", 30);
+    Message.Catalog latest = real.state.catalog();
+    Message.Catalog files = emptied(100).state.catalog();
+
+    assertThat(real.recover(files, 200).rules()).containsExactly("fresh/1");
+    assertThat(real.gaps()).isOne();
+    assertThat(emptied(200).recover(latest, 210).recover(files, 220).rules())
+        .containsExactly("fresh/1");
+    assertThat(emptied(200).recover(files, 210).recover(latest, 220).rules())
+        .containsExactly("fresh/1");
+  }
+
+  @Test
+  void norDoTheyOverruleTheFilesThatTheClusterBeganWith() {
+    List<String> edited = List.of(rule("edited", "b = 'e'"));
+    Log other =
+        new Log()
+            .then(new Command.Found("c0", 1, Plan.ADAPTIVE, List.of(stream(COLUMNS)), edited, 100));
+
+    assertThat(founded().recover(other.state.catalog(), 200).rules()).containsExactly("first/1");
+  }
+
+  @Test
+  void anOldCatalogThatAnotherLogHasPassedOnStillShowsThatThereWasOne() {
+    Log lost = founded();
+    Message.Catalog stale = lost.state.catalog();
+    Log real = emptied(50).recover(lost.put("fresh", "b = 'f'", 30).state.catalog(), 60);
+
+    real.recover(emptied(100).recover(stale, 110).state.catalog(), 200);
+
+    assertThat(real.rules()).containsExactly("first/1", "fresh/1");
+    assertThat(real.state.records().nextOffset()).isEqualTo(200_001);
+  }
+
+  @Test
   void aMergedCatalogIsNewerThanBothOfItsParts() {
     Message.Catalog lost = founded().put("lost", "b = 'l'", 20).state.catalog();
     Log log = founded().put("own", "b = 'o'", 30);

@@ -184,6 +184,7 @@ public final class Plain {
   public static void writeCatalog(ByteWriter out, Message.Catalog catalog) {
     out.writeVarLong(catalog.version());
     out.writeSignedLong(catalog.changedMs());
+    out.writeSignedLong(catalog.beganMs());
     writeStreams(out, catalog.streams());
     out.writeList(catalog.lanes(), lane -> writeLane(out, lane));
     out.writeVarLong(catalog.wantedWindowMs());
@@ -193,6 +194,7 @@ public final class Plain {
   public static Message.Catalog readCatalog(ByteReader in) {
     return new Message.Catalog(
         in.readVarLong(),
+        in.readSignedLong(),
         in.readSignedLong(),
         readStreams(in),
         in.readList(() -> readLane(in)),

@@ -190,6 +190,7 @@ final class Samples {
     return new Message.Catalog(
         number(),
         time(),
+        time(),
         few(this::stream),
         few(() -> new LaneSpec(lane(), oneOf(Plan.values()), few(member))),
         Math.abs((long) integer()),

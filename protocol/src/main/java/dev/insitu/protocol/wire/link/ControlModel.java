@@ -137,6 +137,7 @@ final class ControlModel {
     return new Catalog(
         number(Field.CATALOG_VERSION, given.version()),
         bound(given.changedMs()),
+        bound(given.beganMs()),
         counts.list(
             0, given.streams(), BLANK_STREAM, stream -> Plain.parseStream(text(stream.text()))),
         counts.list(0, given.lanes(), BLANK_LANE, this::lane),
