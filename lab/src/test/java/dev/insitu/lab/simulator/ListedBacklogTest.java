@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What clients are told while the coordinators work off the backlog of a site that is back. */
 class ListedBacklogTest {
@@ -179,6 +180,44 @@ class ListedBacklogTest {
     assertThat(stage.alerts()).hasSizeLessThan(matches.size());
 
     assertThat(missingFromPages(stage, matches, 40_000)).isNotEmpty().containsOnly(0);
+    assertThat(stage.alerts()).hasSameSizeAs(matches);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "While a site is unheard, the whole list does not wait for a replay's lookups.",
+      withExceptions = AssertionError.class)
+  void theWholeListDoesNotLeaveOutAMatchThatIsDueWhileAnotherSiteIsAway() {
+    Stage stage = stage(BUDGET_BYTES, 100);
+    List<String> phones = phones(8_000);
+    List<String> matches = IntStream.range(0, 7).mapToObj(i -> phones.get(i * 1_000)).toList();
+    save(stage, "s1", matches);
+    stage.pass(15_000);
+    stage.cut("s2");
+    returnAfterATakeover(stage, phones);
+    stage.pass(6_000);
+
+    assertThat(missingFromPages(stage, matches, 30_000)).isNotEmpty().containsOnly(0);
+    assertThat(stage.alerts()).hasSameSizeAs(matches);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The whole list does not wait for the replay from a young checkpoint.",
+      withExceptions = AssertionError.class)
+  void theWholeListDoesNotLeaveOutAMatchThatIsDueAfterAShortOutageOfAllCoordinators() {
+    Stage stage = stage(BUDGET_BYTES, 100);
+    List<String> phones = phones(8_000);
+    List<String> matches = IntStream.range(0, 7).mapToObj(i -> phones.get(i * 1_000)).toList();
+    save(stage, "s1", matches);
+    stage.pass(12_000);
+    stage.world.coordinators.forEach(Machine::kill);
+    stage.save("s0", phones, 0.9, stage.world.sites.get("s0").get(0).nowMs());
+    stage.pass(4_000);
+    stage.world.coordinators.forEach(Machine::start);
+    stage.pass(8_000);
+
+    assertThat(missingFromPages(stage, matches, 30_000)).isNotEmpty().containsOnly(0);
     assertThat(stage.alerts()).hasSameSizeAs(matches);
   }
 
