@@ -9,8 +9,10 @@ A request's line had room for a key of one text. A key can have four, and JSON's
 ## Fix
 The cursor is compressed, which takes the escapes out again, and a request's line may have 16 KiB.
 
+Another tester then showed that a short cursor could unpack to so long a key that other clients' questions got 429 for seconds. A cursor must now be valid UTF-8, and one question holds up ordinary ones for at most 0.9 s.
+
 ## Test
-`CoordinatorRoutesTest.aPageCanEndOnTheLongestKey` and `aKeyOfFourFullTextsCanBeAskedFor`.
+`CoordinatorRoutesTest.aPageCanEndOnTheLongestKey` and `aKeyOfFourFullTextsCanBeAskedFor`, and `GreedyReaderTest.norCanOneShortCursorThatHoldsAHugeKey`.
 
 ## Cost
 Each connection can hold 8 KiB more. A key with thousands of quotes or control characters still can't be named in a request, and gets 400. Room for it would let callers without a token hold 64 MB.

@@ -28,10 +28,16 @@ final class KeyQuestionPacer {
   /** A larger question may wait only half as long, so a flood of them leaves room for others. */
   private static final int ORDINARY_BYTES = 128;
 
+  /** One question holds up ordinary ones for no longer, so that those still get their turn. */
+  private static final long LONGEST_HOLDUP_MS = 900;
+
   private final CoordinatorApi coordinator;
 
   /** When all questions so far will have been paid for. */
   private double paidMs = Time.MIN_TIME;
+
+  /** The same at the full price of the larger questions, which only those wait for. */
+  private double largePaidMs = Time.MIN_TIME;
 
   KeyQuestionPacer(CoordinatorApi coordinator) {
     this.coordinator = coordinator;
@@ -42,13 +48,16 @@ final class KeyQuestionPacer {
       Request request, String text, Supplier<CompletableFuture<T>> question) {
     long nowMs = coordinator.monotonicMs();
     int bytes = OVERHEAD_BYTES + text.getBytes(UTF_8).length;
-    double turnMs = Math.max(paidMs, nowMs - BURST_MS);
+    boolean large = bytes > ORDINARY_BYTES;
+    double turnMs = Math.max(large ? Math.max(paidMs, largePaidMs) : paidMs, nowMs - BURST_MS);
     long waitMs = (long) (turnMs - nowMs);
-    if (waitMs > (bytes > ORDINARY_BYTES ? LONGEST_WAIT_MS / 2 : LONGEST_WAIT_MS)) {
+    if (waitMs > (large ? LONGEST_WAIT_MS / 2 : LONGEST_WAIT_MS)) {
       throw Problem.overloaded(
           "more keys are asked about than the lines to the sites have room for");
     }
-    paidMs = turnMs + bytes * coordinator.coordinators() / CLUSTER_BYTES_PER_MS;
+    double priceMs = bytes * coordinator.coordinators() / CLUSTER_BYTES_PER_MS;
+    paidMs = turnMs + Math.min(priceMs, LONGEST_HOLDUP_MS);
+    largePaidMs = large ? turnMs + priceMs : largePaidMs;
     return waitMs <= 0
         ? question.get()
         : CompletableFuture.completedFuture(question)

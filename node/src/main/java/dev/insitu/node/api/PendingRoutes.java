@@ -13,6 +13,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.Base64;
 import java.util.Comparator;
 import java.util.List;
@@ -113,7 +114,8 @@ final class PendingRoutes {
   private static Cursor decode(String encoded) {
     try (InputStream text =
         new InflaterInputStream(new ByteArrayInputStream(Base64.getUrlDecoder().decode(encoded)))) {
-      String[] parts = new String(text.readNBytes(MAX_CURSOR_BYTES), UTF_8).split("/", 3);
+      ByteBuffer bytes = ByteBuffer.wrap(text.readNBytes(MAX_CURSOR_BYTES));
+      String[] parts = UTF_8.newDecoder().decode(bytes).toString().split("/", 3);
       return new Cursor(parts[1], parts[2], Long.parseLong(parts[0]));
     } catch (IOException | IllegalArgumentException | IndexOutOfBoundsException notOurs) {
       throw Problem.badRequest("after must be the 'next' of an earlier page");

@@ -1,6 +1,7 @@
 package dev.insitu.node.api;
 
 import static dev.insitu.node.api.TestClient.AUTHORIZATION;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.node.api.TestClient.Answer;
@@ -8,11 +9,15 @@ import dev.insitu.node.console.Explanation;
 import dev.insitu.node.http.HttpLimits;
 import dev.insitu.node.http.HttpServer;
 import dev.insitu.rules.Rule;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.Socket;
+import java.util.Arrays;
+import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.zip.DeflaterInputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -86,5 +91,24 @@ class GreedyReaderTest {
     assertThat(answers.stream().map(answer -> answer.join().status()).filter(it -> it == 429))
         .hasSizeBetween(30, 70);
     assertThat(client.get(path + "+385911234567").status()).isEqualTo(200);
+  }
+
+  @Test
+  void norCanOneShortCursorThatHoldsAHugeKey() throws IOException {
+    byte[] text = ("5/r/" + "k".repeat(32_000)).getBytes(UTF_8);
+    String path = "/v1/pending?after=" + packed(text);
+    assertThat(client.get(path).status()).isEqualTo(200);
+    client.get(path);
+
+    assertThat(client.get(path).status()).isEqualTo(429);
+    assertThat(client.get("/v1/pending?key=+385911234567").status()).isEqualTo(200);
+    Arrays.fill(text, 4, text.length, (byte) 0xFF);
+    assertThat(client.get("/v1/pending?after=" + packed(text)).status()).isEqualTo(400);
+  }
+
+  private static String packed(byte[] text) throws IOException {
+    return Base64.getUrlEncoder()
+        .withoutPadding()
+        .encodeToString(new DeflaterInputStream(new ByteArrayInputStream(text)).readAllBytes());
   }
 }
