@@ -56,10 +56,25 @@ When a rule with new tests or a new key comes, every shard now tests the earlier
 It takes them from all its lanes, from the events that the log has of lost sites, and, while a site is unheard, from the evidence of alerts. The marks reach the owner of the new key through the log.
 The rule stays `preparing` until the coordinator that activates it has finished, within the usual 60 s. Its teammates do the same work at the same time, but are not waited for.
 
+## An edit that is taken back
+A rule was edited to other sites, or to fewer columns, and its first text was put again during a cut. It alerted a window with events that had been sent for the second version. An independent tester showed that on real processes.
+The retired first version was still in the lane, so the third seemed to have been there all along, and read no other marks. The same happened after an edit of the key, and to a rule that was deleted and put again.
+
+A rule now counts as having come with the *unbroken* run of members that have its tests (`Lane.starterOf`). That decides both which marks it inherits, and whether the earlier events are tested for it.
+
+## An event that was sent for another rule
+With no edit at all, an event that had been sent for one rule did not hold the window of another with the same key, if that rule was at other sites or read another column. The same tester showed that.
+Marks are made only for the rules of the lane that an event comes to, and only if it has their columns.
+
+While a site is unheard, a rule now also waits for the events of other rules with its key that it *provably* reads, however long it has run (`RecoveredEvents.sharedMarks`):
+either the two texts prove it, or the owner or the log has the event in another lane, with the rule's columns, and it passes the tests.
+Nothing is added while all sites are heard. Nothing changes for rules that share a lane and of which neither implies the other.
+
 ## Test
 `SentEventHoldsItsWindowTest.soDoesOneWhoseWhereIsEditedDuringTheCut` and the two tests after it. The next one checks that no window is held without cause. `OverlapTest` has the proofs.
 The tests from `anEditedWhereTestsBothEventsOfOneInstant` to `aNewRuleAtOtherSitesWaitsOnlyForEventsThatItMayRead` are for the later fixes, and those with `anEditedWhere…Waits` in their names for the proofs.
 `aNewRuleWithAnotherKeyWaitsJustForTheSentEventsOfThatKey` and `aRuleThatCameBeforeTheCutWaitsForAnEventThatWasNotSentAgain` are for the earlier events.
+`anEditThatIsTakenBackDuringTheCutWaitsForWhatWasSentMeanwhile` and the two tests after it are for the last two sections.
 
 ## Cost
 In the third case a match can wait for a cut-off site whose sent event the new rule would reject. That case includes an event that a successor knows only as evidence, or only from the log of another lane. The digest in a mark is made differently, which is part of data format 7.
@@ -67,6 +82,7 @@ A match also waits where the proof fails although the rule rejects every event: 
 A logged event takes up to 15 bytes more, and is written again at each cut. That is data format 8 and link version 16.
 While a site is unheard, a rule whose windows reach back before its put scans a key's marks once for each evaluation.
 A rule with new tests or a new key costs one pass over the events that the owners hold, and a mark for each that it reads. The pass is made again after a takeover within its first window.
+While a site is unheard, a rule also scans a key's marks for each evaluation if another rule with its key implies it, or is at other sites. It then tests up to 1,024 of the key's events in each other lane.
 
 ## What is left
 **An event whose value for the new key is nowhere.** If the owner was lost together with the site, before the rule came, and no alert shows the event, only its mark is left.
@@ -85,3 +101,12 @@ Promise 2 demands the alert in the second run, so it goes out in the first too, 
 **An event that can't be tested, at a site that has been heard with the rule in force.** It came without a column that the rule reads, was only named as a violation, was evicted, or is one of more than 65,536 of its key.
 Its mark of the third kind stops counting. The site has then tested the event itself, and either rejected it or kept it under its ceiling, as it does any event that was never sent.
 To let the mark count would hold, at any cut in the rule's first window, each key that the site had sent for some other rule.
+`aRuleThatCameBeforeTheCutWaitsForAnEventThatWasSentWithoutItsColumn` shows it, and is expected to fail.
+
+**An event that was sent for another long-standing rule, where nothing proves that this one reads it.** The texts don't tell, and the event came without one of this rule's columns,
+was only named as a violation, is in a flood or on disk, or was lost with its owner. The window is then not known to hold it, and its match is alerted, as promise 2 demands.
+
+**Two long-standing rules with different keys.** An event that is sent for one is not marked under the other's key, even if it has that column and all that the other reads. It was found by a review.
+The other rule can alert that window with the site `unheard`, and is revised. `anEventThatWasSentForARuleWithAnotherKeyHoldsALongStandingRule` shows it, and is expected to fail.
+The other key belongs to another shard, which can't look the event up during a cut. So each event would have to be tested for every lane of its stream as it comes, and marked under each key.
+That was not built, because every cluster with two keys would pay for it all the time. An event that was sent without the other key's column is not known to be in that window at all.

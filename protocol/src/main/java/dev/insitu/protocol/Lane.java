@@ -8,6 +8,7 @@ import dev.insitu.rules.Value;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,7 @@ public final class Lane {
   private final List<LaneRule> members;
   private final Map<Integer, LaneRule> byId = new HashMap<>();
   private final Map<Long, LaneRule> firstReaders = new HashMap<>();
+  private final Map<Integer, LaneRule> runStarters = new HashMap<>();
   private final long withinMs;
   private final long untilMs;
 
@@ -57,8 +59,26 @@ public final class Lane {
           (one, other) -> other.fromMs() < one.fromMs() ? other : one);
     }
     this.members = List.copyOf(all);
+    findRuns();
     this.withinMs = members.stream().mapToLong(LaneRule::withinMs).max().orElseThrow();
     this.untilMs = members.stream().mapToLong(LaneRule::untilMs).max().orElseThrow();
+  }
+
+  private void findRuns() {
+    record Run(LaneRule starter, long untilMs) {}
+    Map<Long, Run> latest = new HashMap<>();
+    for (LaneRule rule :
+        members.stream().sorted(Comparator.comparingLong(LaneRule::fromMs)).toList()) {
+      Run run =
+          latest.merge(
+              rule.relevance().digest(),
+              new Run(rule, rule.untilMs()),
+              (old, own) ->
+                  old.untilMs() < rule.fromMs()
+                      ? own
+                      : new Run(old.starter(), Math.max(old.untilMs(), own.untilMs())));
+      runStarters.put(rule.id(), run.starter());
+    }
   }
 
   static Map<String, LaneRule> membersByText(Collection<Lane> lanes) {
@@ -133,6 +153,14 @@ public final class Lane {
   /** The member that began first, among those whose {@link Relevance} has this digest. */
   public @Nullable LaneRule firstReaderOf(long digest) {
     return firstReaders.get(digest);
+  }
+
+  /**
+   * The member since whose beginning the lane has read the same events as this one, without a
+   * break. An edit that is taken back leaves a break.
+   */
+  public LaneRule starterOf(LaneRule rule) {
+    return runStarters.getOrDefault(rule.id(), rule);
   }
 
   public Schema stream() {

@@ -58,14 +58,14 @@ final class EarlierEventMarker {
   /** The alerts need be read only once, so this shard does it for all. */
   private static final int SHARD_FOR_ALERTS = 0;
 
-  /** The first rule of a lane with its tests, while its windows still reach back before it came. */
+  /** A rule that brings its tests to a lane, while its windows still reach back before it came. */
   private record Newcomer(int lane, LaneRule rule) {
     Id id() {
-      return new Id(lane, rule.relevance());
+      return new Id(lane, rule.id());
     }
   }
 
-  private record Id(int lane, Relevance relevance) {}
+  private record Id(int lane, int rule) {}
 
   /** A key's events from an instant on, but for so many of that instant. */
   private record Place(LaneState lane, String key, long timeMs, int skipped) {}
@@ -118,7 +118,7 @@ final class EarlierEventMarker {
     for (Lane lane : seenLanes) {
       for (LaneRule rule : lane.members()) {
         Newcomer one = new Newcomer(lane.id(), rule);
-        if (rule.equals(lane.firstReaderOf(rule.relevance().digest())) && reachesBack(one)) {
+        if (rule.equals(lane.starterOf(rule)) && reachesBack(one)) {
           newcomers.put(one.id(), one);
         }
       }

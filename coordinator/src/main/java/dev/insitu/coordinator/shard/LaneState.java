@@ -60,6 +60,7 @@ final class LaneState {
     this.coverage = coverage;
     this.leftovers = new LeftoverEvictor(this, store);
     this.marker = recovered.newMarker(this);
+    recovered.onLaneChanged();
   }
 
   int id() {
@@ -83,6 +84,7 @@ final class LaneState {
     if (before != later.lane()) {
       leftovers.onChanged(before);
       marker.onLaneChanged();
+      recovered.onLaneChanged();
     }
   }
 

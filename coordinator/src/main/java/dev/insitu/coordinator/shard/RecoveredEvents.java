@@ -39,6 +39,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -76,6 +77,14 @@ final class RecoveredEvents {
 
   private record Digests(long sentFor, long readBy) {}
 
+  /**
+   * The other tests on a rule's stream and key, by their digests.
+   *
+   * @param implying those of which the rule reads every event
+   * @param lanesToTest for those of which it may read some, the other lanes that have them
+   */
+  private record Relatives(Set<Long> implying, Map<Long, Set<Integer>> lanesToTest) {}
+
   private final ShardEnvironment environment;
   private final AlertLogStateMachine alertLog;
   private final Collection<LaneState> lanes;
@@ -85,6 +94,7 @@ final class RecoveredEvents {
 
   private final Map<Subject, Shown> shown = new HashMap<>();
   private final Map<Digests, Overlap> overlaps = new HashMap<>();
+  private final Map<LaneRule, Relatives> relatives = new HashMap<>();
 
   /** By site, the last beat in which statements came out of turn, or trailed its loss. */
   private final Map<SiteId, Long> doubtedBeats = new HashMap<>();
@@ -95,6 +105,11 @@ final class RecoveredEvents {
     this.lanes = lanes;
     this.environment = environment;
     this.alertLog = environment.alertLog();
+  }
+
+  /** Call it when a lane opens, or its members change. */
+  void onLaneChanged() {
+    relatives.clear();
   }
 
   EventMarker newMarker(LaneState lane) {
@@ -141,6 +156,7 @@ final class RecoveredEvents {
       return List.of();
     }
     List<Command.Mark> marks = marksUnder(rule.relevance().digest(), context, rule, key, span);
+    marks.addAll(sharedMarks(context, rule, key, span));
     inheritedMarks(context, rule, key, span).stream()
         .collect(
             Collectors.groupingBy(
@@ -158,17 +174,13 @@ final class RecoveredEvents {
   private List<Command.Mark> inheritedMarks(
       EvaluationContext context, LaneRule rule, String key, Span span) {
     Relevance own = rule.relevance();
-    long sinceMs =
-        Objects.requireNonNullElse(context.lane().firstReaderOf(own.digest()), rule).fromMs();
+    long sinceMs = context.lane().starterOf(rule).fromMs();
     if (span.firstMs() > sinceMs + Time.EARLIEST_MS || sinceMs == Time.MIN_TIME) {
       return List.of();
     }
-    Set<Long> digests = new TreeSet<>();
-    environment.proposer().marks().of(key).forEach(mark -> digests.add(mark.relevance().digest()));
     Set<String> leftBefore = new HashSet<>();
     Map<String, Long> laggards = alertLog.checkpointOf(Shards.of(key)).laggards();
     for (String site : context.unheardNames()) {
-      digests.addAll(alertLog.marks().digestsOf(key, site, span.firstMs(), span.lastMs()));
       // A site that is back stays a laggard until it has caught up.
       long beat = Math.min(alertLog.heardBeat(site), laggards.getOrDefault(site, Long.MAX_VALUE));
       if (beat < sinceMs / context.beatMs()) {
@@ -176,7 +188,7 @@ final class RecoveredEvents {
       }
     }
     List<Command.Mark> marks = new ArrayList<>(0);
-    for (long digest : digests) {
+    for (long digest : digestsOf(context, key, span)) {
       Overlap overlap =
           own.differsOnlyInTests(digest) ? overlapOf(digest, rule, context.lane()) : Overlap.NONE;
       if (overlap == Overlap.ALL || (overlap == Overlap.UNKNOWN && !leftBefore.isEmpty())) {
@@ -186,6 +198,86 @@ final class RecoveredEvents {
       }
     }
     return marks;
+  }
+
+  /** The digests under which unheard sites may have marks on the key in a span. */
+  private Set<Long> digestsOf(EvaluationContext context, String key, Span span) {
+    Set<Long> digests = new TreeSet<>();
+    environment.proposer().marks().of(key).forEach(mark -> digests.add(mark.relevance().digest()));
+    for (String site : context.unheardNames()) {
+      digests.addAll(alertLog.marks().digestsOf(key, site, span.firstMs(), span.lastMs()));
+    }
+    return digests;
+  }
+
+  /**
+   * An event has no mark for a rule if it was sent to another lane, or without the rule's columns.
+   * It then counts only if the texts or its values prove that the rule reads it.
+   */
+  private List<Command.Mark> sharedMarks(
+      EvaluationContext context, LaneRule rule, String key, Span span) {
+    Relatives related = relatives.computeIfAbsent(rule, own -> relativesOf(own, context.lane()));
+    if (related.implying().isEmpty() && related.lanesToTest().isEmpty()) {
+      return List.of();
+    }
+    List<Command.Mark> marks = new ArrayList<>(0);
+    Set<Integer> marked = new HashSet<>();
+    for (long digest : digestsOf(context, key, span)) {
+      if (related.implying().contains(digest)) {
+        marks.addAll(marksUnder(digest, context, rule, key, span));
+      }
+      marked.addAll(related.lanesToTest().getOrDefault(digest, Set.of()));
+    }
+    for (LaneState other : lanes) {
+      if (marked.contains(other.id())) {
+        KeyState sentTo = other.peek(key);
+        List<PushedEvent> events =
+            atUnheardSites(alertLog.knownEvents().of(other.id(), key), context);
+        events.addAll(sentTo.isPaged() ? List.of() : sentTo.eventsOf(context.unheard(), span));
+        // Of a flood, an even sample must do.
+        int stride = 1 + events.size() / MOST_RECORDED;
+        List<PushedEvent> tested =
+            IntStream.iterate(events.size() - 1, i -> i >= 0, i -> i - stride)
+                .mapToObj(events::get)
+                .toList();
+        marks.addAll(marksOfRead(tested, rule, key, span));
+      }
+    }
+    return marks;
+  }
+
+  private Relatives relativesOf(LaneRule rule, Lane own) {
+    Relatives found = new Relatives(new HashSet<>(), new HashMap<>());
+    for (LaneState lane : lanes) {
+      for (LaneRule member : lane.lane().members()) {
+        long digest = member.relevance().digest();
+        Overlap overlap =
+            rule.relevance().differsOnlyInTests(digest)
+                ? Overlap.of(member.rule(), rule.rule())
+                : Overlap.NONE;
+        if (overlap == Overlap.ALL) {
+          found.implying().add(digest);
+        } else if (overlap == Overlap.UNKNOWN && lane.id() != own.id()) {
+          found.lanesToTest().computeIfAbsent(digest, unused -> new HashSet<>()).add(lane.id());
+        }
+      }
+    }
+    return found;
+  }
+
+  /** Marks for those of the events in a span that the rule is known to read. */
+  private static List<Command.Mark> marksOfRead(
+      List<PushedEvent> events, LaneRule rule, String key, Span span) {
+    List<Command.Mark> read = new ArrayList<>();
+    for (PushedEvent pushed : events) {
+      long timeMs = pushed.timeMs();
+      if (pushed.columns().covers(rule.columns())
+          && span.contains(new Span(timeMs, timeMs))
+          && rule.evaluator().isRelevant(pushed.event())) {
+        read.add(new Command.Mark(rule.relevance(), key, pushed.site().name(), timeMs, timeMs));
+      }
+    }
+    return Command.Mark.joined(read);
   }
 
   private Overlap overlapOf(long digest, LaneRule rule, Lane lane) {
@@ -236,16 +328,8 @@ final class RecoveredEvents {
     // An evaluation tests the events of its own lane's state, but may miss any of the others.
     List<PushedEvent> untested = other == null ? atUnheardSites(logged, context) : held;
     boolean tooMany = untested.size() >= MOST_RECORDED;
-    List<Command.Mark> read = new ArrayList<>();
-    for (PushedEvent pushed : tooMany ? List.<PushedEvent>of() : untested) {
-      long timeMs = pushed.timeMs();
-      if (pushed.columns().covers(rule.columns())
-          && span.contains(new Span(timeMs, timeMs))
-          && rule.evaluator().isRelevant(pushed.event())) {
-        read.add(new Command.Mark(rule.relevance(), key, pushed.site().name(), timeMs, timeMs));
-      }
-    }
-    List<Command.Mark> left = new ArrayList<>(Command.Mark.joined(read));
+    List<Command.Mark> left =
+        new ArrayList<>(marksOfRead(tooMany ? List.of() : untested, rule, key, span));
     for (Command.Mark mark : inherited) {
       SiteId site = Objects.requireNonNull(environment.sites().named(mark.site()));
       // Of a mark for longer windows only an end is left, which stands for the events before it.

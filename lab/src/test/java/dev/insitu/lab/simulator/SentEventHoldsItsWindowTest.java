@@ -548,6 +548,126 @@ class SentEventHoldsItsWindowTest {
     assertMatch(stage, duration, held);
   }
 
+  /** The retired first version is still in its lane, but has no mark of the calls. */
+  @ParameterizedTest
+  @ValueSource(strings = {"other sites", "fewer columns", "another key", "deleted"})
+  void anEditThatIsTakenBackDuringTheCutWaitsForWhatWasSentMeanwhile(String edit) {
+    String busy = timedRule("busy", "", "duration >= 600");
+    String first = edit.equals("deleted") ? ";" + untimedRule("first") : "";
+    Stage stage = new Stage(TIMED_STREAM + busy + first + ";");
+    switch (edit) {
+      case "other sites" -> put(stage, timedRule("busy", "AT SITES (s0, s1)", "duration >= 500"));
+      case "fewer columns" -> put(stage, untimedRule("busy"));
+      case "another key" -> put(stage, busy.replace("BY caller", "BY LEFT(caller, 5)"));
+      default -> {
+        Command delete = new Command.DeleteRule("busy", stage.active().nowMs());
+        stage.world.alertLog.append(stage.active(), CommandCodec.encode(List.of(delete)));
+      }
+    }
+    stage.pass(3 * MINUTE_MS);
+    sendLightCalls(stage, first.isEmpty() ? "busy" : "first", 900);
+    stage.cut("s0");
+    stage.pass(3_000);
+    add(stage, busy);
+
+    assertMatch(stage, 900, true);
+  }
+
+  /** No rule is put. The texts decide the first two cases, and the calls themselves the others. */
+  @ParameterizedTest
+  @CsvSource({
+    "duration >= 800, 900, never, true",
+    "duration >= 800, 900, with the cut, true",
+    "duration >= 500, 900, never, true",
+    "duration >= 500, 900, after the cut, true",
+    "duration >= 500, 550, never, false",
+    "duration >= 500, 550, after the cut, false",
+    "duration >= 500, 550, with the cut, false"
+  })
+  void anEventThatWasSentForARuleAtOtherSitesHoldsTheRulesThatProvablyReadIt(
+      String test, int duration, String takeover, boolean held) {
+    String first = timedRule("first", "AT SITES (s0, s1)", test).replace(">= 1 ", ">= 3 ");
+    Stage stage =
+        new Stage(TIMED_STREAM + timedRule("busy", "", "duration >= 600") + ";" + first + ";");
+    sendLightCalls(stage, "first", duration);
+    switch (takeover) {
+      case "with the cut" -> loseWithAllCoordinators(stage, "s0");
+      case "after the cut" -> cutBeforeATakeover(stage);
+      default -> stage.cut("s0");
+    }
+    stage.pass(3_000);
+
+    assertMatch(stage, 900, held);
+  }
+
+  /**
+   * The calls come without their duration, which the one rule only adds up, and the other tests.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "HAVING SUM(duration) >= 600, true",
+    "AND duration >= 600 HAVING COUNT(*) >= 1, false"
+  })
+  void anEventThatLacksAColumnHoldsOnlyARuleWhoseTextProvesThatItReadsIt(
+      String rest, boolean held) {
+    String busy = untimedRule("busy").replace("HAVING COUNT(*) >= 3", rest);
+    String first = untimedRule("first").replace("premium", "premium AND site = 's0'");
+    Stage stage = new Stage(TIMED_STREAM + busy + ";" + first + ";");
+    sendLightCalls(stage, "first", 100);
+    stage.cut("s0");
+    stage.pass(3_000);
+
+    assertMatch(stage, 900, held);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A mark that can't be tested stops counting once its site is heard with the rule.",
+      withExceptions = AssertionError.class)
+  void aRuleThatCameBeforeTheCutWaitsForAnEventThatWasSentWithoutItsColumn() {
+    Stage stage = new Stage(TIMED_STREAM + untimedRule("first") + ";");
+    sendLightCalls(stage, "first", 900);
+    add(stage, timedRule("busy", "", "duration >= 600"));
+    stage.pass(MINUTE_MS);
+    stage.cut("s0");
+    stage.pass(3_000);
+
+    assertMatch(stage, 900, true);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An event is marked only under the key that it was sent for.",
+      withExceptions = AssertionError.class)
+  void anEventThatWasSentForARuleWithAnotherKeyHoldsALongStandingRule() {
+    String busy = timedRule("busy", "", "duration >= 600");
+    String first = busy.replace("busy", "first").replace("BY caller", "BY LEFT(caller, 5)");
+    Stage stage = new Stage(TIMED_STREAM + busy + ";" + first.replace(">= 1 ", ">= 3 ") + ";");
+    sendLightCalls(stage, "first", 900);
+    stage.cut("s0");
+    stage.pass(3_000);
+
+    assertMatch(stage, 900, true);
+  }
+
+  /** Has s0 save calls that it keeps to itself, until a question under this rule pulls them. */
+  private static void sendLightCalls(Stage stage, String rule, int duration) {
+    for (int i = 0; i < 3; i++) {
+      timedCall(stage, "s0", stage.active().nowMs() - 100 * i, duration, 0.01);
+    }
+    stage.pass(2_000);
+    CompletableFuture<KeyStatus> status =
+        stage.active().coordinator().keyStatus(rule, "+1", stage.active().nowMs());
+    stage.pass(3_000);
+    if (!status.isDone() || status.isCompletedExceptionally()) {
+      throw new IllegalStateException("the question was not answered");
+    }
+  }
+
+  private static String untimedRule(String name) {
+    return timedRule(name, "", "").replace("AND  HAVING COUNT(*) >= 1", "HAVING COUNT(*) >= 3");
+  }
+
   private static String timedRule(String name, String sites, String test) {
     return "CREATE RULE %s ON calls %s PARTITION BY caller WITHIN 10 MINUTES".formatted(name, sites)
         + " WHERE premium AND %s HAVING COUNT(*) >= 1 WITH PROBABILITY >= 0.9".formatted(test);
