@@ -6,15 +6,12 @@ import java.util.Collection;
 
 /**
  * Follows a shard's replay of keys that nobody may have decided: those of a site that has returned,
- * or of a long time without a checkpoint. Any of them may be a match. Once those are due, a list
- * without them would be wrong, and there may be too many keys to list them all.
+ * or those since the last owner's checkpoint. Any of them may be a match. Once those are due, a
+ * list without them would be wrong, and there may be too many keys to list them all.
  */
 final class OwedReplay {
   /** The matches that an outage has held back are due so long after it. */
   private static final long CATCH_UP_MS = 5_000;
-
-  /** An owner that kept up until its successor came has left a younger checkpoint. */
-  private static final long OLD_CHECKPOINT_MS = 15_000;
 
   private final Collection<LaneState> lanes;
   private long sinceMs = Time.MAX_TIME;
@@ -22,13 +19,6 @@ final class OwedReplay {
 
   OwedReplay(Collection<LaneState> lanes) {
     this.lanes = lanes;
-  }
-
-  void onAcquired(long checkpointBeat, long nowMs) {
-    if (lanes.stream()
-        .anyMatch(lane -> checkpointBeat < (nowMs - OLD_CHECKPOINT_MS) / lane.context().beatMs())) {
-      onAsked(nowMs);
-    }
   }
 
   void onAsked(long nowMs) {

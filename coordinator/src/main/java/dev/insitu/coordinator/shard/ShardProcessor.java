@@ -120,7 +120,7 @@ final class ShardProcessor {
       }
     }
     apply(first);
-    owedReplay.onAcquired(start.beat(), nowMs);
+    owedReplay.onAsked(nowMs);
   }
 
   QueryExecutor queries() {

@@ -202,9 +202,6 @@ class ListedBacklogTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The whole list does not wait for the replay from a young checkpoint.",
-      withExceptions = AssertionError.class)
   void theWholeListDoesNotLeaveOutAMatchThatIsDueAfterAShortOutageOfAllCoordinators() {
     Stage stage = stage(BUDGET_BYTES, 100);
     List<String> phones = phones(8_000);
