@@ -11,7 +11,7 @@ The gap was measured by the longest window that the log knew when the loss was a
 The log keeps each site's last such gap. When a version becomes live or is taken back whose windows hold those events for longer, it writes the gap again with the later end (`AlertLogStateMachine.extendGapsForEvents`).
 
 ## Test
-`RulebookTest.aSitesGapForLostEventsGrowsWithTheWindowsThatMayHoldThem`, and the test after it.
+`RulebookTest.aSitesGapForLostEventsGrowsWithTheWindowsThatMayHoldThem`, and the two tests after it.
 
 ## Cost
 One more `gap` record in that case, and one more row in the log's state for each site that has lost events.

@@ -22,9 +22,12 @@ Another tester broke it in two ways, on real processes.
 `RulebookTest.anOldCatalogThatAnEmptiedLogHasTakenBackUndoesNothing` and `aMergedCatalogIsNewerThanBothOfItsParts`. `theFilesOfAnEmptiedLogOverruleNothingByWayOfANewSite` and the two tests after it are for the later fixes.
 
 ## Cost
-A catalog has one more field, as part of data format 8 and link format 16.
+A catalog has two more fields, as part of data format 8 and link format 16.
 
 ## What is left
-If a rule or stream is changed, or a preparing version becomes live, while the coordinators have only the old rules, their catalog is truly the newest. After a second restore, or the return of the volumes, it then overrules the changes that it never knew of.
-We tried to order each rule by itself on paper. But a catalog forgets a deleted rule after an hour, so a rule that it lacks may be one that it never knew or one that it has deleted. Telling those apart takes a history of every name in each site's catalog.
-`RulebookTest.norDoesOneThatWasChangedMeanwhile` shows this, and is expected to fail.
+If a rule is changed while the coordinators have only the old rules, their catalog is truly the newest. So a catalog also says which one its log had taken back, and volumes that return repeat their own changes since then, unless it shows a later one of the same rule.
+That is tested by `norDoesOneThatWasChangedMeanwhile` and the two tests after it.
+
+It does not help after a second restore on empty disks. That log has no record of when each rule was changed, so the absent site's changes are overruled when it returns.
+Nor can the catalogs tell it. They forget a deleted rule after an hour, so a rule that one lacks may be one that it never knew or one that it has deleted. A history of every name in each site's catalog would end this, and we have not built that.
+`RulebookTest.aChangeThatOnlyAnAbsentSiteKnowsOutlivesTwoRestoresWithAChangeBetween` is expected to fail.

@@ -60,6 +60,7 @@ public final class CatalogDelta {
         catalog.version(),
         catalog.changedMs(),
         catalog.beganMs(),
+        catalog.recoveredMs(),
         catalog.streams(),
         lanes,
         catalog.wantedWindowMs(),

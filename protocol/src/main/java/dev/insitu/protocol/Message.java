@@ -301,6 +301,8 @@ public sealed interface Message {
    *     files has the negated time of its founding, so that any change and any earlier founding
    *     overrule it.
    * @param beganMs when the log that published it was founded, or last took a catalog back
+   * @param recoveredMs the {@code changedMs} of the newest catalog that this log has taken back. It
+   *     may not know of changes between that and {@code beganMs}.
    * @param wantedWindowMs the longest window of the rules that were refused for want of events, or
    *     0. Sites keep the events for it, so that the rule can be put again later.
    * @param signature by the coordinator that sent it to a site, which only keeps it. It is empty
@@ -310,6 +312,7 @@ public sealed interface Message {
       long version,
       long changedMs,
       long beganMs,
+      long recoveredMs,
       List<Schema> streams,
       List<LaneSpec> lanes,
       long wantedWindowMs,
@@ -319,11 +322,12 @@ public sealed interface Message {
     public static final Catalog NONE = new Catalog(0, Time.MIN_TIME, List.of(), List.of());
 
     public Catalog(long version, long changedMs, List<Schema> streams, List<LaneSpec> lanes) {
-      this(version, changedMs, 0, streams, lanes, 0, "");
+      this(version, changedMs, 0, 0, streams, lanes, 0, "");
     }
 
     public Catalog signed(String other) {
-      return new Catalog(version, changedMs, beganMs, streams, lanes, wantedWindowMs, other);
+      return new Catalog(
+          version, changedMs, beganMs, recoveredMs, streams, lanes, wantedWindowMs, other);
     }
   }
 

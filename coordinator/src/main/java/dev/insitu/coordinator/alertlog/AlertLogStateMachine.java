@@ -676,7 +676,8 @@ public final class AlertLogStateMachine {
     for (Command.Gap lost : List.copyOf(lostEvents.values())) {
       long untilMs = rulebook.lastEndHolding(lost.site(), lost.raisedAtMs() + Time.EARLIEST_MS);
       if (untilMs > lost.untilMs()) {
-        publish(batch, new Command.Gap(lost.site(), lost.fromMs(), untilMs, atMs));
+        // It ends no wait for the site, which may be away.
+        records.append(batch, new Command.Gap(lost.site(), lost.fromMs(), untilMs, atMs));
         lostEvents.put(
             batch,
             lost.site(),

@@ -164,23 +164,32 @@ final class RuleTable {
     rules.remove(name);
   }
 
-  /** Takes the lost catalog's rules, and then repeats the changes that were made after it. */
-  void rebaseOnto(Message.Catalog lost, int leastVersion) {
+  /**
+   * Takes the lost catalog's rules, and then repeats the changes that were made after it. It may
+   * also lack the changes since {@code knownMs}, so those are repeated where it shows no later one.
+   */
+  void rebaseOnto(Message.Catalog lost, long knownMs, int leastVersion) {
     Map<String, NamedRule> own = new LinkedHashMap<>(rules);
     List<Tenure> tenures = tenures();
     rules.clear();
     lanes.reopen(readopt(lost.lanes()));
     keepLiveFrom(own);
+    List<Tenure> adopted = tenures();
+    Map<String, Long> newer = history.changedAfter(lost.changedMs());
     history
-        .changedAfter(lost.changedMs())
+        .changedAfter(knownMs)
         .forEach(
-            (name, lastMs) ->
+            (name, lastMs) -> {
+              boolean isNewer = newer.containsKey(name);
+              if (isNewer || !showsChangeSince(adopted, name, lastMs)) {
                 repeat(
                     name,
                     tenures.stream().filter(it -> it.rule.name().equals(name)).toList(),
-                    lost.changedMs(),
+                    isNewer ? lost.changedMs() : knownMs,
                     lastMs,
-                    leastVersion));
+                    leastVersion);
+              }
+            });
     for (NamedRule rule : own.values()) {
       RuleVersion later = rule.preparing();
       if (later != null && later.fromMs() > lost.changedMs()) {
@@ -190,6 +199,12 @@ final class RuleTable {
         }
       }
     }
+  }
+
+  private static boolean showsChangeSince(List<Tenure> tenures, String name, long timeMs) {
+    return tenures.stream()
+        .filter(it -> it.rule.name().equals(name))
+        .anyMatch(it -> it.fromMs >= timeMs || it.untilMs >= timeMs && it.untilMs < Time.MAX_TIME);
   }
 
   /** A version whose filter was changed has been live for longer than its latest member. */

@@ -356,7 +356,9 @@ final class Rulebook {
     }
     if (newest) {
       recoveredThroughMs = lost.changedMs();
-      rules.rebaseOnto(lost, leastVersion);
+      // Another log may have started from an old catalog of this one, and missed the later changes.
+      boolean forked = catalog.beganMs() <= lost.recoveredMs();
+      rules.rebaseOnto(lost, forked ? lost.recoveredMs() : lost.changedMs(), leastVersion);
     } else if (lanes.all().stream().anyMatch(lane -> lane.id() < firstFree)) {
       lanes.reopen(lanes.all());
     }
@@ -389,7 +391,9 @@ final class Rulebook {
     long beganMs = lossFoundMs.orElse(foundedMs);
     ByteWriter content = new ByteWriter();
     Plain.writeCatalog(
-        content, new Message.Catalog(afterVersion, changed, beganMs, schemas, specs, wantedMs, ""));
+        content,
+        new Message.Catalog(
+            afterVersion, changed, beganMs, recoveredThroughMs, schemas, specs, wantedMs, ""));
     CRC32C checksum = new CRC32C();
     checksum.update(content.toByteArray());
     long count = (afterVersion >>> Integer.SIZE) + 1;
@@ -398,6 +402,7 @@ final class Rulebook {
             count << Integer.SIZE | checksum.getValue(),
             changed,
             beganMs,
+            recoveredThroughMs,
             schemas,
             specs,
             wantedMs,

@@ -294,9 +294,6 @@ class RulebookTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Catalogs are ordered as wholes, by their last change.",
-      withExceptions = AssertionError.class)
   void norDoesOneThatWasChangedMeanwhile() {
     Log real = founded().put("old", "b = 'o'", 20);
     Message.Catalog stale = real.state.catalog();
@@ -305,6 +302,50 @@ class RulebookTest {
         emptied(100).recover(stale, 110).put("other", "b = 'p'", 120).state.catalog();
 
     assertThat(real.recover(passedOn, 200).rules()).contains("fresh/1");
+  }
+
+  @Test
+  void ofTwoChangesOfOneRuleTheLaterWinsWhenTheVolumesReturn() {
+    Log real = founded().put("both", "b = 'o'", 20).put("gone", "b = 'g'", 21);
+    Message.Catalog stale = real.state.catalog();
+    real.put("both", "b = 'r'", 30).then(new Command.DeleteRule("gone", 31));
+    Message.Catalog passedOn =
+        emptied(100).recover(stale, 110).put("both", "b = 'p'", 120).state.catalog();
+
+    real.recover(passedOn, 200);
+
+    assertThat(real.state.rules())
+        .map(version -> version.rule().text())
+        .containsExactlyInAnyOrder(rule("first", "b = 'x'"), rule("both", "b = 'p'"));
+  }
+
+  @Test
+  void aCopyFromBetweenTheReturnsOfTwoSitesBringsNoDeletedRuleBack() {
+    Log lost = founded().put("older", "b = 'o'", 20);
+    Message.Catalog older = lost.state.catalog();
+    Message.Catalog newer = lost.put("newer", "b = 'n'", 30).state.catalog();
+    Log copy = emptied(100).recover(older, 110).put("brief", "b = 'b'", 120);
+    Log log = emptied(100).recover(older, 110).put("brief", "b = 'b'", 120).recover(newer, 130);
+    log.then(new Command.DeleteRule("brief", 140))
+        .then(new Command.Settled((Time.KEPT_MS + 60_000) / 500, Map.of()));
+
+    assertThat(copy.recover(log.state.catalog(), 9_000_000).rules())
+        .containsExactlyInAnyOrder("first/1", "older/1", "newer/1");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A log that was emptied twice knows of no rule when it was last changed.",
+      withExceptions = AssertionError.class)
+  void aChangeThatOnlyAnAbsentSiteKnowsOutlivesTwoRestoresWithAChangeBetween() {
+    Log real = founded().put("old", "b = 'o'", 20);
+    Message.Catalog stale = real.state.catalog();
+    Message.Catalog latest = real.put("fresh", "b = 'f'", 30).state.catalog();
+    Message.Catalog passedOn =
+        emptied(100).recover(stale, 110).put("other", "b = 'p'", 120).state.catalog();
+
+    assertThat(emptied(200).recover(passedOn, 210).recover(latest, 220).rules())
+        .contains("fresh/1", "other/1");
   }
 
   @Test
@@ -393,6 +434,15 @@ class RulebookTest {
     assertThat(log.gaps()).isEqualTo(gaps);
     assertThat(log.records(takenBack ? 50_000 : 0))
         .contains(new Command.Gap("s0", 0, 7_260_040, 50));
+  }
+
+  @Test
+  void theLongerGapEndsNoWaitForTheSite() {
+    String slow = rule("slow", "b = 'y'").replaceFirst("WITHIN \\d+ \\w+", "WITHIN 2 HOURS");
+    Log log = founded().then(new Command.Register("s0", new Message.Incarnation(40, 30), 40));
+    log.then(new Command.Owed("s0", 45)).then(new Command.PutRule(slow, 50)).activate("slow", 50);
+
+    assertThat(log.state.owedFromMs("s0")).isEqualTo(45);
   }
 
   @Test

@@ -78,7 +78,7 @@ class ManyRulesTest {
       }
       stage.pass(1_000);
       mostLagging = Math.max(mostLagging, lagging(stage).size());
-      if (mostLagging > 1 && taken < SURE_RULES) {
+      if (mostLagging > (taken < SURE_RULES ? 1 : 2)) {
         throw new IllegalStateException(lagging(stage) + " lag already in second " + second);
       }
       if (puts && named(stage).containsKey(rules.get(taken).name()) && ++taken == RULES) {

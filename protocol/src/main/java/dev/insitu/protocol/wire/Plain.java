@@ -185,6 +185,7 @@ public final class Plain {
     out.writeVarLong(catalog.version());
     out.writeSignedLong(catalog.changedMs());
     out.writeSignedLong(catalog.beganMs());
+    out.writeSignedLong(catalog.recoveredMs());
     writeStreams(out, catalog.streams());
     out.writeList(catalog.lanes(), lane -> writeLane(out, lane));
     out.writeVarLong(catalog.wantedWindowMs());
@@ -194,6 +195,7 @@ public final class Plain {
   public static Message.Catalog readCatalog(ByteReader in) {
     return new Message.Catalog(
         in.readVarLong(),
+        in.readSignedLong(),
         in.readSignedLong(),
         in.readSignedLong(),
         readStreams(in),

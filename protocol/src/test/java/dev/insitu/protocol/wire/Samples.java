@@ -191,6 +191,7 @@ final class Samples {
         number(),
         time(),
         time(),
+        time(),
         few(this::stream),
         few(() -> new LaneSpec(lane(), oneOf(Plan.values()), few(member))),
         Math.abs((long) integer()),

@@ -138,6 +138,7 @@ final class ControlModel {
         number(Field.CATALOG_VERSION, given.version()),
         bound(given.changedMs()),
         bound(given.beganMs()),
+        bound(given.recoveredMs()),
         counts.list(
             0, given.streams(), BLANK_STREAM, stream -> Plain.parseStream(text(stream.text()))),
         counts.list(0, given.lanes(), BLANK_LANE, this::lane),
