@@ -18,6 +18,14 @@ Responses are now trimmed as the network client returns them, and no callback is
 
 `KafkaBacklogTest.aDeadBrokerHoldsUpNoPartitionOfAnother`, with two real brokers.
 
-## Cost and what is left
+## Cost
 
-The test takes about 20 s. If a partition has a leader that only the site can't reach, a reader that is running goes on with the others. One that starts, as after a failover of the site, still waits for it, and reads none of the topic.
+The test takes about 20 s.
+
+## A leader that only the site can't reach
+
+A reader that started, as after a failover of the site, still waited for such a leader, and read none of the topic. It now asks each leader by itself, and leaves out one that is silent for 5 s (`KafkaClientsTest`).
+It starts again after 5 s of reading to ask once more, so meanwhile the other partitions are read in turns, and a record can wait about 5 s for each silent broker.
+
+An independent tester also found that a running reader showed no lag when it was cut off from one broker, because the consumer remembers a partition's last known end for ever.
+A partition now counts as read to its end only when its broker has just answered a fetch, which the test with two brokers checks. The lag of an idle source is therefore up to `fetch.max.wait.ms`, which is half a second by default.

@@ -21,7 +21,7 @@ The note is a negative number among the refused offsets that a move has always c
 
 ## Test
 
-`KafkaBacklogTest.aTopicThatWasCreatedAnewIsReadFromItsStart` and `recordsInPlaceOfThoseThatTheBrokerHasLostAreSaved`, with a real broker whose file is cut short. An election among several brokers was not tried.
+`KafkaBacklogTest.aTopicThatWasCreatedAnewIsReadFromItsStart` and `recordsInPlaceOfThoseThatTheBrokerHasLostAreSaved`, with a real broker whose file is cut short.
 
 ## Cost
 
@@ -31,3 +31,16 @@ A mirror of a topic has another id, so a site that is pointed at one reads it fr
 A broker that knows only earlier epochs may be a deposed leader, so the source waits for a better one. After a restore of Kafka from a backup it therefore fails, with that reason, until the topic is created anew.
 
 A bookmark from an earlier release has no note until its next move. If its partition is found shorter meanwhile, the source logs an error and goes on from the end. So it does if the broker can't say where an epoch ended.
+
+## The fix saved records twice after two elections
+
+An independent tester let one broker lose the end of a partition to another in an unclean election, and then win it back in a second one. The site had saved its step back, and so read the returning records as new ones.
+
+Within a topic, a leader epoch and an offset name one record in every history. So each move now also notes how far the partition was read in each of its last eight epochs (`ReadEnds`), and a record below the end of its own epoch is skipped.
+One end for all earlier epochs would not do, since it would also cover records that only the other history had.
+The ends are dropped when the topic has another id. A restored Kafka can use an epoch again, so a reader that starts also forgets what lies past the bookmark in the present leader's epoch and later ones.
+
+`PartitionBacklogTest` tests it. Each batch from Kafka has up to 80 more bytes. Records are still saved twice if they return after eight further epochs have been read, or have an epoch from 2^18 or an offset from 2^43 on.
+
+One case is open. Records that Kafka lost before the site had read them are missed if they come back below the bookmark, since the reader goes back only to where the broker says that the earlier epoch ended.
+Mending it takes a search through the epochs at each change of leader, which was not tried. `unreadRecordsThatComeBackBelowTheBookmarkAreSaved` is expected to fail.

@@ -74,6 +74,7 @@ class KafkaBacklogTest implements SiteApi, Connector.Assignment {
   private final Map<String, Long> bookmarks = new HashMap<>();
   private Failover failover = Failover.NONE;
   private long passedMs;
+  private long reachedMs;
   private int recordsLeft;
   private long allocatedAtLastSave;
   private long mostAllocatedForASave;
@@ -342,8 +343,10 @@ class KafkaBacklogTest implements SiteApi, Connector.Assignment {
       }
     }
     broker.awaitAlone();
+    long aloneMs = System.currentTimeMillis();
     write("split", 1, 2);
     running.get();
+    assertThat(reachedMs).as("the lag grows while a partition is not read").isLessThan(aloneMs);
     write("split", 2, 3);
     work("split", 1);
 
@@ -481,7 +484,9 @@ class KafkaBacklogTest implements SiteApi, Connector.Assignment {
   }
 
   @Override
-  public void reached(long timeMs) {}
+  public void reached(long timeMs) {
+    reachedMs = timeMs;
+  }
 
   @Override
   public void caughtUp() {}

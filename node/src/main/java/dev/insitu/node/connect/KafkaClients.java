@@ -2,6 +2,8 @@ package dev.insitu.node.connect;
 
 import dev.insitu.node.config.KafkaSettings;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,7 +12,9 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 
@@ -37,6 +41,9 @@ record KafkaClients(Consumer<byte[], byte[]> consumer, Producer<byte[], byte[]> 
           "isolation.level", "read_committed",
           "enable.auto.commit", false,
           "auto.offset.reset", "none");
+
+  /** How long one broker may keep the partitions of the others waiting. */
+  private static final Duration PATIENCE = Duration.ofSeconds(5);
 
   static KafkaClients open(KafkaSettings settings, Map<String, Object> own) {
     Map<String, Object> properties = new HashMap<>(DEFAULTS);
@@ -68,10 +75,34 @@ record KafkaClients(Consumer<byte[], byte[]> consumer, Producer<byte[], byte[]> 
 
   /** Those of the partitions that have a leader. */
   List<TopicPartition> ledPartitionsOf(String topic) {
-    return consumer.partitionsFor(topic).stream()
-        .filter(info -> info.leader() != null && !info.leader().isEmpty())
-        .map(info -> new TopicPartition(topic, info.partition()))
-        .toList();
+    return byLeader(topic).stream().flatMap(List::stream).toList();
+  }
+
+  /** Those whose leader answers soon. If none does, it is all that have one, for a longer wait. */
+  List<TopicPartition> reachablePartitionsOf(String topic) {
+    List<TopicPartition> reachable =
+        byLeader(topic).stream().filter(this::answer).flatMap(List::stream).toList();
+    return reachable.isEmpty() ? ledPartitionsOf(topic) : reachable;
+  }
+
+  private Collection<List<TopicPartition>> byLeader(String topic) {
+    Map<Integer, List<TopicPartition>> led = new HashMap<>();
+    for (PartitionInfo info : consumer.partitionsFor(topic)) {
+      if (info.leader() != null && !info.leader().isEmpty()) {
+        led.computeIfAbsent(info.leader().id(), leader -> new ArrayList<>())
+            .add(new TopicPartition(topic, info.partition()));
+      }
+    }
+    return led.values();
+  }
+
+  private boolean answer(List<TopicPartition> partitions) {
+    try {
+      consumer.endOffsets(partitions, PATIENCE);
+      return true;
+    } catch (TimeoutException silence) {
+      return false;
+    }
   }
 
   /** Abandons what has not been confirmed, for the next assignment to do again. */

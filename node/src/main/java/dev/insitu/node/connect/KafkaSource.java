@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -76,11 +77,12 @@ public final class KafkaSource implements Connector {
       return;
     }
     try (KafkaClients clients = KafkaClients.open(kafka, CONSUMER)) {
-      TrimmedFetches.install(clients.consumer());
+      Set<String> answered = ConcurrentHashMap.newKeySet();
+      TrimmedFetches.install(clients.consumer(), answered);
       Map<TopicPartition, PartitionBacklog> backlogs = resume(clients);
       int partitions = clients.partitionsOf(source.topic()).size();
       if (backlogs.size() < partitions) {
-        LOG.warn("Of {}, only {} have a leader and are read", source.topic(), backlogs.keySet());
+        LOG.warn("Of {}, only {} can be reached and are read", source.topic(), backlogs.keySet());
       }
       long countedMs = site.monotonicMs();
       Map<TopicPartition, Long> drainedMs = new HashMap<>();
@@ -89,7 +91,7 @@ public final class KafkaSource implements Connector {
           return;
         }
         if (backlogs.size() == partitions) {
-          noteProgress(clients, drainedMs, assignment);
+          noteProgress(clients, answered, drainedMs, assignment);
         }
         if (site.monotonicMs() - countedMs > CHECKPOINT_MS) {
           countedMs = site.monotonicMs();
@@ -103,16 +105,24 @@ public final class KafkaSource implements Connector {
 
   /**
    * The producers' clocks are not trusted, so the lag counts from when each partition was last read
-   * to its end.
+   * to its end. The consumer remembers an end for ever, so that counts only if the partition's
+   * broker has answered since the last look.
    */
   private void noteProgress(
-      KafkaClients clients, Map<TopicPartition, Long> drainedMs, Assignment assignment) {
+      KafkaClients clients,
+      Set<String> answered,
+      Map<TopicPartition, Long> drainedMs,
+      Assignment assignment) {
     Set<TopicPartition> partitions = clients.consumer().assignment();
     for (TopicPartition partition : partitions) {
-      if (clients.consumer().currentLag(partition).orElse(1) <= 0) {
+      if (clients.consumer().currentLag(partition).orElse(1) <= 0
+          && TrimmedFetches.brokerOf(clients.consumer(), partition)
+              .filter(answered::contains)
+              .isPresent()) {
         drainedMs.put(partition, site.clusterMs(site.monotonicMs()));
       }
     }
+    answered.clear();
     if (drainedMs.size() == partitions.size()) {
       assignment.reached(Collections.min(drainedMs.values()));
     }
@@ -120,13 +130,13 @@ public final class KafkaSource implements Connector {
 
   /**
    * Points the consumer at each partition's bookmark, and returns their empty backlogs. One without
-   * a leader is left out, so that it holds up no other.
+   * a leader that answers is left out, so that it holds up no other.
    */
   private Map<TopicPartition, PartitionBacklog> resume(KafkaClients clients)
       throws IOException, ExecutionException, InterruptedException {
     // What Kafka says must be newer than the bookmarks, or it would seem to have lost records.
     Map<String, Long> saved = savedBookmarks.get().get();
-    List<TopicPartition> partitions = clients.ledPartitionsOf(source.topic());
+    List<TopicPartition> partitions = clients.reachablePartitionsOf(source.topic());
     if (partitions.isEmpty()) {
       throw new IOException("there is no topic %s, or it has no leader".formatted(source.topic()));
     }
@@ -146,6 +156,7 @@ public final class KafkaSource implements Connector {
       } else if (backlog.bookmark() > oldestKept) {
         checkForLostEnd(clients, partition, backlog, Objects.requireNonNull(ends.get(partition)));
       }
+      backlog.onLedIn(TrimmedFetches.leaderEpoch(clients.consumer(), partition));
       long bookmark = backlog.bookmark();
       long lost = oldestKept - bookmark;
       if (bookmark > 0 && lost > 0) {

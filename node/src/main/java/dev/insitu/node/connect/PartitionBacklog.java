@@ -3,6 +3,7 @@ package dev.insitu.node.connect;
 import dev.insitu.node.ingest.Intake;
 import dev.insitu.site.Batch;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -38,6 +39,7 @@ final class PartitionBacklog {
   private long savedBookmark;
 
   private PartitionHistory history;
+  private ReadEnds read;
   private boolean lastMoveRefused;
   private int mostRecords = Integer.MAX_VALUE;
 
@@ -54,8 +56,14 @@ final class PartitionBacklog {
     bookmark = savedBookmarks.getOrDefault(name, 0L);
     awaited = new TreeSet<>(Batch.Bookmark.lastRefused(name, savedBookmarks));
     savedBookmark = bookmark;
-    Long note = awaited.lower(0L);
-    history = note == null ? PartitionHistory.UNKNOWN : PartitionHistory.ofNote(note);
+    history =
+        awaited.headSet(0L).stream()
+            .filter(note -> !ReadEnds.isEnd(note))
+            .findAny()
+            .map(PartitionHistory::ofNote)
+            .orElse(PartitionHistory.UNKNOWN);
+    boolean sameTopic = topic != 0 && topic == history.topic();
+    read = ReadEnds.ofNotes(sameTopic ? awaited.headSet(0L) : List.of());
     awaited.headSet(0L).clear();
     lastMoveRefused = !awaited.isEmpty();
   }
@@ -83,6 +91,14 @@ final class PartitionBacklog {
     history = new PartitionHistory(history.topic(), -1);
   }
 
+  /**
+   * The present leader gives new records this epoch. If any past the bookmark were read in it
+   * before, then Kafka was restored, and those are not the ones that will come.
+   */
+  void onLedIn(int epoch) {
+    read.forgetFrom(epoch, bookmark);
+  }
+
   /** Where reading has to start. */
   long firstOffset() {
     return awaited.isEmpty() ? bookmark : awaited.first();
@@ -90,7 +106,9 @@ final class PartitionBacklog {
 
   void add(ConsumerRecord<byte[], byte[]> record) {
     if (record.offset() >= bookmark) {
-      records.add(record);
+      if (!read.covers(record)) {
+        records.add(record);
+      }
     } else if (awaited.contains(record.offset())) {
       readAgain.add(record);
     }
@@ -131,12 +149,17 @@ final class PartitionBacklog {
   }
 
   Batch.Bookmark move(PartitionBatch batch) {
-    List<Long> refused = new ArrayList<>();
+    List<Long> refused = new ArrayList<>(readAfter(batch).toNotes());
     if (!historyAfter(batch).equals(PartitionHistory.UNKNOWN)) {
       refused.add(historyAfter(batch).toNote());
     }
     batch.deadLetters().forEach(it -> refused.add(it.record().offset()));
+    Collections.sort(refused);
     return new Batch.Bookmark(name, savedBookmark, batch.nextOffset(), refused);
+  }
+
+  private ReadEnds readAfter(PartitionBatch batch) {
+    return read.after(records.subList(0, batch.records()));
   }
 
   private PartitionHistory historyAfter(PartitionBatch batch) {
@@ -147,6 +170,7 @@ final class PartitionBacklog {
 
   void onSaved(PartitionBatch batch) {
     history = historyAfter(batch);
+    read = readAfter(batch);
     records.subList(0, batch.records()).clear();
     bookmark = batch.nextOffset();
     savedBookmark = bookmark;

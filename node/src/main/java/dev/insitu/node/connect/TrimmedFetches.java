@@ -7,10 +7,15 @@ import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.clients.KafkaClient;
 import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.internals.SubscriptionState;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -29,13 +34,17 @@ import org.jspecify.annotations.Nullable;
 final class TrimmedFetches {
   private TrimmedFetches() {}
 
-  /** Call it before the consumer is used. */
-  static void install(Consumer<?, ?> consumer) {
+  /**
+   * Call it before the consumer is used.
+   *
+   * @param answered gets the id of a broker each time that it answers a fetch
+   */
+  static void install(Consumer<?, ?> consumer, Set<String> answered) {
     try {
       Object classic = field(consumer, "delegate").get(consumer);
       Object network = field(classic, "client").get(classic);
       Field client = field(network, "client");
-      client.set(network, trimming((KafkaClient) client.get(network)));
+      client.set(network, trimming((KafkaClient) client.get(network), answered));
     } catch (ReflectiveOperationException otherRelease) {
       throw new IllegalStateException("this release of Kafka's client is unknown", otherRelease);
     }
@@ -43,15 +52,33 @@ final class TrimmedFetches {
 
   /** The id under which the consumer fetches this topic, which it does not tell by itself. */
   static @Nullable Uuid topicId(Consumer<?, ?> consumer, String topic) {
+    return ((Metadata) partOf(consumer, "metadata")).topicIds().get(topic);
+  }
+
+  /** The epoch of the partition's present leader, or -1 if the consumer knows none. */
+  static int leaderEpoch(Consumer<?, ?> consumer, TopicPartition partition) {
+    return ((Metadata) partOf(consumer, "metadata")).lastSeenLeaderEpoch(partition).orElse(-1);
+  }
+
+  /** The id of the broker that the partition is fetched from, which may be a follower nearby. */
+  static Optional<String> brokerOf(Consumer<?, ?> consumer, TopicPartition partition) {
+    Metadata metadata = (Metadata) partOf(consumer, "metadata");
+    return ((SubscriptionState) partOf(consumer, "subscriptions"))
+        .preferredReadReplica(partition, System.currentTimeMillis())
+        .or(() -> metadata.currentLeader(partition).leader.map(Node::id))
+        .map(String::valueOf);
+  }
+
+  private static Object partOf(Consumer<?, ?> consumer, String name) {
     try {
       Object classic = field(consumer, "delegate").get(consumer);
-      return ((Metadata) field(classic, "metadata").get(classic)).topicIds().get(topic);
+      return field(classic, name).get(classic);
     } catch (ReflectiveOperationException otherRelease) {
       throw new IllegalStateException("this release of Kafka's client is unknown", otherRelease);
     }
   }
 
-  private static KafkaClient trimming(KafkaClient client) {
+  private static KafkaClient trimming(KafkaClient client, Set<String> answered) {
     return proxy(
         KafkaClient.class,
         (self, method, arguments) -> {
@@ -59,14 +86,15 @@ final class TrimmedFetches {
           // The consumer looks at a response only after this. Its callbacks can't be wrapped,
           // since it casts them back to its own class when a broker is lost.
           if (method.getName().equals("poll") && result instanceof List<?> responses) {
-            responses.forEach(response -> trim((ClientResponse) response));
+            responses.forEach(response -> trim((ClientResponse) response, answered));
           }
           return result;
         });
   }
 
-  private static void trim(ClientResponse response) {
+  private static void trim(ClientResponse response, Set<String> answered) {
     if (response.responseBody() instanceof FetchResponse fetched) {
+      answered.add(response.destination());
       for (var topic : fetched.data().responses()) {
         for (var partition : topic.partitions()) {
           partition.setRecords(trimming(FetchResponse.recordsOrFail(partition)));
