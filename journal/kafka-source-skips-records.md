@@ -17,7 +17,7 @@ Each move of a bookmark also notes a digest of the topic's id and the leader epo
 A reader that starts and finds another id reads from the start. Otherwise it gives the epoch to Kafka's consumer, which asks the broker where that epoch ended, and goes back to there if that is before the bookmark.
 A reader that is running compares the id after each fetch, and the consumer checks the epoch at each change of leader. Either makes it start again.
 
-The note is a negative number among the refused offsets that a move has always carried. A field of its own would have needed a new data format, and so made every data folder unusable.
+The note is a negative number among the refused offsets that a move has always carried.
 
 ## Test
 
@@ -30,7 +30,7 @@ A mirror of a topic has another id, so a site that is pointed at one reads it fr
 
 A broker that knows only earlier epochs may be a deposed leader, so the source waits for a better one. After a restore of Kafka from a backup it therefore fails, with that reason, until the topic is created anew.
 
-A bookmark from an earlier release has no note until its next move. If its partition is found shorter meanwhile, the source logs an error and goes on from the end. So it does if the broker can't say where an epoch ended.
+If the broker can't say where an epoch ended, and the partition is shorter than its bookmark, the source logs an error and goes on from the end.
 
 ## The fix saved records twice after two elections
 
