@@ -50,6 +50,9 @@ final class ShardProcessor {
    */
   private static final long UNITS_PER_OPEN_KEY = 500;
 
+  /** A backlog that has had no idle worker for so many ticks takes a turn at each further one. */
+  private static final int MOST_BUSY_TICKS = 5;
+
   private final int id;
   private final ShardEnvironment environment;
   private final Executor mailbox;
@@ -73,6 +76,9 @@ final class ShardProcessor {
   private Set<String> unheard = Set.of();
   private long nowMs;
   private long earnedUnits;
+
+  /** How many ticks in a row have found postponed keys, with no idle worker in between. */
+  private long busyTicks;
 
   /** Whether the watermark or the beat has moved since the last turn. */
   private boolean moved;
@@ -238,7 +244,7 @@ final class ShardProcessor {
     if (revisions.hasDue() || sharing) {
       // Revisions that wait for a rule that lags, or a client that asks without a pause, would else
       // leave no worker idle for a backlog.
-      workWhileIdle();
+      workOnPostponed();
     }
     boolean listing = list();
     answerLatePage();
@@ -293,8 +299,13 @@ final class ShardProcessor {
     return evaluators.values().stream().anyMatch(LaneEvaluator::hasPostponed);
   }
 
-  /** Takes a turn for the rules that lag or are preparing. */
   void workWhileIdle() {
+    busyTicks = 0;
+    workOnPostponed();
+  }
+
+  /** Takes a turn for the rules that lag or are preparing. */
+  private void workOnPostponed() {
     for (long units = 0; units < turnUnits() && hasPostponed(); ) {
       for (LaneEvaluator lane : evaluators.values()) {
         units += lane.evaluatePostponed();
@@ -322,6 +333,11 @@ final class ShardProcessor {
     expireSome();
     lanes.values().forEach(lane -> lane.leftovers().evictSome());
     evaluators.values().forEach(LaneEvaluator::tick);
+    busyTicks = hasPostponed() ? busyTicks + 1 : 0;
+    if (busyTicks > MOST_BUSY_TICKS) {
+      // On slow processors, the chores for a backlog's own keys can keep all workers busy.
+      workOnPostponed();
+    }
     spiller.tick();
     owedReplay.tick(hasAllKeys(), nowMs);
     earnWork();

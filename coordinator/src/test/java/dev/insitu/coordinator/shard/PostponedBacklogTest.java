@@ -32,7 +32,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replay has reopened more matches than the heap holds, and their rule shows as lagging. */
 class PostponedBacklogTest implements Workers {
@@ -124,9 +123,6 @@ class PostponedBacklogTest implements Workers {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A backlog waits for an idle worker, however long the ticks keep all of them busy.",
-      withExceptions = AssertionError.class)
   void choresThatLeaveNoWorkerIdleDoNotHoldUpTheAlerts() {
     for (int second = 0; second < 20; second++) {
       passASecond(false);
