@@ -59,6 +59,9 @@ final class KeySpiller {
   /** So many of the shard's keys may be open before the next tick. */
   private long mostOpenKeys = Long.MAX_VALUE;
 
+  /** Whether the heap has been counted in this tick, and no key parked or spilled since. */
+  private boolean isCounted;
+
   KeySpiller(int shard, ShardEnvironment environment, Map<Integer, LaneState> lanes) {
     this.shard = shard;
     this.environment = environment;
@@ -67,6 +70,7 @@ final class KeySpiller {
 
   /** Call it about once a second. */
   void tick() {
+    isCounted = false;
     if (excessOver(SHARE_FOR_OLD) > 0) {
       parkReplayed();
       spillOld();
@@ -115,19 +119,26 @@ final class KeySpiller {
     long bytes = Math.min(excessOver(SHARE_FOR_OLD), OLD_BYTES_PER_TICK);
     for (LaneState lane : lanes.values()) {
       long beat = (lane.context().nowMs() - OLD_MS) / lane.context().beatMs();
-      bytes -=
-          lane.spill(new KeyStateStore.Spill(beat, PARTS_PER_TICK, bytes), environment.memory());
+      bytes -= spill(lane, new KeyStateStore.Spill(beat, PARTS_PER_TICK, bytes));
     }
   }
 
   private void spillAny() {
     long bytes = Math.min(excessOver(SHARE_FOR_ANY), ANY_BYTES_PER_TICK);
     for (LaneState lane : lanes.values()) {
-      bytes -=
-          lane.spill(
-              new KeyStateStore.Spill(Long.MAX_VALUE, PackedKeys.PARTS, bytes),
-              environment.memory());
+      bytes -= spill(lane, new KeyStateStore.Spill(Long.MAX_VALUE, PackedKeys.PARTS, bytes));
     }
+  }
+
+  private long spill(LaneState lane, KeyStateStore.Spill wanted) {
+    long freed = lane.spill(wanted, environment.memory());
+    isCounted &= freed == 0;
+    return freed;
+  }
+
+  private void parkOne(LaneState lane, OpenKey key) {
+    lane.park(key);
+    isCounted = false;
   }
 
   /**
@@ -143,7 +154,7 @@ final class KeySpiller {
                       key.awaitsLookup && !key.urgent && !key.isOnlyListed && key.loaded.isEmpty())
               .filter(key -> lane.mayParkAsLastResort(key, environment.memory()))
               .toList();
-      keys.stream().skip(LEAST_SPARED).forEach(lane::park);
+      keys.stream().skip(LEAST_SPARED).forEach(key -> parkOne(lane, key));
     }
   }
 
@@ -157,7 +168,7 @@ final class KeySpiller {
             && key.onlyWaitsForBacklogs(lane.context())) {
           bytes -= HeapUse.OPEN_KEY_BYTES + key.state.heapBytes();
           resumedPerTick = key.urgent ? resumedPerTick : 0;
-          lane.park(key);
+          parkOne(lane, key);
         }
       }
     }
@@ -184,7 +195,7 @@ final class KeySpiller {
       long freed = 0;
       for (int i = 0; i < keys.size() - spared && freed < bytes; i++) {
         freed += HeapUse.OPEN_KEY_BYTES + keys.get(i).state.heapBytes();
-        lane.park(keys.get(i));
+        parkOne(lane, keys.get(i));
       }
       bytes -= freed;
       resumedPerTick = freed > 0 ? 0 : resumedPerTick;
@@ -208,7 +219,10 @@ final class KeySpiller {
   }
 
   private long excessOver(double share) {
-    environment.memory().use().note(shard, lanes.values(), environment.sites());
+    if (!isCounted) {
+      environment.memory().use().note(shard, lanes.values(), environment.sites());
+      isCounted = true;
+    }
     return environment.memory().use().totalBytes() - (long) (share * budgetBytes());
   }
 
