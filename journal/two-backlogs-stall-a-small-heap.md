@@ -20,6 +20,8 @@ We traced it on real processes and in the simulator.
 4. **The quota admitted 64 MB however small the heap was.** With the fixed needs, that is more than a heap under 112 MB has.
 5. A report could wait for room only in the first 3 s after its site was refused. Later ones were dropped at once, and each set the restatements back to their start.
 6. Room that the shards had made was not used until the next round, a second later.
+7. **A backlog waited for an idle worker, and the chores for its own keys left none idle.** With the first six mended, a run on a busy machine had 7,052 of 40,000 alerts, and then none for over 150 s, while the rule said `lagging`.
+   In a later run that counted the turns, the workers were hardly ever idle. A third to two thirds of their time went to `KeySpiller.tick`, which counted a shard's heap about ten times.
 
 ## Fix
 
@@ -30,13 +32,18 @@ We traced it on real processes and in the simulator.
 4. A real coordinator's quota goes by its budget, down to a budget of 16 MB, which is that of a 64 MB heap (`MemoryBudget`).
 5. The 3 s count from the last report that had room (`RefusedReports`).
 6. While a site is refused, the quota is counted anew as soon as all shards have done their ticks.
+7. Postponed keys that have had no idle worker for five ticks get a turn at each further tick (`ShardProcessor`). A tick counts the heap again only after it has parked or spilled keys (`KeySpiller`).
 
 ## Test
 
 `FullQuotaTest.twoBacklogsOfARuleThatWaitsForAllSitesAreWorkedOff` had no alert for a minute after the second return. `SiteQuotaTest` has the causes 2, 4 and 6, `ParkedWindowsTest` has 3, and `RefusedReportsTest` has 5.
+`PostponedBacklogTest.choresThatLeaveNoWorkerIdleDoNotHoldUpTheAlerts` has 7.
 
 We ran the tester's case on real processes with 104 MB of heap, 40,000 matches and four cores of a busy machine. Both sites were heard 75 s after the second return, and 27,000 alerts had come when the run ended, 130 s later.
 The live heap was 71 MB, and no coordinator ran out of memory. The alerts of that run were not checked against the events. On two cores, a build with most of the fix made steady progress, but had not heard both sites after 200 s.
+
+With the turn at each tick, but still with the repeated counting, we ran it again on four cores that a build was also using. All 40,000 alerts had come 276 s after the second return.
+Checked against the events, none was false, doubled or missing, and each had the right probability. No coordinator ran out of memory.
 
 ## Cost
 
@@ -44,13 +51,11 @@ The live heap was 71 MB, and no coordinator ran out of memory. The alerts of tha
 - A refused site's restatements come a part at a time, and wait at the site behind its reports and urgent answers.
 - While the heap is short, the rows of the pending list are brought up to date more slowly after a cut or a return, and so the alerts of parked keys can come later.
 - Under 112 MB of heap, reports are refused sooner.
+- Once no worker has been idle for five ticks, a backlog takes a turn of a few keys in each shard and second from the other rules.
 
 ## What is left
 
-- **The alerts can still stop.** In a second run of the same case, on a busier machine, both sites were heard after about 150 s. Then 7,052 of 40,000 alerts came, and none for the last 150 s of the run. The rule said `lagging`, and no coordinator died.
-  Nearly all of the 17,900 open keys were in a queue, and thread dumps showed the workers only at their chores, mostly counting the heap again in `KeySpiller.tick`.
-  So we take it that the keys waited for an idle worker, and that the chores left none idle. No fix was tried. We would give the backlog a share of each turn that has a tick, and count the heap once in a tick.
-  `PostponedBacklogTest.choresThatLeaveNoWorkerIdleDoNotHoldUpTheAlerts` is expected to fail.
-- Such a backlog is still [worked off slowly](listing-under-a-backlog.md#what-is-left), and a rule that waits for all sites raises no alert until both are heard. Each second's chores pass over all open keys many times, and took about half of the workers' time.
+- On starved processors the sites can be `unheard` for minutes, and become so again while their answers fill the quota. A rule that waits for all sites raises no alert meanwhile. In the last run, the alerts paused twice for about 50 s.
+- Such a backlog is still [worked off slowly](listing-under-a-backlog.md#what-is-left). Each second's chores still pass over all open keys several times.
 - Several light sites that had no outage can still pass the quota together. Their sources are refused long before that.
 - `PendingLister` remembers a few hundred bytes for each listed key that waits for an evaluation, which the budget does not count. In the one histogram that we took, with 16,000 keys open, it was at most 789 keys.
