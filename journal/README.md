@@ -63,7 +63,7 @@ One file for each key decision: the problem, the options with their numbers, and
 One file for each bug: how it showed, its cause, the fix, its test and its cost. A file also says what is left of its bug.
 
 **Lost data**
-- [The Kafka source skipped records whose offsets were used again](kafka-source-skips-records.md)
+- [A source skipped records when Kafka used offsets again](kafka-source-skips-records.md)
 - [A fast wall clock made a site drop its events](fast-wall-clock.md)
 - [Two histories of one log](two-logs.md)
 - [A voter kept a history that the others had lost](overtaken-voter.md)
@@ -154,6 +154,8 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [A rule whose window was changed during a cut alerted a held window](marks-of-a-retuned-window.md)
 - [A flooding key left the pending list while its verdicts still waited](flood-that-left-the-pending-list.md)
 - [The pending list left out a busy key's later windows without saying so](busy-key-listed-in-part.md)
+- [Rules said `lagging` that had no backlog](lagging-without-a-backlog.md)
+- [Each page of the pending list waited a second](each-page-waited-a-second.md)
 - [A pending window outlived the version that had listed it](window-of-the-old-version.md)
 - [One long key made the rest of the pending list unreachable](cursor-too-long.md)
 - [A key whose alerts came a few at a time was not listed as evaluating](slow-key-is-not-listed.md)
@@ -203,6 +205,8 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [What a stolen member can always do to its own site](what-a-lying-leader-can-do.md)
 
 **Stalls**
+- [A leader with a small heap stalled a rule, although the other members had room](full-leader-stalls-a-rule.md)
+- [Two backlogs at once stalled a coordinator with a small heap, or ended it](two-backlogs-stall-a-small-heap.md)
 - [One dead Kafka broker stopped the source for all partitions](dead-kafka-broker.md)
 - [One broken link stopped the alerts](broken-links.md)
 - [A site's leader lost the wide area, and hid its site](site-leader-without-wide-area.md)
@@ -242,8 +246,6 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [A key is alerted again within QUIET after a restore, while a site is cut off](quiet-after-a-restore.md)
 - [Alerts that are right, but late](late-alerts.md)
 - [The kinds of lateness that the ordeal still finds](lateness-in-the-ordeal.md)
-- [A leader with a small heap stalled a rule, although the other members had room](full-leader-stalls-a-rule.md)
-- [Two backlogs at once can stall a coordinator with a small heap, or end it](two-backlogs-stall-a-small-heap.md)
 
 **The checks**
 - [The promises, and how each has fared](promises.md)

@@ -10,6 +10,8 @@ The gap was measured by the longest window that the log knew when the loss was a
 ## Fix
 The log keeps each site's last such gap. When a version becomes live or is taken back whose windows hold those events for longer, it writes the gap again with the later end (`AlertLogStateMachine.extendGapsForEvents`).
 
+At first the longer gap also counted as the site's last one, and so hid [the gap of a waiting rule](gap-under-a-loss.md) if the site was away just then. A review and another tester both found that. It is now only a record.
+
 ## Test
 `RulebookTest.aSitesGapForLostEventsGrowsWithTheWindowsThatMayHoldThem`, and the two tests after it.
 
