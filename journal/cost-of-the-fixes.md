@@ -18,3 +18,15 @@ The later fixes were measured in the same way, on another trace of that kind. Ne
 | record bytes in all | 133,097 | 203,328 |
 | upkeep bytes in the eleventh minute | 3,172,643 | 3,210,922 |
 | slowest alert | 664 ms | 664 ms |
+
+## At the end
+
+These are record bytes per 1,000 events at 6c1c3827, from one simulated run each: 400 sites, and the last third of 90 minutes. The alerts equalled the reference's, and none took over 0.9 s.
+The earlier ranges are from [five or six other seeds](whole-rulebooks.md) of a version before 6c9dd5b. We have not broken the differences down.
+
+| traffic | rules | earlier | at 6c1c3827 |
+| --- | --- | --- | --- |
+| ordinary | the three examples | 22 to 30 | 30 |
+| ordinary | twelve | 86 to 171 | 220 |
+| a mixed storm | the main rule | 95 to 114 | 181 |
+| sparse keys | the main rule | 262 to 292 | 186 |

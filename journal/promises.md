@@ -156,6 +156,8 @@ Each check adds a row to the first table, and a column to one of the others.
 | 5 | 2027-01-06 | 12589b3 | 7302 | An independent check on real processes: 13 clusters. |
 | 6 | 2027-01-06 | 90684e9 | 7401 | An independent check on real processes: 13 clusters, and the tester's own faults and checker. |
 | 7 | 2027-01-06 | eefebd3 | 7403 | An independent check on real processes: 13 clusters. |
+| 8 | 2027-01-06 | 4dc107a | 7405 | An independent check on real processes: 13 clusters. |
+| 9 | 2027-01-06 | 4dc107a | 7501 | An independent check on real processes: 13 clusters, and the tester's own random rules and evaluator. |
 
 In such a check every node is its own process. All that clients send and get is recorded while nodes fail under load, and the record is then held
 against each promise. "Held" means that the record shows no violation. It is no proof: [faults](../docs/faults.md) that a check does not inflict can still break the promise.
@@ -307,7 +309,29 @@ P10, P13, P14, P16, P19, P20, P25, P28, P31, P39 to P41, P44, P46, P47, P49, P52
 Beside check 6, two more testers attacked the clients, the connectors and the operator's procedures, and others then attacked the fixes. They broke P11, P14, P25, P30, P31, P40, P44, P47, P48, P51, P54, P63 and P77.
 Each of those bugs has [its own file](README.md#bugs).
 
+**Checks 8 and 9** ran in the same way on one commit, and show how much the delays depend on the seed and the machine. In check 9 other work kept its load average between 95 and 140. In neither was an acknowledged event lost, or an alert missed, false or double.
+
+| no. | check 8, at 4dc107a | check 9, at 4dc107a |
+| --- | --- | --- |
+| P11 | **broken**: 21 late, by up to 1.2 s | **broken**: 444 late, by up to 54 s with changes of rules in a storm, and else 17 s |
+| P12 | **broken**: 87 late, by up to 7.8 s | **broken**: 1,648 late, by up to 57 s with changes of rules in a storm, and else 14 s |
+| P25 | held | held in the 13 clusters; **broken** under the tester's own faults, by [an edit that was taken back](marks-of-another-where.md) |
+| P26 | **broken** six times by no list for up to 30 s | **broken** five times by no list for up to 81 s, and under the tester's own faults by [a window of the old version](window-of-the-old-version.md) and by hits that a list lacked |
+| P28 | held | no status was wrong; **broken** once by no answer for 15 s |
+| P33 | **broken** twice by a standard rule that said `lagging` | **broken** in five clusters, for up to 46 s |
+| P1 to P7, P10, P13 to P21, P23, P24, P27, P29, P36, P37, P39 to P41, P49, P50, P53, P62 | held; no power loss was tried | held; no power loss was tried |
+| P9, P30, P31, P35, P44, P45, P55, P58 | held in the parts that these faults reach | the same |
+| P38, P43, P66, P68, P69, P73 | not checked | held in part |
+| all others | not checked | not checked |
+
+Beside check 9, two more testers attacked the clients, the connectors and the operator's procedures, and others then attacked the fixes. They broke P8, P10, P13, P14, P26 to P28, P30, P31, P41, P46, P47, P53, P54 and P63.
+Each of those bugs has [its own file](README.md#bugs).
+
 **A long run** of one cluster at 90684e9 (seed 7402) lasted 92 minutes, with 4.2 million events and five rounds of kills, pauses, and old or empty disks, so that events expired and logs were trimmed.
 No acknowledged event of the last hour was lost or changed, and no alert was missed, double or wrong in its probability. Its four cores were starved by other work, so the senders fell up to 11 minutes behind,
 healthy sites were named, and thousands of alerts were late. It says nothing about deadlines. The log got 11 `gap` records from its 66th minute on, although no site was cut off and no match was missed.
 We have not traced those. [One cause of such gaps](listing-under-a-backlog.md) has been fixed since.
+
+**A second long run** at 4dc107a (seed 7502) had five cores to itself on the same busy machine. It lasted 92 minutes, with 4.1 million events, 68,366 alerts and 76 faults of nodes, with cuts between them.
+The log got no `gap`. No acknowledged event of the last hour was lost or changed, and no alert was missed, double or wrong in its probability. 96 alerts were late, and the slowest took 5.6 s.
+In its first minutes, and again for about eight minutes, the senders fell up to 71 s behind, which broke the check's limit on acknowledgements. We have not traced that. The traffic ended before the last two faults.
