@@ -84,6 +84,13 @@ While a site is unheard, a rule whose windows reach back before its put scans a 
 A rule with new tests or a new key costs one pass over the events that the owners hold, and a mark for each that it reads. The pass is made again after a takeover within its first window.
 While a site is unheard, a rule also scans a key's marks for each evaluation if another rule with its key implies it, or is at other sites. It then tests up to 1,024 of the key's events in each other lane.
 
+## Comparing the rules made alerts late
+Another tester found that the fix for events of other rules made alerts up to 16 s late after a cut, under 30 rules with one key and a list of 1,000 values each. Each of the 64 shards compared every pair of those rules by itself.
+The shards now share the results (`Overlaps`), and with over 16 rules only those are compared that have marks on the key. `ManyListsInACutTest` counts the processor time, which was four times as much during the cut as before it, and is now less.
+The cost is up to 5 MB of heap, and with that many rules one scan of the key's marks for each evaluation during a cut.
+
+The same tester saw an edit that was taken back during a cut hold a match for an event which had come without one of the rule's columns. That is the third case above, and a cost of counting such a rule as new.
+
 ## What is left
 **An event whose value for the new key is nowhere.** If the owner was lost together with the site, before the rule came, and no alert shows the event, only its mark is left.
 `soDoesANewRuleWithAnotherKey` shows that, and is expected to fail. The same goes for an event that was sent without that column,

@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.shard;
 
+import java.util.function.LongPredicate;
 import dev.insitu.coordinator.alertlog.AlertFilter;
 import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
 import dev.insitu.coordinator.alertlog.AlertPage;
@@ -57,7 +58,8 @@ final class RecoveredEvents {
   /** Beyond so many events of a key, one in every few seconds will do to hold its windows back. */
   private static final int MOST_RECORDED = 1024;
 
-  private static final int MOST_CACHED_OVERLAPS = 4096;
+  /** With more members than this, a rule is compared only with those that have marks on a key. */
+  private static final int FEW_MEMBERS = 16;
 
   private record Subject(String rule, int version, String key) {
     @Override
@@ -75,7 +77,6 @@ final class RecoveredEvents {
     long untilOffset;
   }
 
-  private record Digests(long sentFor, long readBy) {}
 
   /**
    * The other tests on a rule's stream and key, by their digests.
@@ -93,7 +94,6 @@ final class RecoveredEvents {
   private final Map<Command.Known, Unlogged> unlogged = new LinkedHashMap<>();
 
   private final Map<Subject, Shown> shown = new HashMap<>();
-  private final Map<Digests, Overlap> overlaps = new HashMap<>();
   private final Map<LaneRule, Relatives> relatives = new HashMap<>();
 
   /** By site, the last beat in which statements came out of turn, or trailed its loss. */
@@ -216,7 +216,10 @@ final class RecoveredEvents {
    */
   private List<Command.Mark> sharedMarks(
       EvaluationContext context, LaneRule rule, String key, Span span) {
-    Relatives related = relatives.computeIfAbsent(rule, own -> relativesOf(own, context.lane()));
+    Relatives related =
+        lanes.stream().mapToInt(lane -> lane.lane().members().size()).sum() <= FEW_MEMBERS
+            ? relatives.computeIfAbsent(rule, own -> relativesOf(own, context.lane(), any -> true))
+            : relativesOf(rule, context.lane(), digestsOf(context, key, span)::contains);
     if (related.implying().isEmpty() && related.lanesToTest().isEmpty()) {
       return List.of();
     }
@@ -246,14 +249,14 @@ final class RecoveredEvents {
     return marks;
   }
 
-  private Relatives relativesOf(LaneRule rule, Lane own) {
+  private Relatives relativesOf(LaneRule rule, Lane own, LongPredicate matters) {
     Relatives found = new Relatives(new HashSet<>(), new HashMap<>());
     for (LaneState lane : lanes) {
       for (LaneRule member : lane.lane().members()) {
         long digest = member.relevance().digest();
         Overlap overlap =
-            rule.relevance().differsOnlyInTests(digest)
-                ? Overlap.of(member.rule(), rule.rule())
+            rule.relevance().differsOnlyInTests(digest) && matters.test(digest)
+                ? environment.overlaps().of(member, rule)
                 : Overlap.NONE;
         if (overlap == Overlap.ALL) {
           found.implying().add(digest);
@@ -283,14 +286,7 @@ final class RecoveredEvents {
   private Overlap overlapOf(long digest, LaneRule rule, Lane lane) {
     LaneState other = otherLaneReading(digest, lane);
     LaneRule sentFor = (other == null ? lane : other.lane()).firstReaderOf(digest);
-    if (overlaps.size() > MOST_CACHED_OVERLAPS) {
-      overlaps.clear();
-    }
-    return sentFor == null
-        ? Overlap.UNKNOWN
-        : overlaps.computeIfAbsent(
-            new Digests(digest, rule.relevance().digest()),
-            unused -> Overlap.of(sentFor.rule(), rule.rule()));
+    return sentFor == null ? Overlap.UNKNOWN : environment.overlaps().of(sentFor, rule);
   }
 
   /** The lane that made the marks with this digest, if its rules are at other sites than these. */

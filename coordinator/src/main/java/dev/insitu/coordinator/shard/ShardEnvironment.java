@@ -19,7 +19,19 @@ public record ShardEnvironment(
     Workers workers,
     MemoryBudget memory,
     PieceLimits limits,
-    Consumer<ShardOutput> output) {
+    Consumer<ShardOutput> output,
+    Overlaps overlaps) {
+  public ShardEnvironment(
+      SiteIds sites,
+      AlertLogStateMachine alertLog,
+      AlertProposer proposer,
+      Workers workers,
+      MemoryBudget memory,
+      PieceLimits limits,
+      Consumer<ShardOutput> output) {
+    this(sites, alertLog, proposer, workers, memory, limits, output, new Overlaps());
+  }
+
   public ShardEnvironment(
       SiteIds sites,
       AlertLogStateMachine alertLog,

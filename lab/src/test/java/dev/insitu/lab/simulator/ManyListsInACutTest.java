@@ -1,0 +1,53 @@
+package dev.insitu.lab.simulator;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The simulator does not charge for comparing rules, so this counts its thread's own time. */
+class ManyListsInACutTest {
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+  private static final int RULES = 24;
+  private static final int PHONES = 100;
+
+  @Test
+  void matchesCostLittleMoreDuringACutThanBeforeIt() {
+    String stream = Stage.RULES.substring(0, Stage.RULES.indexOf("CREATE RULE"));
+    Stage stage =
+        new Stage(
+            IntStream.range(0, RULES)
+                .mapToObj(ManyListsInACutTest::rule)
+                .collect(joining("\n", stream, "")));
+    stage.pass(2_000);
+    long beforeNanos = nanosOfMatches(stage, "a");
+    stage.cut("s2");
+    stage.pass(3_000);
+    long duringNanos = nanosOfMatches(stage, "b");
+
+    assertThat(stage.alerts()).hasSize(2 * PHONES * RULES);
+    assertThat(duringNanos).isLessThan(2 * beforeNanos);
+  }
+
+  private static long nanosOfMatches(Stage stage, String prefix) {
+    List<String> phones = IntStream.range(0, 2 * PHONES).mapToObj(i -> prefix + i / 2).toList();
+    long startNanos = THREADS.getCurrentThreadCpuTime();
+    stage.save("s0", phones, 0.9, stage.active().nowMs());
+    stage.pass(10_000);
+    return THREADS.getCurrentThreadCpuTime() - startNanos;
+  }
+
+  private static String rule(int number) {
+    String callers =
+        IntStream.range(0, 1_000)
+            .mapToObj(i -> i < 2 * PHONES ? (i % 2 == 0 ? "a" : "b") + i / 2 : number + "-" + i)
+            .collect(joining("','", "'", "'"));
+    return ("CREATE RULE r%d ON calls PARTITION BY caller WITHIN 10 MINUTES WHERE premium AND caller"
+            + " IN (%s) HAVING COUNT(*) >= 2 WITH PROBABILITY >= 0.6;")
+        .formatted(number, callers);
+  }
+}
