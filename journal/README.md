@@ -154,6 +154,7 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [A rule whose window was changed during a cut alerted a held window](marks-of-a-retuned-window.md)
 - [A flooding key left the pending list while its verdicts still waited](flood-that-left-the-pending-list.md)
 - [The pending list left out a busy key's later windows without saying so](busy-key-listed-in-part.md)
+- [Two decided windows stayed in the pending list](window-listed-by-the-last-owner.md)
 - [Rules said `lagging` that had no backlog](lagging-without-a-backlog.md)
 - [Each page of the pending list waited a second](each-page-waited-a-second.md)
 - [A pending window outlived the version that had listed it](window-of-the-old-version.md)
@@ -205,6 +206,7 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [What a stolen member can always do to its own site](what-a-lying-leader-can-do.md)
 
 **Stalls**
+- [No leader finished a long report, and the site stopped](report-that-no-leader-finishes.md)
 - [A leader with a small heap stalled a rule, although the other members had room](full-leader-stalls-a-rule.md)
 - [Two backlogs at once stalled a coordinator with a small heap, or ended it](two-backlogs-stall-a-small-heap.md)
 - [One dead Kafka broker stopped the source for all partitions](dead-kafka-broker.md)

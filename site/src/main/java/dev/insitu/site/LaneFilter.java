@@ -106,6 +106,7 @@ final class LaneFilter {
       KeyFilter key = each.next();
       int before = notes.size();
       key.finish(notes);
+      admission.noteReportingStep();
       if (notRescanned-- <= 0) {
         admission.chargeRescan(notes.size() - before);
       }
@@ -228,6 +229,7 @@ final class LaneFilter {
   }
 
   private KeyFilter filterOf(String key) {
+    admission.noteReportingStep();
     return keys.computeIfAbsent(
         key, unused -> new KeyFilter(cache, enforced, key, state.closedMs()));
   }

@@ -22,6 +22,8 @@ final class ListedKeyScan {
   /** Each beat looks at all open keys, so the scan stays only so far ahead of the lookups. */
   private static final int MOST_LOOKUPS = 128;
 
+  private static final int CALM_TICKS_BETWEEN_PASSES = 10;
+
   private final Collection<LaneState> lanes;
   private final ListedWindows listed;
   private final KeyCoverage coverage;
@@ -32,6 +34,7 @@ final class ListedKeyScan {
   private @Nullable Cursor hitsAfter = Cursor.START;
 
   private int hits;
+  private int calmTicks;
 
   ListedKeyScan(Collection<LaneState> lanes, ListedWindows listed, KeyCoverage coverage) {
     this.lanes = lanes;
@@ -43,6 +46,18 @@ final class ListedKeyScan {
     after = Cursor.START;
     hitsAfter = Cursor.START;
     hits = 0;
+  }
+
+  /**
+   * The last owner's windows can reach the log after this one has passed over them. So the pass is
+   * repeated while all sites are heard and nothing is owed, when there is as a rule no window.
+   */
+  void tick(boolean isCalm) {
+    calmTicks = isCalm && after == null ? calmTicks + 1 : 0;
+    if (calmTicks == CALM_TICKS_BETWEEN_PASSES) {
+      calmTicks = 0;
+      after = Cursor.START;
+    }
   }
 
   /** Returns whether it can go further at once. */

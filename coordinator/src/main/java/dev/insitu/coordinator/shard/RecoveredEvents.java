@@ -1,6 +1,5 @@
 package dev.insitu.coordinator.shard;
 
-import java.util.function.LongPredicate;
 import dev.insitu.coordinator.alertlog.AlertFilter;
 import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
 import dev.insitu.coordinator.alertlog.AlertPage;
@@ -38,6 +37,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -76,7 +76,6 @@ final class RecoveredEvents {
     final Set<Event> events = new LinkedHashSet<>();
     long untilOffset;
   }
-
 
   /**
    * The other tests on a rule's stream and key, by their digests.

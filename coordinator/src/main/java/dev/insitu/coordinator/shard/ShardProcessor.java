@@ -340,6 +340,10 @@ final class ShardProcessor {
     }
     spiller.tick();
     owedReplay.tick(hasAllKeys(), nowMs);
+    listedScan.tick(
+        unheard.isEmpty()
+            && !hasPostponed()
+            && lanes.values().stream().noneMatch(LaneState::hasParkedKeys));
     earnWork();
   }
 

@@ -91,6 +91,21 @@ class PendingListTest {
     assertThat(listedKeys(stage)).hasSize(readsItsEvents ? 1 : 0);
   }
 
+  @Test
+  void aWindowThatTheLastOwnerListsAfterTheTakeoverDoesNotStay() {
+    Stage stage = new Stage(Stage.RULES);
+    stage.call("s0", 1, 0.9);
+    long endMs = nowMs(stage);
+    stage.pass(5_000);
+    PendingWindow late = new PendingWindow("busy", "+1", endMs, 0.5, List.of("s2"));
+    stage.world.alertLog.append(
+        stage.active(), CommandCodec.encode(List.of(new Command.Pending(List.of(late)))));
+    stage.pass(15_000);
+
+    assertThat(listedKeys(stage)).isEmpty();
+    assertThat(rows(stage)).isEmpty();
+  }
+
   /** The new owner has only the marks of those calls, and none of their values. */
   @ParameterizedTest
   @ValueSource(longs = {2_000, 30_000, 5 * MINUTE_MS})

@@ -32,6 +32,11 @@ record GuardedReplica(ReplicatedLog.Replica replica, CoreThread core)
   }
 
   @Override
+  public long steps() {
+    return replica.steps();
+  }
+
+  @Override
   public Optional<Message.Incarnation> incarnation() {
     return replica.incarnation();
   }

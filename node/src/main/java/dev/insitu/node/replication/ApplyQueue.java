@@ -182,9 +182,11 @@ public final class ApplyQueue {
     forgotten.join();
   }
 
-  /** The last entry applied, if others are waiting for the replica. */
+  /** How far the replica has got, if entries are waiting for it. */
   synchronized OptionalLong progress() {
-    return queuedEntries == 0 ? OptionalLong.empty() : OptionalLong.of(appliedIndex);
+    return queuedEntries == 0
+        ? OptionalLong.empty()
+        : OptionalLong.of(appliedIndex + replica.steps());
   }
 
   /** The next entry will be the one after this marker. */

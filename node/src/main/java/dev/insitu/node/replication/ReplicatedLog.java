@@ -146,6 +146,14 @@ public interface ReplicatedLog extends AutoCloseable {
       return Optional.empty();
     }
 
+    /**
+     * Rises while the replica gets on with a long task, which a successor would only have to begin
+     * again. This call comes on any thread.
+     */
+    default long steps() {
+      return 0;
+    }
+
     /** Told true only once every entry of earlier leaders has been applied. */
     void onLeadership(boolean leading);
 

@@ -165,6 +165,11 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   }
 
   @Override
+  public long steps() {
+    return site.admission().reportingSteps();
+  }
+
+  @Override
   public Optional<Message.Incarnation> incarnation() {
     return incarnation;
   }

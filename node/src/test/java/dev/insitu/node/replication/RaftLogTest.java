@@ -178,6 +178,23 @@ class RaftLogTest {
   }
 
   @Test
+  void oneWhoseReplicaIsGettingOnWithALongTaskDoesNot() throws Exception {
+    try (Group group = new Group(root, 3)) {
+      group.startAll();
+      String leader = group.leader();
+      synchronized (group.tape(leader)) {
+        group.log(leader).append(bytes("meanwhile"));
+        for (int step = 0; step < 40; step++) {
+          Thread.sleep(100);
+          group.tape(leader).steps.incrementAndGet();
+          assertThat(group.log(leader).failure()).isEmpty();
+        }
+      }
+      group.assertAllHold(List.of("meanwhile"));
+    }
+  }
+
+  @Test
   void aTakenPortOrDirectoryIsRefusedInWords() throws Exception {
     try (Group group = new Group(root, 1)) {
       var address = group.settings("m0").listen();

@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 
 /** A replica that keeps the text of its entries, and answers each with its index. */
@@ -21,6 +22,7 @@ final class Tape implements ReplicatedLog.Replica {
   static final String RESTORED = "restored";
 
   final NavigableMap<Long, String> entries = new ConcurrentSkipListMap<>();
+  final AtomicLong steps = new AtomicLong();
   final AtomicInteger resets = new AtomicInteger();
   final AtomicInteger loads = new AtomicInteger();
   final AtomicInteger askedForIncarnation = new AtomicInteger();
@@ -43,6 +45,11 @@ final class Tape implements ReplicatedLog.Replica {
 
   volatile boolean leading;
   BiConsumer<Long, String> onApply = (index, text) -> {};
+
+  @Override
+  public long steps() {
+    return steps.get();
+  }
 
   @Override
   public synchronized byte[] apply(long index, byte[] entry) {

@@ -8,6 +8,7 @@ import dev.insitu.rules.KeyedHash;
 import dev.insitu.rules.WorkBudget;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * One member's decision on whether a source's batch may be saved now. The time in which an alert is
@@ -65,6 +66,7 @@ public final class AdmissionControl {
   private long polledMs;
   private long inBeatMs;
   private long catchUpUnits;
+  private final AtomicLong reportingSteps = new AtomicLong();
 
   public AdmissionControl(Topology topology) {
     beatMs = topology.beatMs();
@@ -157,6 +159,15 @@ public final class AdmissionControl {
 
   public void chargeRescan(int statements) {
     pushes.add(RESCANS, statements);
+  }
+
+  public void noteReportingStep() {
+    reportingSteps.lazySet(reportingSteps.get() + 1);
+  }
+
+  /** Rises with each key that a report looks at. Any thread may ask. */
+  public long reportingSteps() {
+    return reportingSteps.get();
   }
 
   public void noteCatchUp(long units) {
