@@ -206,7 +206,7 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [What a stolen member can always do to its own site](what-a-lying-leader-can-do.md)
 
 **Stalls**
-- [No leader finished a long report, and the site stopped](report-that-no-leader-finishes.md)
+- [Pushed keys filled a site's heap, and no leader finished its report](report-that-no-leader-finishes.md)
 - [A leader with a small heap stalled a rule, although the other members had room](full-leader-stalls-a-rule.md)
 - [Two backlogs at once stalled a coordinator with a small heap, or ended it](two-backlogs-stall-a-small-heap.md)
 - [One dead Kafka broker stopped the source for all partitions](dead-kafka-broker.md)

@@ -43,6 +43,9 @@ final class KeyHistories {
 
   private static final int SENT_BYTES = 24;
 
+  /** The table of a key's pushed events, which its first one brings. */
+  private static final int SENT_TABLE_BYTES = 160;
+
   /** For each rule with terms of its own, beyond those that a typical key has. */
   private static final int RULE_TERMS_BYTES = 96;
 
@@ -156,6 +159,7 @@ final class KeyHistories {
     long bytes =
         HISTORY_BYTES
             + (long) Character.BYTES * history.key.length()
+            + (history.sentCount() > 0 ? SENT_TABLE_BYTES : 0)
             + (long) SENT_BYTES * history.sentCount()
             + (long) RULE_TERMS_BYTES * Math.max(0, history.terms.own().size() - TYPICAL_RULES)
             + (history.load == null ? 0 : history.load.heldBytes());

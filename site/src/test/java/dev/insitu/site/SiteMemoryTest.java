@@ -52,6 +52,21 @@ class SiteMemoryTest {
     assertThat(site.harness.site.heldBytes()).isLessThan(2 << 20);
   }
 
+  /** On a real heap, such a key took about 400 bytes. */
+  @Test
+  void aKeyWithOnePushedEventCountsWithItsTable() {
+    WideSite site =
+        new WideSite(
+            "CREATE STREAM swaps (sim TEXT); CREATE RULE any ON swaps PARTITION BY sim"
+                + " WITHIN 10 MINUTES HAVING COUNT(*) >= 1;");
+    long before = site.bytesBesidePages();
+    site.save(
+        0, IntStream.range(0, 5_000).mapToObj(i -> event(5_000, new Value.Text("" + i))).toList());
+    site.harness.pass(1_000);
+
+    assertThat((site.bytesBesidePages() - before) / 5_000).isGreaterThan(400);
+  }
+
   @Test
   void indexesThatOutgrowTheirBudgetMoveToThePagesAndStillFindTheirEvents() {
     WideSite unlimited = new WideSite(TWO_STREAMS);
