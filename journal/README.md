@@ -245,6 +245,7 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [Late turns of the shards made each other later](late-turns-grow.md)
 
 **Still wholly open**
+- [A key's status can leave out an event that was acknowledged a moment before](key-status-and-a-fast-site.md)
 - [A key is alerted again within QUIET after a restore, while a site is cut off](quiet-after-a-restore.md)
 - [Alerts that are right, but late](late-alerts.md)
 - [The kinds of lateness that the ordeal still finds](lateness-in-the-ordeal.md)

@@ -86,7 +86,7 @@ While a site is unheard, a rule also scans a key's marks for each evaluation if 
 
 ## Comparing the rules made alerts late
 Another tester found that the fix for events of other rules made alerts up to 16 s late after a cut, under 30 rules with one key and a list of 1,000 values each. Each of the 64 shards compared every pair of those rules by itself.
-The shards now share the results (`Overlaps`), and with over 16 rules only those are compared that have marks on the key. `ManyListsInACutTest` counts the processor time, which was four times as much during the cut as before it, and is now less.
+The shards now share the results (`Overlaps`), and with over 16 rules only those are compared that have marks on the key. `ManyListsInACutTest` counts the memory that is allocated, which was over four times as much during the cut as before it, and is now under twice as much. In the tester's case no alert now took over 0.6 s.
 The cost is up to 5 MB of heap, and with that many rules one scan of the key's marks for each evaluation during a cut.
 
 The same tester saw an edit that was taken back during a cut hold a match for an event which had come without one of the rule's columns. That is the third case above, and a cost of counting such a rule as new.

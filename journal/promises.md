@@ -158,7 +158,7 @@ Each check adds a row to the first table, and a column to one of the others.
 | 7 | 2027-01-06 | eefebd3 | 7403 | An independent check on real processes: 13 clusters. |
 | 8 | 2027-01-06 | 4dc107a | 7405 | An independent check on real processes: 13 clusters. |
 | 9 | 2027-01-06 | 4dc107a | 7501 | An independent check on real processes: 13 clusters, and the tester's own random rules and evaluator. |
-| 10 | 2027-01-06 | acb6f98 | 7503 | An independent check on real processes: the first 11 of the 13 clusters. |
+| 10 | 2027-01-06 | acb6f98 | 7503 | An independent check on real processes: 13 clusters. |
 
 In such a check every node is its own process. All that clients send and get is recorded while nodes fail under load, and the record is then held
 against each promise. "Held" means that the record shows no violation. It is no proof: [faults](../docs/faults.md) that a check does not inflict can still break the promise.
@@ -332,13 +332,13 @@ Each of those bugs has [its own file](README.md#bugs).
 
 | no. | check 10, at acb6f98 |
 | --- | --- |
-| P11 | **broken**: 1,087 late, by up to 43 s in the two storms, and else 14 s |
-| P12 | **broken**: 1,920 late, by up to 46 s in the two storms, and else 7.2 s |
-| P26 | **broken** six times by no list for up to 75 s |
-| P28 | no status was wrong; **broken** three times by no answer for over 10 s, in a storm in which the checker itself stalled for 7 s |
+| P11 | **broken**: 1,232 late, by up to 43 s in the two storms, and else 14 s |
+| P12 | **broken**: 2,506 late, by up to 46 s in the two storms, and else by seconds |
+| P26 | **broken** eight times by no list for up to 75 s |
+| P28 | **broken** once by [a probability that lacked the newest event](key-status-and-a-fast-site.md), and three times by no answer for over 10 s, in a storm in which the checker itself stalled for 7 s |
 | P29 | **broken** once, by [two windows that stayed listed](window-listed-by-the-last-owner.md). That has been fixed since |
 | P33 | **broken** in three clusters, by standard rules that lagged by up to 27 s |
-| the others that checks 8 and 9 cover | held; the restore for P20 and P53 is not among these clusters |
+| the others that checks 8 and 9 cover | held |
 
 **A long run** of one cluster at 90684e9 (seed 7402) lasted 92 minutes, with 4.2 million events and five rounds of kills, pauses, and old or empty disks, so that events expired and logs were trimmed.
 No acknowledged event of the last hour was lost or changed, and no alert was missed, double or wrong in its probability. Its four cores were starved by other work, so the senders fell up to 11 minutes behind,

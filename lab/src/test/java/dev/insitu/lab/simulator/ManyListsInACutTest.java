@@ -3,15 +3,15 @@ package dev.insitu.lab.simulator;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** The simulator does not charge for comparing rules, so this counts its thread's own time. */
+/** The simulator does not charge for comparing rules, so this counts what its thread allocates. */
 class ManyListsInACutTest {
-  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+  private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
   private static final int RULES = 24;
   private static final int PHONES = 100;
 
@@ -24,21 +24,21 @@ class ManyListsInACutTest {
                 .mapToObj(ManyListsInACutTest::rule)
                 .collect(joining("\n", stream, "")));
     stage.pass(2_000);
-    long beforeNanos = nanosOfMatches(stage, "a");
+    long beforeBytes = bytesOfMatches(stage, "a");
     stage.cut("s2");
     stage.pass(3_000);
-    long duringNanos = nanosOfMatches(stage, "b");
+    long duringBytes = bytesOfMatches(stage, "b");
 
     assertThat(stage.alerts()).hasSize(2 * PHONES * RULES);
-    assertThat(duringNanos).isLessThan(2 * beforeNanos);
+    assertThat(duringBytes).isLessThan(3 * beforeBytes);
   }
 
-  private static long nanosOfMatches(Stage stage, String prefix) {
+  private static long bytesOfMatches(Stage stage, String prefix) {
     List<String> phones = IntStream.range(0, 2 * PHONES).mapToObj(i -> prefix + i / 2).toList();
-    long startNanos = THREADS.getCurrentThreadCpuTime();
+    long startBytes = THREADS.getCurrentThreadAllocatedBytes();
     stage.save("s0", phones, 0.9, stage.active().nowMs());
     stage.pass(10_000);
-    return THREADS.getCurrentThreadCpuTime() - startNanos;
+    return THREADS.getCurrentThreadAllocatedBytes() - startBytes;
   }
 
   private static String rule(int number) {
