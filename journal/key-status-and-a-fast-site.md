@@ -10,4 +10,4 @@ In the record, that site's reading of cluster time was about 0.1 s ahead of the 
 None has been tried. An answer should wait until the sites have closed the beat that lies one tolerance of the clocks later, which would cost each question 250 ms.
 
 ## Test
-There is none yet.
+`FreshEventTest.soItDoesIfABeatEndsBetweenThem` is expected to fail.
