@@ -14,7 +14,14 @@
     <module>protocol</module>
     <module>site</module>
     <module>coordinator</module>
-    <module>node</module>
+    <module>ingest</module>
+    <module>host</module>
+    <module>transport</module>
+    <module>replication</module>
+    <module>api</module>
+    <module>connectors</module>
+    <module>server</module>
+    <module>reference</module>
     <module>lab</module>
     <module>cli</module>
   </modules>

@@ -8,12 +8,17 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>insitu-lab</artifactId>
-  <description>Reference, simulator, traffic, local cluster, link shaper and history checker</description>
+  <description>Simulator, traffic, local cluster, link shaper and history checker</description>
 
   <dependencies>
     <dependency>
       <groupId>dev.insitu</groupId>
-      <artifactId>insitu-node</artifactId>
+      <artifactId>insitu-server</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.insitu</groupId>
+      <artifactId>insitu-reference</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

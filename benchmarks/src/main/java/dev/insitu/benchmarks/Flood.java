@@ -3,7 +3,7 @@ package dev.insitu.benchmarks;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.insitu.lab.client.Sender;
-import dev.insitu.lab.traffic.Cells;
+import dev.insitu.reference.trace.Cells;
 import dev.insitu.lab.traffic.Scenario;
 import dev.insitu.lab.traffic.Traffic;
 import dev.insitu.lab.traffic.TrafficSpec;

@@ -1,6 +1,6 @@
 package dev.insitu.cli;
 
-import dev.insitu.node.config.ConfigException;
+import dev.insitu.host.config.ConfigException;
 import dev.insitu.rules.RuleException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;

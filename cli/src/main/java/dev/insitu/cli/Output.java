@@ -3,7 +3,7 @@ package dev.insitu.cli;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
-import dev.insitu.node.console.Explanation;
+import dev.insitu.api.console.Explanation;
 import java.io.PrintWriter;
 import java.time.Instant;
 import java.time.ZoneId;

@@ -1,7 +1,7 @@
 package dev.insitu.cli;
 
-import dev.insitu.node.config.ConfigException;
-import dev.insitu.node.ingest.TextFile;
+import dev.insitu.host.config.ConfigException;
+import dev.insitu.ingest.TextFile;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.RuleException;
 import dev.insitu.rules.Schema;

@@ -1,6 +1,6 @@
 package dev.insitu.cli;
 
-import dev.insitu.lab.traffic.TimeColumn;
+import dev.insitu.reference.trace.TimeColumn;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 

@@ -1,6 +1,6 @@
 package dev.insitu.cli;
 
-import dev.insitu.node.config.PortBlocks;
+import dev.insitu.host.config.PortBlocks;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -3,8 +3,8 @@ package dev.insitu.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.insitu.lab.reference.Match;
-import dev.insitu.lab.reference.Reference;
+import dev.insitu.reference.Match;
+import dev.insitu.reference.Reference;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;

@@ -3,11 +3,11 @@ package dev.insitu.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.insitu.host.config.DeploymentFolder;
 import dev.insitu.lab.cluster.ClusterSpec;
 import dev.insitu.lab.cluster.Daemon;
 import dev.insitu.lab.cluster.LocalCluster;
-import dev.insitu.node.config.DeploymentFolder;
-import dev.insitu.protocol.Plan;
+import dev.insitu.protocol.catalog.Plan;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

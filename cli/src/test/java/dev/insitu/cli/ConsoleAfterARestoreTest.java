@@ -7,7 +7,7 @@ import com.microsoft.playwright.BrowserType;
 import com.microsoft.playwright.Page;
 import com.microsoft.playwright.Playwright;
 import com.microsoft.playwright.Route;
-import dev.insitu.node.console.Asset;
+import dev.insitu.api.console.Asset;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.Map;

@@ -9,7 +9,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.insitu.lab.cluster.ClusterSpec;
 import dev.insitu.lab.cluster.LocalCluster;
 import dev.insitu.lab.cluster.LocalNode;
-import dev.insitu.protocol.Plan;
+import dev.insitu.protocol.catalog.Plan;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;

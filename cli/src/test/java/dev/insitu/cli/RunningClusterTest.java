@@ -13,7 +13,7 @@ import dev.insitu.lab.bench.FaultPlan.Harm;
 import dev.insitu.lab.history.Violation.Kind;
 import dev.insitu.lab.traffic.Scenario;
 import dev.insitu.lab.traffic.TrafficSpec;
-import dev.insitu.protocol.Time;
+import dev.insitu.protocol.clock.Time;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URL;

@@ -4,12 +4,12 @@ import static dev.insitu.cli.Caller.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.insitu.lab.reference.Match;
-import dev.insitu.node.Node;
-import dev.insitu.node.config.Deployment;
-import dev.insitu.node.config.DeploymentFolder;
-import dev.insitu.node.config.Endpoints;
-import dev.insitu.node.config.NodeConfig;
+import dev.insitu.host.config.Deployment;
+import dev.insitu.host.config.DeploymentFolder;
+import dev.insitu.host.config.Endpoints;
+import dev.insitu.host.config.NodeConfig;
+import dev.insitu.reference.Match;
+import dev.insitu.server.Node;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;

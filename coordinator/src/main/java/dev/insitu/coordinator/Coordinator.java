@@ -1,48 +1,49 @@
 package dev.insitu.coordinator;
 
-import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
-import dev.insitu.coordinator.alertlog.AlertProposer;
-import dev.insitu.coordinator.ingress.CatalogBootstrap;
-import dev.insitu.coordinator.ingress.CatalogSigner;
-import dev.insitu.coordinator.ingress.Checkpointer;
-import dev.insitu.coordinator.ingress.FilterPlanner;
-import dev.insitu.coordinator.ingress.GapTracker;
-import dev.insitu.coordinator.ingress.IncarnationCheck;
-import dev.insitu.coordinator.ingress.OverloadDetector;
+import dev.insitu.coordinator.catalog.CatalogBootstrap;
+import dev.insitu.coordinator.catalog.CatalogSigner;
+import dev.insitu.coordinator.catalog.FilterPlanner;
+import dev.insitu.coordinator.catalog.RuleStatus;
+import dev.insitu.coordinator.catalog.RuleSupervisor;
+import dev.insitu.coordinator.gaps.GapTracker;
+import dev.insitu.coordinator.gateway.IncarnationCheck;
+import dev.insitu.coordinator.gateway.SiteGateway;
+import dev.insitu.coordinator.gateway.SiteListing;
+import dev.insitu.coordinator.gateway.SiteRouter;
 import dev.insitu.coordinator.ingress.Progress;
-import dev.insitu.coordinator.ingress.RecoveryScheduler;
 import dev.insitu.coordinator.ingress.ReportReceiver;
-import dev.insitu.coordinator.ingress.RulePauser;
-import dev.insitu.coordinator.ingress.RuleSupervisor;
 import dev.insitu.coordinator.ingress.ShardDispatcher;
-import dev.insitu.coordinator.ingress.SiteGateway;
-import dev.insitu.coordinator.ingress.SiteListing;
-import dev.insitu.coordinator.ingress.SiteRouter;
 import dev.insitu.coordinator.ingress.SiteStreams;
-import dev.insitu.coordinator.ingress.StalledRules;
 import dev.insitu.coordinator.liveness.Assignment;
 import dev.insitu.coordinator.liveness.ClusterView;
 import dev.insitu.coordinator.liveness.LivenessTracker;
+import dev.insitu.coordinator.liveness.StalledRules;
 import dev.insitu.coordinator.liveness.Timeouts;
+import dev.insitu.coordinator.log.AlertLogStateMachine;
+import dev.insitu.coordinator.log.AlertProposer;
+import dev.insitu.coordinator.memory.MemoryBudget;
+import dev.insitu.coordinator.overload.OverloadDetector;
+import dev.insitu.coordinator.overload.RulePauser;
 import dev.insitu.coordinator.query.QueryClient;
 import dev.insitu.coordinator.query.QueryServer;
-import dev.insitu.coordinator.shard.MemoryBudget;
+import dev.insitu.coordinator.recovery.Checkpointer;
+import dev.insitu.coordinator.recovery.RecoveryScheduler;
 import dev.insitu.coordinator.shard.PieceLimits;
 import dev.insitu.coordinator.shard.ShardEnvironment;
 import dev.insitu.coordinator.shard.ShardOutput;
 import dev.insitu.coordinator.shard.ShardStats;
 import dev.insitu.coordinator.shard.Workers;
 import dev.insitu.coordinator.state.SiteIds;
-import dev.insitu.protocol.KeyStatus;
-import dev.insitu.protocol.MemberStatus;
-import dev.insitu.protocol.Message;
-import dev.insitu.protocol.Network;
-import dev.insitu.protocol.PendingWindow;
-import dev.insitu.protocol.Plan;
-import dev.insitu.protocol.Request;
-import dev.insitu.protocol.Shards;
-import dev.insitu.protocol.SiteList;
-import dev.insitu.protocol.Topology;
+import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.protocol.cluster.Shards;
+import dev.insitu.protocol.cluster.SiteList;
+import dev.insitu.protocol.cluster.Topology;
+import dev.insitu.protocol.message.KeyStatus;
+import dev.insitu.protocol.message.MemberStatus;
+import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.message.Network;
+import dev.insitu.protocol.message.PendingWindow;
+import dev.insitu.protocol.message.Request;
 import dev.insitu.rules.Script;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
@@ -186,7 +187,7 @@ public final class Coordinator {
   }
 
   /** For a simulation: makes it work in smaller pieces. Call it before anything else. */
-  public void putOnTrial(PieceLimits lower) {
+  public void useTestLimits(PieceLimits lower) {
     limits = lower;
     makeParts(topology);
   }

@@ -7,7 +7,7 @@ import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
-import dev.insitu.protocol.Lane;
+import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Filter;
 import dev.insitu.rules.WorkBudget;
@@ -61,14 +61,14 @@ class ArchitectureTest {
   void onePackageKnowsTheRaftLibraryAndNoneReflectsIntoIt() {
     noClasses()
         .that()
-        .resideOutsideOfPackage("dev.insitu.node.replication.jraft")
+        .resideOutsideOfPackage("dev.insitu.replication.jraft")
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage("com.alipay..", "com.google.protobuf..")
         .check(ALL);
     noClasses()
         .that()
-        .resideInAPackage("dev.insitu.node.replication..")
+        .resideInAPackage("dev.insitu.replication..")
         .should()
         .dependOnClassesThat()
         .resideInAPackage("java.lang.reflect..")
@@ -79,7 +79,7 @@ class ArchitectureTest {
   void theReferenceSharesNoEvaluationWithTheEngine() {
     noClasses()
         .that()
-        .resideInAnyPackage("dev.insitu.lab.reference..", "dev.insitu.lab.history..")
+        .resideInAnyPackage("dev.insitu.reference..", "dev.insitu.lab.history..")
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage(
@@ -96,7 +96,7 @@ class ArchitectureTest {
   void noScheduledTaskOfANodeCanFailUnnoticed() {
     noClasses()
         .that()
-        .resideInAPackage("dev.insitu.node..")
+        .resideOutsideOfPackages("dev.insitu.lab..", "dev.insitu.cli..")
         .and()
         .haveNameNotMatching(".*\\.(Timers|CoreThread)")
         .should()

@@ -1,19 +1,39 @@
 package dev.insitu.site;
 
-import dev.insitu.protocol.ClusterClock;
-import dev.insitu.protocol.LaneRule;
-import dev.insitu.protocol.Message;
-import dev.insitu.protocol.Network;
-import dev.insitu.protocol.Request;
-import dev.insitu.protocol.RuleWatermark;
-import dev.insitu.protocol.Time;
-import dev.insitu.protocol.Topology;
-import dev.insitu.protocol.wire.ByteReader;
-import dev.insitu.protocol.wire.ByteWriter;
+import dev.insitu.protocol.catalog.LaneRule;
+import dev.insitu.protocol.clock.ClusterClock;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.Topology;
+import dev.insitu.protocol.codec.ByteReader;
+import dev.insitu.protocol.codec.ByteWriter;
+import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.message.Network;
+import dev.insitu.protocol.message.Request;
+import dev.insitu.protocol.message.RuleWatermark;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
 import dev.insitu.site.admission.AdmissionControl;
 import dev.insitu.site.admission.LoadEstimate;
+import dev.insitu.site.admission.LoadEstimator;
+import dev.insitu.site.filter.InvariantAudit;
+import dev.insitu.site.lane.FloodLimits;
+import dev.insitu.site.lane.LaneCache;
+import dev.insitu.site.log.Batch;
+import dev.insitu.site.log.BatchCodec;
+import dev.insitu.site.log.Entry;
+import dev.insitu.site.log.EntryCodec;
+import dev.insitu.site.log.Receipt;
+import dev.insitu.site.log.RollbackCheck;
+import dev.insitu.site.log.SenderShifts;
+import dev.insitu.site.log.SiteState;
+import dev.insitu.site.log.TrimPoints;
+import dev.insitu.site.report.Feeds;
+import dev.insitu.site.report.Handover;
+import dev.insitu.site.report.Reporter;
+import dev.insitu.site.store.EventPage;
+import dev.insitu.site.store.HeapPages;
+import dev.insitu.site.store.PagedLog;
+import dev.insitu.site.store.Pages;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -45,7 +65,7 @@ public final class Site {
   private final int position;
 
   private final FloodLimits floodLimits;
-  private final Tape tape;
+  private final PagedLog tape;
 
   private final Function<byte[], CompletableFuture<?>> log;
   private final Network network;
@@ -108,7 +128,7 @@ public final class Site {
       Network network,
       Function<byte[], CompletableFuture<?>> log) {
     this.floodLimits = floodLimits;
-    this.tape = new Tape(pages);
+    this.tape = new PagedLog(pages);
 
     this.position = Topology.indexOf(topology.sites(), node);
     this.topology = topology;
@@ -128,7 +148,7 @@ public final class Site {
    * six seeds, and no other check did. See journal/auditing-the-invariant.md. With nobody to tell,
    * only the limits apply.
    */
-  public void putOnTrial(WorkLimits lower, @Nullable Consumer<String> onBreach) {
+  public void useTestLimits(WorkLimits lower, @Nullable Consumer<String> onBreach) {
     limits = lower;
     breaches = onBreach;
   }

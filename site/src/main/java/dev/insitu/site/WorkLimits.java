@@ -14,11 +14,11 @@ public record WorkLimits(
   public static final WorkLimits USUAL =
       new WorkLimits(Integer.MAX_VALUE, Integer.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE);
 
-  int items(int usual) {
+  public int items(int usual) {
     return Math.min(usual, mostItems);
   }
 
-  WorkSlice slice(long usualUnits) {
+  public WorkSlice slice(long usualUnits) {
     return new WorkSlice(Math.min(usualUnits, mostSliceUnits));
   }
 }

@@ -2,16 +2,17 @@ package dev.insitu.site;
 
 import dev.insitu.rules.Event;
 import dev.insitu.rules.WorkBudget;
+import dev.insitu.site.lane.RuleState;
 
 /**
  * One step of a long job on the thread that also saves and reports, such as indexing the held
  * events for a new rule. It ends after some tens of milliseconds, however costly the rules are.
  */
-final class WorkSlice {
-  static final long UNITS = 24 * WorkBudget.UNITS_PER_MILLISECOND;
+public final class WorkSlice {
+  public static final long UNITS = 24 * WorkBudget.UNITS_PER_MILLISECOND;
 
   /** What reading an event costs, besides the rules' tests. */
-  static final int READ_UNITS = 1_000;
+  public static final int READ_UNITS = 1_000;
 
   /** Reading an event with more columns than these costs so much more for each. */
   private static final int FEW_COLUMNS = 32;
@@ -36,20 +37,20 @@ final class WorkSlice {
   }
 
   /** What reading this event costs beyond an ordinary one. */
-  static long widthUnits(Event event) {
+  public static long widthUnits(Event event) {
     return (long) COLUMN_UNITS * Math.max(0, event.values().size() - FEW_COLUMNS);
   }
 
-  long spent() {
+  public long spent() {
     return spent;
   }
 
-  boolean isOver() {
+  public boolean isOver() {
     return spent >= units;
   }
 
   /** Pays for reading an event and testing it against these rules. */
-  void charge(Event event, Iterable<RuleState> rules) {
+  public void charge(Event event, Iterable<RuleState> rules) {
     spent += READ_UNITS + widthUnits(event);
     // An odd shift each round keeps the sample from falling in step with the traffic.
     if ((events + events / SAMPLED) % SAMPLED == 0) {
@@ -61,26 +62,26 @@ final class WorkSlice {
   }
 
   /** Pays for so many tests, which each cost what this one does. */
-  void chargeTests(Event sample, RuleState rule, int events) {
+  public void chargeTests(Event sample, RuleState rule, int events) {
     spent += events * rule.rule.units(sample);
   }
 
   /** Pays for reading so many events, which are as wide as this one. */
-  void chargeReads(Event sample, int events) {
+  public void chargeReads(Event sample, int events) {
     spent += events * (READ_UNITS + widthUnits(sample));
   }
 
   /** Pays for an event that was decoded among its neighbours, and passed over. */
-  void chargeSkip(Event event) {
+  public void chargeSkip(Event event) {
     spent += READ_UNITS / 4 + widthUnits(event);
   }
 
   /** Pays for holding a bound that is known against its ceiling. */
-  void chargeComparison() {
+  public void chargeComparison() {
     spent += COMPARISON_UNITS;
   }
 
-  void end() {
+  public void end() {
     spent = units;
   }
 }

@@ -2,12 +2,16 @@ package dev.insitu.site;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.insitu.protocol.Network;
-import dev.insitu.protocol.Topology;
+import dev.insitu.protocol.cluster.Topology;
+import dev.insitu.protocol.message.Network;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
+import dev.insitu.site.log.Batch;
+import dev.insitu.site.log.BatchCodec;
+import dev.insitu.site.log.Receipt;
+import dev.insitu.site.store.SavedEvent;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

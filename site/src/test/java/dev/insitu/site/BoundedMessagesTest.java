@@ -4,17 +4,17 @@ import static dev.insitu.site.WideSite.LANE;
 import static dev.insitu.site.WideSite.event;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.insitu.protocol.Level;
-import dev.insitu.protocol.Message;
-import dev.insitu.protocol.Message.Scan;
-import dev.insitu.protocol.Request;
-import dev.insitu.protocol.Shards;
-import dev.insitu.protocol.Slots;
-import dev.insitu.protocol.Statement;
-import dev.insitu.protocol.Steps;
-import dev.insitu.protocol.Terms;
-import dev.insitu.protocol.Time;
-import dev.insitu.protocol.wire.link.LinkEncoder;
+import dev.insitu.protocol.bounds.Steps;
+import dev.insitu.protocol.bounds.Terms;
+import dev.insitu.protocol.bounds.WeightLevel;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.Shards;
+import dev.insitu.protocol.cluster.Slots;
+import dev.insitu.protocol.codec.link.LinkEncoder;
+import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.message.Message.Scan;
+import dev.insitu.protocol.message.Request;
+import dev.insitu.protocol.message.Statement;
 import dev.insitu.rules.Value;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -97,7 +97,7 @@ class BoundedMessagesTest {
 
     for (Request request :
         List.of(
-            new Request.Pull(LANE, KEY, 0, 0, UNTIL_MS, Level.NONE, 0),
+            new Request.Pull(LANE, KEY, 0, 0, UNTIL_MS, WeightLevel.NONE, 0),
             new Request.Fetch(LANE, KEY, 0, UNTIL_MS, true))) {
       narrow.harness.said.clear();
       narrow.ask(request);
@@ -129,7 +129,7 @@ class BoundedMessagesTest {
             .toList();
     assertThat(keys.stream().map(Slots::of).distinct()).hasSize(1);
     for (String key : keys) {
-      site.ask(new Request.Pull(LANE, key, 0, 0, UNTIL_MS, Level.NONE, 0));
+      site.ask(new Request.Pull(LANE, key, 0, 0, UNTIL_MS, WeightLevel.NONE, 0));
       site.save(0, Collections.nCopies(1_000, event(1_000, text(key), text("bad".repeat(20)))));
     }
     site.harness.sent.clear();
@@ -183,9 +183,9 @@ class BoundedMessagesTest {
   /** Pulls until the site promises that it has sent all. */
   private void pullAll() {
     listen();
-    for (int tries = 0; ceiling() > Level.NONE; tries++) {
+    for (int tries = 0; ceiling() > WeightLevel.NONE; tries++) {
       assertThat(tries).isLessThan(1_000);
-      site.ask(new Request.Pull(LANE, KEY, 0, 0, UNTIL_MS, Level.NONE, 0));
+      site.ask(new Request.Pull(LANE, KEY, 0, 0, UNTIL_MS, WeightLevel.NONE, 0));
       listen();
     }
   }

@@ -4,14 +4,18 @@ import static dev.insitu.site.SiteTest.LANE;
 import static dev.insitu.site.SiteTest.SCRIPT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.insitu.protocol.LaneSpec;
-import dev.insitu.protocol.Level;
-import dev.insitu.protocol.Message;
-import dev.insitu.protocol.Plan;
-import dev.insitu.protocol.Request;
-import dev.insitu.protocol.Statement;
-import dev.insitu.protocol.Time;
+import dev.insitu.protocol.bounds.WeightLevel;
+import dev.insitu.protocol.catalog.LaneSpec;
+import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.message.Request;
+import dev.insitu.protocol.message.Statement;
 import dev.insitu.rules.Event;
+import dev.insitu.site.lane.FloodLimits;
+import dev.insitu.site.log.Batch;
+import dev.insitu.site.store.HeapPages;
+import dev.insitu.site.store.Pages;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -112,7 +116,7 @@ class FloodedSiteTest {
   }
 
   private static Request pullOfAll() {
-    return new Request.Pull(0, "k", 0, 0, Time.LATEST_MS, Level.NONE, 0);
+    return new Request.Pull(0, "k", 0, 0, Time.LATEST_MS, WeightLevel.NONE, 0);
   }
 
   private void ask(Request request) {

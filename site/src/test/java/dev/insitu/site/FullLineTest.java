@@ -4,15 +4,15 @@ import static dev.insitu.site.WideSite.LANE;
 import static dev.insitu.site.WideSite.event;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.insitu.protocol.Level;
-import dev.insitu.protocol.Message;
-import dev.insitu.protocol.Message.Reports;
-import dev.insitu.protocol.Message.Scan;
-import dev.insitu.protocol.Message.Subscribe;
-import dev.insitu.protocol.Request;
-import dev.insitu.protocol.Shards;
-import dev.insitu.protocol.Statement;
-import dev.insitu.protocol.Time;
+import dev.insitu.protocol.bounds.WeightLevel;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.Shards;
+import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.message.Message.Reports;
+import dev.insitu.protocol.message.Message.Scan;
+import dev.insitu.protocol.message.Message.Subscribe;
+import dev.insitu.protocol.message.Request;
+import dev.insitu.protocol.message.Statement;
 import dev.insitu.rules.Value;
 import dev.insitu.site.SiteTest.Harness;
 import java.util.Collections;
@@ -24,7 +24,8 @@ import org.junit.jupiter.api.Test;
 class FullLineTest {
   private static final String KEY = "k";
   private static final long UNTIL_MS = 3 * Time.GRAIN_MS;
-  private static final Request PULL = new Request.Pull(LANE, KEY, 0, 0, UNTIL_MS, Level.NONE, 0);
+  private static final Request PULL =
+      new Request.Pull(LANE, KEY, 0, 0, UNTIL_MS, WeightLevel.NONE, 0);
   private static final Scan SCAN =
       new Scan(77, Scan.Scope.SNAPSHOT, Shards.NONE, 0, 0, 0, Scan.URGENT, List.of());
 

@@ -2,17 +2,17 @@ package dev.insitu.site;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.insitu.protocol.Lane;
-import dev.insitu.protocol.Level;
-import dev.insitu.protocol.Message;
-import dev.insitu.protocol.Message.Scan;
-import dev.insitu.protocol.Request;
-import dev.insitu.protocol.Shards;
-import dev.insitu.protocol.SlotSet;
-import dev.insitu.protocol.Slots;
-import dev.insitu.protocol.Statement;
-import dev.insitu.protocol.Terms;
-import dev.insitu.protocol.Time;
+import dev.insitu.protocol.bounds.Terms;
+import dev.insitu.protocol.bounds.WeightLevel;
+import dev.insitu.protocol.catalog.Lane;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.Shards;
+import dev.insitu.protocol.cluster.SlotSet;
+import dev.insitu.protocol.cluster.Slots;
+import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.message.Message.Scan;
+import dev.insitu.protocol.message.Request;
+import dev.insitu.protocol.message.Statement;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -90,7 +90,7 @@ class ScanTest {
     SiteTest.Harness site = new SiteTest.Harness();
     long endMs = site.nowMs + 100_000;
     for (String key : List.of("busy", "quiet")) {
-      Request pull = new Request.Pull(0, key, 0, site.nowMs, endMs, Level.NONE, 0);
+      Request pull = new Request.Pull(0, key, 0, site.nowMs, endMs, WeightLevel.NONE, 0);
       site.tell(new Message.Requests(true, List.of(pull)));
     }
     for (int second = 0; second < 100; second++) {
@@ -149,7 +149,7 @@ class ScanTest {
       }
       Request pull =
           new Request.Pull(
-              0, "k" + random.nextInt(80), 0, site.nowMs - 60_000, site.nowMs, Level.NONE, 0);
+              0, "k" + random.nextInt(80), 0, site.nowMs - 60_000, site.nowMs, WeightLevel.NONE, 0);
       site.tell(new Message.Requests(true, List.of(pull)));
       site.pass(stepMs);
     }

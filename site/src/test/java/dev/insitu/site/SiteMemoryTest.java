@@ -4,14 +4,16 @@ import static dev.insitu.site.WideSite.event;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.insitu.protocol.Level;
-import dev.insitu.protocol.Message;
-import dev.insitu.protocol.Request;
-import dev.insitu.protocol.Statement;
+import dev.insitu.protocol.bounds.WeightLevel;
+import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.message.Request;
+import dev.insitu.protocol.message.Statement;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Value;
 import dev.insitu.site.SiteTest.Harness;
 import dev.insitu.site.admission.AdmissionControl;
+import dev.insitu.site.log.Batch;
+import dev.insitu.site.log.BatchCodec;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -82,7 +84,7 @@ class SiteMemoryTest {
                 .toList());
       }
       site.harness.said.clear();
-      site.ask(new Request.Pull(WideSite.LANE, "7", 0, 0, 20_000, Level.NONE, 0));
+      site.ask(new Request.Pull(WideSite.LANE, "7", 0, 0, 20_000, WeightLevel.NONE, 0));
       assertThat(site.harness.said.stream().filter(Statement.Push.class::isInstance).count())
           .isEqualTo(1_000);
     }
@@ -124,7 +126,7 @@ class SiteMemoryTest {
     WideSite site = busyWideSite();
     site.harness.said.clear();
 
-    site.ask(new Request.Pull(WideSite.LANE, "0", 0, 0, 20_000, Level.NONE, 0));
+    site.ask(new Request.Pull(WideSite.LANE, "0", 0, 0, 20_000, WeightLevel.NONE, 0));
 
     // Only the answer for a giant key is spread over reports, a slice of work for each.
     assertThat(site.harness.said.stream().filter(Statement.Push.class::isInstance).count())
@@ -141,7 +143,7 @@ class SiteMemoryTest {
     List<Request> pulls = new ArrayList<>();
     for (int key = 0; key < 24; key++) {
       site.save(0, Collections.nCopies(5, event(5_000, new Value.Int(key), large)));
-      pulls.add(new Request.Pull(WideSite.LANE, "" + key, 0, 0, 20_000, Level.NONE, 0));
+      pulls.add(new Request.Pull(WideSite.LANE, "" + key, 0, 0, 20_000, WeightLevel.NONE, 0));
     }
 
     site.harness.tell(new Message.Requests(true, pulls));

@@ -3,24 +3,31 @@ package dev.insitu.site;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
-import dev.insitu.protocol.Lane;
-import dev.insitu.protocol.LaneRule;
-import dev.insitu.protocol.LaneSpec;
-import dev.insitu.protocol.Level;
-import dev.insitu.protocol.Message;
-import dev.insitu.protocol.Network;
-import dev.insitu.protocol.Plan;
-import dev.insitu.protocol.Projection;
-import dev.insitu.protocol.Request;
-import dev.insitu.protocol.Shards;
-import dev.insitu.protocol.Statement;
-import dev.insitu.protocol.Steps;
-import dev.insitu.protocol.Terms;
-import dev.insitu.protocol.Time;
-import dev.insitu.protocol.Topology;
+import dev.insitu.protocol.bounds.Steps;
+import dev.insitu.protocol.bounds.Terms;
+import dev.insitu.protocol.bounds.WeightLevel;
+import dev.insitu.protocol.catalog.Lane;
+import dev.insitu.protocol.catalog.LaneRule;
+import dev.insitu.protocol.catalog.LaneSpec;
+import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.Shards;
+import dev.insitu.protocol.cluster.Topology;
+import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.message.Network;
+import dev.insitu.protocol.message.Projection;
+import dev.insitu.protocol.message.Request;
+import dev.insitu.protocol.message.Statement;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
+import dev.insitu.site.lane.FloodLimits;
+import dev.insitu.site.log.Batch;
+import dev.insitu.site.log.BatchCodec;
+import dev.insitu.site.log.Notes;
+import dev.insitu.site.log.Receipt;
+import dev.insitu.site.store.HeapPages;
+import dev.insitu.site.store.Pages;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -35,7 +42,7 @@ import net.jqwik.api.Property;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
-class SiteTest {
+public class SiteTest {
   static final Message.Subscribe SUBSCRIBE =
       new Message.Subscribe(Message.Subscribe.Action.TRY, 0, Message.Subscribe.LATEST);
   private static final Message RESTATE_ALL =
@@ -67,20 +74,20 @@ class SiteTest {
           500);
 
   /** A site that leads itself, with a log that commits whatever it is given. */
-  static final class Harness implements Network {
+  public static final class Harness implements Network {
     final List<byte[]> log = new ArrayList<>();
-    final List<Statement> said = new ArrayList<>();
+    public final List<Statement> said = new ArrayList<>();
     int largestReportBytes;
-    final List<Message> sent = new ArrayList<>();
-    final Site site;
+    public final List<Message> sent = new ArrayList<>();
+    public final Site site;
     int applied;
-    long nowMs = 1;
+    public long nowMs = 1;
     long catalogVersion;
 
     /** The line is congested once it has taken so many more large messages. */
     int room = Integer.MAX_VALUE;
 
-    Harness() {
+    public Harness() {
       this(FloodLimits.USUAL, new HeapPages());
     }
 
@@ -94,7 +101,7 @@ class SiteTest {
     }
 
     /** A member that replays what is left of the leader's trimmed log, and then leads. */
-    Harness(Harness leader) {
+    public Harness(Harness leader) {
       site = newSite(FloodLimits.USUAL, new HeapPages());
       log.addAll(leader.log);
       applied = (int) leader.site.trimIndex();
@@ -118,7 +125,7 @@ class SiteTest {
           });
     }
 
-    void pass(long spanMs) {
+    public void pass(long spanMs) {
       nowMs += spanMs;
       site.poll(nowMs);
       commit();
@@ -128,7 +135,7 @@ class SiteTest {
       tell(new Message.Catalog(++catalogVersion, 0, SCRIPT.streams(), List.of(lane)));
     }
 
-    void tell(Message message) {
+    public void tell(Message message) {
       site.receive("c0", message);
       commit();
     }
@@ -141,14 +148,14 @@ class SiteTest {
       return result;
     }
 
-    byte[] entry(Batch.@Nullable Identity identity, Event... events) {
+    public byte[] entry(Batch.@Nullable Identity identity, Event... events) {
       return site.entryFor(
           List.of(
               BatchCodec.encode(new Batch(SCRIPT.streams().get(0), identity, 0, List.of(events)))),
           nowMs);
     }
 
-    Receipt append(byte[] entry) {
+    public Receipt append(byte[] entry) {
       log.add(entry);
       return BatchCodec.receipts(commit()).get(0);
     }
@@ -174,7 +181,7 @@ class SiteTest {
     }
   }
 
-  static Event call(long timeMs, String caller, double chance) {
+  public static Event call(long timeMs, String caller, double chance) {
     return new Event(
         timeMs,
         "s0",
@@ -322,7 +329,7 @@ class SiteTest {
       for (int filter = 0; filter < rule.filters().size(); filter++) {
         double weight =
             rule.share(filter) * rule.filters().get(filter).weight(unsent.subList(first, last + 1));
-        if (Level.atLeast(weight) > ceiling.at(endMs)) {
+        if (WeightLevel.atLeast(weight) > ceiling.at(endMs)) {
           fail("%s weighs %s at %s under %s", rule.rule().name(), weight, endMs, ceiling);
         }
       }
@@ -342,7 +349,7 @@ class SiteTest {
               random.nextInt(4),
               fromMs,
               fromMs + random.nextLong(1, 40_000),
-              random.nextBoolean() ? Level.NONE : random.nextInt(22, 40),
+              random.nextBoolean() ? WeightLevel.NONE : random.nextInt(22, 40),
               random.nextInt(3));
     };
   }

@@ -2,7 +2,8 @@ package dev.insitu.site;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.insitu.site.FilterStrategy.Mode;
+import dev.insitu.site.filter.FilterStrategy;
+import dev.insitu.site.filter.FilterStrategy.Mode;
 import org.junit.jupiter.api.Test;
 
 /**

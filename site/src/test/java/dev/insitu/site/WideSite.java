@@ -1,13 +1,17 @@
 package dev.insitu.site;
 
-import dev.insitu.protocol.LaneSpec;
-import dev.insitu.protocol.Message;
-import dev.insitu.protocol.Plan;
-import dev.insitu.protocol.Request;
+import dev.insitu.protocol.catalog.LaneSpec;
+import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.message.Request;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
 import dev.insitu.site.SiteTest.Harness;
+import dev.insitu.site.lane.FloodLimits;
+import dev.insitu.site.log.Batch;
+import dev.insitu.site.log.BatchCodec;
+import dev.insitu.site.store.HeapPages;
 import java.util.List;
 import java.util.stream.IntStream;
 

@@ -3,10 +3,10 @@ package dev.insitu.site;
 import static dev.insitu.site.SiteTest.call;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.insitu.protocol.Level;
-import dev.insitu.protocol.Message;
-import dev.insitu.protocol.Request;
-import dev.insitu.protocol.Statement;
+import dev.insitu.protocol.bounds.WeightLevel;
+import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.message.Request;
+import dev.insitu.protocol.message.Statement;
 import dev.insitu.rules.Event;
 import dev.insitu.site.SiteTest.Harness;
 import java.util.ArrayList;
@@ -50,7 +50,9 @@ class WithdrawalTest {
             true,
             IntStream.range(0, 500)
                 .<Request>mapToObj(
-                    i -> new Request.Pull(0, beat + "/" + i, 0, nowMs, nowMs + 1, Level.NONE, 0))
+                    i ->
+                        new Request.Pull(
+                            0, beat + "/" + i, 0, nowMs, nowMs + 1, WeightLevel.NONE, 0))
                 .toList()));
   }
 
@@ -60,7 +62,7 @@ class WithdrawalTest {
             said ->
                 said instanceof Statement.Allowance given
                     && given.rule() == 0
-                    && given.level().last() == Level.NONE);
+                    && given.level().last() == WeightLevel.NONE);
   }
 
   private List<String> keysSpokenOf() {

@@ -3,7 +3,7 @@ package dev.insitu.benchmarks.micro;
 import dev.insitu.lab.simulator.Replay;
 import dev.insitu.lab.traffic.Scenario;
 import dev.insitu.lab.traffic.Traffic;
-import dev.insitu.protocol.Plan;
+import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Filter;

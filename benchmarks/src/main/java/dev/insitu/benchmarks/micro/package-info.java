@@ -1,2 +1,3 @@
 /** JMH benchmarks of single steps. */
 package dev.insitu.benchmarks.micro;
+

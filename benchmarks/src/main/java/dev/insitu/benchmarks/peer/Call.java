@@ -1,6 +1,6 @@
 package dev.insitu.benchmarks.peer;
 
-import dev.insitu.protocol.Statement;
+import dev.insitu.protocol.message.Statement;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Value;
 import java.util.ArrayList;

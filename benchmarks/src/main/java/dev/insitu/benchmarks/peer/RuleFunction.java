@@ -1,6 +1,6 @@
 package dev.insitu.benchmarks.peer;
 
-import dev.insitu.protocol.Topology;
+import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Filter;

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Nodes of which any can serve a call. They are tried in turn, for as long as a failover takes. */
 public final class Nodes {
-  static final long LONG_POLL_MS = 5_000;
+  public static final long LONG_POLL_MS = 5_000;
 
   private static final Duration CALL_LIMIT = Duration.ofMillis(LONG_POLL_MS + 3_000);
   private static final Duration GIVE_UP = Duration.ofSeconds(10);
@@ -43,8 +43,8 @@ public final class Nodes {
       Output.JSON.reader(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
 
   /** A node has answered that the call is at fault, with this problem document. */
-  static final class Refused extends IllegalArgumentException {
-    final transient JsonNode problem;
+  public static final class Refused extends IllegalArgumentException {
+    public final transient JsonNode problem;
 
     Refused(JsonNode problem) {
       super(problem.path("detail").asText());
@@ -53,9 +53,9 @@ public final class Nodes {
   }
 
   /** A node has answered that it did nothing, since there is too much to do. */
-  static final class Overloaded extends IOException {
+  public static final class Overloaded extends IOException {
     /** If above 0, the batch is too costly ever to be taken, and parts of this size are not. */
-    final int maxEvents;
+    public final int maxEvents;
 
     Overloaded(JsonNode problem) {
       super(problem.path("detail").asText());
@@ -75,7 +75,7 @@ public final class Nodes {
     http = (authority == null ? client : client.sslContext(trusting(authority))).build();
   }
 
-  static String segment(String text) {
+  public static String segment(String text) {
     return URLEncoder.encode(text, UTF_8).replace("+", "%20");
   }
 
@@ -107,12 +107,12 @@ public final class Nodes {
     }
   }
 
-  int size() {
+  public int size() {
     return urls.size();
   }
 
   /** Asks all nodes at once, and returns the answers of those that give one. */
-  List<String> textFromEach(String path) {
+  public List<String> textFromEach(String path) {
     List<CompletableFuture<String>> answers =
         urls.stream()
             .map(
@@ -134,7 +134,7 @@ public final class Nodes {
         .header("Authorization", "Bearer " + token);
   }
 
-  void preferNext() {
+  public void preferNext() {
     preferred = (preferred + 1) % urls.size();
   }
 

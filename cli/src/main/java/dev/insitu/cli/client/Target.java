@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options that say which cluster to speak to, for any command to mix in. */
-final class Target {
+public final class Target {
   @Option(
       names = "--dir",
       paramLabel = "DIR",
@@ -45,12 +45,12 @@ final class Target {
     this(System.getenv());
   }
 
-  Target(Map<String, String> environment) {
+  public Target(Map<String, String> environment) {
     this.environment = environment;
   }
 
   /** Whether one folder tells the addresses of all sites. */
-  boolean isLocal() {
+  public boolean isLocal() {
     return folder() != null;
   }
 
@@ -75,12 +75,12 @@ final class Target {
   }
 
   /** Whether an option names a cluster. The environment does not count. */
-  boolean isGiven() {
+  public boolean isGiven() {
     return givenFolder != null || givenUrls != null;
   }
 
   /** Every node of a local cluster; else those given. */
-  Nodes allNodes() throws IOException {
+  public Nodes allNodes() throws IOException {
     Path folder = folder();
     if (folder == null) {
       return coordinators();
@@ -90,12 +90,12 @@ final class Target {
         cluster.nodes().stream().map(LocalNode::url).toList(), cluster.token(), authority);
   }
 
-  Nodes coordinators() throws IOException {
+  public Nodes coordinators() throws IOException {
     return nodesOf(null);
   }
 
   /** One node of a local cluster; else those given. */
-  Nodes node(String name) throws IOException {
+  public Nodes node(String name) throws IOException {
     Path folder = folder();
     if (folder == null) {
       return nodesOf(null);
@@ -110,7 +110,7 @@ final class Target {
   }
 
   /** The members of a site of a local cluster, or for null its coordinators; else those given. */
-  Nodes nodesOf(@Nullable String site) throws IOException {
+  public Nodes nodesOf(@Nullable String site) throws IOException {
     Path folder = folder();
     if (folder != null) {
       LocalCluster cluster = LocalCluster.at(folder);

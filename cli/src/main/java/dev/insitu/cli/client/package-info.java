@@ -1,2 +1,2 @@
-/** Commands for those who write rules, send events and read alerts. */
+/** Finds a running cluster ({@link Target}), and calls its nodes with failover ({@link Nodes}). */
 package dev.insitu.cli.client;

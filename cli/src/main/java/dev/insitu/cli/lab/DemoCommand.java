@@ -2,11 +2,11 @@ package dev.insitu.cli.lab;
 
 import dev.insitu.cli.Progress;
 import dev.insitu.cli.RulesFile;
+import dev.insitu.host.Folders;
 import dev.insitu.lab.bench.Demo;
 import dev.insitu.lab.cluster.ClusterSpec;
 import dev.insitu.lab.cluster.LocalCluster;
-import dev.insitu.node.Folders;
-import dev.insitu.protocol.Plan;
+import dev.insitu.protocol.catalog.Plan;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.Files;

@@ -1,12 +1,12 @@
 package dev.insitu.cli.lab;
 
+import dev.insitu.api.routes.RecordJson;
 import dev.insitu.cli.Progress;
 import dev.insitu.cli.RulesFile;
 import dev.insitu.cli.TimeUnitOption;
-import dev.insitu.lab.reference.Match;
-import dev.insitu.lab.reference.RulebookMatcher;
-import dev.insitu.lab.traffic.Trace;
-import dev.insitu.node.api.RecordJson;
+import dev.insitu.reference.Match;
+import dev.insitu.reference.RulebookMatcher;
+import dev.insitu.reference.trace.Trace;
 import dev.insitu.rules.Script;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,8 +1,8 @@
 package dev.insitu.cli.lab;
 
 import dev.insitu.lab.traffic.Scenario;
-import dev.insitu.lab.traffic.Trace;
 import dev.insitu.lab.traffic.Traffic;
+import dev.insitu.reference.trace.Trace;
 import dev.insitu.rules.Event;
 import java.io.FileDescriptor;
 import java.io.FileWriter;

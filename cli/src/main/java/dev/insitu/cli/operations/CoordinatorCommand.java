@@ -1,8 +1,8 @@
 package dev.insitu.cli.operations;
 
-import dev.insitu.node.config.Deployment;
-import dev.insitu.node.config.DeploymentFolder;
-import dev.insitu.node.config.Placement;
+import dev.insitu.host.config.Deployment;
+import dev.insitu.host.config.DeploymentFolder;
+import dev.insitu.host.config.Placement;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

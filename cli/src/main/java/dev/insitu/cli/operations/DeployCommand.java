@@ -1,11 +1,11 @@
 package dev.insitu.cli.operations;
 
 import dev.insitu.cli.RulesFile;
-import dev.insitu.node.config.Deployment;
-import dev.insitu.node.config.DeploymentFolder;
-import dev.insitu.node.config.HostList;
-import dev.insitu.protocol.Plan;
-import dev.insitu.protocol.Topology;
+import dev.insitu.host.config.Deployment;
+import dev.insitu.host.config.DeploymentFolder;
+import dev.insitu.host.config.HostList;
+import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.protocol.cluster.Topology;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

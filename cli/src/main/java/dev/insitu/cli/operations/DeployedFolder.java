@@ -1,6 +1,6 @@
 package dev.insitu.cli.operations;
 
-import dev.insitu.node.config.DeploymentFolder;
+import dev.insitu.host.config.DeploymentFolder;
 import java.nio.file.Path;
 import picocli.CommandLine.Option;
 

@@ -1,12 +1,12 @@
 package dev.insitu.cli.operations;
 
-import dev.insitu.node.Node;
-import dev.insitu.node.Redactor;
-import dev.insitu.node.config.ConfigException;
-import dev.insitu.node.config.NodeConfig;
-import dev.insitu.protocol.Shards;
+import dev.insitu.host.config.ConfigException;
+import dev.insitu.host.config.NodeConfig;
+import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.rules.KeyedHash;
 import dev.insitu.rules.RuleException;
+import dev.insitu.server.Node;
+import dev.insitu.server.Redactor;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;

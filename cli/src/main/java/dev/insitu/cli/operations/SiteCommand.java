@@ -1,7 +1,7 @@
 package dev.insitu.cli.operations;
 
-import dev.insitu.node.config.Deployment;
-import dev.insitu.node.config.DeploymentFolder;
+import dev.insitu.host.config.Deployment;
+import dev.insitu.host.config.DeploymentFolder;
 import java.io.IOException;
 import java.util.List;
 import picocli.CommandLine.Command;

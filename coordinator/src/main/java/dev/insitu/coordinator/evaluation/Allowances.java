@@ -2,12 +2,12 @@ package dev.insitu.coordinator.evaluation;
 
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.SiteIds;
-import dev.insitu.protocol.Lane;
-import dev.insitu.protocol.LaneRule;
-import dev.insitu.protocol.Roster;
-import dev.insitu.protocol.RuleWatermark;
-import dev.insitu.protocol.Steps;
-import dev.insitu.protocol.Time;
+import dev.insitu.protocol.bounds.Steps;
+import dev.insitu.protocol.catalog.Lane;
+import dev.insitu.protocol.catalog.LaneRule;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.Roster;
+import dev.insitu.protocol.message.RuleWatermark;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -189,7 +189,7 @@ public final class Allowances {
         Time.MIN_TIME, Time.MAX_TIME, lane.allowance(rule, roster, site.name()));
   }
 
-  List<SiteId> allowing(LaneRule rule) {
+  public List<SiteId> allowing(LaneRule rule) {
     return of(rule).allowing();
   }
 

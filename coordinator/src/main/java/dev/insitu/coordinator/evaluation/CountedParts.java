@@ -1,7 +1,7 @@
 package dev.insitu.coordinator.evaluation;
 
 import dev.insitu.coordinator.state.PushedEvent;
-import dev.insitu.protocol.Command;
+import dev.insitu.protocol.message.Command;
 import dev.insitu.rules.PagedList;
 import java.util.ArrayList;
 import java.util.List;

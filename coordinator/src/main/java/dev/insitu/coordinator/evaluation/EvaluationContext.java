@@ -1,15 +1,15 @@
 package dev.insitu.coordinator.evaluation;
 
-import dev.insitu.coordinator.alertlog.Evidence;
+import dev.insitu.coordinator.alerts.Evidence;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.Span;
-import dev.insitu.protocol.Command;
-import dev.insitu.protocol.Lane;
-import dev.insitu.protocol.LaneRule;
-import dev.insitu.protocol.Shards;
-import dev.insitu.protocol.Time;
-import dev.insitu.protocol.Topology;
+import dev.insitu.protocol.catalog.Lane;
+import dev.insitu.protocol.catalog.LaneRule;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.Shards;
+import dev.insitu.protocol.cluster.Topology;
+import dev.insitu.protocol.message.Command;
 import dev.insitu.rules.PagedList;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.WorkBudget;

@@ -1,7 +1,7 @@
 package dev.insitu.coordinator.evaluation;
 
 import dev.insitu.coordinator.state.Span;
-import dev.insitu.protocol.Time;
+import dev.insitu.protocol.clock.Time;
 import java.util.Collection;
 import java.util.Map;
 import java.util.NavigableMap;

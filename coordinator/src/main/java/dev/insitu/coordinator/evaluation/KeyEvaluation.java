@@ -1,13 +1,15 @@
 package dev.insitu.coordinator.evaluation;
 
-import dev.insitu.coordinator.alertlog.AlertedEnds;
+import dev.insitu.coordinator.alerts.AlertedEnds;
+import dev.insitu.coordinator.pull.PullPlan;
+import dev.insitu.coordinator.pull.PullPlanner;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.Span;
-import dev.insitu.protocol.Command;
-import dev.insitu.protocol.LaneRule;
-import dev.insitu.protocol.PendingWindow;
-import dev.insitu.protocol.Time;
+import dev.insitu.protocol.catalog.LaneRule;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.message.PendingWindow;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.WorkBudget;
 import java.util.ArrayList;

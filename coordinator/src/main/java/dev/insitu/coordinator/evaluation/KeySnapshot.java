@@ -4,11 +4,11 @@ import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.Span;
-import dev.insitu.protocol.Command.Mark;
-import dev.insitu.protocol.LaneRule;
-import dev.insitu.protocol.Level;
-import dev.insitu.protocol.Steps;
-import dev.insitu.protocol.Time;
+import dev.insitu.protocol.bounds.Steps;
+import dev.insitu.protocol.bounds.WeightLevel;
+import dev.insitu.protocol.catalog.LaneRule;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.message.Command.Mark;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -60,7 +60,7 @@ public record KeySnapshot(
             && context.lacksReports(site, key)
             && !(hasEvent(site, mark.firstMs()) && hasEvent(site, mark.lastMs()))) {
           Steps ceiling = raised.getOrDefault(site, Steps.NONE);
-          raised.put(site, ceiling.set(mark.firstMs(), mark.lastMs() + 1, Level.UNLIMITED));
+          raised.put(site, ceiling.set(mark.firstMs(), mark.lastMs() + 1, WeightLevel.UNLIMITED));
         }
       }
     }
@@ -81,7 +81,7 @@ public record KeySnapshot(
     Map<SiteId, Steps> ceilings = new LinkedHashMap<>();
     for (SiteId site : context.allowances().allowing(rule)) {
       Steps allowance = Objects.requireNonNull(context.allowances().of(rule, site));
-      if (allowance.highest(span.firstMs(), span.lastMs()) > Level.NONE) {
+      if (allowance.highest(span.firstMs(), span.lastMs()) > WeightLevel.NONE) {
         ceilings.put(site, allowance);
       }
     }
@@ -98,9 +98,9 @@ public record KeySnapshot(
       Steps ceiling =
           party.terms().of(rule.id()).ceiling(ceilings.getOrDefault(party.site, Steps.NONE));
       if (party.isMissing(span.firstMs())) {
-        ceiling = ceiling.set(Time.MIN_TIME, party.knownFromMs(), Level.UNLIMITED);
+        ceiling = ceiling.set(Time.MIN_TIME, party.knownFromMs(), WeightLevel.UNLIMITED);
       }
-      if (ceiling.highest(span.firstMs(), span.lastMs()) > Level.NONE) {
+      if (ceiling.highest(span.firstMs(), span.lastMs()) > WeightLevel.NONE) {
         ceilings.put(party.site, ceiling);
       } else {
         ceilings.remove(party.site);

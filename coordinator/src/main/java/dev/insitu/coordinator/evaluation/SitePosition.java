@@ -1,6 +1,6 @@
 package dev.insitu.coordinator.evaluation;
 
-import dev.insitu.protocol.Shards;
+import dev.insitu.protocol.cluster.Shards;
 
 /**
  * How far this coordinator has read one site's reports.

@@ -3,10 +3,10 @@ package dev.insitu.coordinator.evaluation;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.Span;
-import dev.insitu.protocol.LaneRule;
-import dev.insitu.protocol.Level;
-import dev.insitu.protocol.Steps;
-import dev.insitu.protocol.Time;
+import dev.insitu.protocol.bounds.Steps;
+import dev.insitu.protocol.bounds.WeightLevel;
+import dev.insitu.protocol.catalog.LaneRule;
+import dev.insitu.protocol.clock.Time;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.PagedList;
 import dev.insitu.rules.WorkBudget;
@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * <p>More events never lower a probability. So a whole span of ends is ruled out at once if even
  * the union of its windows is no hit, and the search halves a span only where that fails.
  */
-final class Windows {
+public final class Windows {
   /** What it costs of a {@link WorkBudget} to look at an event or a ceiling. */
   static final long UNITS_PER_EVENT = 50;
 
@@ -73,7 +73,7 @@ final class Windows {
     Map<SiteId, Steps> ceilings = new LinkedHashMap<>(key.ceilings());
     ceilings
         .values()
-        .removeIf(ceiling -> ceiling.highest(span.firstMs(), span.lastMs()) == Level.NONE);
+        .removeIf(ceiling -> ceiling.highest(span.firstMs(), span.lastMs()) == WeightLevel.NONE);
     for (PushedEvent pushed : context.unheard().isEmpty() ? List.<PushedEvent>of() : known) {
       if (!context.hears(pushed.site())) {
         // A site that is cut off can't push what passes its ceiling, so it may hold a few more.
@@ -90,7 +90,7 @@ final class Windows {
         known,
         EventSeries.of(PushedEvent.events(known)),
         ceilings,
-        Level.UNLIMITED,
+        WeightLevel.UNLIMITED,
         context,
         work);
   }
@@ -126,15 +126,16 @@ final class Windows {
   }
 
   /** The most that the events of the window that ends at this instant weigh, seen or not. */
-  double weight(long endMs) {
+  public double weight(long endMs) {
     return window(endMs).stream().mapToDouble(pushed -> pushed.weight(member, work)).sum()
         + ceilings.values().stream()
-            .mapToDouble(ceiling -> Level.weight(ceiling.highest(endMs - withinMs + 1, endMs)))
+            .mapToDouble(
+                ceiling -> WeightLevel.weight(ceiling.highest(endMs - withinMs + 1, endMs)))
             .sum();
   }
 
   /** The known events of the window that ends at this instant. */
-  List<PushedEvent> window(long endMs) {
+  public List<PushedEvent> window(long endMs) {
     return PushedEvent.between(known, endMs - withinMs + 1, endMs);
   }
 
@@ -189,9 +190,15 @@ final class Windows {
   }
 
   /** The same, as if every site kept under this level. */
-  Windows under(int level) {
+  public Windows under(int level) {
     return new Windows(
-        member, known, events, level == Level.NONE ? Map.of() : ceilings, level, context, work);
+        member,
+        known,
+        events,
+        level == WeightLevel.NONE ? Map.of() : ceilings,
+        level,
+        context,
+        work);
   }
 
   /** Whether every event of the window that ends at this instant is known. */
@@ -199,9 +206,9 @@ final class Windows {
     return !mayHoldUnseen(endMs - withinMs + 1, endMs);
   }
 
-  boolean mayHoldUnseen(long firstMs, long lastMs) {
+  public boolean mayHoldUnseen(long firstMs, long lastMs) {
     for (Steps ceiling : ceilings.values()) {
-      if (ceiling.highest(firstMs, lastMs) > Level.NONE) {
+      if (ceiling.highest(firstMs, lastMs) > WeightLevel.NONE) {
         return true;
       }
     }
@@ -209,32 +216,34 @@ final class Windows {
   }
 
   /** Whether some site is free of all limits at some time. */
-  boolean hasUnlimited() {
+  public boolean hasUnlimited() {
     return ceilings.values().stream()
-        .anyMatch(ceiling -> ceiling.highest(Time.MIN_TIME, Time.MAX_TIME) == Level.UNLIMITED);
+        .anyMatch(
+            ceiling -> ceiling.highest(Time.MIN_TIME, Time.MAX_TIME) == WeightLevel.UNLIMITED);
   }
 
   /**
    * Whether some site is free of all limits in these windows, and yet they are ruled out if the
    * other sites hold no unseen event.
    */
-  boolean isRuledOutByLimitedSites(Span ends) {
+  public boolean isRuledOutByLimitedSites(Span ends) {
     Span span = ends.events(withinMs);
     Map<SiteId, Steps> unlimited = new LinkedHashMap<>(ceilings);
     unlimited
         .values()
-        .removeIf(ceiling -> ceiling.highest(span.firstMs(), span.lastMs()) < Level.UNLIMITED);
+        .removeIf(
+            ceiling -> ceiling.highest(span.firstMs(), span.lastMs()) < WeightLevel.UNLIMITED);
     return !unlimited.isEmpty()
         && new Windows(member, known, events, unlimited, cap, context, work).firstOpen(ends)
             == null;
   }
 
   /** The first stretch of ends, with the same window at each, at which a hit is not ruled out. */
-  @Nullable Span firstOpen(Span ends) {
+  public @Nullable Span firstOpen(Span ends) {
     return search(ends, true);
   }
 
-  @Nullable Span lastOpen(Span ends) {
+  public @Nullable Span lastOpen(Span ends) {
     return search(ends, false);
   }
 
@@ -264,8 +273,8 @@ final class Windows {
     ceilings.forEach(
         (site, ceiling) -> {
           int level = Math.min(cap, ceiling.highest(firstMs, ends.lastMs()));
-          if (level > Level.NONE) {
-            unseen.put(site.name(), Level.weight(level));
+          if (level > WeightLevel.NONE) {
+            unseen.put(site.name(), WeightLevel.weight(level));
           }
         });
     List<Event> union = between(firstMs, ends.lastMs());

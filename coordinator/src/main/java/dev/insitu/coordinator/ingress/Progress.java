@@ -1,11 +1,11 @@
 package dev.insitu.coordinator.ingress;
 
 import dev.insitu.coordinator.evaluation.EvaluationContext;
-import dev.insitu.protocol.LaneRule;
-import dev.insitu.protocol.Message;
-import dev.insitu.protocol.Shards;
-import dev.insitu.protocol.Time;
-import dev.insitu.protocol.Topology;
+import dev.insitu.protocol.catalog.LaneRule;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.Shards;
+import dev.insitu.protocol.cluster.Topology;
+import dev.insitu.protocol.message.Message;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;

@@ -12,20 +12,20 @@ import dev.insitu.coordinator.shard.ShardEnvironment;
 import dev.insitu.coordinator.shard.ShardStats;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.SiteIds;
-import dev.insitu.protocol.Command;
-import dev.insitu.protocol.Lane;
-import dev.insitu.protocol.LaneCompiler;
-import dev.insitu.protocol.LaneRule;
-import dev.insitu.protocol.LaneSpec;
-import dev.insitu.protocol.Message;
-import dev.insitu.protocol.Roster;
-import dev.insitu.protocol.RuleWatermark;
-import dev.insitu.protocol.Shards;
-import dev.insitu.protocol.Slots;
-import dev.insitu.protocol.Statement;
-import dev.insitu.protocol.Steps;
-import dev.insitu.protocol.Time;
-import dev.insitu.protocol.Topology;
+import dev.insitu.protocol.bounds.Steps;
+import dev.insitu.protocol.catalog.Lane;
+import dev.insitu.protocol.catalog.LaneCompiler;
+import dev.insitu.protocol.catalog.LaneRule;
+import dev.insitu.protocol.catalog.LaneSpec;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.Roster;
+import dev.insitu.protocol.cluster.Shards;
+import dev.insitu.protocol.cluster.Slots;
+import dev.insitu.protocol.cluster.Topology;
+import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.message.RuleWatermark;
+import dev.insitu.protocol.message.Statement;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
@@ -112,7 +112,7 @@ public final class ShardDispatcher {
     this.quota = new SiteQuota(environment.memory(), environment.sites());
   }
 
-  SiteQuota quota() {
+  public SiteQuota quota() {
     return quota;
   }
 
@@ -141,12 +141,12 @@ public final class ShardDispatcher {
   }
 
   /** How many statements it has ever been given. */
-  long statements() {
+  public long statements() {
     return statements;
   }
 
   /** For how long a batch or an urgent key has been waiting for its shard. */
-  long delayMs(long nowMs) {
+  public long delayMs(long nowMs) {
     return nowMs - shards.stream().mapToLong(Shard::waitingSinceMs).reduce(nowMs, Math::min);
   }
 
@@ -157,7 +157,7 @@ public final class ShardDispatcher {
   }
 
   /** By the name of the rule, as of the shards' last ticks. */
-  Map<String, OverdueKeys> overdueKeys() {
+  public Map<String, OverdueKeys> overdueKeys() {
     Map<String, OverdueKeys> byRule = new HashMap<>();
     Shards.forEach(
         owned,
@@ -180,7 +180,7 @@ public final class ShardDispatcher {
   }
 
   /** Whether some shard has yet to finish a rescan that the statements so far call for. */
-  boolean isRescanning(int lane, int rule) {
+  public boolean isRescanning(int lane, int rule) {
     return IntStream.range(0, Shards.COUNT)
         .filter(id -> Shards.contains(owned, id))
         .anyMatch(
@@ -190,12 +190,12 @@ public final class ShardDispatcher {
   }
 
   /** Whether some heard site has yet to name the keys that the last owner may have left open. */
-  boolean isReplaying() {
+  public boolean isReplaying() {
     return sites.all().stream().anyMatch(stream -> stream.heard && !stream.replay.isDone());
   }
 
   /** When a site last became heard or unheard. */
-  long sitesChangedMs() {
+  public long sitesChangedMs() {
     return sites.all().stream().mapToLong(site -> site.changedMs).reduce(Time.MIN_TIME, Math::max);
   }
 
@@ -214,7 +214,7 @@ public final class ShardDispatcher {
   }
 
   /** Starts to evaluate shards, each from its own checkpoint. */
-  void acquire(List<Command.Checkpoint> starts, long nowMs) {
+  public void acquire(List<Command.Checkpoint> starts, long nowMs) {
     // A checkpoint may list keys of a lane that has only just been added.
     followCatalog();
     ShardBatch.Sites known = sites.forShards();
@@ -368,7 +368,7 @@ public final class ShardDispatcher {
   }
 
   /** It lasts until the site has caught up with the rule. */
-  void leaveOut(int lane, LaneRule rule, SiteId site) {
+  public void leaveOut(int lane, LaneRule rule, SiteId site) {
     LaneEntry entry = Objects.requireNonNull(lanes.get(lane));
     if (!entry.allowances.leftOut(rule).contains(site)) {
       entry.allowances = entry.allowances.withLeftOut(entry.lane, rule, site, true);
@@ -438,7 +438,7 @@ public final class ShardDispatcher {
     }
   }
 
-  void onLookedUp(int slot, boolean urgent) {
+  public void onLookedUp(int slot, boolean urgent) {
     behind |= urgent;
     gathered.get(Slots.shardOf(slot)).lookedUp.add(slot);
     withStatements |= Shards.only(Slots.shardOf(slot));
@@ -454,7 +454,7 @@ public final class ShardDispatcher {
   }
 
   /** The lanes or the unheard sites have changed, which every shard must know. */
-  void onChanged() {
+  public void onChanged() {
     onMoved();
     changed = owned;
     newReports = true;

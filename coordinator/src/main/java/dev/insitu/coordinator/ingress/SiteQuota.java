@@ -1,13 +1,13 @@
 package dev.insitu.coordinator.ingress;
 
-import dev.insitu.coordinator.shard.HeapUse;
-import dev.insitu.coordinator.shard.MemoryBudget;
+import dev.insitu.coordinator.memory.HeapUse;
+import dev.insitu.coordinator.memory.MemoryBudget;
 import dev.insitu.coordinator.state.KeyStateStore;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.SiteIds;
-import dev.insitu.protocol.Message;
-import dev.insitu.protocol.Statement;
+import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.message.Statement;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -20,7 +20,7 @@ import java.util.function.BiConsumer;
  *
  * <p>All limits are multiples of the budget.
  */
-final class SiteQuota {
+public final class SiteQuota {
   private static final double HEAP_FOR_REPORTS = 2;
 
   /** All verdicts wait for a heard site's reports, so a backlog must leave them room. */
@@ -109,12 +109,12 @@ final class SiteQuota {
   }
 
   /** Whether the site's replay may name further keys. */
-  boolean hasRoomForReplay(SiteId site) {
+  public boolean hasRoomForReplay(SiteId site) {
     return roomFor(site, HEAP_FOR_REPLAYS, false) >= 0;
   }
 
   /** How many bytes of restatements fit if so many sites are asked at once, or else 0. */
-  int restatableBytes(SiteStream stream, long askedSites, long nowMs) {
+  public int restatableBytes(SiteStream stream, long askedSites, long nowMs) {
     refund(stream.site);
     long room = roomFor(stream.site, HEAP_FOR_RESTATEMENTS, stream.maySendBacklog(nowMs));
     return room < LEAST_ROOM_TO_ASK * budgetBytes || !hasRoomOnDisk(stream.site)

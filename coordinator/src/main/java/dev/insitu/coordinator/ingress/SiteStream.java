@@ -1,24 +1,26 @@
 package dev.insitu.coordinator.ingress;
 
 import dev.insitu.coordinator.evaluation.SitePosition;
+import dev.insitu.coordinator.liveness.StalledSites;
+import dev.insitu.coordinator.recovery.ScanCursor;
 import dev.insitu.coordinator.state.SiteId;
-import dev.insitu.protocol.Message;
-import dev.insitu.protocol.Message.Scan;
-import dev.insitu.protocol.Shards;
-import dev.insitu.protocol.Time;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.Shards;
+import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.message.Message.Scan;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 
 /** An owner's place in one site's reports, and in the scans that make up for what came before. */
-final class SiteStream {
+public final class SiteStream {
   /** The bulk of a backlog follows the site's return within this time, as the answers to pulls. */
   private static final long BACKLOG_MS = StalledSites.STALL_MS;
 
-  final SiteId site;
+  public final SiteId site;
 
   /** Messages that wait for the alert log to reach their catalog, or for room in the heap. */
-  final ArrayDeque<Message> early = new ArrayDeque<>();
+  public final ArrayDeque<Message> early = new ArrayDeque<>();
 
   /** What those take, by {@link SiteQuota#bytesToKeep}. */
   long earlyBytes;
@@ -27,56 +29,56 @@ final class SiteStream {
   boolean hasDropped;
 
   /** Whether it is among the {@link RefusedReports}. */
-  boolean isRefused;
+  public boolean isRefused;
 
   /** For the last few beats of a new shard, or for lost reports. The watermark waits for it. */
-  final ScanCursor recent = new ScanCursor(this, Scan.Scope.MENTIONS, Map.of());
+  public final ScanCursor recent = new ScanCursor(this, Scan.Scope.MENTIONS, Map.of());
 
-  final ScanCursor suspects = new ScanCursor(this, Scan.Scope.SUSPECTS, Map.of());
+  public final ScanCursor suspects = new ScanCursor(this, Scan.Scope.SUSPECTS, Map.of());
 
   /** It runs beside the suspects if those are many, and nothing waits for it. */
-  final ScanCursor heavySuspects = new ScanCursor(this, Scan.Scope.HEAVY_SUSPECTS, Map.of());
+  public final ScanCursor heavySuspects = new ScanCursor(this, Scan.Scope.HEAVY_SUSPECTS, Map.of());
 
-  final ScanCursor replay = new ScanCursor(this, Scan.Scope.MENTIONS, Map.of());
-  final ScanCursor snapshot = new ScanCursor(this, Scan.Scope.SNAPSHOT, Map.of());
+  public final ScanCursor replay = new ScanCursor(this, Scan.Scope.MENTIONS, Map.of());
+  public final ScanCursor snapshot = new ScanCursor(this, Scan.Scope.SNAPSHOT, Map.of());
 
   /** The next report wanted. */
-  long cursor = Message.Subscribe.LATEST;
+  public long cursor = Message.Subscribe.LATEST;
 
-  long closedBeat = Scan.EVERYTHING;
-  boolean heard = true;
-  long changedMs = Time.MIN_TIME;
+  public long closedBeat = Scan.EVERYTHING;
+  public boolean heard = true;
+  public long changedMs = Time.MIN_TIME;
 
   /** Of a site that is unheard, the last beat that the log knows it to have reported before. */
   long leftBeat;
 
   /** The least time that the site has taken to begin an answer to a scan, by its present path. */
-  long leastRoundTripMs = Long.MAX_VALUE;
+  public long leastRoundTripMs = Long.MAX_VALUE;
 
   /** When its gateway last passed on a message, whatever that was worth. */
-  long sharedMs = Time.MIN_TIME;
+  public long sharedMs = Time.MIN_TIME;
 
   /** Whether it has spoken of a key or moved a rule's watermark in this round. */
-  boolean worked;
+  public boolean worked;
 
-  int reconnections;
+  public int reconnections;
   long reconnectedMs = Time.MIN_TIME;
-  long busyMs = Time.MIN_TIME;
+  public long busyMs = Time.MIN_TIME;
 
-  SiteStream(SiteId site) {
+  public SiteStream(SiteId site) {
     this.site = site;
   }
 
-  List<ScanCursor> scans() {
+  public List<ScanCursor> scans() {
     return List.of(recent, suspects, heavySuspects, replay, snapshot);
   }
 
-  boolean hasUnfinishedScans() {
+  public boolean hasUnfinishedScans() {
     return (recent.shards() | suspects.shards() | replay.shards() | snapshot.shards())
         != Shards.NONE;
   }
 
-  ScanCursor bulk() {
+  public ScanCursor bulk() {
     return bulk(false);
   }
 
@@ -87,7 +89,7 @@ final class SiteStream {
    *
    * @param replayWaits whether the snapshot is to pass the replay
    */
-  ScanCursor bulk(boolean replayWaits) {
+  public ScanCursor bulk(boolean replayWaits) {
     for (ScanCursor cursor : List.of(suspects, replay, snapshot)) {
       if (cursor.isAsked()) {
         return cursor;
@@ -105,7 +107,7 @@ final class SiteStream {
   }
 
   /** Whether no report up to the closed beat is missing that verdicts would have to wait for. */
-  boolean isComplete() {
+  public boolean isComplete() {
     return hasStarted() && recent.isDone();
   }
 
@@ -114,12 +116,12 @@ final class SiteStream {
     return !heard || Math.abs(nowMs - changedMs) < BACKLOG_MS;
   }
 
-  boolean isCurrent(long nowBeat) {
+  public boolean isCurrent(long nowBeat) {
     return closedBeat >= nowBeat - 2;
   }
 
   /** Every key of the shard that the site has mentioned before this beat has been passed to it. */
-  long receivedBeat(int shard) {
+  public long receivedBeat(int shard) {
     long beat = Math.min(recent.sinceBeat(), replay.sinceBeat(shard));
     return hasStarted() ? Math.min(beat, closedBeat) : beat;
   }

@@ -4,8 +4,8 @@ import dev.insitu.coordinator.evaluation.SitePosition;
 import dev.insitu.coordinator.shard.ShardBatch;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.SiteIds;
-import dev.insitu.protocol.Shards;
-import dev.insitu.protocol.Time;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.Shards;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -39,7 +39,7 @@ public final class SiteStreams {
   }
 
   /** The shards for which some heard site has yet to finish its snapshot. */
-  long loading() {
+  public long loading() {
     long shards = Shards.NONE;
     for (SiteStream stream : all) {
       shards |= stream.heard ? stream.snapshot.shards() : Shards.NONE;
@@ -52,7 +52,7 @@ public final class SiteStreams {
   }
 
   /** The shards for which some heard site has yet to finish its replay. */
-  long replaying() {
+  public long replaying() {
     long shards = Shards.NONE;
     for (SiteStream stream : all) {
       shards |= stream.heard ? stream.replay.shards() : Shards.NONE;
@@ -60,11 +60,11 @@ public final class SiteStreams {
     return shards;
   }
 
-  List<SiteStream> all() {
+  public List<SiteStream> all() {
     return all;
   }
 
-  SiteStream of(SiteId site) {
+  public SiteStream of(SiteId site) {
     return Objects.requireNonNull(bySeat[site.seat()]);
   }
 

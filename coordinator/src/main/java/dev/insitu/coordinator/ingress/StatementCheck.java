@@ -1,9 +1,9 @@
 package dev.insitu.coordinator.ingress;
 
-import dev.insitu.protocol.Lane;
-import dev.insitu.protocol.Statement;
-import dev.insitu.protocol.Steps;
-import dev.insitu.protocol.Time;
+import dev.insitu.protocol.bounds.Steps;
+import dev.insitu.protocol.catalog.Lane;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.message.Statement;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Value;
 import java.util.List;

@@ -1,7 +1,7 @@
 package dev.insitu.coordinator.liveness;
 
-import dev.insitu.protocol.MemberStatus;
-import dev.insitu.protocol.Topology;
+import dev.insitu.protocol.cluster.Topology;
+import dev.insitu.protocol.message.MemberStatus;
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,6 @@
 package dev.insitu.coordinator.liveness;
 
-import dev.insitu.protocol.Shards;
+import dev.insitu.protocol.cluster.Shards;
 import java.util.List;
 import java.util.Map;
 

@@ -1,10 +1,10 @@
 package dev.insitu.coordinator.liveness;
 
-import dev.insitu.protocol.MemberStatus;
-import dev.insitu.protocol.Message;
-import dev.insitu.protocol.Network;
-import dev.insitu.protocol.Time;
-import dev.insitu.protocol.Topology;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.Topology;
+import dev.insitu.protocol.message.MemberStatus;
+import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.message.Network;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

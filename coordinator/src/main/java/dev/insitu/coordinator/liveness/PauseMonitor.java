@@ -1,6 +1,6 @@
 package dev.insitu.coordinator.liveness;
 
-import dev.insitu.protocol.Time;
+import dev.insitu.protocol.clock.Time;
 
 /**
  * A clock for timeouts that stands still while its thread does. Silence during a pause says nothing

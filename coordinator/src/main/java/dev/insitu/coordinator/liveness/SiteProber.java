@@ -1,9 +1,9 @@
 package dev.insitu.coordinator.liveness;
 
-import dev.insitu.protocol.Message;
-import dev.insitu.protocol.Network;
-import dev.insitu.protocol.Time;
-import dev.insitu.protocol.Topology;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.Topology;
+import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.message.Network;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -1,9 +1,9 @@
 package dev.insitu.coordinator.liveness;
 
-import dev.insitu.protocol.MemberStatus;
-import dev.insitu.protocol.Message;
-import dev.insitu.protocol.Network;
-import dev.insitu.protocol.Time;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.message.MemberStatus;
+import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.message.Network;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;

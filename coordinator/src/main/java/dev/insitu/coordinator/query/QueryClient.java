@@ -2,11 +2,11 @@ package dev.insitu.coordinator.query;
 
 import dev.insitu.coordinator.liveness.Assignment;
 import dev.insitu.coordinator.liveness.Timeouts;
-import dev.insitu.protocol.KeyStatus;
-import dev.insitu.protocol.Message;
-import dev.insitu.protocol.PendingWindow;
-import dev.insitu.protocol.Shards;
-import dev.insitu.protocol.Time;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.Shards;
+import dev.insitu.protocol.message.KeyStatus;
+import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.message.PendingWindow;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;

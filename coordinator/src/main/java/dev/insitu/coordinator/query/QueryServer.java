@@ -1,10 +1,10 @@
 package dev.insitu.coordinator.query;
 
 import dev.insitu.coordinator.ingress.ShardDispatcher;
-import dev.insitu.protocol.KeyStatus;
-import dev.insitu.protocol.Message;
-import dev.insitu.protocol.PendingWindow;
-import dev.insitu.protocol.Shards;
+import dev.insitu.protocol.cluster.Shards;
+import dev.insitu.protocol.message.KeyStatus;
+import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.message.PendingWindow;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

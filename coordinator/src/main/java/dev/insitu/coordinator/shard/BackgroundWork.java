@@ -14,9 +14,9 @@ import org.jspecify.annotations.Nullable;
  * eightfold each time, and at each size it waits only behind others of that size. So it needs no
  * estimate of its cost, and the tries that fail add a seventh to it.
  */
-final class BackgroundWork {
+public final class BackgroundWork {
   /** The most that one key may spend of a shard's turn under one rule. */
-  static final long INLINE_UNITS = 2 * WorkBudget.UNITS_PER_MILLISECOND;
+  public static final long INLINE_UNITS = 2 * WorkBudget.UNITS_PER_MILLISECOND;
 
   private static final int GROWTH_BITS = 3;
 
@@ -30,7 +30,7 @@ final class BackgroundWork {
   private volatile boolean cancelled;
 
   /** The outcome is handed over on the shard's thread, unless the work is cancelled first. */
-  <T> void start(
+  public <T> void start(
       Rule rule, Function<WorkBudget, T> work, Consumer<T> then, Workers workers, Executor shard) {
     start(
         1,
@@ -46,7 +46,7 @@ final class BackgroundWork {
         workers);
   }
 
-  void cancel() {
+  public void cancel() {
     cancelled = true;
   }
 

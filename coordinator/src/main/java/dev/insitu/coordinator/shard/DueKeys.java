@@ -2,8 +2,8 @@ package dev.insitu.coordinator.shard;
 
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.state.KeyState;
-import dev.insitu.protocol.LaneRule;
-import dev.insitu.protocol.Time;
+import dev.insitu.protocol.catalog.LaneRule;
+import dev.insitu.protocol.clock.Time;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Work that {@link OpenRules#isPostponed} waits for an idle worker, again in one queue for each
  * rule.
  */
-final class DueKeys {
+public final class DueKeys {
   private static final int SHORT_REPORT = 0;
   private static final int URGENT_PULL = 1;
   private static final int BULK_OF_SEVERAL = 2;
@@ -97,11 +97,11 @@ final class DueKeys {
     return isDue(key) || isPostponed(key);
   }
 
-  boolean isDue(OpenKey key) {
+  public boolean isDue(OpenKey key) {
     return due.queueOf(key) != KeyQueues.NONE;
   }
 
-  boolean isPostponed(OpenKey key) {
+  public boolean isPostponed(OpenKey key) {
     return postponed.queueOf(key) != KeyQueues.NONE;
   }
 

@@ -1,6 +1,6 @@
 package dev.insitu.coordinator.shard;
 
-import dev.insitu.protocol.Slots;
+import dev.insitu.protocol.cluster.Slots;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
@@ -16,7 +16,7 @@ import java.util.function.Consumer;
  * it said before this coordinator took the shard. Once their snapshots are in, that is all keys.
  * Until then a key is looked up first.
  */
-final class KeyCoverage {
+public final class KeyCoverage {
   private static final class Lookup {
     final List<Runnable> waiters = new ArrayList<>(1);
     boolean urgent;
@@ -45,11 +45,11 @@ final class KeyCoverage {
   }
 
   /** How many lookups open keys wait for. */
-  int lookupsUnderWay() {
+  public int lookupsUnderWay() {
     return underWay.size();
   }
 
-  int lookupsForParked() {
+  public int lookupsForParked() {
     return forParked.size();
   }
 
@@ -68,7 +68,7 @@ final class KeyCoverage {
     return forParked.contains(slot) || underWay.containsKey(slot);
   }
 
-  boolean isComplete(String key) {
+  public boolean isComplete(String key) {
     return !loading || wasLookedUp(key);
   }
 
@@ -77,7 +77,7 @@ final class KeyCoverage {
   }
 
   /** Has the key looked up, unless it is complete. Returns whether it is. */
-  boolean require(String key, boolean urgent) {
+  public boolean require(String key, boolean urgent) {
     if (isComplete(key)) {
       return true;
     }
@@ -94,7 +94,7 @@ final class KeyCoverage {
   }
 
   /** Has the key looked up before all others that are not urgent, once it is required. */
-  void putFirst(String key) {
+  public void putFirst(String key) {
     if (!isComplete(key)) {
       output.accept(new ShardOutput.HeldHit(Slots.of(key)));
     }

@@ -1,6 +1,6 @@
 package dev.insitu.coordinator.shard;
 
-import dev.insitu.protocol.Time;
+import dev.insitu.protocol.clock.Time;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;

@@ -12,7 +12,7 @@ import java.util.function.BiConsumer;
  * Visits some of a shard's keys a few at a time, while they go on changing. It finds every selected
  * key that was there when it began and is still there.
  */
-final class KeyScan {
+public final class KeyScan {
   private final KeyStateStore.Selection selection;
 
   /** What the last call may still visit. It is negative if that call overdrew. */
@@ -22,14 +22,15 @@ final class KeyScan {
   private int part = PackedKeys.PARTS;
   private Iterator<String> keys = Collections.emptyIterator();
 
-  KeyScan(KeyStateStore.Selection selection) {
+  public KeyScan(KeyStateStore.Selection selection) {
     this.selection = selection;
   }
 
   /**
    * Visits at most so many keys, and returns whether the scan is over. The lanes are sorted by id.
    */
-  boolean advance(Map<Integer, LaneState> lanes, long most, BiConsumer<LaneState, String> visit) {
+  public boolean advance(
+      Map<Integer, LaneState> lanes, long most, BiConsumer<LaneState, String> visit) {
     for (left = most + Math.min(0, left); left > 0; ) {
       LaneState state = lanes.get(lane);
       if (state != null && keys.hasNext()) {

@@ -4,13 +4,20 @@ import dev.insitu.coordinator.evaluation.Decision;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeyEvaluation;
 import dev.insitu.coordinator.evaluation.PausedKeySplitter;
+import dev.insitu.coordinator.gaps.DeletedRuleGaps;
+import dev.insitu.coordinator.memory.DecidedFloods;
+import dev.insitu.coordinator.pending.ListedWindows;
+import dev.insitu.coordinator.pending.PendingLister;
+import dev.insitu.coordinator.pull.PullRound;
+import dev.insitu.coordinator.pull.RequestRound;
+import dev.insitu.coordinator.pull.SiteRequests;
 import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.Span;
-import dev.insitu.protocol.LaneRule;
-import dev.insitu.protocol.PendingWindow;
-import dev.insitu.protocol.Time;
+import dev.insitu.protocol.catalog.LaneRule;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.message.PendingWindow;
 import dev.insitu.rules.PagedList;
 import dev.insitu.rules.WorkBudget;
 import java.util.Collection;
@@ -28,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * fetches and pulls what is missing. Each rule gets a small budget for each key. One that overruns
  * it goes on in the background, while the key's other rules are evaluated here as usual.
  */
-final class LaneEvaluator {
+public final class LaneEvaluator {
   /** However long the queue is, a key gets this share of the full budget. */
   private static final int LEAST_SHARE = 16;
 
@@ -40,8 +47,8 @@ final class LaneEvaluator {
   /** What a turn costs in which a large key only writes some of its events to the disk. */
   private static final long UNITS_PER_WRITING = BackgroundWork.INLINE_UNITS;
 
-  final LaneState state;
-  final PendingLister lister;
+  public final LaneState state;
+  public final PendingLister lister;
 
   private final ShardEnvironment environment;
   private final Executor shard;
@@ -246,7 +253,7 @@ final class LaneEvaluator {
   }
 
   /** Whether a window that was listed has neither expired nor got an alert that stands for it. */
-  boolean isUndecided(LaneRule member, PendingWindow window) {
+  public boolean isUndecided(LaneRule member, PendingWindow window) {
     long quietMs = member.rule().quietMs();
     Long nearMs =
         environment
@@ -394,7 +401,7 @@ final class LaneEvaluator {
     return !held && !environment.proposer().isFull(member.rule().name());
   }
 
-  KeyEvaluation.Input input(OpenKey key, LaneRule member, Span ends, boolean mayRaise) {
+  public KeyEvaluation.Input input(OpenKey key, LaneRule member, Span ends, boolean mayRaise) {
     return input(key, member, ends, mayRaise, state.context());
   }
 

@@ -2,15 +2,21 @@ package dev.insitu.coordinator.shard;
 
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeySnapshot;
+import dev.insitu.coordinator.marks.EventMarker;
+import dev.insitu.coordinator.marks.RecoveredEvents;
+import dev.insitu.coordinator.memory.LeftoverEvictor;
+import dev.insitu.coordinator.memory.MemoryBudget;
+import dev.insitu.coordinator.pull.ClaimRebalancer;
+import dev.insitu.coordinator.pull.PullRound;
 import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.coordinator.state.KeyStateStore;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.Span;
-import dev.insitu.protocol.Lane;
-import dev.insitu.protocol.LaneRule;
-import dev.insitu.protocol.Statement;
-import dev.insitu.protocol.Time;
+import dev.insitu.protocol.catalog.Lane;
+import dev.insitu.protocol.catalog.LaneRule;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.message.Statement;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -24,7 +30,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** One lane in one shard: what is known of each key, which keys are open, and which are due. */
-final class LaneState {
+public final class LaneState {
 
   private final KeyStateStore store;
   private final RecoveredEvents recovered;
@@ -63,15 +69,15 @@ final class LaneState {
     recovered.onLaneChanged();
   }
 
-  int id() {
+  public int id() {
     return lane().id();
   }
 
-  Lane lane() {
+  public Lane lane() {
     return context.lane();
   }
 
-  EvaluationContext context() {
+  public EvaluationContext context() {
     return context;
   }
 
@@ -92,11 +98,11 @@ final class LaneState {
     return leftovers;
   }
 
-  EventMarker marker() {
+  public EventMarker marker() {
     return marker;
   }
 
-  KeyCoverage coverage() {
+  public KeyCoverage coverage() {
     return coverage;
   }
 
@@ -104,39 +110,39 @@ final class LaneState {
     return store.size();
   }
 
-  Collection<OpenKey> openKeys() {
+  public Collection<OpenKey> openKeys() {
     return open.values();
   }
 
-  @Nullable OpenKey openKey(String key) {
+  public @Nullable OpenKey openKey(String key) {
     return open.get(key);
   }
 
-  KeyState peek(String key) {
+  public KeyState peek(String key) {
     return store.peek(key);
   }
 
-  Iterable<String> keysOf(int part, KeyStateStore.Selection selection) {
+  public Iterable<String> keysOf(int part, KeyStateStore.Selection selection) {
     return store.keysOf(part, selection);
   }
 
-  void addHeldBytes(long[] bySeat) {
+  public void addHeldBytes(long[] bySeat) {
     store.addHeldBytes(bySeat);
     marker.addHeldBytes(bySeat);
   }
 
   /** Moves idle keys to the disk, and returns how much heap that has freed. Large ones stay. */
-  long spill(KeyStateStore.Spill wanted, MemoryBudget memory) {
+  public long spill(KeyStateStore.Spill wanted, MemoryBudget memory) {
     return store.spill(wanted, state -> open.containsKey(state.key) || memory.isLarge(state));
   }
 
   /** Whether an open key only waits for the sites, and only its ends need be kept meanwhile. */
-  boolean mayPark(OpenKey key, MemoryBudget memory) {
+  public boolean mayPark(OpenKey key, MemoryBudget memory) {
     return key.onlyWaitsForSites() && mayParkAsLastResort(key, memory);
   }
 
   /** The same, but it may wait for its lookup, before which its pending windows are not known. */
-  boolean mayParkAsLastResort(OpenKey key, MemoryBudget memory) {
+  public boolean mayParkAsLastResort(OpenKey key, MemoryBudget memory) {
     return key.onlyWaitsForSitesOrLookup() && !due.contains(key) && isParkable(key, memory);
   }
 
@@ -144,7 +150,7 @@ final class LaneState {
    * Whether a key only waits for an idle worker, in a backlog that is the coordinator's own. No
    * site holds such keys back, and a busy coordinator may have no idle worker for a long time.
    */
-  boolean mayParkPostponed(OpenKey key, MemoryBudget memory) {
+  public boolean mayParkPostponed(OpenKey key, MemoryBudget memory) {
     return due.isPostponed(key)
         && !due.isDue(key)
         && key.waiting != null
@@ -161,7 +167,7 @@ final class LaneState {
   }
 
   /** Closes a key that {@link #mayPark}. Whatever opens it next has its ends evaluated again. */
-  void park(OpenKey key) {
+  public void park(OpenKey key) {
     if (key.awaitsLookup) {
       coverage.onParked(key.state.key);
     }
@@ -199,14 +205,14 @@ final class LaneState {
   }
 
   /** Opens a key, if it is still parked. */
-  void resume(String key) {
+  public void resume(String key) {
     if (store.peek(key).parked != null) {
       open(key);
     }
   }
 
   /** The same, unless it would only go on waiting for its lookup or a rule's watermark. */
-  void resumeIfDue(String key) {
+  public void resumeIfDue(String key) {
     KeyState.Parked was = store.peek(key).parked;
     LaneRule rule = was == null ? null : lane().member(was.rule());
     if (was != null
@@ -224,11 +230,11 @@ final class LaneState {
     return parked.values().stream().mapToInt(Integer::intValue).sum();
   }
 
-  ParkedCounts parkedCounts() {
+  public ParkedCounts parkedCounts() {
     return parkedCounts;
   }
 
-  boolean hasParkedKeys() {
+  public boolean hasParkedKeys() {
     return !parked.isEmpty();
   }
 
@@ -247,7 +253,7 @@ final class LaneState {
     return parked.isEmpty() ? OpenKey.NO_BEAT : parked.firstKey();
   }
 
-  void discard() {
+  public void discard() {
     store.discard();
   }
 
@@ -355,7 +361,7 @@ final class LaneState {
   }
 
   /** Has the key's windows with these ends evaluated. A replay from the beat would do the same. */
-  OpenKey reopen(String name, Span ends, long sinceBeat) {
+  public OpenKey reopen(String name, Span ends, long sinceBeat) {
     OpenKey key = open(name);
     key.sinceBeat = Math.min(key.sinceBeat, sinceBeat);
     reopen(key, ends);
@@ -366,7 +372,7 @@ final class LaneState {
    * Ends that begin at the horizon were opened from the beginning of time, and not by an event
    * there.
    */
-  long owedFromMs(KeyState key, Span pending) {
+  public long owedFromMs(KeyState key, Span pending) {
     return pending.firstMs() > context.horizonMs() ? pending.firstMs() : firstEventMs(key, pending);
   }
 
@@ -377,7 +383,7 @@ final class LaneState {
   }
 
   /** The member in force for the windows of a rule that end at this instant, if it is here. */
-  @Nullable LaneRule answeringFor(String rule, long endMs) {
+  public @Nullable LaneRule answeringFor(String rule, long endMs) {
     for (LaneRule member : lane().members()) {
       if (member.rule().name().equals(rule)
           && !member.isPreparing()
@@ -389,12 +395,12 @@ final class LaneState {
     return null;
   }
 
-  Span endsHolding(long timeMs) {
+  public Span endsHolding(long timeMs) {
     return new Span(timeMs, timeMs + lane().withinMs() - 1);
   }
 
   /** What is known of the key's windows with these ends. */
-  KeySnapshot snapshot(KeyState state, LaneRule rule, Span ends) {
+  public KeySnapshot snapshot(KeyState state, LaneRule rule, Span ends) {
     return snapshot(state, rule, ends, context);
   }
 
@@ -406,14 +412,14 @@ final class LaneState {
   }
 
   /** Whether some of the key's windows with these ends may be held for an unheard site. */
-  boolean mayWaitForASite(String key, LaneRule rule, Span ends) {
+  public boolean mayWaitForASite(String key, LaneRule rule, Span ends) {
     return !ends.isEmpty()
         && !context.unheard().isEmpty()
         && (rule.rule().waitsForAllSites() || isMarked(key, rule, ends.events(rule.withinMs())));
   }
 
   /** Whether an unheard site has sent an event of the key in this span that the rule reads. */
-  boolean isMarked(String key, LaneRule rule, Span span) {
+  public boolean isMarked(String key, LaneRule rule, Span span) {
     return !recovered.marksOf(context, rule, key, span, () -> peek(key)).isEmpty();
   }
 
@@ -469,7 +475,7 @@ final class LaneState {
     }
   }
 
-  int dueKeys() {
+  public int dueKeys() {
     return due.size();
   }
 
@@ -481,13 +487,13 @@ final class LaneState {
     return due.delayMs(context.nowMs());
   }
 
-  void wake(OpenKey key) {
+  public void wake(OpenKey key) {
     if (open.get(key.state.key) == key) {
       due.add(key, context);
     }
   }
 
-  DueKeys due() {
+  public DueKeys due() {
     return due;
   }
 

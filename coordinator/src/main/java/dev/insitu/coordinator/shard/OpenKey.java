@@ -1,15 +1,18 @@
 package dev.insitu.coordinator.shard;
 
-import dev.insitu.coordinator.alertlog.AlertProposer;
 import dev.insitu.coordinator.evaluation.Decision;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.liveness.Timeouts;
+import dev.insitu.coordinator.log.AlertProposer;
+import dev.insitu.coordinator.pull.LargeKeyTransfer;
+import dev.insitu.coordinator.pull.PullRound;
+import dev.insitu.coordinator.pull.RequestRound;
 import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.Span;
-import dev.insitu.protocol.LaneRule;
-import dev.insitu.protocol.Request;
-import dev.insitu.protocol.Time;
+import dev.insitu.protocol.catalog.LaneRule;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.message.Request;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -22,24 +25,24 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A key with windows that are not decided yet, and what is being done about them. */
-final class OpenKey {
+public final class OpenKey {
   /**
    * An alert on its way into the log. Until its ticket is done, it stands like one that is there.
    */
-  record Proposed(String rule, long endMs, AlertProposer.Ticket ticket) {}
+  public record Proposed(String rule, long endMs, AlertProposer.Ticket ticket) {}
 
   /** The evaluation of some ends under one member of the lane, which has overrun its budget. */
-  static final class Background {
-    final LaneRule member;
-    final Span ends;
-    final long sinceMs;
+  public static final class Background {
+    public final LaneRule member;
+    public final Span ends;
+    public final long sinceMs;
     final BackgroundWork work = new BackgroundWork();
 
     /** The ends that new statements have borne on since it began. */
-    @Nullable Span deferred;
+    public @Nullable Span deferred;
 
     /** The last gap that was proposed in place of its verdict. */
-    AlertProposer.@Nullable Ticket gapTicket;
+    public AlertProposer.@Nullable Ticket gapTicket;
 
     Background(LaneRule member, Span ends, long sinceMs) {
       this.member = member;
@@ -60,30 +63,30 @@ final class OpenKey {
     }
   }
 
-  static final long NO_BEAT = Long.MAX_VALUE;
+  public static final long NO_BEAT = Long.MAX_VALUE;
 
-  final KeyState state;
-  final KeyBacklog backlog;
-  final OpenRules rules = new OpenRules();
-  final List<Proposed> proposed = new ArrayList<>(0);
+  public final KeyState state;
+  public final LargeKeyTransfer backlog;
+  public final OpenRules rules = new OpenRules();
+  public final List<Proposed> proposed = new ArrayList<>(0);
 
   /** The sites whose lookup or snapshot of the key has come since it was opened. */
-  final List<SiteId> loaded = new ArrayList<>(0);
+  public final List<SiteId> loaded = new ArrayList<>(0);
 
   /** By the id of the lane's member, since several versions of a rule share its name. */
-  final Map<Integer, Background> background = new LinkedHashMap<>(0);
+  public final Map<Integer, Background> background = new LinkedHashMap<>(0);
 
-  /** The ids of the members under which it may have {@link ListedWindows}. */
-  final Set<Integer> listedRules = new LinkedHashSet<>(0);
+  /** The ids of the members under which it may have {@code ListedWindows}. */
+  public final Set<Integer> listedRules = new LinkedHashSet<>(0);
 
   /** The ends of the windows that new statements bear on. */
-  @Nullable Span fresh;
+  public @Nullable Span fresh;
 
   /** The ends that were left waiting for a fetch, a pull, the watermark or the log. */
-  @Nullable Span waiting;
+  public @Nullable Span waiting;
 
   /** The ends that were left waiting for unheard sites. */
-  @Nullable Span pending;
+  public @Nullable Span pending;
 
   /**
    * The ends at which a preparing rule would raise an alert, or wait for an unheard site or for its
@@ -103,12 +106,12 @@ final class OpenKey {
   long sinceBeat = NO_BEAT;
 
   /** False if only a replay or a rescan has opened it, so that no deadline depends on it. */
-  boolean urgent;
+  public boolean urgent;
 
   /** Whether it is open only for windows that are listed as pending already. */
-  boolean isOnlyListed;
+  public boolean isOnlyListed;
 
-  boolean awaitsLookup;
+  public boolean awaitsLookup;
 
   /** Whether its verdict was put off by parking, and has been in progress ever since. */
   boolean wasPutOff;
@@ -141,20 +144,20 @@ final class OpenKey {
   final Map<Integer, Long> awaitedBeats = new LinkedHashMap<>(0);
 
   /** The last round of pulls of each rule that has one, by its id. */
-  final Map<Integer, PullRound> pulls = new LinkedHashMap<>(0);
+  public final Map<Integer, PullRound> pulls = new LinkedHashMap<>(0);
 
   /** When each request for an exhibit that may still be answered was sent. */
-  final Map<Request.Exhibit, Long> exhibitsAskedMs = new HashMap<>(0);
+  public final Map<Request.Exhibit, Long> exhibitsAskedMs = new HashMap<>(0);
 
   /** By rule, from the first until the last instant at which its next alert has lacked exhibits. */
   final Map<Integer, Span> lackedExhibits = new HashMap<>(0);
 
   /** The fetch that is under way. */
-  @Nullable RequestRound fetch;
+  public @Nullable RequestRound fetch;
 
   OpenKey(KeyState state) {
     this.state = state;
-    this.backlog = new KeyBacklog(state);
+    this.backlog = new LargeKeyTransfer(state);
   }
 
   /** Hands over the ends that an evaluation is to decide, and forgets what they waited for. */
@@ -219,7 +222,7 @@ final class OpenKey {
   }
 
   /** The first end that is not decided, or {@link Time#MAX_TIME}. */
-  long openFromMs() {
+  public long openFromMs() {
     Span idle = Span.hull(pending, suspended);
     return Math.min(inProgressFromMs(), idle == null ? Time.MAX_TIME : idle.firstMs());
   }
@@ -248,7 +251,7 @@ final class OpenKey {
   }
 
   /** Whether any rule may have ends to decide, and not only those in {@link #rules}. */
-  boolean hasNews() {
+  public boolean hasNews() {
     return fresh != null || recheck != null || rules.ids().isEmpty();
   }
 
@@ -258,12 +261,12 @@ final class OpenKey {
   }
 
   /** Whether it has had ends in progress for longer than a verdict should take. */
-  boolean isOverdue(long nowMs) {
+  public boolean isOverdue(long nowMs) {
     return wasPutOff || Math.abs(nowMs - unblockedMs) > Timeouts.ALERT_DEADLINE_MS / 2;
   }
 
   /** Whether it waits for nothing but unheard sites, unless it is due. */
-  boolean isOnlyPending() {
+  public boolean isOnlyPending() {
     return suspended == null && inProgressFromMs() == Time.MAX_TIME;
   }
 
@@ -296,7 +299,7 @@ final class OpenKey {
   }
 
   /** Whether no rule that keeps up has anything open for it. */
-  boolean onlyWaitsForBacklogs(EvaluationContext context) {
+  public boolean onlyWaitsForBacklogs(EvaluationContext context) {
     return pending == null && !needsBeat && rules.areAllPostponed(context);
   }
 
@@ -304,7 +307,7 @@ final class OpenKey {
     return proposed.stream().anyMatch(alert -> alert.rule().equals(rule.rule().name()));
   }
 
-  boolean hasUrgentPull() {
+  public boolean hasUrgentPull() {
     return !pulls.isEmpty() && pulls.values().stream().anyMatch(pull -> pull.plan.urgent());
   }
 
@@ -376,7 +379,7 @@ final class OpenKey {
    * begins anew while an asked site's reports are behind, as no answer can pass them. A site that
    * stays behind is left out.
    */
-  void noteExhibits(LaneRule rule, Decision decision, EvaluationContext context) {
+  public void noteExhibits(LaneRule rule, Decision decision, EvaluationContext context) {
     long nowMs = context.nowMs();
     boolean behind =
         decision.exhibits().stream()

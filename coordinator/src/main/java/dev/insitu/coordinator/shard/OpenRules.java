@@ -4,8 +4,8 @@ import dev.insitu.coordinator.evaluation.Decision;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.state.Span;
-import dev.insitu.protocol.LaneRule;
-import dev.insitu.protocol.Time;
+import dev.insitu.protocol.catalog.LaneRule;
+import dev.insitu.protocol.clock.Time;
 import it.unimi.dsi.fastutil.ints.Int2LongArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
@@ -18,7 +18,7 @@ import java.util.List;
  * backlog stays out of the other rules' way, and shows as a lag, also once the sites have caught up
  * or the one that lagged is cut off.
  */
-final class OpenRules {
+public final class OpenRules {
   private static final long ON_TIME = Time.MAX_TIME;
 
   /** By the id of the rule, since when its verdict has been held up, or {@link #ON_TIME}. */
@@ -31,14 +31,14 @@ final class OpenRules {
    * Whether one of the key's pending windows has been listed with a probability that makes it a
    * hit. Its alert is due when the sites have caught up, so it does not wait among the backlog.
    */
-  boolean holdsHit;
+  public boolean holdsHit;
 
   OpenRules() {
     behindSinceMs.defaultReturnValue(ON_TIME);
   }
 
   /** Empty until the key has been weighed, as any rule may have ends open then. */
-  IntSet ids() {
+  public IntSet ids() {
     return behindSinceMs.keySet();
   }
 

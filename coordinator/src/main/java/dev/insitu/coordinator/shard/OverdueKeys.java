@@ -1,7 +1,7 @@
 package dev.insitu.coordinator.shard;
 
 import dev.insitu.coordinator.liveness.Timeouts;
-import dev.insitu.protocol.LaneRule;
+import dev.insitu.protocol.catalog.LaneRule;
 import java.util.Map;
 
 /**

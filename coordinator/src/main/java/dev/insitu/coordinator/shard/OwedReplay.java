@@ -1,7 +1,7 @@
 package dev.insitu.coordinator.shard;
 
 import dev.insitu.coordinator.liveness.Timeouts;
-import dev.insitu.protocol.Time;
+import dev.insitu.protocol.clock.Time;
 import java.util.Collection;
 
 /**

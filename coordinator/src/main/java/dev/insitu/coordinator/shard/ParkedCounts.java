@@ -8,7 +8,7 @@ import dev.insitu.coordinator.state.KeyStateStore;
  * Counts a lane's parked keys by what they wait for. A key is <em>overdue</em> if it waited for its
  * verdict, or if the unheard sites have changed in a way that may concern it.
  */
-final class ParkedCounts {
+public final class ParkedCounts {
   /** It grows whenever the unheard sites change. */
   private int epoch;
 
@@ -46,7 +46,7 @@ final class ParkedCounts {
     }
   }
 
-  boolean isOverdue(Parked key) {
+  public boolean isOverdue(Parked key) {
     return switch (key.awaited()) {
       case SITES -> key.epoch() != epoch;
       case REPLAY -> key.epoch() < lossEpoch;
@@ -59,12 +59,12 @@ final class ParkedCounts {
     return all - forSites;
   }
 
-  int overdue() {
+  public int overdue() {
     return inProgress() - forReplay;
   }
 
   /** The narrowest selection that has all the overdue keys. */
-  KeyStateStore.Selection overdueSelection() {
+  public KeyStateStore.Selection overdueSelection() {
     return overdue() == forVerdict
         ? KeyStateStore.Selection.AWAITS_VERDICT
         : KeyStateStore.Selection.PARKED;

@@ -1,6 +1,6 @@
 package dev.insitu.coordinator.shard;
 
-import dev.insitu.protocol.LaneRule;
+import dev.insitu.protocol.catalog.LaneRule;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

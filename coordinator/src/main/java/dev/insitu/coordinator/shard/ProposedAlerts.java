@@ -1,9 +1,9 @@
 package dev.insitu.coordinator.shard;
 
-import dev.insitu.coordinator.alertlog.AlertProposer;
 import dev.insitu.coordinator.evaluation.Decision;
 import dev.insitu.coordinator.liveness.Timeouts;
-import dev.insitu.protocol.Command;
+import dev.insitu.coordinator.log.AlertProposer;
+import dev.insitu.protocol.message.Command;
 import dev.insitu.rules.Rule;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;

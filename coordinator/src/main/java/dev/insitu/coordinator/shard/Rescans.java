@@ -3,9 +3,9 @@ package dev.insitu.coordinator.shard;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.state.KeyStateStore;
 import dev.insitu.coordinator.state.Span;
-import dev.insitu.protocol.Lane;
-import dev.insitu.protocol.LaneRule;
-import dev.insitu.protocol.Level;
+import dev.insitu.protocol.bounds.WeightLevel;
+import dev.insitu.protocol.catalog.Lane;
+import dev.insitu.protocol.catalog.LaneRule;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -68,7 +68,8 @@ final class Rescans {
       // Where being at a site is what counts, a few ordinary claims may be a hit.
       if (joining.stream()
           .anyMatch(
-              rule -> rule.partOfHit(Lane.STANDARD_CLAIM) > Level.weight(Lane.STANDARD_CLAIM))) {
+              rule ->
+                  rule.partOfHit(Lane.STANDARD_CLAIM) > WeightLevel.weight(Lane.STANDARD_CLAIM))) {
         return KeyStateStore.Selection.ALL;
       }
       // Events that were pushed before it joined count for it, but were never evaluated under it.

@@ -1,10 +1,11 @@
 package dev.insitu.coordinator.shard;
 
-import dev.insitu.coordinator.alertlog.UnloggedMarks;
-import dev.insitu.protocol.Command;
-import dev.insitu.protocol.KeyStatus;
-import dev.insitu.protocol.PendingWindow;
-import dev.insitu.protocol.Time;
+import dev.insitu.coordinator.marks.UnloggedMarks;
+import dev.insitu.coordinator.pending.PendingWindowScan;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.message.KeyStatus;
+import dev.insitu.protocol.message.PendingWindow;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

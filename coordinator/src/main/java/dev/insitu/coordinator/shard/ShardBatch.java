@@ -3,8 +3,8 @@ package dev.insitu.coordinator.shard;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.SitePosition;
 import dev.insitu.coordinator.state.SiteId;
-import dev.insitu.protocol.Shards;
-import dev.insitu.protocol.Statement;
+import dev.insitu.protocol.cluster.Shards;
+import dev.insitu.protocol.message.Statement;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 

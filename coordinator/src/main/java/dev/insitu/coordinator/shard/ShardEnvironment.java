@@ -1,11 +1,13 @@
 package dev.insitu.coordinator.shard;
 
-import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
-import dev.insitu.coordinator.alertlog.AlertProposer;
+import dev.insitu.coordinator.log.AlertLogStateMachine;
+import dev.insitu.coordinator.log.AlertProposer;
+import dev.insitu.coordinator.marks.Overlaps;
+import dev.insitu.coordinator.memory.MemoryBudget;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.SiteIds;
-import dev.insitu.protocol.Command;
-import dev.insitu.protocol.Time;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.message.Command;
 import dev.insitu.rules.Rule;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,7 +53,7 @@ public record ShardEnvironment(
   }
 
   /** The same for a revision that counts the events of these removed sites. */
-  AlertProposer.Ticket propose(Command.Alert alert, Rule rule, List<SiteId> counted) {
+  public AlertProposer.Ticket propose(Command.Alert alert, Rule rule, List<SiteId> counted) {
     List<String> unheard = new ArrayList<>(alert.unheard());
     unheard.addAll(removedSitesOf(rule, alert.endMs()));
     counted.forEach(site -> unheard.remove(site.name()));
@@ -59,7 +61,7 @@ public record ShardEnvironment(
   }
 
   /** The removed sites that may have had events in the rule's window with this end. */
-  List<String> removedSitesOf(Rule rule, long endMs) {
+  public List<String> removedSitesOf(Rule rule, long endMs) {
     return sites.removed().stream()
         .filter(rule::covers)
         .filter(site -> endMs - rule.withinMs() - Time.EARLIEST_MS < alertLog.removedMs(site))

@@ -1,8 +1,8 @@
 package dev.insitu.coordinator.shard;
 
 import dev.insitu.coordinator.state.SiteId;
-import dev.insitu.protocol.Command;
-import dev.insitu.protocol.Request;
+import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.message.Request;
 
 /** What a shard has for the thread that talks to other nodes. */
 public sealed interface ShardOutput {

@@ -1,13 +1,22 @@
 package dev.insitu.coordinator.shard;
 
 import dev.insitu.coordinator.evaluation.EvaluationContext;
+import dev.insitu.coordinator.marks.EarlierEventMarker;
+import dev.insitu.coordinator.marks.KnownEventScan;
+import dev.insitu.coordinator.marks.RecoveredEvents;
+import dev.insitu.coordinator.memory.HeapUse;
+import dev.insitu.coordinator.memory.KeySpiller;
+import dev.insitu.coordinator.pending.ListedKeyScan;
+import dev.insitu.coordinator.pending.ListedWindows;
+import dev.insitu.coordinator.query.QueryExecutor;
+import dev.insitu.coordinator.revision.Revisions;
 import dev.insitu.coordinator.state.KeyStateStore;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.Span;
-import dev.insitu.protocol.Command;
-import dev.insitu.protocol.Shards;
-import dev.insitu.protocol.Statement;
-import dev.insitu.protocol.Time;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.Shards;
+import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.message.Statement;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

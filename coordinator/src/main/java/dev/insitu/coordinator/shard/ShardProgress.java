@@ -2,9 +2,9 @@ package dev.insitu.coordinator.shard;
 
 import dev.insitu.coordinator.evaluation.SitePosition;
 import dev.insitu.coordinator.state.SiteId;
-import dev.insitu.protocol.Command.Checkpoint;
-import dev.insitu.protocol.Shards;
-import dev.insitu.protocol.Time;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.Shards;
+import dev.insitu.protocol.message.Command.Checkpoint;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;

@@ -1,6 +1,6 @@
 package dev.insitu.coordinator.shard;
 
-import dev.insitu.protocol.LaneRule;
+import dev.insitu.protocol.catalog.LaneRule;
 import java.util.Map;
 
 /** For how long a verdict has been waiting, and for what. Only monitoring reads it. */

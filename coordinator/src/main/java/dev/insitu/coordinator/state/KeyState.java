@@ -1,12 +1,12 @@
 package dev.insitu.coordinator.state;
 
-import dev.insitu.protocol.Lane;
-import dev.insitu.protocol.LaneRule;
-import dev.insitu.protocol.Level;
-import dev.insitu.protocol.Projection;
-import dev.insitu.protocol.Statement;
-import dev.insitu.protocol.Terms;
-import dev.insitu.protocol.Time;
+import dev.insitu.protocol.bounds.Terms;
+import dev.insitu.protocol.bounds.WeightLevel;
+import dev.insitu.protocol.catalog.Lane;
+import dev.insitu.protocol.catalog.LaneRule;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.message.Projection;
+import dev.insitu.protocol.message.Statement;
 import dev.insitu.rules.PagedList;
 import dev.insitu.rules.WorkBudget;
 import java.util.ArrayList;
@@ -408,7 +408,7 @@ public final class KeyState {
   public void noteSharedClaims(Lane lane, long fromMs) {
     double weight = lane.allowances();
     for (Party party : parties) {
-      weight += Level.weight(party.terms.shared().highest(fromMs, Time.MAX_TIME));
+      weight += WeightLevel.weight(party.terms.shared().highest(fromMs, Time.MAX_TIME));
     }
     notable |= weight >= WHOLE;
   }

@@ -1,12 +1,12 @@
 package dev.insitu.coordinator.state;
 
-import dev.insitu.protocol.Projection;
-import dev.insitu.protocol.Statement;
-import dev.insitu.protocol.Terms;
-import dev.insitu.protocol.Time;
-import dev.insitu.protocol.wire.ByteReader;
-import dev.insitu.protocol.wire.ByteWriter;
-import dev.insitu.protocol.wire.Plain;
+import dev.insitu.protocol.bounds.Terms;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.codec.ByteReader;
+import dev.insitu.protocol.codec.ByteWriter;
+import dev.insitu.protocol.codec.Plain;
+import dev.insitu.protocol.message.Projection;
+import dev.insitu.protocol.message.Statement;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Value;
 import java.util.Arrays;

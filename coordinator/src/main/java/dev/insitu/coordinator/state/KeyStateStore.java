@@ -1,8 +1,8 @@
 package dev.insitu.coordinator.state;
 
-import dev.insitu.protocol.Lane;
-import dev.insitu.protocol.Terms;
-import dev.insitu.protocol.Time;
+import dev.insitu.protocol.bounds.Terms;
+import dev.insitu.protocol.catalog.Lane;
+import dev.insitu.protocol.clock.Time;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.HashMap;

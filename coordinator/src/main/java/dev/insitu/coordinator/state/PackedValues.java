@@ -1,7 +1,7 @@
 package dev.insitu.coordinator.state;
 
-import dev.insitu.protocol.wire.ByteReader;
-import dev.insitu.protocol.wire.ByteWriter;
+import dev.insitu.protocol.codec.ByteReader;
+import dev.insitu.protocol.codec.ByteWriter;
 import dev.insitu.rules.Value;
 import java.util.AbstractList;
 import java.util.Arrays;

@@ -1,9 +1,9 @@
 package dev.insitu.coordinator.state;
 
-import dev.insitu.protocol.Lane;
-import dev.insitu.protocol.LaneRule;
-import dev.insitu.protocol.Projection;
-import dev.insitu.protocol.Statement;
+import dev.insitu.protocol.catalog.Lane;
+import dev.insitu.protocol.catalog.LaneRule;
+import dev.insitu.protocol.message.Projection;
+import dev.insitu.protocol.message.Statement;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.PagedList;
 import dev.insitu.rules.Value;

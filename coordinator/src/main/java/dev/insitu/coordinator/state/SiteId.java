@@ -1,6 +1,6 @@
 package dev.insitu.coordinator.state;
 
-import dev.insitu.protocol.Roster;
+import dev.insitu.protocol.cluster.Roster;
 import org.jspecify.annotations.Nullable;
 
 /** A site. Its seat in the {@link Roster} is the same on every node, and indexes arrays. */

@@ -1,6 +1,6 @@
 package dev.insitu.coordinator.state;
 
-import dev.insitu.protocol.Topology;
+import dev.insitu.protocol.cluster.Topology;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -1,6 +1,6 @@
 package dev.insitu.coordinator.state;
 
-import dev.insitu.protocol.Time;
+import dev.insitu.protocol.clock.Time;
 import org.jspecify.annotations.Nullable;
 
 /** The instants from one to another, both included. */

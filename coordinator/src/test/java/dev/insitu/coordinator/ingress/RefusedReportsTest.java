@@ -3,7 +3,7 @@ package dev.insitu.coordinator.ingress;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.coordinator.state.SiteIds;
-import dev.insitu.protocol.Topology;
+import dev.insitu.protocol.cluster.Topology;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -2,13 +2,13 @@ package dev.insitu.coordinator.ingress;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.insitu.coordinator.shard.MemoryBudget;
+import dev.insitu.coordinator.memory.MemoryBudget;
 import dev.insitu.coordinator.state.InMemoryKeyDisk;
 import dev.insitu.coordinator.state.PageStore;
 import dev.insitu.coordinator.state.SiteIds;
-import dev.insitu.protocol.Message;
-import dev.insitu.protocol.Shards;
-import dev.insitu.protocol.Topology;
+import dev.insitu.protocol.cluster.Shards;
+import dev.insitu.protocol.cluster.Topology;
+import dev.insitu.protocol.message.Message;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

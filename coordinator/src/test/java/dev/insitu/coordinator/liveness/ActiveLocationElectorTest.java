@@ -1,11 +1,11 @@
 package dev.insitu.coordinator.liveness;
 
 import static dev.insitu.coordinator.liveness.Members.speaker;
-import static dev.insitu.protocol.MemberStatus.NONE;
+import static dev.insitu.protocol.message.MemberStatus.NONE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.insitu.protocol.MemberStatus;
-import dev.insitu.protocol.Topology;
+import dev.insitu.protocol.cluster.Topology;
+import dev.insitu.protocol.message.MemberStatus;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;

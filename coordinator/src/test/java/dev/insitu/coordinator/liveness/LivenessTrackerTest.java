@@ -2,10 +2,10 @@ package dev.insitu.coordinator.liveness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.insitu.protocol.MemberStatus;
-import dev.insitu.protocol.Message;
-import dev.insitu.protocol.Network;
-import dev.insitu.protocol.Topology;
+import dev.insitu.protocol.cluster.Topology;
+import dev.insitu.protocol.message.MemberStatus;
+import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.message.Network;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,13 +1,13 @@
 package dev.insitu.coordinator.liveness;
 
 import static dev.insitu.coordinator.liveness.Members.member;
-import static dev.insitu.protocol.Shards.ALL;
-import static dev.insitu.protocol.Shards.NONE;
+import static dev.insitu.protocol.cluster.Shards.ALL;
+import static dev.insitu.protocol.cluster.Shards.NONE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.insitu.protocol.MemberStatus;
-import dev.insitu.protocol.Seat;
-import dev.insitu.protocol.Shards;
+import dev.insitu.protocol.cluster.Seat;
+import dev.insitu.protocol.cluster.Shards;
+import dev.insitu.protocol.message.MemberStatus;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

@@ -1,7 +1,7 @@
 package dev.insitu.coordinator.liveness;
 
-import dev.insitu.protocol.MemberStatus;
-import dev.insitu.protocol.Seat;
+import dev.insitu.protocol.cluster.Seat;
+import dev.insitu.protocol.message.MemberStatus;
 import java.util.List;
 
 /** Makes the statuses that the tests of this package need. */

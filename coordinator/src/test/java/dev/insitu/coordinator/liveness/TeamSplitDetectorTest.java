@@ -2,8 +2,8 @@ package dev.insitu.coordinator.liveness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.insitu.protocol.Message;
-import dev.insitu.protocol.Network;
+import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.message.Network;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -2,26 +2,27 @@ package dev.insitu.coordinator.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
-import dev.insitu.coordinator.alertlog.AlertProposer;
-import dev.insitu.coordinator.alertlog.InMemoryStore;
 import dev.insitu.coordinator.evaluation.Allowances;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.SitePosition;
+import dev.insitu.coordinator.log.AlertLogStateMachine;
+import dev.insitu.coordinator.log.AlertProposer;
+import dev.insitu.coordinator.log.InMemoryStore;
+import dev.insitu.coordinator.memory.MemoryBudget;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.SiteIds;
-import dev.insitu.protocol.Command;
-import dev.insitu.protocol.Lane;
-import dev.insitu.protocol.LaneRule;
-import dev.insitu.protocol.LaneSpec;
-import dev.insitu.protocol.Level;
-import dev.insitu.protocol.Plan;
-import dev.insitu.protocol.Request;
-import dev.insitu.protocol.Shards;
-import dev.insitu.protocol.Statement;
-import dev.insitu.protocol.Steps;
-import dev.insitu.protocol.Time;
-import dev.insitu.protocol.Topology;
+import dev.insitu.protocol.bounds.Steps;
+import dev.insitu.protocol.bounds.WeightLevel;
+import dev.insitu.protocol.catalog.Lane;
+import dev.insitu.protocol.catalog.LaneRule;
+import dev.insitu.protocol.catalog.LaneSpec;
+import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.Shards;
+import dev.insitu.protocol.cluster.Topology;
+import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.message.Request;
+import dev.insitu.protocol.message.Statement;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -86,7 +87,7 @@ class AlertBacklogTest implements Workers {
 
     Request.Pull pull = pulls.remove(0);
     Statement.OfKey answer =
-        new Statement.Limit(0, "+1", RULE.id(), pull.fromMs(), pull.untilMs(), Level.NONE);
+        new Statement.Limit(0, "+1", RULE.id(), pull.fromMs(), pull.untilMs(), WeightLevel.NONE);
     shard.deliver(batch(ShardBatch.Kind.ANSWERS, List.of(answer)), NOW_MS);
     takeTurns();
     assertThat(pulls).isEmpty();

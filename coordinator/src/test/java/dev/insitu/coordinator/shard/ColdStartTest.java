@@ -2,29 +2,30 @@ package dev.insitu.coordinator.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
-import dev.insitu.coordinator.alertlog.AlertProposer;
-import dev.insitu.coordinator.alertlog.InMemoryStore;
 import dev.insitu.coordinator.evaluation.Allowances;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.SitePosition;
+import dev.insitu.coordinator.log.AlertLogStateMachine;
+import dev.insitu.coordinator.log.AlertProposer;
+import dev.insitu.coordinator.log.InMemoryStore;
+import dev.insitu.coordinator.memory.MemoryBudget;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.SiteIds;
-import dev.insitu.protocol.Command;
-import dev.insitu.protocol.Lane;
-import dev.insitu.protocol.LaneRule;
-import dev.insitu.protocol.LaneSpec;
-import dev.insitu.protocol.Level;
-import dev.insitu.protocol.PendingWindow;
-import dev.insitu.protocol.Plan;
-import dev.insitu.protocol.Request;
-import dev.insitu.protocol.Shards;
-import dev.insitu.protocol.Slots;
-import dev.insitu.protocol.Statement;
-import dev.insitu.protocol.Steps;
-import dev.insitu.protocol.Time;
-import dev.insitu.protocol.Topology;
-import dev.insitu.protocol.wire.CommandCodec;
+import dev.insitu.protocol.bounds.Steps;
+import dev.insitu.protocol.bounds.WeightLevel;
+import dev.insitu.protocol.catalog.Lane;
+import dev.insitu.protocol.catalog.LaneRule;
+import dev.insitu.protocol.catalog.LaneSpec;
+import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.Shards;
+import dev.insitu.protocol.cluster.Slots;
+import dev.insitu.protocol.cluster.Topology;
+import dev.insitu.protocol.codec.CommandCodec;
+import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.message.PendingWindow;
+import dev.insitu.protocol.message.Request;
+import dev.insitu.protocol.message.Statement;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -229,12 +230,12 @@ class ColdStartTest implements Workers {
   @Test
   void theAnswerToAPullDoesNotWaitBehindABurstOfNewKeys() {
     allowances = allowances.with(LANE, RULE, SECOND, Steps.NONE);
-    List<Statement.OfKey> claims = claims(Level.WHOLE + 1);
+    List<Statement.OfKey> claims = claims(WeightLevel.WHOLE + 1);
     acquire(batch(true, claims.subList(0, 1)));
     takeTurns();
     pulledKeys.clear();
     List<Statement.OfKey> burst = new ArrayList<>(claims.subList(1, claims.size()));
-    burst.add(new Statement.Limit(0, "+0", RULE.id(), 0, 0, Level.WHOLE + 1));
+    burst.add(new Statement.Limit(0, "+0", RULE.id(), 0, 0, WeightLevel.WHOLE + 1));
     shard.deliver(batch(true, burst, false), NOW_MS);
     takeTurns();
     assertThat(pulledKeys.indexOf("+0")).isBetween(0, 1);
@@ -244,7 +245,7 @@ class ColdStartTest implements Workers {
   @Test
   void aBacklogShrinksByAFixedPartWithEachBeat() {
     allowances = allowances.with(LANE, RULE, SECOND, Steps.NONE);
-    List<Statement.OfKey> claims = claims(Level.WHOLE + 1);
+    List<Statement.OfKey> claims = claims(WeightLevel.WHOLE + 1);
     acquire(batch(true, claims));
     for (int beat = 0; beat < 20; beat++) {
       shard.deliver(batch(true, List.of()), NOW_MS);
@@ -294,7 +295,8 @@ class ColdStartTest implements Workers {
     allowances = allowances.with(LANE, RULE, SECOND, Steps.NONE);
     acquire(
         batch(
-            true, List.of(new Statement.Claim(0, "+1", Statement.ALL_RULES, 0, Level.WHOLE + 1))));
+            true,
+            List.of(new Statement.Claim(0, "+1", Statement.ALL_RULES, 0, WeightLevel.WHOLE + 1))));
     takeTurns();
     long laterMs = NOW_MS + 74_000;
     List<SitePosition> positions = List.of(position(true), position(true));

@@ -2,7 +2,7 @@ package dev.insitu.coordinator.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.insitu.protocol.Slots;
+import dev.insitu.protocol.cluster.Slots;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;

@@ -2,13 +2,13 @@ package dev.insitu.coordinator.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.insitu.protocol.Lane;
-import dev.insitu.protocol.LaneSpec;
-import dev.insitu.protocol.Level;
-import dev.insitu.protocol.Plan;
-import dev.insitu.protocol.Statement;
-import dev.insitu.protocol.Time;
-import dev.insitu.protocol.Topology;
+import dev.insitu.protocol.bounds.WeightLevel;
+import dev.insitu.protocol.catalog.Lane;
+import dev.insitu.protocol.catalog.LaneSpec;
+import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.Topology;
+import dev.insitu.protocol.message.Statement;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
 import java.util.ArrayList;
@@ -77,7 +77,7 @@ class KeyStateCodecTest {
   private Consumer<KeyState> change(String key) {
     SiteId site = SITES.all().get(random.nextInt(3));
     long timeMs = instant(random.nextInt(-3, 4));
-    int level = random.nextInt(1, Level.WHOLE);
+    int level = random.nextInt(1, WeightLevel.WHOLE);
     Statement.OfKey statement =
         switch (random.nextInt(6)) {
           case 0 ->

@@ -2,14 +2,14 @@ package dev.insitu.coordinator.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.insitu.protocol.Lane;
-import dev.insitu.protocol.LaneSpec;
-import dev.insitu.protocol.Level;
-import dev.insitu.protocol.Plan;
-import dev.insitu.protocol.Statement;
-import dev.insitu.protocol.Terms;
-import dev.insitu.protocol.Time;
-import dev.insitu.protocol.Topology;
+import dev.insitu.protocol.bounds.Terms;
+import dev.insitu.protocol.bounds.WeightLevel;
+import dev.insitu.protocol.catalog.Lane;
+import dev.insitu.protocol.catalog.LaneSpec;
+import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.Topology;
+import dev.insitu.protocol.message.Statement;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
 import java.lang.management.ManagementFactory;
@@ -47,7 +47,7 @@ class KeyStateStoreTest {
   @Test
   void termsComeBackAsTheyWentIn() {
     Statement.Claim recent = claim("", Time.floor(1_799_000_000_000L));
-    Statement.Limit limit = new Statement.Limit(0, "", 0, 0, 10, Level.NONE);
+    Statement.Limit limit = new Statement.Limit(0, "", 0, 0, 10, WeightLevel.NONE);
     for (int key = 0; key < 5_000; key++) {
       take("+38é" + key, 399, recent);
       take("+38é" + key, 3, claim("", Time.MIN_TIME));

@@ -2,11 +2,11 @@ package dev.insitu.coordinator.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.insitu.protocol.Lane;
-import dev.insitu.protocol.LaneSpec;
-import dev.insitu.protocol.Plan;
-import dev.insitu.protocol.Projection;
-import dev.insitu.protocol.Statement;
+import dev.insitu.protocol.catalog.Lane;
+import dev.insitu.protocol.catalog.LaneSpec;
+import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.protocol.message.Projection;
+import dev.insitu.protocol.message.Statement;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
 import dev.insitu.rules.WorkBudget;

@@ -14,7 +14,7 @@ import dev.insitu.lab.history.History;
 import dev.insitu.lab.history.Violation;
 import dev.insitu.lab.traffic.TrafficSpec;
 import dev.insitu.rules.Rule;
-import dev.insitu.site.SavedEvent;
+import dev.insitu.site.store.SavedEvent;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -9,9 +9,9 @@ import dev.insitu.lab.client.Sender;
 import dev.insitu.lab.cluster.LocalCluster;
 import dev.insitu.lab.traffic.Scenario;
 import dev.insitu.lab.traffic.TrafficSpec;
-import dev.insitu.protocol.Command;
-import dev.insitu.protocol.Time;
-import dev.insitu.site.CentralCost;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.message.Command;
+import dev.insitu.site.baseline.CentralCost;
 import java.io.IOException;
 import java.util.concurrent.atomic.LongAdder;
 

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.insitu.lab.client.Client;
 import dev.insitu.lab.client.Clock;
 import dev.insitu.lab.history.History;
-import dev.insitu.protocol.Time;
+import dev.insitu.protocol.clock.Time;
 import dev.insitu.rules.Rule;
 import java.io.IOException;
 import java.util.HashMap;

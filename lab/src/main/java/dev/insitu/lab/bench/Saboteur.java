@@ -1,6 +1,7 @@
 package dev.insitu.lab.bench;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.insitu.host.Folders;
 import dev.insitu.lab.bench.FaultPlan.Aim;
 import dev.insitu.lab.bench.FaultPlan.Harm;
 import dev.insitu.lab.client.Answers;
@@ -12,7 +13,6 @@ import dev.insitu.lab.cluster.LocalCluster;
 import dev.insitu.lab.cluster.LocalNode;
 import dev.insitu.lab.history.Fault;
 import dev.insitu.lab.history.History;
-import dev.insitu.node.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

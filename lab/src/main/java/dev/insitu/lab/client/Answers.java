@@ -2,14 +2,14 @@ package dev.insitu.lab.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.insitu.lab.traffic.Traffic;
-import dev.insitu.protocol.Command;
-import dev.insitu.protocol.KeyStatus;
+import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.message.KeyStatus;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
-import dev.insitu.site.SavedEvent;
+import dev.insitu.site.store.SavedEvent;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;

@@ -2,7 +2,7 @@ package dev.insitu.lab.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.insitu.lab.cluster.LocalNode;
-import dev.insitu.protocol.Command;
+import dev.insitu.protocol.message.Command;
 import java.io.IOException;
 
 /** Follows one coordinator's alert log by long polls, through its deaths, until interrupted. */

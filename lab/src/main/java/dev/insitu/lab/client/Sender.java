@@ -1,11 +1,11 @@
 package dev.insitu.lab.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.insitu.lab.traffic.Cells;
 import dev.insitu.lab.traffic.Traffic;
-import dev.insitu.protocol.Time;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.reference.trace.Cells;
 import dev.insitu.rules.Event;
-import dev.insitu.site.SavedEvent;
+import dev.insitu.site.store.SavedEvent;
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.charset.StandardCharsets;

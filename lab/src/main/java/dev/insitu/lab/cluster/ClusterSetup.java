@@ -1,11 +1,11 @@
 package dev.insitu.lab.cluster;
 
+import dev.insitu.host.config.Deployment;
+import dev.insitu.host.config.DeploymentFolder;
+import dev.insitu.host.config.Endpoints;
 import dev.insitu.lab.cluster.WideArea.Wiring;
-import dev.insitu.node.config.Deployment;
-import dev.insitu.node.config.DeploymentFolder;
-import dev.insitu.node.config.Endpoints;
-import dev.insitu.protocol.Topology;
-import dev.insitu.protocol.Topology.Group;
+import dev.insitu.protocol.cluster.Topology;
+import dev.insitu.protocol.cluster.Topology.Group;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,8 +1,8 @@
 package dev.insitu.lab.cluster;
 
-import dev.insitu.protocol.Plan;
-import dev.insitu.protocol.Topology;
-import dev.insitu.protocol.Topology.Group;
+import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.protocol.cluster.Topology;
+import dev.insitu.protocol.cluster.Topology.Group;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

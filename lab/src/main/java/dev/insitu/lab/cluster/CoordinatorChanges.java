@@ -2,8 +2,8 @@ package dev.insitu.lab.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.insitu.node.config.Deployment;
-import dev.insitu.node.config.Endpoints;
+import dev.insitu.host.config.Deployment;
+import dev.insitu.host.config.Endpoints;
 import java.io.IOException;
 import java.util.Objects;
 

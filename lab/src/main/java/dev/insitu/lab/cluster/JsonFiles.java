@@ -1,7 +1,7 @@
 package dev.insitu.lab.cluster;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
-import dev.insitu.node.config.Secrets;
+import dev.insitu.host.config.Secrets;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,6 +1,6 @@
 package dev.insitu.lab.cluster;
 
-import dev.insitu.node.config.DeploymentFolder;
+import dev.insitu.host.config.DeploymentFolder;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;

@@ -1,6 +1,6 @@
 package dev.insitu.lab.field;
 
-import dev.insitu.node.config.Address;
+import dev.insitu.host.config.Address;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.util.List;

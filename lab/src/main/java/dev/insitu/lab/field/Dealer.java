@@ -2,7 +2,7 @@ package dev.insitu.lab.field;
 
 import dev.insitu.lab.cluster.LocalNode;
 import dev.insitu.lab.traffic.Traffic;
-import dev.insitu.protocol.Command;
+import dev.insitu.protocol.message.Command;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Rule;
 import java.io.IOException;

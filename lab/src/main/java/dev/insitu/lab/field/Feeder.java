@@ -8,7 +8,7 @@ import dev.insitu.lab.client.Sender;
 import dev.insitu.lab.history.Violation;
 import dev.insitu.lab.history.Violation.Kind;
 import dev.insitu.lab.traffic.Traffic;
-import dev.insitu.site.SavedEvent;
+import dev.insitu.site.store.SavedEvent;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,10 +1,10 @@
 package dev.insitu.lab.field;
 
+import dev.insitu.host.config.Deployment;
+import dev.insitu.host.config.DeploymentFolder;
 import dev.insitu.lab.client.Client;
 import dev.insitu.lab.cluster.LocalNode;
-import dev.insitu.node.config.Deployment;
-import dev.insitu.node.config.DeploymentFolder;
-import dev.insitu.protocol.Topology.Group;
+import dev.insitu.protocol.cluster.Topology.Group;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Script;
 import java.io.IOException;

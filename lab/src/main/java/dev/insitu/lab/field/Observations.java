@@ -4,15 +4,15 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.insitu.lab.client.Answers;
 import dev.insitu.lab.history.History;
 import dev.insitu.lab.traffic.Traffic;
-import dev.insitu.protocol.Command;
-import dev.insitu.protocol.Topology;
-import dev.insitu.protocol.wire.ByteReader;
-import dev.insitu.protocol.wire.ByteWriter;
-import dev.insitu.protocol.wire.CommandCodec;
+import dev.insitu.protocol.cluster.Topology;
+import dev.insitu.protocol.codec.ByteReader;
+import dev.insitu.protocol.codec.ByteWriter;
+import dev.insitu.protocol.codec.CommandCodec;
+import dev.insitu.protocol.message.Command;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Value;
-import dev.insitu.site.SavedEvent;
+import dev.insitu.site.store.SavedEvent;
 import java.util.List;
 
 /** The encoding of what clients saw, on its way into the {@link History} of whoever checks it. */

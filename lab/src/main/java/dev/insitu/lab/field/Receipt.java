@@ -1,9 +1,9 @@
 package dev.insitu.lab.field;
 
 import dev.insitu.lab.client.Sender;
-import dev.insitu.protocol.wire.ByteReader;
-import dev.insitu.protocol.wire.ByteWriter;
-import dev.insitu.site.SavedEvent;
+import dev.insitu.protocol.codec.ByteReader;
+import dev.insitu.protocol.codec.ByteWriter;
+import dev.insitu.site.store.SavedEvent;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -8,7 +8,7 @@ import dev.insitu.lab.cluster.JsonFiles;
 import dev.insitu.lab.history.History;
 import dev.insitu.lab.history.Violation;
 import dev.insitu.lab.simulator.PlannedChange;
-import dev.insitu.protocol.Time;
+import dev.insitu.protocol.clock.Time;
 import dev.insitu.rules.Rule;
 import java.io.IOException;
 import java.util.ArrayDeque;

@@ -1,12 +1,12 @@
 package dev.insitu.lab.history;
 
-import dev.insitu.protocol.Command;
-import dev.insitu.protocol.KeyStatus;
-import dev.insitu.protocol.PendingWindow;
-import dev.insitu.protocol.Statement;
-import dev.insitu.protocol.Time;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.message.KeyStatus;
+import dev.insitu.protocol.message.PendingWindow;
+import dev.insitu.protocol.message.Statement;
 import dev.insitu.rules.Rule;
-import dev.insitu.site.SavedEvent;
+import dev.insitu.site.store.SavedEvent;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;

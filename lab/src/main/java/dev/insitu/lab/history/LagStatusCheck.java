@@ -3,7 +3,7 @@ package dev.insitu.lab.history;
 import dev.insitu.lab.history.Evidence.Seen;
 import dev.insitu.lab.history.History.KeyAnswer;
 import dev.insitu.lab.history.History.LagAnswer;
-import dev.insitu.protocol.KeyStatus;
+import dev.insitu.protocol.message.KeyStatus;
 import dev.insitu.rules.Event;
 import java.util.List;
 

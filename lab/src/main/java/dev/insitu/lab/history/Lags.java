@@ -1,8 +1,8 @@
 package dev.insitu.lab.history;
 
 import dev.insitu.lab.history.History.Term;
-import dev.insitu.protocol.Command;
-import dev.insitu.protocol.Time;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.message.Command;
 import java.util.List;
 import java.util.stream.Stream;
 

@@ -2,7 +2,7 @@ package dev.insitu.lab.history;
 
 import dev.insitu.lab.history.History.Saved;
 import dev.insitu.lab.history.History.Source;
-import dev.insitu.protocol.Time;
+import dev.insitu.protocol.clock.Time;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -2,7 +2,7 @@ package dev.insitu.lab.history;
 
 import dev.insitu.lab.history.History.KeyAnswer;
 import dev.insitu.lab.history.History.RuleAnswer;
-import dev.insitu.protocol.KeyStatus;
+import dev.insitu.protocol.message.KeyStatus;
 import java.util.List;
 
 /** Promise 5: while a site is cut off, its rules are pending and none of their keys is clear. */

@@ -1,9 +1,9 @@
 package dev.insitu.lab.simulator;
 
-import dev.insitu.coordinator.RuleStatus;
+import dev.insitu.coordinator.catalog.RuleStatus;
 import dev.insitu.lab.history.History;
-import dev.insitu.protocol.Command;
-import dev.insitu.protocol.wire.CommandCodec;
+import dev.insitu.protocol.codec.CommandCodec;
+import dev.insitu.protocol.message.Command;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;

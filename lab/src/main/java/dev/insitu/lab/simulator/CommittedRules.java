@@ -1,12 +1,12 @@
 package dev.insitu.lab.simulator;
 
-import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
-import dev.insitu.coordinator.alertlog.InMemoryStore;
+import dev.insitu.coordinator.log.AlertLogStateMachine;
+import dev.insitu.coordinator.log.InMemoryStore;
 import dev.insitu.lab.history.History;
-import dev.insitu.protocol.Command;
-import dev.insitu.protocol.Message;
-import dev.insitu.protocol.Time;
-import dev.insitu.protocol.wire.CommandCodec;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.codec.CommandCodec;
+import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.message.Message;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;

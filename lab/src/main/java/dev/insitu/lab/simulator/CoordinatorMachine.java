@@ -1,21 +1,21 @@
 package dev.insitu.lab.simulator;
 
 import dev.insitu.coordinator.Coordinator;
-import dev.insitu.coordinator.alertlog.AlertFilter;
-import dev.insitu.coordinator.alertlog.AlertLogStateMachine;
-import dev.insitu.coordinator.alertlog.AlertPage;
-import dev.insitu.coordinator.alertlog.AlertProposer;
-import dev.insitu.coordinator.alertlog.InMemoryStore;
-import dev.insitu.coordinator.alertlog.RecordLog;
+import dev.insitu.coordinator.alerts.AlertFilter;
+import dev.insitu.coordinator.alerts.AlertPage;
+import dev.insitu.coordinator.alerts.RecordLog;
 import dev.insitu.coordinator.liveness.LivenessTracker;
 import dev.insitu.coordinator.liveness.Timeouts;
-import dev.insitu.coordinator.shard.MemoryBudget;
+import dev.insitu.coordinator.log.AlertLogStateMachine;
+import dev.insitu.coordinator.log.AlertProposer;
+import dev.insitu.coordinator.log.InMemoryStore;
+import dev.insitu.coordinator.memory.MemoryBudget;
 import dev.insitu.coordinator.shard.Workers;
 import dev.insitu.coordinator.state.InMemoryKeyDisk;
-import dev.insitu.node.chassis.Chassis;
-import dev.insitu.protocol.Message;
-import dev.insitu.protocol.Topology;
+import dev.insitu.protocol.cluster.Topology;
+import dev.insitu.protocol.message.Message;
 import dev.insitu.rules.WorkBudget;
+import dev.insitu.server.runtime.NodeRuntime;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -23,18 +23,18 @@ import java.util.concurrent.CompletableFuture;
  * A simulated coordinator. Unless it has a {@link Processor}, its shards take their first turn at
  * once, and only further work takes time.
  */
-final class CoordinatorMachine extends Machine implements Workers {
+public final class CoordinatorMachine extends Machine implements Workers {
   private static final long POLL_MS = 20;
   private static final long TURN_MS = 4;
 
   /** How many times slower than usual its background work is. */
-  int backgroundSlowdown = 1;
+  public int backgroundSlowdown = 1;
 
   /** While this is set, nothing that it proposes reaches the log. */
-  boolean losesEntries;
+  public boolean losesEntries;
 
   /** Its shards take no turn before this instant of the simulation, while all else runs on. */
-  long workersStuckUntilMs = Long.MIN_VALUE;
+  public long workersStuckUntilMs = Long.MIN_VALUE;
 
   private Coordinator coordinator;
   private AlertProposer proposer;
@@ -47,16 +47,16 @@ final class CoordinatorMachine extends Machine implements Workers {
     this.coordinator = newCoordinator();
   }
 
-  Coordinator coordinator() {
+  public Coordinator coordinator() {
     return coordinator;
   }
 
   /** How many tries it has run in the background, in all its lives. */
-  long costlyTasks() {
+  public long costlyTasks() {
     return costlyTasks;
   }
 
-  boolean isReady() {
+  public boolean isReady() {
     return isRunning() && log.isCaughtUp(this) && coordinator.isReady();
   }
 
@@ -64,7 +64,7 @@ final class CoordinatorMachine extends Machine implements Workers {
   void boot() {
     proposer = newProposer();
     coordinator = newCoordinator();
-    coordinator.putOnTrial(world.pieceLimits);
+    coordinator.useTestLimits(world.pieceLimits);
     poll();
   }
 
@@ -153,7 +153,7 @@ final class CoordinatorMachine extends Machine implements Workers {
     }
     liveness.poll(log.isCaughtUp(this), countedMs(), nowMs());
     clock().followLead(liveness.view().assignment().lead(), countedMs());
-    after(processor == null ? POLL_MS : Chassis.POLL_MS, this::poll);
+    after(processor == null ? POLL_MS : NodeRuntime.POLL_MS, this::poll);
   }
 
   private void pollCore() {

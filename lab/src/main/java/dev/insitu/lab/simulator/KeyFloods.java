@@ -2,10 +2,10 @@ package dev.insitu.lab.simulator;
 
 import dev.insitu.lab.history.History;
 import dev.insitu.lab.traffic.RandomRules;
-import dev.insitu.protocol.Time;
+import dev.insitu.protocol.clock.Time;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Value;
-import dev.insitu.site.FloodLimits;
+import dev.insitu.site.lane.FloodLimits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;

@@ -1,11 +1,11 @@
 package dev.insitu.lab.simulator;
 
-import dev.insitu.coordinator.RuleStatus;
+import dev.insitu.coordinator.catalog.RuleStatus;
 import dev.insitu.lab.history.Fault;
 import dev.insitu.lab.history.History;
 import dev.insitu.lab.traffic.RandomRules;
-import dev.insitu.protocol.Command;
-import dev.insitu.protocol.Time;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.message.Command;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;

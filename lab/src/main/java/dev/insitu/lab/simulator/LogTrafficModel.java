@@ -1,11 +1,11 @@
 package dev.insitu.lab.simulator;
 
-import dev.insitu.node.replication.LogSettings;
-import dev.insitu.protocol.Command;
-import dev.insitu.protocol.wire.CommandCodec;
-import dev.insitu.protocol.wire.coding.RangeDecoder;
-import dev.insitu.protocol.wire.coding.RangeEncoder;
-import dev.insitu.protocol.wire.link.EntryModel;
+import dev.insitu.protocol.codec.CommandCodec;
+import dev.insitu.protocol.codec.coding.RangeDecoder;
+import dev.insitu.protocol.codec.coding.RangeEncoder;
+import dev.insitu.protocol.codec.link.EntryModel;
+import dev.insitu.protocol.message.Command;
+import dev.insitu.replication.LogSettings;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;

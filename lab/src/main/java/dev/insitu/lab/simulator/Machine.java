@@ -1,11 +1,11 @@
 package dev.insitu.lab.simulator;
 
-import dev.insitu.protocol.ClockMemory;
-import dev.insitu.protocol.ClusterClock;
-import dev.insitu.protocol.Message;
-import dev.insitu.protocol.Moment;
-import dev.insitu.protocol.Network;
-import dev.insitu.protocol.Topology;
+import dev.insitu.protocol.clock.ClockMemory;
+import dev.insitu.protocol.clock.ClusterClock;
+import dev.insitu.protocol.clock.Moment;
+import dev.insitu.protocol.cluster.Topology;
+import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.message.Network;
 import java.util.ArrayDeque;
 import java.util.IdentityHashMap;
 import java.util.Map;
@@ -13,19 +13,19 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A simulated process, which can be killed, started again and paused. It has clocks of its own. */
-abstract sealed class Machine implements Network permits SiteMachine, CoordinatorMachine {
-  final String name;
-  final String location;
+public abstract sealed class Machine implements Network permits SiteMachine, CoordinatorMachine {
+  public final String name;
+  public final String location;
 
   final Partition partition;
 
   final Map<Machine, SimulatedNetwork.Connection> connections = new IdentityHashMap<>();
   final World world;
-  final ModelLog log;
+  public final ModelLog log;
   private final ArrayDeque<Runnable> deferred = new ArrayDeque<>();
 
   /** The cluster as this machine's deployment file has it. */
-  Topology topology;
+  public Topology topology;
 
   private @Nullable Processor processor;
   private ClusterClock clock;
@@ -68,15 +68,15 @@ abstract sealed class Machine implements Network permits SiteMachine, Coordinato
     return processor;
   }
 
-  boolean isUp() {
+  public boolean isUp() {
     return up;
   }
 
-  boolean isRunning() {
+  public boolean isRunning() {
     return up && !paused;
   }
 
-  ClusterClock clock() {
+  public ClusterClock clock() {
     return clock;
   }
 
@@ -85,11 +85,11 @@ abstract sealed class Machine implements Network permits SiteMachine, Coordinato
   }
 
   /** What the monotonic clock of this machine shows. It leaves out the time spent frozen. */
-  long countedMs() {
+  public long countedMs() {
     return monotonicMs() - frozenMs;
   }
 
-  long nowMs() {
+  public long nowMs() {
     return exactOr(clock.now(countedMs()));
   }
 
@@ -105,24 +105,24 @@ abstract sealed class Machine implements Network permits SiteMachine, Coordinato
   }
 
   /** Gives the machine a file that lists other coordinators. */
-  final void relist(Topology later) {
+  public final void relist(Topology later) {
     topology = later;
     clock.reconfigure(later);
     reconfigure();
   }
 
   /** Sets the wall clock off by so much. */
-  void skew(long skewMs) {
+  public void skew(long skewMs) {
     wallSkewMs = skewMs;
   }
 
   /** Makes the next start one on a machine that has been off, and kept only its wall clock. */
-  void reboot() {
+  public void reboot() {
     boots++;
     bootedMs = countedMs();
   }
 
-  void start() {
+  public void start() {
     up = true;
     life++;
     clock = newClock();
@@ -132,7 +132,7 @@ abstract sealed class Machine implements Network permits SiteMachine, Coordinato
     log.join(this);
   }
 
-  void kill() {
+  public void kill() {
     up = false;
     paused = false;
     life++;
@@ -141,17 +141,17 @@ abstract sealed class Machine implements Network permits SiteMachine, Coordinato
     log.leave(this);
   }
 
-  void pause() {
+  public void pause() {
     paused = true;
   }
 
   /** Ends a pause in which the monotonic clock too stood still for so long. */
-  void thaw(long spanMs) {
+  public void thaw(long spanMs) {
     frozenMs += spanMs;
     resume();
   }
 
-  void resume() {
+  public void resume() {
     paused = false;
     while (!paused && !deferred.isEmpty()) {
       deferred.remove().run();
@@ -167,7 +167,7 @@ abstract sealed class Machine implements Network permits SiteMachine, Coordinato
     }
   }
 
-  void after(long delayMs, Runnable task) {
+  public void after(long delayMs, Runnable task) {
     int scheduledIn = life;
     partition.timeline.after(
         delayMs,
@@ -178,7 +178,7 @@ abstract sealed class Machine implements Network permits SiteMachine, Coordinato
         });
   }
 
-  void receive(String from, Message message) {
+  public void receive(String from, Message message) {
     if (!clock.receive(from, message, countedMs())) {
       clock.poll(countedMs());
       handle(from, message);

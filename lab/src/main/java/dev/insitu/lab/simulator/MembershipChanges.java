@@ -1,6 +1,6 @@
 package dev.insitu.lab.simulator;
 
-import dev.insitu.protocol.Topology;
+import dev.insitu.protocol.cluster.Topology;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -11,7 +11,7 @@ import java.util.function.Predicate;
  * Adds coordinators to a simulated cluster, and drains and removes them, as an operator would. Each
  * new deployment file reaches the machines at different times.
  */
-final class MembershipChanges {
+public final class MembershipChanges {
   /** Copying a file to all machines takes up to so long. */
   static final long SPREAD_MS = 3_000;
 
@@ -21,7 +21,7 @@ final class MembershipChanges {
   private Topology topology;
   private int added;
 
-  MembershipChanges(World world, SplittableRandom random, Consumer<String> diary) {
+  public MembershipChanges(World world, SplittableRandom random, Consumer<String> diary) {
     this.world = world;
     this.random = random;
     this.diary = diary;
@@ -51,7 +51,7 @@ final class MembershipChanges {
   }
 
   /** Starts the new coordinator once the file has reached those machines that it ever will. */
-  CoordinatorMachine add(String team, Predicate<Machine> reached) {
+  public CoordinatorMachine add(String team, Predicate<Machine> reached) {
     String name = "added " + added++;
     diary.accept("add %s to %s".formatted(name, team));
     spread(topology.adding(name, team), reached);
@@ -60,7 +60,7 @@ final class MembershipChanges {
     return machine;
   }
 
-  void remove(String name, Runnable then) {
+  public void remove(String name, Runnable then) {
     diary.accept("drain " + name);
     spread(topology.draining(name), any -> true);
     world.timeline.after(

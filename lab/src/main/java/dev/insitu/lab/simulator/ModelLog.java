@@ -1,6 +1,6 @@
 package dev.insitu.lab.simulator;
 
-import dev.insitu.protocol.Time;
+import dev.insitu.protocol.clock.Time;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * unknown, members that may not vote before they have caught up, and replay from a trimmed log.
  * Mirrors have no vote, and know only what their voter has applied.
  */
-final class ModelLog {
+public final class ModelLog {
 
   private static final long LEAST_ELECTION_MS = 250;
   private static final long MOST_ELECTION_MS = 500;
@@ -78,28 +78,28 @@ final class ModelLog {
   }
 
   /** How many entries a log that is never trimmed has. */
-  int length() {
+  public int length() {
     return entries.size();
   }
 
   /** The committed entries of a log that is never trimmed. */
-  List<byte[]> entries() {
+  public List<byte[]> entries() {
     return List.copyOf(entries);
   }
 
   /** Puts back a copy from when the log had this length. All its members must be down. */
-  void restore(int length) {
+  public void restore(int length) {
     entries.subList(length, entries.size()).clear();
     term++;
   }
 
   /** As {@link #restore}, by an operator's command. An empty entry tells a site's members so. */
-  void forceRestore(int length) {
+  public void forceRestore(int length) {
     restore(length);
     entries.add(new byte[0]);
   }
 
-  @Nullable Machine leader() {
+  public @Nullable Machine leader() {
     return leader;
   }
 
@@ -131,12 +131,12 @@ final class ModelLog {
   }
 
   /** Deposes the leader, and lets no election succeed until this is undone. */
-  void preventElections(boolean prevented) {
+  public void preventElections(boolean prevented) {
     electing = !prevented;
     leader = prevented ? null : leader;
   }
 
-  void handOver(Machine from, Machine successor) {
+  public void handOver(Machine from, Machine successor) {
     partition.timeline.after(
         quorumRoundTripMs(from),
         () -> {
@@ -153,7 +153,7 @@ final class ModelLog {
         : CompletableFuture.failedFuture(new IllegalStateException("not the leader"));
   }
 
-  CompletableFuture<byte[]> append(Machine from, byte[] entry) {
+  public CompletableFuture<byte[]> append(Machine from, byte[] entry) {
     CompletableFuture<byte[]> outcome = new CompletableFuture<>();
     Mirror mirror = mirrors.get(from);
     Machine voter = mirror == null ? from : voterOf(from);

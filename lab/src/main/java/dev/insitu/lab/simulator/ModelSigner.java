@@ -1,7 +1,7 @@
 package dev.insitu.lab.simulator;
 
-import dev.insitu.coordinator.ingress.CatalogSigner;
-import dev.insitu.protocol.Message;
+import dev.insitu.coordinator.catalog.CatalogSigner;
+import dev.insitu.protocol.message.Message;
 import java.util.HashSet;
 import java.util.Set;
 

@@ -2,7 +2,7 @@ package dev.insitu.lab.simulator;
 
 import dev.insitu.lab.history.Fault;
 import dev.insitu.lab.history.History;
-import dev.insitu.protocol.Topology;
+import dev.insitu.protocol.cluster.Topology;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;

@@ -1,25 +1,25 @@
 package dev.insitu.lab.simulator;
 
-import dev.insitu.coordinator.RuleStatus;
+import dev.insitu.coordinator.catalog.RuleStatus;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.shard.PieceLimits;
 import dev.insitu.lab.history.Checker;
 import dev.insitu.lab.history.History;
-import dev.insitu.protocol.Command;
-import dev.insitu.protocol.PendingWindow;
-import dev.insitu.protocol.Plan;
-import dev.insitu.protocol.Time;
-import dev.insitu.protocol.Topology;
-import dev.insitu.protocol.wire.CommandCodec;
+import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.Topology;
+import dev.insitu.protocol.codec.CommandCodec;
+import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.message.PendingWindow;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Script;
-import dev.insitu.site.Batch;
-import dev.insitu.site.BatchCodec;
-import dev.insitu.site.Receipt;
-import dev.insitu.site.SavedEvent;
 import dev.insitu.site.Site;
 import dev.insitu.site.WorkLimits;
+import dev.insitu.site.log.Batch;
+import dev.insitu.site.log.BatchCodec;
+import dev.insitu.site.log.Receipt;
+import dev.insitu.site.store.SavedEvent;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -163,7 +163,7 @@ public final class Ordeal {
   }
 
   /** The same seed without its tiny limits. */
-  Ordeal withUsualLimits() {
+  public Ordeal withUsualLimits() {
     world.workLimits = WorkLimits.USUAL;
     world.pieceLimits = PieceLimits.USUAL;
     return this;

@@ -1,6 +1,6 @@
 package dev.insitu.lab.simulator;
 
-import dev.insitu.protocol.Shards;
+import dev.insitu.protocol.cluster.Shards;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 

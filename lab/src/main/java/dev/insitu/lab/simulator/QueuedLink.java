@@ -1,9 +1,9 @@
 package dev.insitu.lab.simulator;
 
-import dev.insitu.node.link.LinkTimeouts;
-import dev.insitu.node.link.Outbox;
-import dev.insitu.node.link.TrafficClass;
-import dev.insitu.protocol.Message;
+import dev.insitu.protocol.message.Message;
+import dev.insitu.transport.LinkTimeouts;
+import dev.insitu.transport.Outbox;
+import dev.insitu.transport.TrafficClass;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,10 +1,10 @@
 package dev.insitu.lab.simulator;
 
-import dev.insitu.node.link.LinkCounters;
-import dev.insitu.node.link.TrafficClass;
-import dev.insitu.protocol.Message;
-import dev.insitu.protocol.Topology;
-import dev.insitu.protocol.wire.link.LinkContext;
+import dev.insitu.protocol.cluster.Topology;
+import dev.insitu.protocol.codec.link.LinkContext;
+import dev.insitu.protocol.message.Message;
+import dev.insitu.transport.LinkCounters;
+import dev.insitu.transport.TrafficClass;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -116,7 +116,7 @@ final class QueuedNetwork extends SimulatedNetwork {
   }
 
   @Override
-  int delayMs(Machine from, Machine to) {
+  public int delayMs(Machine from, Machine to) {
     if (from.location.equals(to.location)) {
       return 1;
     }

@@ -1,10 +1,10 @@
 package dev.insitu.lab.simulator;
 
 import dev.insitu.lab.history.History;
-import dev.insitu.protocol.Lane;
-import dev.insitu.protocol.Message;
-import dev.insitu.protocol.Projection;
-import dev.insitu.protocol.Statement;
+import dev.insitu.protocol.catalog.Lane;
+import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.message.Projection;
+import dev.insitu.protocol.message.Statement;
 import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Rule;
 import java.util.IdentityHashMap;

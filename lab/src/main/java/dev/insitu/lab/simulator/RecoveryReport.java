@@ -3,7 +3,7 @@ package dev.insitu.lab.simulator;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.lab.history.Checker;
 import dev.insitu.lab.history.Violation;
-import dev.insitu.protocol.Time;
+import dev.insitu.protocol.clock.Time;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;

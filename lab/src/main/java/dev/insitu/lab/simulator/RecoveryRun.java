@@ -1,6 +1,6 @@
 package dev.insitu.lab.simulator;
 
-import dev.insitu.coordinator.RuleStatus;
+import dev.insitu.coordinator.catalog.RuleStatus;
 import dev.insitu.coordinator.shard.ShardStats;
 import dev.insitu.lab.history.Checker;
 import dev.insitu.lab.history.Fault;
@@ -8,13 +8,13 @@ import dev.insitu.lab.history.History;
 import dev.insitu.lab.history.Violation;
 import dev.insitu.lab.traffic.Traffic;
 import dev.insitu.lab.traffic.TrafficSpec;
-import dev.insitu.node.link.LinkCounters;
-import dev.insitu.protocol.Command;
-import dev.insitu.protocol.Plan;
-import dev.insitu.protocol.Roster;
-import dev.insitu.protocol.Topology;
+import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.protocol.cluster.Roster;
+import dev.insitu.protocol.cluster.Topology;
+import dev.insitu.protocol.message.Command;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Script;
+import dev.insitu.transport.LinkCounters;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -146,7 +146,7 @@ public final class RecoveryRun {
     }
   }
 
-  World world() {
+  public World world() {
     return world;
   }
 

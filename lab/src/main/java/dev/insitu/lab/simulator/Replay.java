@@ -1,14 +1,14 @@
 package dev.insitu.lab.simulator;
 
-import dev.insitu.protocol.Command;
-import dev.insitu.protocol.Plan;
-import dev.insitu.protocol.Topology;
-import dev.insitu.protocol.wire.link.RuleNames;
+import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.protocol.cluster.Topology;
+import dev.insitu.protocol.codec.link.RuleNames;
+import dev.insitu.protocol.message.Command;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
-import dev.insitu.site.Batch;
-import dev.insitu.site.BatchCodec;
+import dev.insitu.site.log.Batch;
+import dev.insitu.site.log.BatchCodec;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;

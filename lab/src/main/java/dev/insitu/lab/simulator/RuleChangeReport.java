@@ -1,7 +1,7 @@
 package dev.insitu.lab.simulator;
 
 import dev.insitu.lab.history.History;
-import dev.insitu.protocol.Time;
+import dev.insitu.protocol.clock.Time;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;

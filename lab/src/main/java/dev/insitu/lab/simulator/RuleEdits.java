@@ -1,10 +1,10 @@
 package dev.insitu.lab.simulator;
 
-import dev.insitu.coordinator.alertlog.NamedRule;
+import dev.insitu.coordinator.catalog.NamedRule;
 import dev.insitu.lab.traffic.RandomRules;
-import dev.insitu.protocol.Command;
-import dev.insitu.protocol.Time;
-import dev.insitu.protocol.wire.CommandCodec;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.codec.CommandCodec;
+import dev.insitu.protocol.message.Command;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Value;
 import java.util.ArrayList;

@@ -1,10 +1,10 @@
 package dev.insitu.lab.simulator;
 
-import dev.insitu.protocol.Message;
-import dev.insitu.protocol.wire.link.LinkContext;
-import dev.insitu.protocol.wire.link.LinkDecoder;
-import dev.insitu.protocol.wire.link.LinkEncoder;
-import dev.insitu.protocol.wire.link.RecordObserver;
+import dev.insitu.protocol.codec.link.LinkContext;
+import dev.insitu.protocol.codec.link.LinkDecoder;
+import dev.insitu.protocol.codec.link.LinkEncoder;
+import dev.insitu.protocol.codec.link.RecordObserver;
+import dev.insitu.protocol.message.Message;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -16,7 +16,7 @@ import java.util.function.Predicate;
  * The simulated network. Messages really go through the link codec, over connections that keep
  * their order, take time by distance and size, and lose what is in flight when they break.
  */
-sealed class SimulatedNetwork permits QueuedNetwork {
+public sealed class SimulatedNetwork permits QueuedNetwork {
   static final int LEAST_ROUND_TRIP_MS = 20;
   private static final int MOST_ROUND_TRIP_MS = 150;
 
@@ -75,17 +75,17 @@ sealed class SimulatedNetwork permits QueuedNetwork {
     this.seed = seed;
   }
 
-  void tap(Tap tap) {
+  public void tap(Tap tap) {
     this.tap = tap;
   }
 
   /** Loses the messages that pass this test of their receiver and themselves, and no others. */
-  void lose(BiPredicate<String, Message> chosen) {
+  public void lose(BiPredicate<String, Message> chosen) {
     lost = chosen;
   }
 
   /** Loses the messages from one machine to another that pass this test. */
-  void loseBetween(String from, String to, Predicate<Message> chosen) {
+  public void loseBetween(String from, String to, Predicate<Message> chosen) {
     lostBetween.put(new Way(from, to), chosen);
   }
 
@@ -93,11 +93,11 @@ sealed class SimulatedNetwork permits QueuedNetwork {
    * Loses all that one location sends to another, or one machine to another, until healed as often
    * as cut.
    */
-  void cut(String from, String to) {
+  public void cut(String from, String to) {
     cuts.merge(new Way(from, to), 1, Integer::sum);
   }
 
-  void heal(String from, String to) {
+  public void heal(String from, String to) {
     cuts.compute(new Way(from, to), (way, count) -> count == 1 ? null : count - 1);
   }
 
@@ -108,7 +108,7 @@ sealed class SimulatedNetwork permits QueuedNetwork {
                 || !cuts.containsKey(new Way(from.location, to.location)));
   }
 
-  int delayMs(Machine from, Machine to) {
+  public int delayMs(Machine from, Machine to) {
     if (from.location.equals(to.location)) {
       return 1;
     }

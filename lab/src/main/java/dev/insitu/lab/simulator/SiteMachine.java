@@ -1,19 +1,19 @@
 package dev.insitu.lab.simulator;
 
-import dev.insitu.node.chassis.Chassis;
-import dev.insitu.protocol.Message;
+import dev.insitu.protocol.message.Message;
 import dev.insitu.rules.WorkBudget;
-import dev.insitu.site.BatchCodec;
-import dev.insitu.site.HeapPages;
-import dev.insitu.site.Receipt;
+import dev.insitu.server.runtime.NodeRuntime;
 import dev.insitu.site.Site;
+import dev.insitu.site.log.BatchCodec;
+import dev.insitu.site.log.Receipt;
+import dev.insitu.site.store.HeapPages;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalDouble;
 import java.util.concurrent.CompletableFuture;
 
 /** A simulated member of a site. */
-final class SiteMachine extends Machine {
+public final class SiteMachine extends Machine {
   private static final long RETRY_MS = 20;
 
   /** A leader counts the silence after a probe only while it is polled often. */
@@ -31,12 +31,12 @@ final class SiteMachine extends Machine {
     this.site = newSite();
   }
 
-  Site site() {
+  public Site site() {
     return site;
   }
 
   /** It holds through restarts. */
-  void setMostRulePace(double statementsPerSecond) {
+  public void setMostRulePace(double statementsPerSecond) {
     mostRulePace = OptionalDouble.of(statementsPerSecond);
     site.admission().setMostRulePace(statementsPerSecond);
   }
@@ -47,12 +47,12 @@ final class SiteMachine extends Machine {
     site.admission().setRoomForRules(room);
   }
 
-  boolean isReady() {
+  public boolean isReady() {
     return isRunning() && clock().isSet() && log.isCaughtUp(this) && site.isReady();
   }
 
   /** Saves an encoded batch. If this fails, the batch may have been saved all the same. */
-  CompletableFuture<Receipt> save(byte[] batch) {
+  public CompletableFuture<Receipt> save(byte[] batch) {
     return log.append(this, site.entryFor(List.of(batch), savingMs()))
         .thenCompose(
             result -> {
@@ -66,7 +66,7 @@ final class SiteMachine extends Machine {
             });
   }
 
-  void onLeadership(boolean leading) {
+  public void onLeadership(boolean leading) {
     site.onLeadership(leading);
     poll();
   }
@@ -76,7 +76,7 @@ final class SiteMachine extends Machine {
     site = newSite();
     mostRulePace.ifPresent(this::setMostRulePace);
     setRoomForRules(hasRoomForRules);
-    site.putOnTrial(world.workLimits, world.breaches);
+    site.useTestLimits(world.workLimits, world.breaches);
     retrying = false;
     Processor processor = processor();
     if (processor == null) {
@@ -88,7 +88,7 @@ final class SiteMachine extends Machine {
 
   private void pollOften(Processor processor) {
     processor.poll(this::poll);
-    after(Chassis.POLL_MS, () -> pollOften(processor));
+    after(NodeRuntime.POLL_MS, () -> pollOften(processor));
   }
 
   @Override
@@ -97,7 +97,7 @@ final class SiteMachine extends Machine {
   }
 
   @Override
-  void handle(String from, Message message) {
+  public void handle(String from, Message message) {
     if (message instanceof Message.ProbeAck && processor() == null && log.leader() == this) {
       probingUntilMs = monotonicMs() + PROBING_MS;
     }

@@ -2,10 +2,10 @@ package dev.insitu.lab.simulator;
 
 import dev.insitu.lab.traffic.Traffic;
 import dev.insitu.rules.Event;
-import dev.insitu.site.Batch;
-import dev.insitu.site.BatchCodec;
-import dev.insitu.site.Receipt;
 import dev.insitu.site.admission.AdmissionControl;
+import dev.insitu.site.log.Batch;
+import dev.insitu.site.log.BatchCodec;
+import dev.insitu.site.log.Receipt;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;

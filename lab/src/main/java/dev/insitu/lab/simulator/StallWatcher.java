@@ -1,7 +1,7 @@
 package dev.insitu.lab.simulator;
 
 import dev.insitu.lab.history.History;
-import dev.insitu.protocol.RuleWatermark;
+import dev.insitu.protocol.message.RuleWatermark;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;

@@ -1,14 +1,14 @@
 package dev.insitu.lab.simulator;
 
 import dev.insitu.lab.traffic.RandomRules;
-import dev.insitu.protocol.Command;
-import dev.insitu.protocol.wire.CommandCodec;
+import dev.insitu.protocol.codec.CommandCodec;
+import dev.insitu.protocol.message.Command;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
-import dev.insitu.site.Batch;
-import dev.insitu.site.SavedEvent;
+import dev.insitu.site.log.Batch;
+import dev.insitu.site.store.SavedEvent;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

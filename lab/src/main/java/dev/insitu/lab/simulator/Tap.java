@@ -1,6 +1,6 @@
 package dev.insitu.lab.simulator;
 
-import dev.insitu.protocol.Message;
+import dev.insitu.protocol.message.Message;
 
 /** Sees every message that leaves a location. */
 public interface Tap {

@@ -1,9 +1,9 @@
 package dev.insitu.lab.simulator;
 
 import dev.insitu.coordinator.liveness.LivenessTracker;
-import dev.insitu.node.link.Inbox;
-import dev.insitu.node.link.Outbox;
-import dev.insitu.protocol.Message;
+import dev.insitu.protocol.message.Message;
+import dev.insitu.transport.Inbox;
+import dev.insitu.transport.Outbox;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 

@@ -1,14 +1,14 @@
 package dev.insitu.lab.simulator;
 
-import dev.insitu.node.link.LinkTimeouts;
-import dev.insitu.node.link.Outbox;
-import dev.insitu.node.link.Sockets;
-import dev.insitu.protocol.Message;
-import dev.insitu.protocol.Shards;
-import dev.insitu.protocol.Statement;
-import dev.insitu.protocol.Time;
-import dev.insitu.protocol.wire.link.LinkDecoder;
-import dev.insitu.protocol.wire.link.LinkEncoder;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.Shards;
+import dev.insitu.protocol.codec.link.LinkDecoder;
+import dev.insitu.protocol.codec.link.LinkEncoder;
+import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.message.Statement;
+import dev.insitu.transport.LinkTimeouts;
+import dev.insitu.transport.Outbox;
+import dev.insitu.transport.Sockets;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;

@@ -3,7 +3,7 @@ package dev.insitu.lab.simulator;
 import java.util.PriorityQueue;
 
 /** Simulated time. Tasks run in the order of their times, and at one time in the order given. */
-final class Timeline {
+public final class Timeline {
   private record Task(long atMs, long order, Runnable action) implements Comparable<Task> {
     @Override
     public int compareTo(Task other) {
@@ -20,7 +20,7 @@ final class Timeline {
     this.nowMs = startMs;
   }
 
-  long nowMs() {
+  public long nowMs() {
     return nowMs;
   }
 
@@ -29,7 +29,7 @@ final class Timeline {
     return nextMs;
   }
 
-  void after(long delayMs, Runnable task) {
+  public void after(long delayMs, Runnable task) {
     at(nowMs + delayMs, task);
   }
 
@@ -39,7 +39,7 @@ final class Timeline {
     nextMs = Math.min(nextMs, dueMs);
   }
 
-  void every(long periodMs, Runnable task) {
+  public void every(long periodMs, Runnable task) {
     after(
         periodMs,
         () -> {
@@ -49,7 +49,7 @@ final class Timeline {
   }
 
   /** Runs all that is due before this instant. */
-  void runUntil(long untilMs) {
+  public void runUntil(long untilMs) {
     while (nextMs < untilMs) {
       Task task = tasks.remove();
       nowMs = task.atMs();

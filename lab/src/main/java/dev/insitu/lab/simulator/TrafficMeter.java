@@ -1,6 +1,6 @@
 package dev.insitu.lab.simulator;
 
-import dev.insitu.protocol.wire.link.RuleBytes;
+import dev.insitu.protocol.codec.link.RuleBytes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;

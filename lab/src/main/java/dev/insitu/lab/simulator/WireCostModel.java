@@ -1,12 +1,12 @@
 package dev.insitu.lab.simulator;
 
-import dev.insitu.node.link.DatagramLossDetector;
-import dev.insitu.node.link.Datagrams;
-import dev.insitu.node.link.Frames;
-import dev.insitu.node.link.ReorderBuffer;
-import dev.insitu.node.link.RetransmitSender;
-import dev.insitu.node.link.Signal;
-import dev.insitu.protocol.Message;
+import dev.insitu.protocol.message.Message;
+import dev.insitu.transport.DatagramLossDetector;
+import dev.insitu.transport.Datagrams;
+import dev.insitu.transport.Frames;
+import dev.insitu.transport.ReorderBuffer;
+import dev.insitu.transport.RetransmitSender;
+import dev.insitu.transport.Signal;
 
 /**
  * What the messages of one connection cost on the wire. It finds out by sending each from a real

@@ -2,7 +2,7 @@ package dev.insitu.lab.simulator;
 
 import dev.insitu.lab.traffic.RandomExtendedRules;
 import dev.insitu.lab.traffic.RandomRules;
-import dev.insitu.protocol.Time;
+import dev.insitu.protocol.clock.Time;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.PartitionKey;
 import dev.insitu.rules.Rule;

@@ -1,15 +1,15 @@
 package dev.insitu.lab.simulator;
 
-import dev.insitu.coordinator.shard.MemoryBudget;
+import dev.insitu.coordinator.memory.MemoryBudget;
 import dev.insitu.coordinator.shard.PieceLimits;
 import dev.insitu.coordinator.state.PageStore;
-import dev.insitu.protocol.Command;
-import dev.insitu.protocol.Message;
-import dev.insitu.protocol.Plan;
-import dev.insitu.protocol.Topology;
+import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.protocol.cluster.Topology;
+import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.message.Message;
 import dev.insitu.rules.Script;
-import dev.insitu.site.FloodLimits;
 import dev.insitu.site.WorkLimits;
+import dev.insitu.site.lane.FloodLimits;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -24,33 +24,33 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A simulated cluster: the real site and coordinator code on a simulated clock and network. */
-final class World {
+public final class World {
   /** The cluster starts this long before time 0, to be ready for the first event. */
   static final long WARM_UP_MS = 10_000;
 
   /** Reads the alert log of every coordinator, as it grows. */
-  interface Reader {
+  public interface Reader {
     void read(String coordinator, long offset, Command.Published record);
   }
 
   /** Sees every message that a coordinator takes in, but for those about who is alive. */
-  interface Listener {
+  public interface Listener {
     void received(CoordinatorMachine to, String from, Message message);
   }
 
-  final Topology topology;
-  final Script script;
+  public final Topology topology;
+  public final Script script;
   final Plan plan;
 
   /** The coordinators' partition. Unless the world is partitioned, it holds the sites too. */
   final Partition hub = new Partition();
 
-  final Timeline timeline = hub.timeline;
+  public final Timeline timeline = hub.timeline;
   final TrafficMeter meter = hub.meter;
-  final SimulatedNetwork fabric;
-  final Map<String, List<SiteMachine>> sites = new LinkedHashMap<>();
-  final List<CoordinatorMachine> coordinators = new ArrayList<>();
-  final ModelLog alertLog;
+  public final SimulatedNetwork fabric;
+  public final Map<String, List<SiteMachine>> sites = new LinkedHashMap<>();
+  public final List<CoordinatorMachine> coordinators = new ArrayList<>();
+  public final ModelLog alertLog;
   final ModelSigner signer = new ModelSigner();
 
   /** The sites whose members all follow the log. If none will fail, one is enough, and faster. */
@@ -60,28 +60,28 @@ final class World {
   final @Nullable Hardware hardware;
 
   /** The memory of each coordinator that starts from now on. */
-  long budgetBytes = Long.MAX_VALUE;
+  public long budgetBytes = Long.MAX_VALUE;
 
-  FloodLimits floodLimits = FloodLimits.USUAL;
+  public FloodLimits floodLimits = FloodLimits.USUAL;
 
-  WorkLimits workLimits = WorkLimits.USUAL;
+  public WorkLimits workLimits = WorkLimits.USUAL;
 
   /** A site takes so many times the counted time of its work for rules that lag. */
-  long catchUpSlowdown;
+  public long catchUpSlowdown;
 
-  PieceLimits pieceLimits = PieceLimits.USUAL;
+  public PieceLimits pieceLimits = PieceLimits.USUAL;
 
   /** The sites' quota goes by this if the coordinators' budget is smaller. */
-  long leastQuotaBytes = MemoryBudget.LEAST_QUOTA_BYTES;
+  public long leastQuotaBytes = MemoryBudget.LEAST_QUOTA_BYTES;
 
   /** If it is set before the start, the sites audit their invariant and tell it of each breach. */
-  @Nullable Consumer<String> breaches;
+  public @Nullable Consumer<String> breaches;
 
   /** How many events of one key a coordinator holds, or 0 to go by the budget. */
-  int eventsOfOneKey;
+  public int eventsOfOneKey;
 
   /** Where the coordinators put the events of keys that are too large for their budget. */
-  PageStore pageStore = PageStore.SIMULATED;
+  public PageStore pageStore = PageStore.SIMULATED;
 
   /**
    * If set, every machine's cluster time is exactly simulated time plus this. Otherwise each goes
@@ -94,11 +94,11 @@ final class World {
    */
   boolean wallClocksAreRight;
 
-  Reader reader = (coordinator, offset, record) -> {};
-  Listener listener = (to, from, message) -> {};
+  public Reader reader = (coordinator, offset, record) -> {};
+  public Listener listener = (to, from, message) -> {};
   private final Map<String, Machine> machines = new LinkedHashMap<>();
 
-  World(Topology topology, Script script, Plan plan, boolean replays, long seed) {
+  public World(Topology topology, Script script, Plan plan, boolean replays, long seed) {
     this(topology, script, plan, replays, false, seed);
   }
 
@@ -113,7 +113,7 @@ final class World {
     this(topology, script, plan, site -> replays, partitioned, null, seed);
   }
 
-  World(
+  public World(
       Topology topology,
       Script script,
       Plan plan,
@@ -160,7 +160,7 @@ final class World {
   }
 
   /** Sites of three members, and coordinators dealt out among three locations. */
-  static Topology topology(List<String> sites, int coordinators, int beatMs) {
+  public static Topology topology(List<String> sites, int coordinators, int beatMs) {
     List<Topology.Group> teams =
         IntStream.range(0, Math.min(3, coordinators))
             .mapToObj(
@@ -181,7 +181,7 @@ final class World {
   }
 
   /** Makes the machine of a coordinator that a later topology adds. It has yet to be started. */
-  CoordinatorMachine addCoordinator(String name, Topology later) {
+  public CoordinatorMachine addCoordinator(String name, Topology later) {
     CoordinatorMachine added =
         new CoordinatorMachine(name, later.teamOf(name).name(), this, later, alertLog);
     machines.put(name, added);
@@ -189,15 +189,15 @@ final class World {
     return added;
   }
 
-  Machine machine(String name) {
+  public Machine machine(String name) {
     return Objects.requireNonNull(machines.get(name), name);
   }
 
-  Collection<Machine> machines() {
+  public Collection<Machine> machines() {
     return machines.values();
   }
 
-  void start() {
+  public void start() {
     machines().forEach(Machine::start);
   }
 }

@@ -1,6 +1,6 @@
 package dev.insitu.lab.sweep;
 
-import dev.insitu.protocol.Plan;
+import dev.insitu.protocol.catalog.Plan;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.DoubleUnaryOperator;

@@ -3,7 +3,7 @@ package dev.insitu.lab.sweep;
 import dev.insitu.lab.traffic.CarrierRules;
 import dev.insitu.lab.traffic.Traffic;
 import dev.insitu.lab.traffic.TrafficSpec;
-import dev.insitu.protocol.Plan;
+import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Script;
 import java.util.ArrayList;

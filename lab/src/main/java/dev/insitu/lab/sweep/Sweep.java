@@ -1,14 +1,14 @@
 package dev.insitu.lab.sweep;
 
-import dev.insitu.lab.reference.RulebookMatcher;
 import dev.insitu.lab.simulator.Replay;
 import dev.insitu.lab.simulator.Usage;
 import dev.insitu.lab.traffic.CarrierRules;
 import dev.insitu.lab.traffic.Scenario;
 import dev.insitu.lab.traffic.Traffic;
 import dev.insitu.lab.traffic.TrafficSpec;
-import dev.insitu.protocol.Command;
-import dev.insitu.protocol.Plan;
+import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.protocol.message.Command;
+import dev.insitu.reference.RulebookMatcher;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Script;
 import java.util.ArrayList;

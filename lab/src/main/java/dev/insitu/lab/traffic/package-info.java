@@ -1,5 +1,5 @@
 /**
- * Events to play: a carrier's calls made from a seed ({@link Traffic}), a CSV file ({@link Trace}),
+ * Events to play: a carrier's calls made from a seed ({@link Traffic}), a CSV file ({@code Trace}),
  * and {@link RandomRules} with events to suit them.
  */
 package dev.insitu.lab.traffic;

@@ -2,16 +2,16 @@ package dev.insitu.lab.field;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.insitu.host.config.DeploymentFolder;
+import dev.insitu.host.config.HostList;
 import dev.insitu.lab.client.Crew;
 import dev.insitu.lab.cluster.JsonFiles;
 import dev.insitu.lab.cluster.LocalNode;
 import dev.insitu.lab.history.History;
-import dev.insitu.lab.reference.Reference;
 import dev.insitu.lab.traffic.Scenario;
-import dev.insitu.node.config.DeploymentFolder;
-import dev.insitu.node.config.HostList;
-import dev.insitu.protocol.Command;
-import dev.insitu.protocol.Plan;
+import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.protocol.message.Command;
+import dev.insitu.reference.Reference;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Rule;
 import java.io.Closeable;

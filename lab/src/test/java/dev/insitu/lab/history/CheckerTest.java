@@ -3,18 +3,18 @@ package dev.insitu.lab.history;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.lab.history.Violation.Kind;
-import dev.insitu.protocol.Command;
-import dev.insitu.protocol.Command.Alert;
-import dev.insitu.protocol.Command.Exhibit;
-import dev.insitu.protocol.KeyStatus;
-import dev.insitu.protocol.PendingWindow;
+import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.message.Command.Alert;
+import dev.insitu.protocol.message.Command.Exhibit;
+import dev.insitu.protocol.message.KeyStatus;
+import dev.insitu.protocol.message.PendingWindow;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.PartitionKey;
 import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Value;
-import dev.insitu.site.SavedEvent;
+import dev.insitu.site.store.SavedEvent;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -3,8 +3,9 @@ package dev.insitu.lab.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.lab.history.History;
-import dev.insitu.protocol.Command;
-import dev.insitu.protocol.wire.CommandCodec;
+import dev.insitu.lab.promises.Stage;
+import dev.insitu.protocol.codec.CommandCodec;
+import dev.insitu.protocol.message.Command;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

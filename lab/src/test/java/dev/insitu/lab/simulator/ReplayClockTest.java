@@ -2,10 +2,10 @@ package dev.insitu.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.insitu.protocol.Message;
-import dev.insitu.protocol.Plan;
-import dev.insitu.protocol.Statement;
-import dev.insitu.protocol.Topology;
+import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.protocol.cluster.Topology;
+import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.message.Statement;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;

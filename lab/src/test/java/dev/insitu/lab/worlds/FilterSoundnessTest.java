@@ -3,10 +3,10 @@ package dev.insitu.lab.worlds;
 import static dev.insitu.lab.worlds.Budgets.ample;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.insitu.protocol.LaneRule;
-import dev.insitu.protocol.LaneSpec;
-import dev.insitu.protocol.Level;
-import dev.insitu.protocol.Time;
+import dev.insitu.protocol.bounds.WeightLevel;
+import dev.insitu.protocol.catalog.LaneRule;
+import dev.insitu.protocol.catalog.LaneSpec;
+import dev.insitu.protocol.clock.Time;
 import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Filter;
@@ -100,10 +100,11 @@ class FilterSoundnessTest {
     for (int filter = 0; filter < rule.filters().size(); filter++) {
       double share = rule.share(filter);
       weightsBySite(rule.filters().get(filter), hidden)
-          .forEach((site, weight) -> levels.merge(site, Level.atLeast(weight * share), Math::max));
+          .forEach(
+              (site, weight) -> levels.merge(site, WeightLevel.atLeast(weight * share), Math::max));
     }
     Map<String, Double> unseen = new HashMap<>();
-    levels.forEach((site, level) -> unseen.put(site, Level.weight(level)));
+    levels.forEach((site, level) -> unseen.put(site, WeightLevel.weight(level)));
 
     assertThat(rule.mayHit(known, unseen, ample()))
         .as("%s on %s and %s", hit.text(), known, levels)

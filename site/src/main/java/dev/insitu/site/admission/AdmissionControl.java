@@ -1,9 +1,9 @@
 package dev.insitu.site.admission;
 
-import dev.insitu.protocol.LaneRule;
-import dev.insitu.protocol.Message;
-import dev.insitu.protocol.Time;
-import dev.insitu.protocol.Topology;
+import dev.insitu.protocol.catalog.LaneRule;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.Topology;
+import dev.insitu.protocol.message.Message;
 import dev.insitu.rules.KeyedHash;
 import dev.insitu.rules.WorkBudget;
 import java.util.ArrayList;

@@ -2,8 +2,8 @@ package dev.insitu.site.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.insitu.protocol.Message;
-import dev.insitu.protocol.Topology;
+import dev.insitu.protocol.cluster.Topology;
+import dev.insitu.protocol.message.Message;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,6 @@
 package dev.insitu.lab.cluster.shaper;
 
-import dev.insitu.node.link.Datagrams;
+import dev.insitu.transport.Datagrams;
 import java.util.concurrent.TimeUnit;
 
 /**

@@ -1,10 +1,10 @@
 package dev.insitu.lab.cluster.shaper;
 
+import dev.insitu.host.config.Address;
 import dev.insitu.lab.cluster.Traffic;
 import dev.insitu.lab.cluster.Traffic.Flow;
 import dev.insitu.lab.cluster.Traffic.Kind;
-import dev.insitu.node.config.Address;
-import dev.insitu.node.link.Sockets;
+import dev.insitu.transport.Sockets;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInboundHandlerAdapter;

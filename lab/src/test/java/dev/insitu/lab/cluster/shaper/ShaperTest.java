@@ -3,10 +3,10 @@ package dev.insitu.lab.cluster.shaper;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.insitu.host.config.Address;
 import dev.insitu.lab.cluster.Traffic;
 import dev.insitu.lab.cluster.Traffic.Flow;
 import dev.insitu.lab.cluster.Traffic.Kind;
-import dev.insitu.node.config.Address;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.ServerSocket;

@@ -1,0 +1,58 @@
+package dev.insitu.api.console;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** One of the console's files. They come from the class path, and hold no data of the cluster. */
+public record Asset(String name, String mediaType, byte[] content) {
+  public static final String PAGE = "index.html";
+
+  /** Nothing is loaded from elsewhere, and no text can become markup or script. */
+  public static final String POLICY =
+      "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self';"
+          + " connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none';"
+          + " require-trusted-types-for 'script'; trusted-types 'none'";
+
+  private static final String UPLOT = "/META-INF/resources/webjars/uplot/1.6.30/dist/";
+
+  public static List<Asset> all() {
+    Stream<Asset> own =
+        Stream.of(
+                PAGE,
+                "console.css",
+                "icon.svg",
+                "main.js",
+                "api.js",
+                "dom.js",
+                "alerts.js",
+                "evidence.js",
+                "rules.js",
+                "sites.js",
+                "traffic.js",
+                "openapi.yaml")
+            .map(name -> load("", name));
+    return Stream.concat(own, Stream.of(load(UPLOT, "uPlot.esm.js"), load(UPLOT, "uPlot.min.css")))
+        .toList();
+  }
+
+  private static Asset load(String folder, String name) {
+    try (InputStream content = Asset.class.getResourceAsStream(folder + name)) {
+      return new Asset(name, mediaType(name), content.readAllBytes());
+    } catch (IOException unreadable) {
+      throw new UncheckedIOException(unreadable);
+    }
+  }
+
+  private static String mediaType(String name) {
+    return switch (name.substring(name.lastIndexOf('.') + 1)) {
+      case "html" -> "text/html; charset=utf-8";
+      case "css" -> "text/css; charset=utf-8";
+      case "js" -> "text/javascript; charset=utf-8";
+      case "svg" -> "image/svg+xml";
+      default -> "application/yaml";
+    };
+  }
+}

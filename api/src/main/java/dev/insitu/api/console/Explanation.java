@@ -1,0 +1,150 @@
+package dev.insitu.api.console;
+
+import dev.insitu.protocol.bounds.WeightLevel;
+import dev.insitu.protocol.catalog.Lane;
+import dev.insitu.protocol.catalog.LaneRule;
+import dev.insitu.protocol.catalog.LaneSpec;
+import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.protocol.cluster.Roster;
+import dev.insitu.rules.Filter;
+import dev.insitu.rules.Rule;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * How a rule is watched, in words and numbers. The numbers are weights, of which a hit needs 1, and
+ * come from the same {@link Lane} that sites filter with.
+ *
+ * @param sites how many the allowances are shared among, with any room kept for more
+ * @param filters the derived ones; the first is in use until traffic shows a lighter one
+ * @param sharesWith the other rules of its lane
+ * @param columnsSent what a pushed event carries, besides its time
+ */
+public record Explanation(
+    String rule,
+    int sites,
+    List<String> filters,
+    List<String> sharesWith,
+    List<String> columnsSent,
+    double heaviestEvent,
+    double allowance,
+    double firstClaim,
+    List<Paragraph> words) {
+
+  public record Paragraph(String title, String text) {}
+
+  /** Explains one of the rules that share a lane, in a cluster with these sites. */
+  public static Explanation of(Rule rule, List<Rule> laneRules, Plan plan, Roster roster) {
+    Lane lane = new Lane(LaneSpec.of(0, plan, laneRules), List.of(rule.stream()));
+    LaneRule member = lane.members().get(laneRules.indexOf(rule));
+    double scale = member.share(0);
+    Explanation numbers =
+        new Explanation(
+            rule.name(),
+            rule.sites().isEmpty() ? roster.shares() : rule.sites().size(),
+            Filter.of(rule).stream().map(Filter::describe).toList(),
+            laneRules.stream().map(Rule::name).filter(name -> !name.equals(rule.name())).toList(),
+            columnsSent(member),
+            member.heaviest() / scale,
+            WeightLevel.weight(lane.allowance(member, roster, roster.seats().get(0))) / scale,
+            plan == Plan.ADAPTIVE ? WeightLevel.weight(Lane.STANDARD_CLAIM) / scale : 0,
+            List.of());
+    return numbers.inWords(rule, lane);
+  }
+
+  private static List<String> columnsSent(LaneRule member) {
+    Rule rule = member.rule();
+    return IntStream.range(0, rule.stream().columns().size())
+        .filter(column -> column == rule.keyColumn() || member.columns().columns().get(column))
+        .mapToObj(column -> rule.stream().columns().get(column).name())
+        .toList();
+  }
+
+  private Explanation inWords(Rule parsed, Lane lane) {
+    String key = parsed.key().describe(parsed.stream());
+    List<Paragraph> text = new ArrayList<>();
+    text.add(new Paragraph("Filter", filterInUse(key, parsed.withinMs())));
+    if (filters.size() > 1) {
+      text.add(new Paragraph("In reserve", otherFilters()));
+    }
+    text.add(new Paragraph("Lane", sharing()));
+    if (allowance > 0) {
+      text.add(new Paragraph("Allowance", allowanceOfEach(key, lane)));
+    }
+    if (lane.plan() == Plan.ADAPTIVE) {
+      text.add(new Paragraph("First claim", claims(key)));
+    }
+    text.add(new Paragraph("Plan", plan(lane.plan(), key)));
+    return new Explanation(
+        rule, sites, filters, sharesWith, columnsSent, heaviestEvent, allowance, firstClaim, text);
+  }
+
+  private String filterInUse(String key, long withinMs) {
+    return "%s. One %s's events can't be a hit while they weigh less than 1 in %s, over all sites."
+        .formatted(filters.get(0), key, span(withinMs));
+  }
+
+  private String otherFilters() {
+    return String.join(". ", filters.subList(1, filters.size()))
+        + ". Any one filter suffices. Sites weigh samples of their traffic under each, and the"
+        + " cluster changes to one that proves much lighter.";
+  }
+
+  private String sharing() {
+    String company =
+        sharesWith.isEmpty()
+            ? "The rule has a lane of its own."
+            : "The rule shares an index, first claims and pushed events with %s, and has ceilings of its own."
+                .formatted(String.join(", ", sharesWith));
+    return "%s One event weighs at most %s. A pushed event carries its time and %s."
+        .formatted(company, rounded(heaviestEvent), String.join(", ", columnsSent));
+  }
+
+  private String allowanceOfEach(String key, Lane lane) {
+    String meaning =
+        allowance >= heaviestEvent
+            ? "A site's part is room for at least %,d events."
+                .formatted((long) (allowance / heaviestEvent))
+            : "A site's part is %s%% of the heaviest event."
+                .formatted(rounded(100 * allowance / heaviestEvent));
+    return ("Each of up to %,d sites may hold %s for any %s without a word; together that is at"
+            + " most %s. %s")
+        .formatted(sites, rounded(allowance), key, rounded(lane.allowances()), meaning);
+  }
+
+  private String claims(String key) {
+    return ("A site that needs more for one %s claims %s, and waits for no answer. It takes %,d"
+            + " such claims side by side to reach 1.")
+        .formatted(key, rounded(firstClaim), (long) Math.ceil(1 / firstClaim));
+  }
+
+  private static String plan(Plan plan, String key) {
+    return switch (plan) {
+      case CENTRAL -> "Central: every relevant event is pushed to the coordinators.";
+      case EVEN ->
+          ("Even: a site that passes its allowance for one %s says so, and that %s's events are"
+                  + " pulled from all sites.")
+              .formatted(key, key);
+      case ADAPTIVE ->
+          ("Adaptive: events are pulled only when what is known of one %s, and what sites may still"
+                  + " hold of it, could be a hit. By measured cost, each site keeps its allowance and"
+                  + " answers every pull, or claims every key and hears only of those, or pushes"
+                  + " every event where filtering does not pay. The alerts are the same each way.")
+              .formatted(key);
+    };
+  }
+
+  private static String span(long ms) {
+    return ms % 60_000 == 0 ? ms / 60_000 + " min" : rounded(ms / 1000.0) + " s";
+  }
+
+  private static String rounded(double number) {
+    return BigDecimal.valueOf(number)
+        .round(new MathContext(3))
+        .stripTrailingZeros()
+        .toPlainString();
+  }
+}

@@ -1,0 +1,54 @@
+package dev.insitu.api.console;
+
+import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.message.Command.Exhibit;
+import dev.insitu.rules.Evaluator;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Rule;
+import dev.insitu.rules.WorkBudget;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * How a match's probability rose, worked out anew from its alert's evidence alone. The evidence may
+ * be only some of the window's events, so each step is a lower bound. Steps that the budget does
+ * not reach repeat the last probability, which is a lower bound too.
+ *
+ * @param complete whether the evidence accounts for all of the alert's probability
+ */
+public record ProbabilityTimeline(Rule rule, List<Step> steps, boolean complete) {
+  private static final double TOLERANCE = 1e-9;
+
+  /** The probability on the evidence up to this exhibit. */
+  public record Step(Exhibit exhibit, double probability) {}
+
+  public static ProbabilityTimeline of(Rule rule, Command.Alert alert) {
+    Evaluator evaluator = Evaluator.of(rule);
+    List<Exhibit> exhibits = new ArrayList<>(alert.evidence());
+    exhibits.sort(Comparator.comparingLong(exhibit -> exhibit.event().time()));
+    List<Event> seen = new ArrayList<>();
+    List<Step> steps = new ArrayList<>();
+    double probability = 0;
+    WorkBudget work = WorkBudget.of(WorkBudget.MOST_UNCANCELLABLE);
+    // A very large event may be shown without the columns that the rule reads.
+    int width = Math.max(evaluator.columns().length(), rule.key().columns().length());
+    for (Exhibit exhibit : exhibits) {
+      if (exhibit.event().values().size() >= width && evaluator.isRelevant(exhibit.event())) {
+        seen.add(exhibit.event());
+        probability = probabilityOr(probability, evaluator, seen, work);
+      }
+      steps.add(new Step(exhibit, probability));
+    }
+    return new ProbabilityTimeline(rule, steps, alert.probability() - probability <= TOLERANCE);
+  }
+
+  private static double probabilityOr(
+      double lowerBound, Evaluator evaluator, List<Event> events, WorkBudget work) {
+    try {
+      return evaluator.probability(events, work);
+    } catch (WorkBudget.Exceeded overrun) {
+      return lowerBound;
+    }
+  }
+}

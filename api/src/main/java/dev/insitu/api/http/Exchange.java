@@ -1,0 +1,181 @@
+package dev.insitu.api.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
+import java.io.ByteArrayOutputStream;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One request, from its first line to its reply. The body of a refused one is still read and
+ * dropped, because many clients can't hear an answer until they have sent everything.
+ */
+final class Exchange {
+  private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
+
+  /** A body that is dropped may come in only so many tiny chunks, which are costly to decode. */
+  private static final int MOST_TINY_PARTS = 256;
+
+  private static final int TINY_PART_BYTES = 64;
+
+  private final HttpRequest head;
+  private final String connection;
+  private final ServerState server;
+  private final ArrivalClock.Arrival arrival;
+  private final Client client;
+  private Router.@Nullable Match match;
+  private @Nullable Problem refusal;
+
+  /** Null unless the body is being kept. */
+  private @Nullable ByteArrayOutputStream body;
+
+  private BufferBudget.@Nullable Lease lease;
+  private int tinyPartsDropped;
+
+  Exchange(HttpRequest head, String address, String connection, ServerState server) {
+    this.connection = connection;
+    this.head = head;
+    this.server = server;
+    this.arrival = server.clock.read();
+    try {
+      match = server.router.route(head);
+    } catch (Problem problem) {
+      refusal = problem;
+    }
+    String token = match == null ? "" : match.token();
+    this.client = new Client(token, address, head.headers().get("Source", ""));
+    long announcedBytes = HttpUtil.getContentLength(head, 0L);
+    // A body that comes without a token is dropped, or strangers could use up the memory of all.
+    // So is that of a GET, which means nothing, and which a long poll would hold while it waits.
+    if (!token.isEmpty() && fits(announcedBytes) && !head.method().equals(HttpMethod.GET)) {
+      body = new ByteArrayOutputStream();
+      lease = server.uploads.open(client, announcedBytes, this::onEvicted);
+    }
+  }
+
+  Client client() {
+    return client;
+  }
+
+  boolean isRefused() {
+    return refusal != null;
+  }
+
+  /** Where it must wait for a turn. A long poll does not, as it would spend its turn on waiting. */
+  Optional<ReadScheduler> queue() {
+    if (match == null || match.token().isEmpty()) {
+      return Optional.of(server.anonymous);
+    }
+    return isRead() && !match.query().containsKey("wait")
+        ? Optional.of(server.reads)
+        : Optional.empty();
+  }
+
+  boolean wastesTime() {
+    return tinyPartsDropped > MOST_TINY_PARTS;
+  }
+
+  void add(ByteBuf part) {
+    int bytes = part.readableBytes();
+    if (body == null || lease == null) {
+      tinyPartsDropped += bytes < TINY_PART_BYTES ? 1 : 0;
+    } else if (bytes > 0 && fits(body.size() + bytes)) {
+      lease.onProgress(bytes);
+      if (lease.grow(bytes)) {
+        body.writeBytes(ByteBufUtil.getBytes(part));
+      }
+    }
+  }
+
+  /** Runs the route. The future never fails, and completes on the server's thread. */
+  CompletableFuture<Reply> answer(Executor thread) {
+    return run(thread)
+        .exceptionally(this::explain)
+        .whenCompleteAsync((reply, never) -> finish(reply), thread);
+  }
+
+  /** Gives up the body. */
+  void release() {
+    if (lease != null) {
+      lease.release();
+    }
+    body = null;
+  }
+
+  private CompletableFuture<Reply> run(Executor thread) {
+    if (match == null || refusal != null) {
+      return CompletableFuture.failedFuture(Objects.requireNonNull(refusal));
+    }
+    byte[] bytes = body == null ? new byte[0] : body.toByteArray();
+    body = null;
+    if (lease != null) {
+      lease.pin();
+    }
+    server.readsInProgress += isRead() ? 1 : 0;
+    Request request =
+        new Request(
+            match.arguments(),
+            match.query(),
+            head.headers(),
+            bytes,
+            arrival,
+            match.token(),
+            connection,
+            server.readsInProgress + server.reads.queued(),
+            thread);
+    return CompletableFuture.completedFuture(request).thenCompose(match.route().handler()::handle);
+  }
+
+  private void finish(Reply reply) {
+    release();
+    server.readsInProgress -= isRead() ? 1 : 0;
+    // The label is the route's pattern, which unlike the path holds no key.
+    server.metrics.count(
+        label(),
+        reply instanceof Reply.Whole whole ? whole.status() : 200,
+        server.clock.read().monotonicMs() - arrival.monotonicMs());
+  }
+
+  private boolean isRead() {
+    return match != null && refusal == null && match.route().access() == Route.Access.READ;
+  }
+
+  private String label() {
+    return match == null ? "none" : match.route().method() + " " + match.route().pattern();
+  }
+
+  private boolean fits(long bytes) {
+    int most = server.limits.bodyBytes();
+    if (bytes > most) {
+      refusal = Problem.tooLarge("the body is too large: send at most " + most + " bytes");
+      release();
+    }
+    return bytes <= most;
+  }
+
+  private void onEvicted() {
+    refusal =
+        Problem.overloaded(
+            "this node is short of memory for requests, and this one came too slowly or its"
+                + " sender has more than its share");
+    body = null;
+  }
+
+  private Reply explain(Throwable failure) {
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    if (cause instanceof Problem problem) {
+      return problem.reply();
+    }
+    LOG.error("A request to {} met a bug", label(), cause);
+    return new Problem(500, "this node met a bug; its log has the details").reply();
+  }
+}

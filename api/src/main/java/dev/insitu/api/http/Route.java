@@ -1,0 +1,74 @@
+package dev.insitu.api.http;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A method and a path, in whose pattern a part in braces stands for any one segment.
+ *
+ * @param query the names of the query parameters that it takes; any other is refused
+ */
+public record Route(
+    String method, String pattern, Access access, Handler handler, List<String> query) {
+  /** Who may call it: anyone, the bearer of any token, or of one with the right of that name. */
+  public enum Access {
+    ANYONE,
+    ANY_TOKEN,
+    INGEST,
+    READ,
+    ADMINISTER
+  }
+
+  /** Refuses a request by throwing a {@link Problem}, or by failing with one. */
+  public interface Handler {
+    CompletableFuture<Reply> handle(Request request);
+  }
+
+  public Route(String method, String pattern, Access access, Handler handler) {
+    this(method, pattern, access, handler, List.of());
+  }
+
+  public Route withQuery(String... names) {
+    return new Route(method, pattern, access, handler, List.of(names));
+  }
+
+  /**
+   * Refuses what could otherwise be ignored in silence, and so give an answer to another question.
+   */
+  void checkQuery(Map<String, List<String>> given) {
+    given.forEach(
+        (name, values) -> {
+          if (!query.contains(name)) {
+            throw Problem.badRequest(
+                "unknown query parameter '%s'; this call takes %s"
+                    .formatted(name, query.isEmpty() ? "none" : String.join(", ", query)));
+          } else if (values.size() > 1) {
+            throw Problem.badRequest("the query parameter " + name + " is given twice");
+          } else if (values.get(0).isEmpty()) {
+            throw Problem.badRequest("the query parameter " + name + " has no value");
+          }
+        });
+  }
+
+  /** The segments that stand where the pattern has braces, if the path is this route's. */
+  Optional<List<String>> match(List<String> segments) {
+    String[] expected = pattern.split("/", -1);
+    if (expected.length != segments.size()) {
+      return Optional.empty();
+    }
+    List<String> arguments = new ArrayList<>();
+    for (int i = 0; i < expected.length; i++) {
+      // An empty text is a key like any other, but no name is empty.
+      if (expected[i].equals("{key}")
+          || (expected[i].startsWith("{") && !segments.get(i).isEmpty())) {
+        arguments.add(segments.get(i));
+      } else if (!expected[i].equals(segments.get(i))) {
+        return Optional.empty();
+      }
+    }
+    return Optional.of(arguments);
+  }
+}

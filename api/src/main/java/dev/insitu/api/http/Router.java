@@ -1,0 +1,118 @@
+package dev.insitu.api.http;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.insitu.host.config.Right;
+import dev.insitu.host.config.Tokens;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/** Finds a request's route and checks its token, before any of its body is kept. */
+final class Router {
+  private static final String SCHEME = "Bearer ";
+
+  /** The token is empty if the route needs none. */
+  record Match(
+      Route route, List<String> arguments, Map<String, List<String>> query, String token) {}
+
+  private final List<Route> routes;
+  private final Tokens tokens;
+
+  Router(List<Route> routes, Tokens tokens) {
+    this.routes = routes;
+    this.tokens = tokens;
+  }
+
+  List<Route> routes() {
+    return routes;
+  }
+
+  /** The request's route, or else a {@link Problem}. */
+  Match route(HttpRequest head) {
+    List<String> segments;
+    Map<String, List<String>> query;
+    try {
+      QueryStringDecoder uri =
+          QueryStringDecoder.builder().semicolonIsNormalChar(true).build(escaped(head.uri()));
+      segments =
+          Arrays.stream(uri.rawPath().split("/", -1))
+              .map(QueryStringDecoder::decodeComponent)
+              .toList();
+      query = uri.parameters();
+    } catch (IllegalArgumentException malformed) {
+      throw Problem.badRequest("the address has a % that two hexadecimal digits don't follow");
+    }
+    List<String> otherMethods = new ArrayList<>();
+    for (Route route : routes) {
+      Optional<List<String>> arguments = route.match(segments);
+      if (arguments.isPresent() && route.method().equals(head.method().name())) {
+        if (route.access() == Route.Access.ANY_TOKEN) {
+          rightsOf(head);
+        } else if (route.access() != Route.Access.ANYONE) {
+          require(Right.valueOf(route.access().name()), head);
+        }
+        route.checkQuery(query);
+        String token = route.access() == Route.Access.ANYONE ? "" : tokenOf(head);
+        return new Match(route, arguments.get(), query, token);
+      }
+      arguments.ifPresent(unused -> otherMethods.add(route.method()));
+    }
+    rightsOf(head);
+    if (otherMethods.isEmpty()) {
+      throw Problem.notFound(
+          "this node has no such path; sites take events, and coordinators serve alerts and rules");
+    }
+    String allowed = String.join(", ", otherMethods);
+    throw new Problem(405, "this path takes " + allowed).withHeader("Allow", allowed);
+  }
+
+  /**
+   * Escapes what users type as it is, since a key that is misread would be called clear. A plus is
+   * never a space, as keys are often phone numbers, and bytes beyond ASCII are UTF-8.
+   */
+  private static String escaped(String uri) {
+    StringBuilder text = new StringBuilder();
+    for (char next : uri.toCharArray()) {
+      text.append(next == '+' || next > 0x7f ? "%" + Integer.toHexString(next) : next);
+    }
+    byte[] bytes =
+        QueryStringDecoder.decodeComponent(text.toString(), ISO_8859_1).getBytes(ISO_8859_1);
+    if (!ByteBufUtil.isText(Unpooled.wrappedBuffer(bytes), UTF_8)) {
+      throw Problem.badRequest("the address is not UTF-8");
+    }
+    return text.toString();
+  }
+
+  private void require(Right needed, HttpRequest head) {
+    if (!rightsOf(head).contains(needed)) {
+      throw new Problem(403, "this call needs a token that may " + needed.word())
+          .withHeader("WWW-Authenticate", "Bearer error=\"insufficient_scope\"");
+    }
+  }
+
+  private static String tokenOf(HttpRequest head) {
+    String header = head.headers().get("Authorization", "");
+    boolean bearer = header.regionMatches(true, 0, SCHEME, 0, SCHEME.length());
+    return bearer ? header.substring(SCHEME.length()).strip() : "";
+  }
+
+  /** Refuses a request whose token has none. */
+  private Set<Right> rightsOf(HttpRequest head) {
+    String token = tokenOf(head);
+    Set<Right> rights = token.isEmpty() ? Set.of() : tokens.rightsOf(token);
+    if (rights.isEmpty()) {
+      throw new Problem(401, "send one of the cluster's tokens as 'Authorization: Bearer TOKEN'")
+          .withHeader("WWW-Authenticate", "Bearer");
+    }
+    return rights;
+  }
+}

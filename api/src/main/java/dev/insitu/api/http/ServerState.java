@@ -1,0 +1,42 @@
+package dev.insitu.api.http;
+
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.LongSupplier;
+
+/** What all connections of a server share. Only the server's thread touches it. */
+final class ServerState {
+  final Router router;
+  final HttpLimits limits;
+  final HttpMetrics metrics;
+  final ArrivalClock clock;
+  final ConnectionTable connections;
+
+  /** These are apart, so that readers can never keep a batch out. */
+  final BufferBudget uploads;
+
+  final BufferBudget replies;
+
+  final ReadScheduler reads;
+
+  /** For requests without a valid token, which must not take turns from those with one. */
+  final ReadScheduler anonymous;
+
+  int readsInProgress;
+
+  ServerState(
+      Router router,
+      HttpLimits limits,
+      HttpMetrics metrics,
+      LongSupplier monotonicMs,
+      ScheduledExecutorService thread) {
+    this.reads = new ReadScheduler(thread);
+    this.anonymous = new ReadScheduler(thread);
+    this.router = router;
+    this.limits = limits;
+    this.metrics = metrics;
+    this.clock = new ArrivalClock(monotonicMs);
+    this.connections = new ConnectionTable(limits.connections(), metrics.evictionsOf("connection"));
+    this.uploads = new BufferBudget(limits, monotonicMs, metrics.evictionsOf("upload"));
+    this.replies = new BufferBudget(limits, monotonicMs, metrics.evictionsOf("reply"));
+  }
+}

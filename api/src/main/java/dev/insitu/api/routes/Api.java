@@ -1,0 +1,37 @@
+package dev.insitu.api.routes;
+
+import dev.insitu.api.http.HttpServer;
+import dev.insitu.api.http.Route;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Starts the HTTP server of each kind of node, with the routes that it has. */
+public final class Api {
+  private Api() {}
+
+  public static HttpServer forSite(HttpServer.Settings settings, SiteApi site) throws IOException {
+    return serve(settings, site, new EventRoutes(site).routes());
+  }
+
+  public static HttpServer forCoordinator(HttpServer.Settings settings, CoordinatorApi coordinator)
+      throws IOException {
+    List<Route> routes = new ArrayList<>(new AlertRoutes(coordinator).routes());
+    KeyQuestionPacer pacer = new KeyQuestionPacer(coordinator);
+    routes.addAll(new RuleRoutes(coordinator, pacer).routes());
+    routes.add(StreamRoutes.forChanging(coordinator));
+    routes.addAll(new PendingRoutes(coordinator, pacer).routes());
+    routes.addAll(new ConsoleRoutes(coordinator).routes());
+    routes.add(HealthRoutes.allNodes(coordinator));
+    routes.add(CostRoutes.of(coordinator));
+    return serve(settings, coordinator, routes);
+  }
+
+  private static HttpServer serve(HttpServer.Settings settings, NodeApi node, List<Route> own)
+      throws IOException {
+    List<Route> routes = new ArrayList<>(own);
+    routes.addAll(StreamRoutes.forReading(node));
+    routes.addAll(new HealthRoutes(node).routes());
+    return new HttpServer(settings, routes, node::monotonicMs, node.metrics());
+  }
+}

@@ -1,0 +1,163 @@
+package dev.insitu.api.routes;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import dev.insitu.api.console.Asset;
+import dev.insitu.api.console.OverviewCollector;
+import dev.insitu.api.console.ProbabilityTimeline;
+import dev.insitu.api.http.Problem;
+import dev.insitu.api.http.Reply;
+import dev.insitu.api.http.Request;
+import dev.insitu.api.http.Route;
+import dev.insitu.coordinator.alerts.AlertFilter;
+import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.message.Overview;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadPoolExecutor;
+
+/** Serves the web console's files, and what it shows besides alerts and rules. */
+final class ConsoleRoutes {
+  private static final int MOST_WAITING = 16;
+
+  private final CoordinatorApi coordinator;
+  private final List<Asset> assets = Asset.all();
+
+  /** An exact probability can take a second, which neither HTTP nor shards may wait for. */
+  private final Executor calculator =
+      new ThreadPoolExecutor(
+          0,
+          1,
+          10,
+          SECONDS,
+          new ArrayBlockingQueue<>(MOST_WAITING),
+          new DefaultThreadFactory("rise", true),
+          (task, full) -> {
+            throw Problem.overloaded("too many alerts are being worked through");
+          });
+
+  ConsoleRoutes(CoordinatorApi coordinator) {
+    this.coordinator = coordinator;
+  }
+
+  List<Route> routes() {
+    return List.of(
+        new Route("GET", "/", Route.Access.ANYONE, request -> file(Asset.PAGE)),
+        new Route("GET", "/console/{file}", Route.Access.ANYONE, it -> file(it.arguments().get(0))),
+        new Route("GET", "/v1/overview", Route.Access.READ, this::overview).withQuery("since"),
+        new Route("GET", "/v1/alerts/{offset}/rise", Route.Access.READ, this::rise));
+  }
+
+  private CompletableFuture<Reply> file(String name) {
+    Asset asset =
+        assets.stream()
+            .filter(known -> known.name().equals(name))
+            .findAny()
+            .orElseThrow(() -> Problem.notFound("the console has no such file"));
+    Map<String, String> headers =
+        Map.of("Content-Security-Policy", Asset.POLICY, "Referrer-Policy", "no-referrer");
+    return completedFuture(new Reply.Whole(200, asset.mediaType(), asset.content(), headers));
+  }
+
+  private CompletableFuture<Reply> overview(Request request) {
+    return coordinator
+        .overview(request.number("since", 0))
+        .thenApplyAsync(
+            standing -> Reply.json(json -> write(json, standing.records(), standing.view())),
+            request.thread());
+  }
+
+  private static void write(JsonGenerator json, long records, OverviewCollector.View view)
+      throws IOException {
+    json.writeStringField("active", view.team());
+    json.writeNumberField("records", records);
+    json.writeArrayFieldStart("sites");
+    for (Overview.Site site : view.overview().sites()) {
+      json.writeStartObject();
+      json.writeStringField("name", site.name());
+      json.writeBooleanField("reachable", site.reachable());
+      if (site.lagMs() != Overview.UNKNOWN) {
+        json.writeNumberField("lag_ms", site.lagMs());
+      }
+      Message.Vitals vitals = site.vitals();
+      if (vitals.isKnown()) {
+        json.writeNumberField("clock_offset_ms", vitals.clockOffsetMs());
+        writeRates(
+            json,
+            vitals.eventsPerMinute(),
+            vitals.bytesPerMinute(),
+            vitals.centralBytesPerMinute());
+      }
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+    json.writeArrayFieldStart("traffic");
+    for (Overview.Sample sample : view.overview().traffic()) {
+      json.writeStartObject();
+      json.writeNumberField("time", sample.timeMs());
+      writeRates(
+          json, sample.eventsPerMinute(), sample.bytesPerMinute(), sample.centralBytesPerMinute());
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+  }
+
+  private static void writeRates(JsonGenerator json, long events, long bytes, long centralBytes)
+      throws IOException {
+    json.writeNumberField("events_per_minute", events);
+    json.writeNumberField("bytes_per_minute", bytes);
+    json.writeNumberField("central_bytes_per_minute", centralBytes);
+  }
+
+  private CompletableFuture<Reply> rise(Request request) {
+    long offset = Request.number("the offset", request.arguments().get(0));
+    return coordinator
+        .records(AlertFilter.ALL, offset, 1, 0)
+        .thenCompose(
+            page ->
+                // Another coordinator may have served the alert already.
+                page.items().isEmpty()
+                    ? coordinator
+                        .catchUp()
+                        .thenCompose(done -> coordinator.records(AlertFilter.ALL, offset, 1, 0))
+                    : CompletableFuture.completedFuture(page))
+        .thenCompose(
+            page -> {
+              if (page.items().isEmpty()
+                  || !(page.items().get(0).record() instanceof Command.Alert alert)) {
+                throw Problem.notFound("there is no alert at this offset");
+              }
+              return coordinator
+                  .ruleOf(alert)
+                  .thenApplyAsync(rule -> reply(ProbabilityTimeline.of(rule, alert)), calculator);
+            });
+  }
+
+  private static Reply reply(ProbabilityTimeline rise) {
+    return Reply.json(
+        json -> {
+          json.writeStringField("text", rise.rule().text());
+          json.writeStringField("stream", rise.rule().stream().name());
+          json.writeNumberField("threshold", rise.rule().threshold());
+          json.writeBooleanField("complete", rise.complete());
+          json.writeArrayFieldStart("steps");
+          for (ProbabilityTimeline.Step step : rise.steps()) {
+            json.writeStartObject();
+            json.writeStringField("site", step.exhibit().event().site());
+            json.writeNumberField("seq", step.exhibit().seq());
+            json.writeNumberField("time", step.exhibit().event().time());
+            json.writeNumberField("probability", step.probability());
+            json.writeEndObject();
+          }
+          json.writeEndArray();
+        });
+  }
+}

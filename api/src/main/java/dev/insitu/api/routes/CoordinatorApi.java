@@ -1,0 +1,90 @@
+package dev.insitu.api.routes;
+
+import dev.insitu.api.console.Explanation;
+import dev.insitu.api.console.OverviewCollector;
+import dev.insitu.api.health.HealthCollector;
+import dev.insitu.api.http.ArrivalClock;
+import dev.insitu.coordinator.alerts.AlertFilter;
+import dev.insitu.coordinator.alerts.AlertPage;
+import dev.insitu.coordinator.catalog.RuleStatus;
+import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.message.KeyStatus;
+import dev.insitu.protocol.message.Overview;
+import dev.insitu.protocol.message.PendingWindow;
+import dev.insitu.rules.Rule;
+import dev.insitu.rules.Schema;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+
+/** What the HTTP API needs of a coordinator. */
+public interface CoordinatorApi extends NodeApi {
+  /** The version that was deleted, and the first window end that it no longer answers for. */
+  record Deletion(int version, long fromMs) {}
+
+  /**
+   * When a change of a rule was asked for.
+   *
+   * @param firstTryMs cluster time before the client's first try, if the client tells it
+   */
+  record Asked(ArrivalClock.Arrival arrival, OptionalLong firstTryMs) {}
+
+  /** The next offset of the alert log, and how the sites are doing. */
+  record Standing(long records, OverviewCollector.View view) {}
+
+  /**
+   * The first matching records of the alert log from an offset on. If there are none, it waits up
+   * to so long for one. It fails with a 410 if retention has removed the offset, and with a 416 if
+   * it lies past the next to be written.
+   */
+  CompletableFuture<AlertPage> records(AlertFilter filter, long offset, int limit, long waitMs);
+
+  /** How many coordinators the cluster has. */
+  default int coordinators() {
+    return 3;
+  }
+
+  /** The versions that are in force, or still answer for late events. Any thread may ask. */
+  default List<Rule> heldRules() {
+    return List.of();
+  }
+
+  /** The oldest offset that retention has left. */
+  long firstOffset();
+
+  /** The offset that the next record will get, as far as this coordinator knows. */
+  long nextOffset();
+
+  CompletableFuture<List<RuleStatus>> rules();
+
+  /** Creates a stream or adds columns to it, and gives the stream as it then is. */
+  CompletableFuture<Schema> putStream(Schema stream);
+
+  /** Gives the number of the version with this text, which may still be preparing. */
+  CompletableFuture<Integer> putRule(Rule rule, Asked asked);
+
+  CompletableFuture<Deletion> deleteRule(String name, Asked asked);
+
+  /** Completes when this coordinator knows of every change that was confirmed before the call. */
+  CompletableFuture<?> catchUp();
+
+  /** How the rule would be watched if it were put now. It may take seconds, on any thread. */
+  Explanation explain(Rule rule);
+
+  CompletableFuture<Rule> ruleOf(Command.Alert alert);
+
+  /** Has the samples of traffic after this instant. */
+  CompletableFuture<Standing> overview(long sinceMs);
+
+  /** What the rules cost the active coordinators, and the keys that are in the background. */
+  CompletableFuture<Overview.Costs> costs();
+
+  /** Asks every node how it is. This works even while this coordinator is not ready. */
+  CompletableFuture<HealthCollector.Report> nodes();
+
+  /** The key may be spelt in any way that {@link KeySpelling} takes. */
+  CompletableFuture<KeyStatus> keyStatus(String rule, String key);
+
+  /** The first pending windows after a cursor. An empty key stands for all keys. */
+  CompletableFuture<List<PendingWindow>> pending(String key, PendingWindow.Cursor after, int limit);
+}

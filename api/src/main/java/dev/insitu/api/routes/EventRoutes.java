@@ -1,0 +1,208 @@
+package dev.insitu.api.routes;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.insitu.api.http.Problem;
+import dev.insitu.api.http.Reply;
+import dev.insitu.api.http.Request;
+import dev.insitu.api.http.Route;
+import dev.insitu.host.config.Digests;
+import dev.insitu.ingest.BadBatch;
+import dev.insitu.ingest.BatchFormat;
+import dev.insitu.ingest.Intake;
+import dev.insitu.ingest.Json;
+import dev.insitu.rules.Schema;
+import dev.insitu.site.log.Batch;
+import dev.insitu.site.log.Receipt;
+import dev.insitu.site.store.SavedEvent;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+
+/** Saves a site's events, and reads them back. */
+final class EventRoutes {
+  private static final String PATH = "/v1/streams/{stream}/events";
+  private static final int DEFAULT_PAGE = 1000;
+  private static final int MAX_PAGE = 5000;
+
+  /** A page ends with the event that takes it past this size. */
+  private static final int PAGE_BYTES = 1 << 20;
+
+  /** A larger batch takes milliseconds to decode, for which other requests should not wait. */
+  private static final int LARGE_BATCH_BYTES = 64 << 10;
+
+  /** Its queue is bounded by the memory that the server grants to unanswered bodies. */
+  private static final Executor LARGE_BATCHES =
+      Executors.newSingleThreadExecutor(new DefaultThreadFactory("batch-decoder", true));
+
+  private final SiteApi site;
+  private final ClockCorrections corrections;
+
+  EventRoutes(SiteApi site) {
+    this.site = site;
+    this.corrections = new ClockCorrections(site);
+  }
+
+  List<Route> routes() {
+    return List.of(
+        new Route("POST", PATH, Route.Access.INGEST, byLatestCatalog(this::save)).withQuery("site"),
+        new Route("GET", PATH, Route.Access.READ, byLatestCatalog(this::read))
+            .withQuery("from", "limit"));
+  }
+
+  /** A client takes these refusals as final, so they must not rest on streams that are outdated. */
+  private Route.Handler byLatestCatalog(Route.Handler handler) {
+    return request -> {
+      long version = site.catalogVersion();
+      return CompletableFuture.completedFuture(request)
+          .thenCompose(handler::handle)
+          .exceptionallyCompose(
+              failure ->
+                  failure.getCause() instanceof Problem problem && restsOnCatalog(problem)
+                      ? confirm(problem, version)
+                      : CompletableFuture.failedFuture(failure));
+    };
+  }
+
+  private static boolean restsOnCatalog(Problem problem) {
+    return problem.status() == 404 || problem.member("line").isPresent();
+  }
+
+  private CompletableFuture<Reply> confirm(Problem problem, long catalogVersion) {
+    return site.isLatest(catalogVersion)
+        .thenApply(
+            latest -> {
+              throw latest
+                  ? problem
+                  : Problem.unavailable(
+                      "this member has only just learned of a change of streams or rules");
+            });
+  }
+
+  private CompletableFuture<Reply> save(Request request) {
+    String meant = request.parameter("site").orElse(site.site());
+    if (!meant.equals(site.site())) {
+      throw Problem.badRequest(
+          "the batch is for the site %s, but this node is of %s".formatted(meant, site.site()));
+    }
+    Schema stream = stream(request);
+    BatchFormat format =
+        BatchFormat.of(request.mediaType())
+            .orElseThrow(() -> new Problem(415, "send application/x-ndjson or text/csv"));
+    Optional<Batch.Identity> identity =
+        request.header("Idempotency-Key").map(key -> identify(key, stream, request.body()));
+    long nowMs = site.clusterMs(request.arrival().monotonicMs());
+    ClockCorrections.Correction correction = corrections.of(request, nowMs);
+    Intake intake =
+        new Intake(site.site(), stream, site.negativeSums(stream), nowMs, correction.shiftMs())
+            .accepting(site.acceptedTimes(request.arrival().monotonicMs()));
+    Executor decoder = request.body().length > LARGE_BATCH_BYTES ? LARGE_BATCHES : Runnable::run;
+    return CompletableFuture.completedFuture(request.body())
+        .thenComposeAsync(
+            body -> decodeAndSave(request, format, intake, identity, correction), decoder);
+  }
+
+  private CompletableFuture<Reply> decodeAndSave(
+      Request request,
+      BatchFormat format,
+      Intake intake,
+      Optional<Batch.Identity> identity,
+      ClockCorrections.Correction correction) {
+    try {
+      var events = format.decode(request.body(), intake);
+      Batch batch =
+          new Batch(
+              intake.stream(),
+              identity.orElse(null),
+              null,
+              intake.shiftMs(),
+              events,
+              correction.sender());
+      return site.save(batch, request.header("Source").orElse(request.connection()))
+          .thenApply(this::answer)
+          .thenApplyAsync(
+              saved -> {
+                correction.learn().run();
+                return saved;
+              },
+              request.thread());
+    } catch (BadBatch bad) {
+      Problem problem =
+          Problem.badRequest(Objects.requireNonNull(bad.getMessage()))
+              .with("line", bad.line())
+              .with("reason", bad.reason());
+      if (bad.maxEvents() > 0) {
+        problem.with("max_events", bad.maxEvents());
+      }
+      // What is bad now may have been saved before it grew too old, or before a rule summed it.
+      return site.receiptFor(identity.orElseThrow(() -> problem))
+          .thenApply(receipt -> answer(receipt.orElseThrow(() -> problem)));
+    }
+  }
+
+  private static Batch.Identity identify(String key, Schema stream, byte[] body) {
+    if (key.isEmpty()) {
+      throw Problem.badRequest("Idempotency-Key is empty");
+    }
+    ByteBuffer ofKey = ByteBuffer.wrap(Digests.sha256(key.getBytes(UTF_8)));
+    ByteBuffer ofBody =
+        ByteBuffer.wrap(Digests.sha256((stream.name() + "\n").getBytes(UTF_8), body));
+    return new Batch.Identity(ofKey.getLong(), ofKey.getLong(), ofBody.getLong());
+  }
+
+  private Reply answer(Receipt receipt) {
+    if (receipt instanceof Receipt.Saved saved) {
+      return Reply.json(
+          json -> {
+            json.writeStringField("site", site.site());
+            json.writeNumberField("first", saved.firstSeq());
+            json.writeNumberField("count", saved.count());
+            json.writeNumberField("saved_at", saved.savedAtMs());
+            json.writeNumberField("shift", saved.shiftMs());
+          });
+    }
+    if (receipt instanceof Receipt.KeyReused) {
+      throw new Problem(422, "another body was saved under this Idempotency-Key");
+    }
+    throw receipt instanceof Receipt.TooOld
+        ? Problem.badRequest("an event is too old: it passed an hour while it waited to be saved")
+        : Problem.unavailable("the batch was not saved");
+  }
+
+  private CompletableFuture<Reply> read(Request request) {
+    Schema stream = stream(request);
+    long fromSeq = request.number("from", 0);
+    int limit = request.limit(DEFAULT_PAGE, MAX_PAGE);
+    return site.read(stream.name(), fromSeq, limit)
+        .thenApplyAsync(saved -> page(saved.stream(), fromSeq, saved.events()), request.thread());
+  }
+
+  private static Reply page(Schema stream, long fromSeq, List<SavedEvent> events) {
+    return Reply.json(
+        json -> {
+          long nextSeq = fromSeq;
+          json.writeArrayFieldStart("events");
+          for (int i = 0; i < events.size() && Json.written(json) < PAGE_BYTES; i++) {
+            SavedEvent saved = events.get(i);
+            json.writeStartObject();
+            json.writeNumberField("seq", saved.seq());
+            json.writeNumberField("saved_at", saved.savedAtMs());
+            Json.writeEvent(json, stream, saved.event());
+            json.writeEndObject();
+            nextSeq = saved.seq() + 1;
+          }
+          json.writeEndArray();
+          json.writeNumberField("next", nextSeq);
+        });
+  }
+
+  private Schema stream(Request request) {
+    HealthRoutes.requireServing(site);
+    return StreamRoutes.named(request, site.streams());
+  }
+}

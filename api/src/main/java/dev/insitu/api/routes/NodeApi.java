@@ -1,0 +1,40 @@
+package dev.insitu.api.routes;
+
+import dev.insitu.api.http.Problem;
+import dev.insitu.rules.Schema;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+
+/**
+ * What the HTTP API needs of any node. No call may block. A call that can't be served throws a
+ * {@link Problem}, or returns a future that fails with one.
+ */
+public interface NodeApi {
+  /** Why the node does not serve now, if it doesn't. */
+  Optional<String> hindrance();
+
+  /** What {@code /ready} says: the cause of a hindrance, or that the node's group can't commit. */
+  default Optional<String> whyNotReady() {
+    return hindrance();
+  }
+
+  /** Lets this node, which must have that name, vote in its log at the risk of losing entries. */
+  default void forceVote(String node) {
+    throw Problem.conflict("this node has no vote");
+  }
+
+  /** The cluster's streams as this node last heard of them; none until it has. */
+  List<Schema> streams();
+
+  /** Cluster time, if this node is a coordinator and knows it. */
+  default OptionalLong coordinatorsTimeMs() {
+    return OptionalLong.empty();
+  }
+
+  /** A clock that never steps, counted from any origin. */
+  long monotonicMs();
+
+  PrometheusRegistry metrics();
+}

@@ -1,0 +1,116 @@
+package dev.insitu.api.routes;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import dev.insitu.ingest.Json;
+import dev.insitu.protocol.message.Command;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Schema;
+import java.io.IOException;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Supplier;
+
+/** Renders the records of the alert log as users see them. Safe for concurrent use. */
+public final class RecordJson {
+  private static final int ABRIDGED_KEY = 1024;
+
+  private final Supplier<List<Schema>> streams;
+
+  /** A stream only gains columns at its end, so its latest version names those of any record. */
+  public RecordJson(Supplier<List<Schema>> streams) {
+    this.streams = streams;
+  }
+
+  /** The record as one line of JSON, without a line break. */
+  public String render(long offset, Command.Published record) {
+    return new String(Json.object(json -> writeFields(json, offset, record)), UTF_8);
+  }
+
+  /**
+   * The record for a reader that takes no large ones. Its events have no columns, a long key is cut
+   * short in {@code key} and {@code id}, and {@code abridged} says so.
+   */
+  public String renderAbridged(long offset, Command.Alert whole) {
+    Command.Alert alert = abridged(whole);
+    byte[] line =
+        Json.object(
+            json -> {
+              writeFields(json, offset, alert);
+              json.writeBooleanField("abridged", true);
+            });
+    return new String(line, UTF_8);
+  }
+
+  /** A key that is cut short ends in a digest, so that ids stay distinct. */
+  public static Command.Alert abridged(Command.Alert alert) {
+    String key = alert.key();
+    if (key.codePointCount(0, key.length()) > ABRIDGED_KEY) {
+      key =
+          key.substring(0, key.offsetByCodePoints(0, ABRIDGED_KEY))
+              + "…"
+              + UUID.nameUUIDFromBytes(key.getBytes(UTF_8));
+    }
+    List<Command.Exhibit> bare =
+        alert.evidence().stream()
+            .map(
+                it ->
+                    new Command.Exhibit(
+                        it.seq(), new Event(it.event().time(), it.event().site(), List.of())))
+            .toList();
+    return new Command.Alert(
+        alert.revision(),
+        alert.rule(),
+        alert.version(),
+        alert.stream(),
+        key,
+        alert.endMs(),
+        alert.probability(),
+        alert.asOfMs(),
+        alert.raisedAtMs(),
+        alert.unheard(),
+        bare,
+        alert.seats());
+  }
+
+  void writeFields(JsonGenerator json, long offset, Command.Published record) throws IOException {
+    json.writeNumberField("offset", offset);
+    if (record instanceof Command.Alert alert) {
+      writeAlert(json, alert);
+    } else if (record instanceof Command.Gap gap) {
+      json.writeStringField("type", "gap");
+      json.writeStringField("site", gap.site());
+      if (!gap.rule().isEmpty()) {
+        json.writeStringField("rule", gap.rule());
+      }
+      json.writeNumberField("from", gap.fromMs());
+      json.writeNumberField("until", gap.untilMs());
+      json.writeNumberField("raised_at", gap.raisedAtMs());
+    }
+  }
+
+  private void writeAlert(JsonGenerator json, Command.Alert alert) throws IOException {
+    json.writeStringField("type", alert.revision() ? "revision" : "alert");
+    json.writeStringField("id", alert.id());
+    json.writeStringField("rule", alert.rule());
+    json.writeNumberField("version", alert.version());
+    json.writeStringField("key", alert.key());
+    json.writeNumberField("end", alert.endMs());
+    json.writeNumberField("probability", alert.probability());
+    json.writeNumberField("as_of", alert.asOfMs());
+    json.writeNumberField("raised_at", alert.raisedAtMs());
+    Json.writeNames(json, "unheard", alert.unheard());
+    Schema stream =
+        Schema.named(alert.stream(), streams.get()).orElse(new Schema(alert.stream(), List.of()));
+    json.writeArrayFieldStart("events");
+    for (Command.Exhibit exhibit : alert.evidence()) {
+      json.writeStartObject();
+      json.writeStringField("site", exhibit.event().site());
+      json.writeNumberField("seq", exhibit.seq());
+      Json.writeEvent(json, stream, exhibit.event());
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+  }
+}

@@ -1,0 +1,221 @@
+package dev.insitu.api.routes;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import dev.insitu.api.http.Problem;
+import dev.insitu.api.http.Reply;
+import dev.insitu.api.http.Request;
+import dev.insitu.api.http.Route;
+import dev.insitu.coordinator.catalog.RuleStatus;
+import dev.insitu.ingest.Json;
+import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.message.KeyStatus;
+import dev.insitu.rules.Rule;
+import dev.insitu.rules.RuleException;
+import dev.insitu.rules.Script;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.function.Function;
+
+/** Lists and changes rules, and gives their verdict on one key. */
+final class RuleRoutes {
+  private static final int MAX_RULE_BYTES = 64 << 10;
+  private static final int MOST_WAITING_EXPLANATIONS = 8;
+
+  private final CoordinatorApi coordinator;
+  private final KeyQuestionPacer pacer;
+
+  /** Compiling can take seconds, and any reader may ask for it, so it has a thread of its own. */
+  private final Executor explainer =
+      new ThreadPoolExecutor(
+          0,
+          1,
+          10,
+          SECONDS,
+          new ArrayBlockingQueue<>(MOST_WAITING_EXPLANATIONS),
+          new DefaultThreadFactory("explain", true),
+          (task, full) -> {
+            throw Problem.overloaded("too many rules are being explained");
+          });
+
+  RuleRoutes(CoordinatorApi coordinator, KeyQuestionPacer pacer) {
+    this.pacer = pacer;
+    this.coordinator = coordinator;
+  }
+
+  List<Route> routes() {
+    return List.of(
+        new Route("GET", "/v1/rules", Route.Access.READ, this::list),
+        new Route("POST", "/v1/explain", Route.Access.READ, this::explain),
+        new Route("PUT", "/v1/rules/{name}", Route.Access.ADMINISTER, this::put),
+        new Route("DELETE", "/v1/rules/{name}", Route.Access.ADMINISTER, this::delete),
+        new Route("GET", "/v1/rules/{name}/keys/{key}", Route.Access.READ, this::keyStatus));
+  }
+
+  private CompletableFuture<Reply> list(Request request) {
+    return coordinator.rules().thenApply(RuleRoutes::listing);
+  }
+
+  private static Reply listing(List<RuleStatus> rules) {
+    return Reply.json(
+        json -> {
+          json.writeArrayFieldStart("rules");
+          for (RuleStatus rule : rules) {
+            write(json, rule);
+          }
+          json.writeEndArray();
+        });
+  }
+
+  /** A rule that has no version in force shows the number and the text of its next one. */
+  private static void write(JsonGenerator json, RuleStatus rule) throws IOException {
+    RuleStatus.Version live = rule.live();
+    RuleStatus.Version next = rule.next();
+    json.writeStartObject();
+    json.writeStringField("name", rule.name());
+    json.writeStringField("status", rule.state().name().toLowerCase(Locale.ROOT));
+    Json.writeNames(json, "unreachable", rule.unreachable());
+    write(json, Objects.requireNonNull(live != null ? live : next));
+    if (live == null) {
+      json.writeNullField("live_from");
+    } else {
+      json.writeNumberField("live_from", Math.max(0, live.fromMs()));
+      if (live.progress().eventsPerSecond() != Command.RuleProgress.UNMEASURED) {
+        json.writeNumberField("events_per_second", live.progress().eventsPerSecond());
+      }
+    }
+    if (rule.lagMs() > 0) {
+      json.writeNumberField("lag_ms", rule.lagMs());
+    }
+    if (next != null) {
+      json.writeObjectFieldStart(rule.refusal() == null ? "preparing" : "refused");
+      write(json, next);
+      if (rule.refusal() == null) {
+        json.writeNumberField("percent", next.progress().percent());
+      }
+      json.writeEndObject();
+    }
+    if (rule.refusal() != null) {
+      json.writeStringField("reason", rule.refusal());
+    }
+    json.writeEndObject();
+  }
+
+  private static void write(JsonGenerator json, RuleStatus.Version version) throws IOException {
+    json.writeNumberField("version", version.number());
+    json.writeStringField("text", version.rule().text());
+  }
+
+  /**
+   * A coordinator that is behind would refuse a good rule for a column that it has yet to hear of.
+   */
+  private CompletableFuture<Reply> put(Request request) {
+    String name = request.arguments().get(0);
+    byte[] text = request.body();
+    CoordinatorApi.Asked asked = asked(request);
+    return coordinator.catchUp().thenComposeAsync(current -> put(name, parse(text), asked));
+  }
+
+  private CompletableFuture<Reply> put(String name, Rule rule, CoordinatorApi.Asked asked) {
+    if (!rule.name().equals(name)) {
+      throw Problem.badRequest("the text creates " + rule.name() + ", but the path names " + name);
+    }
+    return coordinator
+        .putRule(rule, asked)
+        .thenApply(
+            version ->
+                Reply.json(
+                    json -> {
+                      json.writeStringField("name", name);
+                      json.writeNumberField("version", version);
+                    }));
+  }
+
+  private static CoordinatorApi.Asked asked(Request request) {
+    return new CoordinatorApi.Asked(
+        request.arrival(),
+        request.header("Asked-At").stream()
+            .mapToLong(text -> Request.number("Asked-At", text))
+            .findAny());
+  }
+
+  private CompletableFuture<Reply> explain(Request request) {
+    checkLength(request.body());
+    return CompletableFuture.supplyAsync(
+        () -> Reply.of(coordinator.explain(parse(request.body()))), explainer);
+  }
+
+  private static void checkLength(byte[] text) {
+    if (text.length > MAX_RULE_BYTES) {
+      throw Problem.tooLarge("a statement may have at most " + MAX_RULE_BYTES + " bytes");
+    }
+  }
+
+  private Rule parse(byte[] text) {
+    return parse(text, rule -> Script.parseRule(rule, StreamRoutes.known(coordinator)));
+  }
+
+  /** Reads one statement, and answers a mistake with its place. */
+  static <T> T parse(byte[] text, Function<String, T> parser) {
+    checkLength(text);
+    if (!ByteBufUtil.isText(Unpooled.wrappedBuffer(text), UTF_8)) {
+      throw Problem.badRequest("the text is not UTF-8");
+    }
+    try {
+      return parser.apply(new String(text, UTF_8));
+    } catch (RuleException mistake) {
+      throw new Problem(
+              mistake.isTooCostly() ? 422 : 400, Objects.requireNonNull(mistake.getMessage()))
+          .with("line", mistake.line())
+          .with("column", mistake.column())
+          .with("reason", mistake.reason())
+          .with("hint", mistake.hint());
+    }
+  }
+
+  private CompletableFuture<Reply> delete(Request request) {
+    String name = request.arguments().get(0);
+    return coordinator.deleteRule(name, asked(request)).thenApply(change -> deleted(name, change));
+  }
+
+  private static Reply deleted(String name, CoordinatorApi.Deletion change) {
+    return Reply.json(
+        json -> {
+          json.writeStringField("name", name);
+          json.writeNumberField("version", change.version());
+          json.writeNumberField("effective_at", change.fromMs());
+        });
+  }
+
+  private CompletableFuture<Reply> keyStatus(Request request) {
+    String rule = request.arguments().get(0);
+    String key = request.arguments().get(1);
+    return pacer
+        .ask(request, key, () -> coordinator.keyStatus(rule, key))
+        .thenApply(RuleRoutes::verdict);
+  }
+
+  private static Reply verdict(KeyStatus status) {
+    return Reply.json(
+        json -> {
+          json.writeStringField("status", status.verdict().name().toLowerCase(Locale.ROOT));
+          json.writeNumberField("end", status.endMs());
+          json.writeNumberField("probability", status.probability());
+          Json.writeNames(json, "unheard", status.unheard());
+          if (status.evaluating()) {
+            json.writeStringField("reason", "evaluating");
+          }
+        });
+  }
+}

@@ -1,0 +1,62 @@
+package dev.insitu.api.routes;
+
+import dev.insitu.ingest.Intake;
+import dev.insitu.rules.Schema;
+import dev.insitu.rules.probability.NegativeSums;
+import dev.insitu.site.log.Batch;
+import dev.insitu.site.log.Receipt;
+import dev.insitu.site.store.EventPage;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+
+/** What the HTTP API needs of a site's member. */
+public interface SiteApi extends NodeApi {
+  String site();
+
+  /** The cluster time at a reading of {@link #monotonicMs}. */
+  long clusterMs(long monotonicMs);
+
+  /** The times that an event may have, if it arrives at this reading of {@link #monotonicMs}. */
+  default Intake.Times acceptedTimes(long monotonicMs) {
+    return Intake.Times.around(clusterMs(monotonicMs));
+  }
+
+  /** The shift of this sender's last batch, at any member. */
+  default OptionalLong lastShiftMs(Batch.Sender sender) {
+    return OptionalLong.empty();
+  }
+
+  /** Whether the site had saved events before this member began to serve. */
+  default boolean startedWithEvents() {
+    return false;
+  }
+
+  /** The check of this stream's events against the sums of the rules in force. */
+  NegativeSums negativeSums(Schema stream);
+
+  /**
+   * Whether the site had no later catalog when this was called. A member that was paused or cut off
+   * may not know of it yet, and must not refuse a batch for good by an earlier one.
+   */
+  default CompletableFuture<Boolean> isLatest(long catalogVersion) {
+    return CompletableFuture.completedFuture(true);
+  }
+
+  /** The version of the catalog. The streams and checks that are read afterwards are no older. */
+  default long catalogVersion() {
+    return 0;
+  }
+
+  /**
+   * Completes once the batch is durable. If it fails with 429 it is not saved, and otherwise it may
+   * be. Its load is charged to the source.
+   */
+  CompletableFuture<Receipt> save(Batch batch, String source);
+
+  /** The answer that a batch with this idempotency key got, at any member. */
+  CompletableFuture<Optional<Receipt>> receiptFor(Batch.Identity identity);
+
+  /** The first events from a number on, of all that were acknowledged before the call. */
+  CompletableFuture<EventPage> read(String stream, long fromSeq, int limit);
+}

@@ -1,0 +1,112 @@
+package dev.insitu.api.routes;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import dev.insitu.api.http.Problem;
+import dev.insitu.api.http.Reply;
+import dev.insitu.api.http.Request;
+import dev.insitu.api.http.Route;
+import dev.insitu.ingest.Json;
+import dev.insitu.rules.Schema;
+import dev.insitu.rules.Script;
+import java.io.IOException;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+
+/** Shows the cluster's streams on any node, and changes them on a coordinator. */
+final class StreamRoutes {
+  private static final String PATH = "/v1/streams/{stream}";
+
+  private StreamRoutes() {}
+
+  static List<Route> forReading(NodeApi node) {
+    return List.of(
+        new Route("GET", "/v1/streams", Route.Access.ANY_TOKEN, request -> list(node)),
+        new Route(
+            "GET",
+            PATH,
+            Route.Access.ANY_TOKEN,
+            request -> completedFuture(show(named(request, known(node))))));
+  }
+
+  static Route forChanging(CoordinatorApi coordinator) {
+    return new Route("PUT", PATH, Route.Access.ADMINISTER, request -> put(request, coordinator));
+  }
+
+  /** The stream that the request's path names. */
+  static Schema named(Request request, List<Schema> streams) {
+    return Schema.named(request.arguments().get(0), streams)
+        .orElseThrow(
+            () ->
+                Problem.notFound(
+                    "there is no such stream; this node knows of "
+                        + String.join(", ", streams.stream().map(Schema::name).toList())));
+  }
+
+  /**
+   * A node that has only just started knows no streams, which does not mean that there are none.
+   */
+  static List<Schema> known(NodeApi node) {
+    if (node.streams().isEmpty()) {
+      HealthRoutes.requireServing(node);
+    }
+    return node.streams();
+  }
+
+  private static CompletableFuture<Reply> list(NodeApi node) {
+    List<Schema> streams = known(node);
+    OptionalLong nowMs = node.coordinatorsTimeMs();
+    return completedFuture(
+        Reply.json(
+            json -> {
+              if (nowMs.isPresent()) {
+                json.writeNumberField("now", nowMs.getAsLong());
+              }
+              json.writeArrayFieldStart("streams");
+              for (Schema stream : streams) {
+                json.writeStartObject();
+                writeFields(json, stream);
+                json.writeEndObject();
+              }
+              json.writeEndArray();
+            }));
+  }
+
+  private static CompletableFuture<Reply> put(Request request, CoordinatorApi coordinator) {
+    String name = request.arguments().get(0);
+    Schema stream = RuleRoutes.parse(request.body(), Script::parseStream);
+    if (!stream.name().equals(name)) {
+      throw Problem.badRequest(
+          "the text creates " + stream.name() + ", but the path names " + name);
+    }
+    return coordinator.putStream(stream).thenApply(StreamRoutes::show);
+  }
+
+  private static Reply show(Schema stream) {
+    return Reply.json(json -> writeFields(json, stream));
+  }
+
+  private static void writeFields(JsonGenerator json, Schema stream) throws IOException {
+    json.writeStringField("name", stream.name());
+    json.writeNumberField("version", stream.version());
+    json.writeStringField("text", stream.text());
+    json.writeArrayFieldStart("columns");
+    for (Schema.Column column : stream.columns()) {
+      json.writeStartObject();
+      json.writeStringField("name", column.name());
+      json.writeStringField("type", column.type().name());
+      if (column.type() == Schema.Type.DECIMAL) {
+        json.writeNumberField("precision", column.precision());
+        json.writeNumberField("scale", column.scale());
+      }
+      if (!column.isRequired()) {
+        json.writeFieldName("default");
+        Json.writeValue(json, column, column.whenMissing());
+      }
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+  }
+}

@@ -1,0 +1,169 @@
+package dev.insitu.api.routes;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.insitu.api.console.Explanation;
+import dev.insitu.api.console.OverviewCollector;
+import dev.insitu.api.health.HealthCollector;
+import dev.insitu.api.http.Problem;
+import dev.insitu.coordinator.alerts.AlertFilter;
+import dev.insitu.coordinator.alerts.AlertPage;
+import dev.insitu.coordinator.catalog.RuleStatus;
+import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.Roster;
+import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.message.KeyStatus;
+import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.message.NodeStatus;
+import dev.insitu.protocol.message.Overview;
+import dev.insitu.protocol.message.PendingWindow;
+import dev.insitu.rules.Rule;
+import dev.insitu.rules.Schema;
+import dev.insitu.rules.Script;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** A coordinator that serves what a test gives it, and names the asked key as unheard. */
+public class FakeCoordinator extends FakeNode implements CoordinatorApi {
+  static final String TWO_PREMIUM_CALLS =
+      "CREATE RULE two ON calls PARTITION BY caller WITHIN 1 MINUTE WHERE premium HAVING COUNT(*) >= 2 WITH PROBABILITY >= 0.5";
+
+  final List<PendingWindow> windows = new CopyOnWriteArrayList<>();
+  final List<Long> readOffsets = new CopyOnWriteArrayList<>();
+  private final List<Command.Published> log = new CopyOnWriteArrayList<>();
+  private CompletableFuture<Void> grown = new CompletableFuture<>();
+
+  public synchronized void publish(List<? extends Command.Published> records) {
+    log.addAll(records);
+    grown.complete(null);
+    grown = new CompletableFuture<>();
+  }
+
+  @Override
+  public synchronized CompletableFuture<AlertPage> records(
+      AlertFilter filter, long offset, int limit, long waitMs) {
+    HealthRoutes.requireServing(this);
+    readOffsets.add(offset);
+    return grown
+        .copy()
+        .completeOnTimeout(null, offset < log.size() ? 0 : waitMs, MILLISECONDS)
+        .thenApply(unused -> page(filter, offset, limit));
+  }
+
+  private AlertPage page(AlertFilter filter, long offset, int limit) {
+    List<AlertPage.Item> items = new ArrayList<>();
+    for (; offset < log.size() && items.size() < limit; offset++) {
+      if (filter.matches(log.get((int) offset))) {
+        items.add(new AlertPage.Item(offset, log.get((int) offset)));
+      }
+    }
+    return new AlertPage(items, offset);
+  }
+
+  @Override
+  public long firstOffset() {
+    return 0;
+  }
+
+  @Override
+  public long nextOffset() {
+    return log.size();
+  }
+
+  @Override
+  public CompletableFuture<List<RuleStatus>> rules() {
+    return completedFuture(
+        List.of(
+            new RuleStatus("a", List.of(), version(1, Time.MIN_TIME, 0), null, null, 0),
+            new RuleStatus("b", List.of("s3"), null, version(2, 7000, 0), null, 0),
+            new RuleStatus(
+                "c", List.of(), version(1, 5000, 0), version(2, 7000, 0), "too costly", 0),
+            new RuleStatus("d", List.of(), version(1, 5000, 3000), null, null, 3000)));
+  }
+
+  private RuleStatus.Version version(int number, long fromMs, long lagMs) {
+    return new RuleStatus.Version(
+        Script.parseRule(TWO_PREMIUM_CALLS, streams()),
+        number,
+        fromMs,
+        new Command.RuleProgress("two", number, 40, lagMs, 12.5));
+  }
+
+  @Override
+  public CompletableFuture<Schema> putStream(Schema stream) {
+    return completedFuture(stream);
+  }
+
+  @Override
+  public CompletableFuture<Integer> putRule(Rule rule, Asked asked) {
+    return completedFuture(3);
+  }
+
+  @Override
+  public CompletableFuture<?> catchUp() {
+    return completedFuture(List.of());
+  }
+
+  @Override
+  public CompletableFuture<Deletion> deleteRule(String name, Asked asked) {
+    return CompletableFuture.failedFuture(Problem.notFound("no such rule"));
+  }
+
+  @Override
+  public Explanation explain(Rule rule) {
+    return Explanation.of(rule, List.of(rule), Plan.ADAPTIVE, new Roster(List.of("s0", "s1"), 2));
+  }
+
+  @Override
+  public CompletableFuture<Rule> ruleOf(Command.Alert alert) {
+    return completedFuture(Script.parseRule(TWO_PREMIUM_CALLS, streams()));
+  }
+
+  @Override
+  public CompletableFuture<Standing> overview(long sinceMs) {
+    Overview overview =
+        new Overview(
+            List.of(
+                new Overview.Site("s0", true, 300, new Message.Vitals(60, 10, 400, -5)),
+                new Overview.Site("s1", false, Overview.UNKNOWN, Message.Vitals.NONE)),
+            List.of(new Overview.Sample(sinceMs + 1, 60, 10, 400)),
+            Overview.Costs.NONE);
+    return completedFuture(new Standing(log.size(), new OverviewCollector.View("west", overview)));
+  }
+
+  @Override
+  public CompletableFuture<Overview.Costs> costs() {
+    return completedFuture(
+        new Overview.Costs(
+            List.of(new Overview.RuleCost("two", 1200, 1)),
+            List.of(new Overview.CostlyKey("two", "+1", 18_000, 5, "c0"))));
+  }
+
+  @Override
+  public CompletableFuture<HealthCollector.Report> nodes() {
+    List<NodeStatus> members = List.of(new NodeStatus("s0a", NodeStatus.State.NOT_READY, "why"));
+    return completedFuture(
+        new HealthCollector.Report(
+            "c0", List.of(new HealthCollector.Group("s0", "site", members))));
+  }
+
+  @Override
+  public CompletableFuture<KeyStatus> keyStatus(String rule, String key) {
+    return completedFuture(new KeyStatus(KeyStatus.Verdict.PENDING, 9000, 0.5, List.of(key)));
+  }
+
+  @Override
+  public CompletableFuture<List<PendingWindow>> pending(
+      String key, PendingWindow.Cursor after, int limit) {
+    return completedFuture(
+        windows.stream()
+            .filter(window -> key.isEmpty() || window.key().equals(key))
+            .filter(window -> window.cursor().compareTo(after) > 0)
+            .limit(limit)
+            .toList());
+  }
+}

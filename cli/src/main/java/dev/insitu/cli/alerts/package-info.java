@@ -1,0 +1,2 @@
+/** The commands that read alerts. */
+package dev.insitu.cli.alerts;

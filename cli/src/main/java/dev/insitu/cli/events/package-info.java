@@ -1,0 +1,2 @@
+/** The commands that send and read events. */
+package dev.insitu.cli.events;

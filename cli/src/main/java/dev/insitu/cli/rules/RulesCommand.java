@@ -1,0 +1,163 @@
+package dev.insitu.cli.rules;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.insitu.cli.Failures;
+import dev.insitu.cli.Output;
+import dev.insitu.cli.RulesFile;
+import dev.insitu.cli.client.Nodes;
+import dev.insitu.cli.client.Target;
+import dev.insitu.rules.Filter;
+import dev.insitu.rules.Rule;
+import dev.insitu.rules.Schema;
+import dev.insitu.rules.SchemaEvolution;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "rules",
+    description = "Checks and tests rules, and changes those of a running cluster.",
+    subcommands = RulesTestCommand.class)
+public final class RulesCommand {
+  @Command(description = "Lists a cluster's rules, each with its status and the reason for it.")
+  void list(@Mixin Target target, @Mixin Output output) throws IOException, InterruptedException {
+    JsonNode answer = target.coordinators().get("/v1/rules");
+    output.result(answer, () -> output.table(rows(answer.get("rules"))));
+  }
+
+  @Command(
+      description =
+          "Creates or replaces the rules of a file in a running cluster, and waits until they are live. Exits with 3 if one is refused.")
+  int put(
+      @Mixin Target target,
+      @Mixin Output output,
+      // Saves waiting for the preparation, which takes up to a minute. It is off because a refusal
+      // then goes unnoticed. Turn it on in a script that checks the rules' status itself. The gain
+      // was not measured. See journal/lagging-rules.md for the preparation.
+      @Option(names = "--no-wait", description = "Returns while the rules are still preparing.")
+          boolean noWait,
+      @Parameters(paramLabel = "FILE", description = "A rules file, or one CREATE RULE.") Path file,
+      @Parameters(paramLabel = "NAME", arity = "0..1", description = "Only this rule of the file.")
+          @Nullable String name)
+      throws IOException, InterruptedException {
+    Nodes coordinators = target.coordinators();
+    List<Schema> streams = StreamsCommand.fetch(coordinators);
+    List<Rule> all = RulesFile.rulesFor(streams, file);
+    if (all.isEmpty()) {
+      throw new IllegalArgumentException(file + " holds no rule");
+    }
+    List<Rule> rules = name == null ? all : List.of(RulesFile.named(all, name));
+    for (Rule rule : rules) {
+      if (Schema.named(rule.stream().name(), streams)
+          .filter(own -> SchemaEvolution.refusal(rule.stream(), own).isEmpty())
+          .isEmpty()) {
+        throw new IllegalArgumentException(
+            ("the cluster has no stream %s with the columns that %s declares;"
+                    + " run 'insitu streams put' first")
+                .formatted(rule.stream().name(), file));
+      }
+    }
+    List<JsonNode> puts = new ArrayList<>();
+    String[] askedAt = askedAt(coordinators);
+    for (Rule rule : rules) {
+      puts.add(coordinators.call("PUT", path(rule.name()), rule.text(), askedAt));
+    }
+    boolean allLive = true;
+    for (int i = 0; i < puts.size(); i++) {
+      JsonNode put = puts.get(i);
+      if (noWait) {
+        output.result(put, () -> output.line(title(put) + " was put"));
+      } else {
+        allLive &= new RulePreparation(coordinators, output, put, rules.get(i).text()).await();
+      }
+    }
+    return allLive ? 0 : Failures.FOUND_WANTING;
+  }
+
+  @Command(description = "Deletes a rule from a running cluster. Its alerts stay.")
+  void delete(
+      @Mixin Target target, @Mixin Output output, @Parameters(paramLabel = "NAME") String name)
+      throws IOException, InterruptedException {
+    Nodes coordinators = target.coordinators();
+    JsonNode deletion = coordinators.call("DELETE", path(name), "", askedAt(coordinators));
+    String from = Output.time(deletion.get("effective_at").asLong());
+    output.result(deletion, () -> output.line(title(deletion) + " no longer applies from " + from));
+  }
+
+  @Command(description = "Finds mistakes in rules files. Needs no cluster.")
+  void check(
+      @Mixin Output output, @Parameters(paramLabel = "FILE", arity = "1..*") List<Path> files)
+      throws IOException {
+    List<List<String>> rows = new ArrayList<>(List.of(List.of("FILE", "RULE", "STREAM", "KEY")));
+    List<Map<String, Object>> checked = new ArrayList<>();
+    for (Path file : files) {
+      for (Rule rule : RulesFile.parse(file).rules()) {
+        String key = rule.key().describe(rule.stream());
+        List<String> filters = Filter.of(rule).stream().map(Filter::describe).toList();
+        rows.add(List.of(file.toString(), rule.name(), rule.stream().name(), key));
+        checked.add(Map.of("file", file.toString(), "name", rule.name(), "filters", filters));
+      }
+    }
+    output.result(Map.of("rules", checked), () -> output.table(rows));
+    output.note("no mistakes");
+  }
+
+  public static List<List<String>> rows(JsonNode rules) {
+    List<List<String>> rows = new ArrayList<>();
+    rows.add(List.of("RULE", "VERSION", "STATUS", "UNREACHABLE", "NOTE"));
+    for (JsonNode rule : rules) {
+      rows.add(
+          List.of(
+              rule.get("name").asText(),
+              rule.get("version").asText(),
+              rule.get("status").asText(),
+              rule.get("unreachable")
+                  .valueStream()
+                  .map(JsonNode::asText)
+                  .collect(Collectors.joining(" ")),
+              note(rule)));
+    }
+    return rows;
+  }
+
+  private static String note(JsonNode rule) {
+    List<String> parts = new ArrayList<>();
+    if (rule.has("lag_ms")) {
+      parts.add("%,d ms behind".formatted(rule.get("lag_ms").asLong()));
+    }
+    if (rule.has("preparing")) {
+      parts.add(
+          "version %s is %s%% prepared"
+              .formatted(rule.at("/preparing/version"), rule.at("/preparing/percent")));
+    } else if (rule.has("refused")) {
+      parts.add(
+          "version %s was refused: %s"
+              .formatted(rule.at("/refused/version"), rule.get("reason").asText()));
+    } else {
+      RulePreparation.cost(rule).ifPresent(parts::add);
+    }
+    return String.join("; ", parts);
+  }
+
+  /** The header that dates all tries of a change, so that one which is held up undoes no other. */
+  private static String[] askedAt(Nodes coordinators) throws IOException, InterruptedException {
+    JsonNode nowMs = coordinators.get("/v1/streams").get("now");
+    return nowMs == null ? new String[0] : new String[] {"Asked-At", nowMs.asText()};
+  }
+
+  private static String path(String rule) {
+    return "/v1/rules/" + Nodes.segment(rule);
+  }
+
+  private static String title(JsonNode change) {
+    return "version %s of %s".formatted(change.get("version"), change.get("name").asText());
+  }
+}

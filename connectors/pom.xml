@@ -1,0 +1,62 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+    xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.insitu</groupId>
+    <artifactId>insitu</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>insitu-connectors</artifactId>
+  <description>Kafka and webhooks</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.insitu</groupId>
+      <artifactId>insitu-api</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.kafka</groupId>
+      <artifactId>kafka-clients</artifactId>
+      <version>${kafka.version}</version>
+    </dependency>
+  </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- Jazzer instruments every class in its JVM, and lists them all. -->
+          <reuseForks>false</reuseForks>
+          <!-- These tests mostly wait, and end before an optimizing compiler would pay. -->
+          <forkCount>2</forkCount>
+          <argLine>-XX:TieredStopAtLevel=1</argLine>
+          <redirectTestOutputToFile>true</redirectTestOutputToFile>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
+
+  <profiles>
+    <!-- Tests use the API's fake coordinator, which a build of the program does not compile. -->
+    <profile>
+      <id>test-tools</id>
+      <activation>
+        <property>
+          <name>!insitu.build</name>
+        </property>
+      </activation>
+      <dependencies>
+        <dependency>
+          <groupId>dev.insitu</groupId>
+          <artifactId>insitu-api</artifactId>
+          <version>${project.version}</version>
+          <type>test-jar</type>
+          <scope>test</scope>
+        </dependency>
+      </dependencies>
+    </profile>
+  </profiles>
+</project>

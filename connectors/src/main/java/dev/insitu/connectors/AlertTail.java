@@ -1,0 +1,82 @@
+package dev.insitu.connectors;
+
+import dev.insitu.api.routes.CoordinatorApi;
+import dev.insitu.coordinator.alerts.AlertFilter;
+import dev.insitu.coordinator.alerts.AlertPage;
+import dev.insitu.protocol.clock.Time;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reads the alert log for a connector. Retention does not wait for one that has fallen behind. */
+public final class AlertTail {
+  private static final Logger LOG = LoggerFactory.getLogger(AlertTail.class);
+
+  private AlertTail() {}
+
+  /**
+   * Where a connector that keeps its own position must go on. That is the position itself, unless
+   * the log has gone back in time. Its new records may then begin at lower offsets, if it did not
+   * notice that at once. They were raised after all that the connector has delivered. The
+   * coordinator must have applied the whole log.
+   */
+  public static long resumeAt(CoordinatorApi coordinator, long position, long newestDeliveredMs)
+      throws ExecutionException, InterruptedException {
+    long low = Math.min(position, coordinator.firstOffset());
+    long high = Math.min(position, coordinator.nextOffset());
+    for (long probe = high - 1; low < high; probe = (low + high) >>> 1) {
+      List<AlertPage.Item> found = coordinator.records(AlertFilter.ALL, probe, 1, 0).get().items();
+      if (found.isEmpty() || found.get(0).record().raisedAtMs() > newestDeliveredMs) {
+        high = probe;
+      } else {
+        low = probe + 1;
+      }
+    }
+    if (low < position) {
+      LOG.error(
+          "The alert log has gone back in time, so a connector goes back from offset {} to {}",
+          position,
+          low);
+    }
+    return low;
+  }
+
+  /**
+   * The next records from an offset on, or from the oldest that is left.
+   *
+   * @param waitingSinceMs when the oldest undelivered record before the offset was raised, or
+   *     {@link Time#MAX_TIME}
+   */
+  static AlertPage read(
+      CoordinatorApi coordinator,
+      Connector connector,
+      Connector.Assignment assignment,
+      long offset,
+      int limit,
+      long waitingSinceMs)
+      throws ExecutionException, InterruptedException {
+    long first = coordinator.firstOffset();
+    if (offset < first) {
+      LOG.error(
+          "Retention removed the records from offset {} to {} before {} had delivered them",
+          offset,
+          first - 1,
+          connector.name());
+    }
+    AlertPage page =
+        coordinator
+            .records(AlertFilter.ALL, Math.max(offset, first), limit, Connector.POLL_MS)
+            .get();
+    long oldestMs =
+        page.items().isEmpty()
+            ? waitingSinceMs
+            : Math.min(waitingSinceMs, page.items().get(0).record().raisedAtMs());
+    if (oldestMs == Time.MAX_TIME) {
+      assignment.caughtUp();
+    } else {
+      assignment.reached(oldestMs);
+    }
+    return page;
+  }
+}

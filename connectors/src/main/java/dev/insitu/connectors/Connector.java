@@ -1,0 +1,44 @@
+package dev.insitu.connectors;
+
+import java.io.IOException;
+import java.util.concurrent.ExecutionException;
+
+/**
+ * Carries records between a node's log and another system. The node that leads the log does it, but
+ * only to save work: a connector must stay right when several nodes run it at once.
+ */
+public interface Connector {
+  /**
+   * No wait for records is longer, so that a connector soon notices when its turn begins or ends.
+   */
+  long POLL_MS = 250;
+
+  /** How long the other system may take to answer, and the longest wait before another try. */
+  long TIMEOUT_MS = 10_000;
+
+  /** How often a connector records its position at the least, or looks for new partitions. */
+  long CHECKPOINT_MS = 5_000;
+
+  /** A turn at the work. */
+  interface Assignment {
+    boolean lasts();
+
+    /** Notes that so many more records have been dealt with for good. */
+    void carried(int records);
+
+    /** Notes that no record waits that is older than this instant of cluster time. */
+    void reached(long timeMs);
+
+    /** Notes that no record waits. */
+    void caughtUp();
+  }
+
+  /** Names it in the log and in metrics. */
+  String name();
+
+  /**
+   * Finds out how far the work has come, and goes on from there. It may block. After it returns or
+   * throws, it is called again.
+   */
+  void work(Assignment assignment) throws IOException, ExecutionException, InterruptedException;
+}

@@ -1,0 +1,176 @@
+package dev.insitu.connectors;
+
+import dev.insitu.api.health.LagText;
+import dev.insitu.protocol.clock.Time;
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs each connector on a thread of its own while this node is on duty, and retries for ever. */
+public final class ConnectorRunner implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ConnectorRunner.class);
+
+  private final BooleanSupplier onDuty;
+  private final LongSupplier clusterMs;
+  private final List<Worker> workers;
+  private final Counter records;
+  private final Counter failures;
+  private final List<Thread> threads;
+  private volatile boolean closed;
+
+  public ConnectorRunner(
+      List<Connector> connectors,
+      BooleanSupplier onDuty,
+      LongSupplier clusterMs,
+      PrometheusRegistry metrics) {
+    this.onDuty = onDuty;
+    this.clusterMs = clusterMs;
+    records = counter("insitu_connector_records_total", "Records carried in or out", metrics);
+    failures = counter("insitu_connector_failures_total", "Tries that failed", metrics);
+    workers = connectors.stream().map(Worker::new).toList();
+    GaugeWithCallback.builder()
+        .name("insitu_connector_lag_seconds")
+        .help(
+            "For how long a record may have been waiting for a connector; 0 if another node runs it")
+        .labelNames("connector")
+        .callback(
+            series -> workers.forEach(it -> series.call(it.lagMs() / 1e3, it.connector.name())))
+        .register(metrics);
+    threads = workers.stream().map(each -> new Thread(each, each.connector.name())).toList();
+    for (Thread thread : threads) {
+      thread.setDaemon(true);
+      thread.start();
+    }
+  }
+
+  private static Counter counter(String name, String help, PrometheusRegistry metrics) {
+    return Counter.builder()
+        .name(name)
+        .help(help)
+        .labelNames("connector")
+        .withoutExemplars()
+        .register(metrics);
+  }
+
+  /** Names the connectors that lag. An exception may quote a secret, so only the log has those. */
+  public Optional<String> warning() {
+    return workers.stream()
+        .flatMap(worker -> worker.warning().stream())
+        .reduce((first, second) -> first + "; " + second);
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    threads.forEach(Thread::interrupt);
+  }
+
+  private final class Worker implements Runnable, Connector.Assignment {
+    private final Connector connector;
+    private long pauseMs = Connector.POLL_MS;
+
+    /** Why the last try failed, so that the log says it only once. */
+    private volatile String trouble = "";
+
+    /** No record waits that is older. It is {@link Time#MAX_TIME} while another node is on duty. */
+    private volatile long reachedMs = Time.MAX_TIME;
+
+    Worker(Connector connector) {
+      this.connector = connector;
+      records.initLabelValues(connector.name());
+      failures.initLabelValues(connector.name());
+    }
+
+    @Override
+    public void run() {
+      try {
+        while (!closed) {
+          if (lasts()) {
+            reachedMs = Math.min(reachedMs, clusterMs.getAsLong());
+            work();
+          } else {
+            reachedMs = Time.MAX_TIME;
+            pauseMs = Connector.POLL_MS;
+          }
+          Thread.sleep(pauseMs);
+        }
+      } catch (InterruptedException stopped) {
+        Thread.currentThread().interrupt();
+      }
+    }
+
+    private void work() throws InterruptedException {
+      try {
+        connector.work(this);
+      } catch (IOException | ExecutionException | RuntimeException failure) {
+        failures.labelValues(connector.name()).inc();
+        pauseMs = Math.min(2 * pauseMs, Connector.TIMEOUT_MS);
+        String reason = reason(failure);
+        if (!closed && !reason.equals(trouble)) {
+          LOG.warn("{} will keep trying: {}", connector.name(), reason);
+        }
+        trouble = reason;
+      }
+    }
+
+    long lagMs() {
+      return lasts() ? Math.max(0, clusterMs.getAsLong() - reachedMs) : 0;
+    }
+
+    Optional<String> warning() {
+      long lagMs = lagMs();
+      String cause =
+          trouble.isEmpty()
+              ? "it is slow or gets no answer"
+              : "it keeps failing (this node's log says why)";
+      return lagMs <= Connector.TIMEOUT_MS
+          ? Optional.empty()
+          : Optional.of(
+              "the connector %s lags by %s, as %s"
+                  .formatted(connector.name(), LagText.over(lagMs), cause));
+    }
+
+    @Override
+    public void reached(long timeMs) {
+      reachedMs = timeMs;
+    }
+
+    @Override
+    public void caughtUp() {
+      reachedMs = clusterMs.getAsLong();
+    }
+
+    @Override
+    public boolean lasts() {
+      return !closed && onDuty.getAsBoolean();
+    }
+
+    @Override
+    public void carried(int count) {
+      records.labelValues(connector.name()).inc(count);
+      pauseMs = Connector.POLL_MS;
+      if (!trouble.isEmpty()) {
+        LOG.info("{} works again", connector.name());
+        trouble = "";
+      }
+    }
+  }
+
+  /** The deepest message, since Kafka wraps a cause in several that say nothing. */
+  private static String reason(Throwable failure) {
+    String message = null;
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      message = cause.getMessage() == null ? message : cause.getMessage();
+    }
+    return Objects.requireNonNullElse(message, failure.getClass().getSimpleName());
+  }
+}

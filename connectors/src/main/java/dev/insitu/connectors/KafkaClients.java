@@ -1,0 +1,115 @@
+package dev.insitu.connectors;
+
+import dev.insitu.host.config.KafkaSettings;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.PartitionInfo;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+
+/**
+ * The consumer and the producer of one assignment. The operator's properties prevail over our
+ * defaults, but not over what our promises rest on.
+ */
+record KafkaClients(Consumer<byte[], byte[]> consumer, Producer<byte[], byte[]> producer)
+    implements AutoCloseable {
+  private static final Map<String, Object> DEFAULTS =
+      Map.of(
+          "max.poll.records", 5_000,
+          "fetch.max.bytes", 8 << 20,
+          "default.api.timeout.ms", 15_000,
+          "max.block.ms", 15_000,
+          "transaction.timeout.ms", 30_000,
+          "reconnect.backoff.max.ms", 5_000,
+          "enable.metrics.push", false);
+
+  private static final Map<String, Object> PROMISES =
+      Map.of(
+          "acks", "all",
+          "enable.idempotence", true,
+          "isolation.level", "read_committed",
+          "enable.auto.commit", false,
+          "auto.offset.reset", "none");
+
+  /** How long one broker may keep the partitions of the others waiting. */
+  private static final Duration PATIENCE = Duration.ofSeconds(5);
+
+  static KafkaClients open(KafkaSettings settings, Map<String, Object> own) {
+    Map<String, Object> properties = new HashMap<>(DEFAULTS);
+    properties.putAll(settings.client());
+    properties.putAll(PROMISES);
+    properties.putAll(own);
+    var consumer =
+        new KafkaConsumer<>(properties, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+    try {
+      return new KafkaClients(
+          consumer,
+          new KafkaProducer<>(properties, new ByteArraySerializer(), new ByteArraySerializer()));
+    } catch (KafkaException misconfigured) {
+      consumer.close();
+      throw misconfigured;
+    }
+  }
+
+  List<TopicPartition> partitionsOf(String topic) {
+    List<TopicPartition> partitions =
+        consumer.partitionsFor(topic).stream()
+            .map(info -> new TopicPartition(topic, info.partition()))
+            .toList();
+    if (partitions.isEmpty()) {
+      throw new KafkaException("there is no topic " + topic);
+    }
+    return partitions;
+  }
+
+  /** Those of the partitions that have a leader. */
+  List<TopicPartition> ledPartitionsOf(String topic) {
+    return byLeader(topic).stream().flatMap(List::stream).toList();
+  }
+
+  /** Those whose leader answers soon. If none does, it is all that have one, for a longer wait. */
+  List<TopicPartition> reachablePartitionsOf(String topic) {
+    List<TopicPartition> reachable =
+        byLeader(topic).stream().filter(this::answer).flatMap(List::stream).toList();
+    return reachable.isEmpty() ? ledPartitionsOf(topic) : reachable;
+  }
+
+  private Collection<List<TopicPartition>> byLeader(String topic) {
+    Map<Integer, List<TopicPartition>> led = new HashMap<>();
+    for (PartitionInfo info : consumer.partitionsFor(topic)) {
+      if (info.leader() != null && !info.leader().isEmpty()) {
+        led.computeIfAbsent(info.leader().id(), leader -> new ArrayList<>())
+            .add(new TopicPartition(topic, info.partition()));
+      }
+    }
+    return led.values();
+  }
+
+  private boolean answer(List<TopicPartition> partitions) {
+    try {
+      consumer.endOffsets(partitions, PATIENCE);
+      return true;
+    } catch (TimeoutException silence) {
+      return false;
+    }
+  }
+
+  /** Abandons what has not been confirmed, for the next assignment to do again. */
+  @Override
+  public void close() {
+    try (consumer) {
+      producer.close(Duration.ZERO);
+    }
+  }
+}

@@ -1,0 +1,189 @@
+package dev.insitu.connectors;
+
+import dev.insitu.ingest.Intake;
+import dev.insitu.site.log.Batch;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One partition's bookmark, and the records after it that have been read and not yet saved.
+ *
+ * <p>A record becomes a dead letter only once the site has saved the move that refuses it. The site
+ * remembers that until the next move, so the letters must be written before another is made.
+ */
+final class PartitionBacklog {
+  private static final String REASON_HAS_PASSED =
+      "it was refused when it was first read, for a reason that was lost in a failover";
+
+  private final String name;
+  private final List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>();
+
+  /** The offsets that an earlier reader has refused, and that have yet to be read again. */
+  private final NavigableSet<Long> awaited;
+
+  private final List<ConsumerRecord<byte[], byte[]>> readAgain = new ArrayList<>();
+  private final List<PartitionBatch.DeadLetter> unwritten = new ArrayList<>();
+
+  /** The digest of the id of the topic that is being read. */
+  private final int topic;
+
+  private long bookmark;
+
+  /** Where the site has the bookmark. It differs only until a step back has been saved. */
+  private long savedBookmark;
+
+  private PartitionHistory history;
+  private ReadEnds read;
+  private boolean lastMoveRefused;
+  private int mostRecords = Integer.MAX_VALUE;
+
+  /** Why the site can't take the first record even by itself, if it can't. */
+  private @Nullable String refusal;
+
+  PartitionBacklog(String name, Map<String, Long> savedBookmarks) {
+    this(name, PartitionHistory.UNKNOWN.topic(), savedBookmarks);
+  }
+
+  PartitionBacklog(String name, int topic, Map<String, Long> savedBookmarks) {
+    this.name = name;
+    this.topic = topic;
+    bookmark = savedBookmarks.getOrDefault(name, 0L);
+    awaited = new TreeSet<>(Batch.Bookmark.lastRefused(name, savedBookmarks));
+    savedBookmark = bookmark;
+    history =
+        awaited.headSet(0L).stream()
+            .filter(note -> !ReadEnds.isEnd(note))
+            .findAny()
+            .map(PartitionHistory::ofNote)
+            .orElse(PartitionHistory.UNKNOWN);
+    boolean sameTopic = topic != 0 && topic == history.topic();
+    read = ReadEnds.ofNotes(sameTopic ? awaited.headSet(0L) : List.of());
+    awaited.headSet(0L).clear();
+    lastMoveRefused = !awaited.isEmpty();
+  }
+
+  int topic() {
+    return topic;
+  }
+
+  long bookmark() {
+    return bookmark;
+  }
+
+  PartitionHistory history() {
+    return history;
+  }
+
+  /** The records from this offset on are not those that were read. Call it before any is added. */
+  void goBackTo(long offset) {
+    bookmark = Math.min(bookmark, offset);
+    awaited.tailSet(offset).clear();
+    history = offset == 0 ? new PartitionHistory(topic, -1) : history;
+  }
+
+  void forgetEpoch() {
+    history = new PartitionHistory(history.topic(), -1);
+  }
+
+  /**
+   * The present leader gives new records this epoch. If any past the bookmark were read in it
+   * before, then Kafka was restored, and those are not the ones that will come.
+   */
+  void onLedIn(int epoch) {
+    read.forgetFrom(epoch, bookmark);
+  }
+
+  /** Where reading has to start. */
+  long firstOffset() {
+    return awaited.isEmpty() ? bookmark : awaited.first();
+  }
+
+  void add(ConsumerRecord<byte[], byte[]> record) {
+    if (record.offset() >= bookmark) {
+      if (!read.covers(record)) {
+        records.add(record);
+      }
+    } else if (awaited.contains(record.offset())) {
+      readAgain.add(record);
+    }
+    awaited.headSet(record.offset(), true).clear();
+  }
+
+  boolean isEmpty() {
+    return records.isEmpty();
+  }
+
+  /** A batch without records lets the site forget the last refusals, or saves a step back. */
+  boolean hasNext() {
+    return !records.isEmpty()
+        || ((lastMoveRefused || bookmark != savedBookmark) && awaited.isEmpty());
+  }
+
+  PartitionBatch next(Intake intake) {
+    if (records.isEmpty()) {
+      return new PartitionBatch(0, bookmark, List.of(), List.of(), 0);
+    }
+    return refusal != null
+        ? PartitionBatch.refusing(records.get(0), refusal)
+        : PartitionBatch.of(records.subList(0, Math.min(mostRecords, records.size())), intake);
+  }
+
+  /** The letters for what the site has refused. A reader that fails to write them must stop. */
+  List<PartitionBatch.DeadLetter> takeDeadLetters(Intake intake) {
+    List<PartitionBatch.DeadLetter> letters = new ArrayList<>(unwritten);
+    for (ConsumerRecord<byte[], byte[]> record : readAgain) {
+      letters.add(
+          PartitionBatch.of(List.of(record), intake).deadLetters().stream()
+              .findAny()
+              .orElseGet(() -> new PartitionBatch.DeadLetter(record, REASON_HAS_PASSED)));
+    }
+    unwritten.clear();
+    readAgain.clear();
+    return letters;
+  }
+
+  Batch.Bookmark move(PartitionBatch batch) {
+    List<Long> refused = new ArrayList<>(readAfter(batch).toNotes());
+    if (!historyAfter(batch).equals(PartitionHistory.UNKNOWN)) {
+      refused.add(historyAfter(batch).toNote());
+    }
+    batch.deadLetters().forEach(it -> refused.add(it.record().offset()));
+    Collections.sort(refused);
+    return new Batch.Bookmark(name, savedBookmark, batch.nextOffset(), refused);
+  }
+
+  private ReadEnds readAfter(PartitionBatch batch) {
+    return read.after(records.subList(0, batch.records()));
+  }
+
+  private PartitionHistory historyAfter(PartitionBatch batch) {
+    return batch.records() == 0
+        ? history
+        : new PartitionHistory(topic, records.get(batch.records() - 1).leaderEpoch().orElse(-1));
+  }
+
+  void onSaved(PartitionBatch batch) {
+    history = historyAfter(batch);
+    read = readAfter(batch);
+    records.subList(0, batch.records()).clear();
+    bookmark = batch.nextOffset();
+    savedBookmark = bookmark;
+    unwritten.addAll(batch.deadLetters());
+    lastMoveRefused = !batch.deadLetters().isEmpty();
+    refusal = null;
+    // Batches grow back, since it may have been only a few records that were costly.
+    mostRecords = (int) Math.min(Integer.MAX_VALUE, mostRecords + mostRecords / 4L + 1);
+  }
+
+  /** The site will never take this batch whole. */
+  void onTooMuch(PartitionBatch batch, String reason) {
+    mostRecords = Math.max(1, batch.records() / 2);
+    refusal = batch.records() == 1 ? reason : null;
+  }
+}

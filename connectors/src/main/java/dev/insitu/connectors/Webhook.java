@@ -1,0 +1,238 @@
+package dev.insitu.connectors;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
+import dev.insitu.api.routes.CoordinatorApi;
+import dev.insitu.api.routes.RecordJson;
+import dev.insitu.coordinator.alerts.AlertFilter;
+import dev.insitu.coordinator.alerts.AlertPage;
+import dev.insitu.host.config.WebhookSettings;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.message.Command;
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Posts the records of the alert log as CloudEvents, in order and each until it is accepted. After
+ * a failover the last few may come again, with the same ids. A record that the receiver has got
+ * several times, and has each time found fault with, is set aside. It is still posted until it is
+ * accepted, but later ones no longer wait for it.
+ */
+public final class Webhook implements Connector {
+  private static final Logger LOG = LoggerFactory.getLogger(Webhook.class);
+  private static final int PAGE = 100;
+
+  /** The answers that blame the record. Any other failure is the receiver's, and all must wait. */
+  private static final Set<Integer> REFUSALS = Set.of(400, 409, 413, 422);
+
+  private static final int REFUSALS_TO_SET_ASIDE = 5;
+  private static final int MOST_SET_ASIDE = 1_000;
+
+  /** How many records have been accepted, as the coordinators' log has it. */
+  public interface Progress {
+    CompletableFuture<Long> posted();
+
+    CompletableFuture<?> notePosted(long count);
+
+    /** The offsets among them that were set aside. */
+    default CompletableFuture<List<Long>> refused() {
+      return CompletableFuture.completedFuture(List.of());
+    }
+
+    /** A progress that can't keep the refused offsets stays before the first of them. */
+    default CompletableFuture<?> notePosted(long count, List<Long> refused) {
+      return notePosted(refused.isEmpty() ? count : refused.get(0));
+    }
+  }
+
+  private final WebhookSettings settings;
+  private final CoordinatorApi coordinator;
+  private final Progress progress;
+  private final RecordJson json;
+  private final HttpClient http =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+  /** Outlives an assignment, so that a retry repeats only the record that failed. */
+  private long offset;
+
+  private long notedMs;
+
+  /** How often in a row the record at the offset has been refused. */
+  private int refusals;
+
+  private final NavigableSet<Long> setAside = new TreeSet<>();
+
+  /** When the oldest of those was raised. It counts for the lag only while any is set aside. */
+  private long oldestAsideMs = Time.MAX_TIME;
+
+  private long retryAsideMs = Time.MIN_TIME;
+
+  public Webhook(WebhookSettings settings, CoordinatorApi coordinator, Progress progress) {
+    this.settings = settings;
+    this.coordinator = coordinator;
+    this.progress = progress;
+    this.json = new RecordJson(coordinator::streams);
+  }
+
+  @Override
+  public String name() {
+    return "webhook";
+  }
+
+  @Override
+  public void work(Assignment assignment)
+      throws IOException, ExecutionException, InterruptedException {
+    Command.Posted noted = resume();
+    boolean delivering = false;
+    while (assignment.lasts()) {
+      if (coordinator.monotonicMs() >= retryAsideMs) {
+        postSetAside(assignment);
+      }
+      Command.Posted reached = new Command.Posted(offset, List.copyOf(setAside));
+      if (!reached.equals(noted) && coordinator.monotonicMs() - notedMs >= CHECKPOINT_MS) {
+        progress.notePosted(reached.count(), reached.refused()).get();
+        noted = reached;
+        notedMs = coordinator.monotonicMs();
+      }
+      AlertPage page =
+          AlertTail.read(coordinator, this, assignment, offset, PAGE, waitingSinceMs());
+      for (AlertPage.Item item : page.items()) {
+        if (!assignment.lasts()) {
+          return;
+        }
+        offset = item.offset();
+        assignment.reached(Math.min(waitingSinceMs(), item.record().raisedAtMs()));
+        deliver(item);
+        offset++;
+        assignment.carried(1);
+        if (!delivering) {
+          // The receiver may have been mended since those that are set aside were last tried.
+          delivering = true;
+          postSetAside(assignment);
+        }
+      }
+      offset = page.next();
+    }
+  }
+
+  private long waitingSinceMs() {
+    return setAside.isEmpty() ? Time.MAX_TIME : oldestAsideMs;
+  }
+
+  /** Goes on from the log's note, if another node has come further, and returns that note. */
+  private Command.Posted resume() throws ExecutionException, InterruptedException {
+    long count = progress.posted().get();
+    List<Long> refused = progress.refused().get().stream().filter(it -> it < count).toList();
+    if (count > offset) {
+      offset = count;
+      refusals = 0;
+      setAside.clear();
+      setAside.addAll(refused);
+    }
+    // If the receiver has been refusing everything, it gets all in order once it is mended.
+    retryAsideMs = Time.MIN_TIME;
+    return new Command.Posted(count, refused);
+  }
+
+  /**
+   * Returns if the record was accepted. After a failure, the offset says whether it is set aside.
+   */
+  private void deliver(AlertPage.Item item) throws IOException, InterruptedException {
+    int status = post(item);
+    refusals = REFUSALS.contains(status) ? refusals + 1 : 0;
+    if (refusals >= REFUSALS_TO_SET_ASIDE && setAside.size() < MOST_SET_ASIDE) {
+      LOG.error(
+          "The webhook keeps answering {} to the record at offset {}. It is posted again and again, but later ones no longer wait for it",
+          status,
+          offset);
+      setAside.add(offset++);
+      refusals = 0;
+    }
+    if (status / 100 != 2) {
+      throw new IOException(settings + " answered " + status);
+    }
+  }
+
+  private void postSetAside(Assignment assignment)
+      throws IOException, ExecutionException, InterruptedException {
+    long startMs = coordinator.monotonicMs();
+    boolean anyAccepted = false;
+    Long refused = setAside.ceiling(0L);
+    while (refused != null && assignment.lasts()) {
+      // The first success may mean that the receiver is mended, and can take the earlier ones too.
+      boolean accepted = postAgain(refused);
+      refused = setAside.ceiling(accepted && !anyAccepted ? 0 : refused + 1);
+      anyAccepted |= accepted;
+    }
+    // These tries take at most a tenth of the time.
+    long endMs = coordinator.monotonicMs();
+    retryAsideMs = endMs + Math.max(TIMEOUT_MS, 9 * (endMs - startMs));
+  }
+
+  /** Returns whether the receiver has now accepted this record, which was set aside. */
+  private boolean postAgain(long refused)
+      throws IOException, ExecutionException, InterruptedException {
+    if (refused < coordinator.firstOffset()) {
+      LOG.error(
+          "Retention removed the record at offset {}, which the webhook never accepted", refused);
+      setAside.remove(refused);
+      return false;
+    }
+    // After a restore of the log, the offset may hold nothing.
+    List<AlertPage.Item> found = coordinator.records(AlertFilter.ALL, refused, 1, 0).get().items();
+    if (!found.isEmpty() && refused == setAside.first()) {
+      oldestAsideMs = found.get(0).record().raisedAtMs();
+    }
+    return !found.isEmpty() && post(found.get(0)) / 100 == 2 && setAside.remove(refused);
+  }
+
+  /** Receivers drop an id that they have seen, so a revision can't have just its alert's. */
+  private ObjectNode cloudEvent(long offset, Command.Published record) {
+    ObjectNode event =
+        JsonNodeFactory.instance.objectNode().put("specversion", "1.0").put("source", "/insitu");
+    if (record instanceof Command.Alert alert) {
+      event
+          .put("type", alert.revision() ? "dev.insitu.revision" : "dev.insitu.alert")
+          .put("id", alert.revision() ? alert.id() + "/revision/" + offset : alert.id())
+          .put("subject", alert.id())
+          .put("time", Instant.ofEpochMilli(alert.raisedAtMs()).toString());
+    } else if (record instanceof Command.Gap gap) {
+      event
+          .put("type", "dev.insitu.gap")
+          .put("id", "gap/" + offset)
+          .put("subject", gap.site())
+          .put("time", Instant.ofEpochMilli(gap.raisedAtMs()).toString());
+    }
+    return event
+        .put("datacontenttype", "application/json")
+        .putRawValue("data", new RawValue(json.render(offset, record)));
+  }
+
+  /** Returns the status of the answer. */
+  private int post(AlertPage.Item item) throws IOException, InterruptedException {
+    ObjectNode event = cloudEvent(item.offset(), item.record());
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(settings.url())
+            .timeout(Duration.ofMillis(TIMEOUT_MS))
+            .header("Content-Type", "application/cloudevents+json; charset=UTF-8")
+            .POST(HttpRequest.BodyPublishers.ofString(event.toString()));
+    settings.token().ifPresent(token -> request.header("Authorization", "Bearer " + token));
+    // The time limit covers only the answer's head, so its body is never waited for.
+    var answer = http.send(request.build(), HttpResponse.BodyHandlers.ofInputStream());
+    answer.body().close();
+    return answer.statusCode();
+  }
+}

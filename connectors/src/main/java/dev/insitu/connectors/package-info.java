@@ -1,0 +1,5 @@
+/**
+ * Events from Kafka, and alerts to Kafka or a webhook. A {@link ConnectorRunner} runs each {@link
+ * Connector}.
+ */
+package dev.insitu.connectors;

@@ -1,0 +1,136 @@
+package dev.insitu.connectors;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.insitu.ingest.Intake;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Schema;
+import dev.insitu.rules.Script;
+import dev.insitu.rules.probability.NegativeSums;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.header.internals.RecordHeaders;
+import org.apache.kafka.common.record.TimestampType;
+import org.junit.jupiter.api.Test;
+
+class PartitionBatchTest {
+  private static final long NOW_MS = 1_000_000_000_000L;
+  private static final String GOOD = "{\"n\":1}";
+  private static final Schema STREAM = Script.parse("CREATE STREAM s (n INT);").streams().get(0);
+  private static final Intake INTAKE = new Intake("s0", STREAM, NegativeSums.NONE, NOW_MS, 0);
+  private static final Intake LATER =
+      new Intake("s0", STREAM, NegativeSums.NONE, NOW_MS + 10_000, 0);
+
+  @Test
+  void anEventWithoutATimeHasItsRecordsButNeverAFutureOne() {
+    PartitionBatch batch =
+        batch(
+            record(0, NOW_MS - 900, GOOD),
+            record(1, NOW_MS + 900_000, GOOD),
+            record(2, 0, "{\"n\":1,\"time\":" + (NOW_MS - 5) + "}"));
+    assertThat(batch.events())
+        .extracting(Event::time)
+        .containsExactly(NOW_MS - 900, NOW_MS, NOW_MS - 5);
+  }
+
+  @Test
+  void aBadRecordIsADeadLetterAsAWholeAndHoldsUpNoOther() {
+    PartitionBatch batch =
+        batch(
+            record(3, NOW_MS, GOOD + "\n{\"m\":1}"),
+            record(4, NOW_MS, null),
+            record(5, NOW_MS - 7_200_000, GOOD),
+            record(9, NOW_MS, GOOD));
+    assertThat(batch.events()).hasSize(1);
+    assertThat(batch.nextOffset()).isEqualTo(10);
+    assertThat(batch.deadLetters())
+        .extracting(PartitionBatch.DeadLetter::reason)
+        .satisfiesExactly(
+            reason -> assertThat(reason).startsWith("line 2: unknown column 'm'"),
+            reason -> assertThat(reason).contains("no events"),
+            reason -> assertThat(reason).contains("too old"));
+  }
+
+  @Test
+  void aRecordThatALaterTrySavesIsNoDeadLetter() {
+    PartitionBacklog backlog = backlogAheadOfTime(Map.of());
+    assertThat(backlog.next(INTAKE).deadLetters()).hasSize(1);
+    assertThat(backlog.takeDeadLetters(INTAKE)).isEmpty();
+
+    PartitionBatch again = backlog.next(LATER);
+    backlog.onSaved(again);
+    assertThat(again.events()).hasSize(1);
+    assertThat(backlog.takeDeadLetters(LATER)).isEmpty();
+  }
+
+  @Test
+  void aDeadLetterIsNotSavedByTheNextReader() {
+    Map<String, Long> bookmarks = new HashMap<>();
+    PartitionBacklog first = backlogAheadOfTime(bookmarks);
+    PartitionBatch refusing = first.next(INTAKE);
+    first.move(refusing).applyTo(bookmarks);
+    first.onSaved(refusing);
+    assertThat(first.takeDeadLetters(INTAKE)).hasSize(1);
+
+    PartitionBacklog second = backlogAheadOfTime(bookmarks);
+    assertThat(second.takeDeadLetters(LATER)).hasSize(1);
+    assertThat(second.hasNext()).isTrue();
+    assertThat(second.next(LATER).events()).isEmpty();
+
+    second.move(second.next(LATER)).applyTo(bookmarks);
+    assertThat(bookmarks).isEqualTo(Map.of("calls-0", 1L));
+  }
+
+  private static PartitionBacklog backlogAheadOfTime(Map<String, Long> bookmarks) {
+    PartitionBacklog backlog = new PartitionBacklog("calls-0", bookmarks);
+    backlog.add(record(0, NOW_MS, "{\"n\":1,\"time\":" + (NOW_MS + 65_000) + "}"));
+    return backlog;
+  }
+
+  @Test
+  void aHugeRecordEndsItsHaulAndIsCutToFitADeadLetter() {
+    PartitionBatch batch =
+        batch(record(0, NOW_MS, " ".repeat(2 << 20) + GOOD), record(1, NOW_MS, GOOD));
+    assertThat(batch.nextOffset()).isEqualTo(1);
+    var letter = batch.deadLetters().get(0).addressedTo("dead");
+    assertThat(letter.value()).hasSize(PartitionBatch.MAX_BYTES);
+    assertThat(letter.headers().lastHeader("insitu-origin").value()).asString().isEqualTo("t/2/0");
+  }
+
+  @Test
+  void aBatchEndsWhenItsEventsGrowLargeWithTheirDefaults() {
+    Schema wide =
+        Script.parseStream(
+            "CREATE STREAM s (n INT, note TEXT DEFAULT '%s')".formatted("x".repeat(1000)));
+    Intake intake = new Intake("s0", wide, NegativeSums.NONE, NOW_MS, 0);
+
+    assertThat(
+            PartitionBatch.of(Collections.nCopies(5000, record(0, NOW_MS, GOOD)), intake).events())
+        .hasSizeBetween(400, 600);
+  }
+
+  @SafeVarargs
+  private static PartitionBatch batch(ConsumerRecord<byte[], byte[]>... records) {
+    return PartitionBatch.of(List.of(records), INTAKE);
+  }
+
+  private static ConsumerRecord<byte[], byte[]> record(long offset, long timeMs, String value) {
+    return new ConsumerRecord<>(
+        "t",
+        2,
+        offset,
+        timeMs,
+        TimestampType.CREATE_TIME,
+        0,
+        0,
+        null,
+        value == null ? null : value.getBytes(UTF_8),
+        new RecordHeaders(),
+        Optional.empty());
+  }
+}

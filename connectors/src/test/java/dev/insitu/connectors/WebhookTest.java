@@ -1,0 +1,172 @@
+package dev.insitu.connectors;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import dev.insitu.api.routes.FakeCoordinator;
+import dev.insitu.host.config.WebhookSettings;
+import dev.insitu.protocol.message.Command;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntUnaryOperator;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A webhook against a receiver that refuses some of four records. */
+class WebhookTest implements Webhook.Progress, Connector.Assignment {
+  private static final int CHECKS = 30;
+
+  private final FakeCoordinator coordinator = new FakeCoordinator();
+  private final List<Integer> accepted = new CopyOnWriteArrayList<>();
+  private final HttpServer receiver =
+      HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+  private volatile IntUnaryOperator statusOfOffset = offset -> 200;
+  private long posted;
+  private List<Long> refused = List.of();
+  private int checksLeft;
+  private long reachedMs;
+
+  WebhookTest() throws IOException {
+    receiver.createContext("/", this::receive);
+    receiver.start();
+    coordinator.publish(Collections.nCopies(4, new Command.Gap("s0", 1, 2, 3)));
+  }
+
+  @AfterEach
+  void stop() {
+    receiver.stop(0);
+  }
+
+  @Test
+  void aRefusedRecordHoldsUpNoOtherAndOutlivesAFailover() throws Exception {
+    statusOfOffset = offset -> offset == 1 ? 422 : 200;
+    run(webhook());
+    assertThat(accepted).containsExactly(0, 2, 3);
+
+    statusOfOffset = offset -> 200;
+    run(webhook());
+    assertThat(accepted).containsExactly(0, 2, 3, 1);
+    assertThat(refused).isEmpty();
+  }
+
+  @Test
+  void aRecordThatIsSetAsideCountsForTheLagUntilItIsAccepted() throws Exception {
+    statusOfOffset = offset -> offset == 1 ? 422 : 200;
+    run(webhook());
+    assertThat(reachedMs).isEqualTo(3);
+    run(webhook());
+    assertThat(reachedMs).isEqualTo(3);
+
+    statusOfOffset = offset -> 200;
+    run(webhook());
+    assertThat(reachedMs).isEqualTo(Long.MAX_VALUE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {400, 401, 503})
+  void aReceiverThatRefusedEverythingGetsItInOrder(int status) throws Exception {
+    Webhook webhook = webhook();
+    statusOfOffset = offset -> status;
+    run(webhook);
+    statusOfOffset = offset -> 200;
+    run(webhook);
+
+    assertThat(accepted).containsExactly(0, 1, 2, 3);
+  }
+
+  @Test
+  void aReceiverThatIsMendedAmidTheRetriesGetsOnlyOneRecordEarly() throws Exception {
+    Webhook webhook = webhook();
+    statusOfOffset = offset -> 400;
+    while (refused.size() < 3) {
+      run(webhook);
+    }
+    AtomicInteger posts = new AtomicInteger();
+    statusOfOffset = offset -> posts.incrementAndGet() == 1 ? 400 : 200;
+    run(webhook);
+
+    assertThat(accepted).containsExactly(1, 0, 2, 3);
+  }
+
+  private Webhook webhook() {
+    URI url = URI.create("http://localhost:" + receiver.getAddress().getPort());
+    return new Webhook(new WebhookSettings(url, Optional.empty()), coordinator, this);
+  }
+
+  /** Tries again after each failure, as a node does, until its turn is over. */
+  private void run(Webhook webhook) throws Exception {
+    for (checksLeft = CHECKS; checksLeft > 0; ) {
+      try {
+        webhook.work(this);
+      } catch (IOException refusal) {
+        coordinator.monotonicMs += Connector.TIMEOUT_MS;
+      }
+    }
+  }
+
+  private void receive(HttpExchange exchange) throws IOException {
+    int offset = new ObjectMapper().readTree(exchange.getRequestBody()).at("/data/offset").asInt();
+    int status = statusOfOffset.applyAsInt(offset);
+    if (status == 200) {
+      accepted.add(offset);
+    }
+    exchange.sendResponseHeaders(status, -1);
+    exchange.close();
+  }
+
+  @Override
+  public CompletableFuture<Long> posted() {
+    return completedFuture(posted);
+  }
+
+  @Override
+  public CompletableFuture<List<Long>> refused() {
+    return completedFuture(refused);
+  }
+
+  @Override
+  public CompletableFuture<?> notePosted(long count) {
+    return notePosted(count, List.of());
+  }
+
+  @Override
+  public CompletableFuture<?> notePosted(long count, List<Long> offsets) {
+    posted = count;
+    refused = offsets;
+    return completedFuture(count);
+  }
+
+  @Override
+  public boolean lasts() {
+    return checksLeft-- > 0;
+  }
+
+  @Override
+  public void carried(int records) {
+    coordinator.monotonicMs += Connector.TIMEOUT_MS;
+  }
+
+  @Override
+  public void reached(long timeMs) {
+    reachedMs = timeMs;
+  }
+
+  @Override
+  public void caughtUp() {
+    reachedMs = Long.MAX_VALUE;
+    checksLeft = Math.min(checksLeft, 1);
+  }
+}

@@ -1,0 +1,50 @@
+package dev.insitu.coordinator.alerts;
+
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.message.Command;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Selects records of the alert log. Both bounds are inclusive, and apply to an alert's window end.
+ *
+ * @param withGaps whether to select the gaps whose spans overlap the bounds. A gap may hide a match
+ *     of any key, and of any rule unless it names one.
+ * @param spellings other ways in which rules write the key, whose records are selected too
+ */
+public record AlertFilter(
+    @Nullable String rule,
+    @Nullable String key,
+    long sinceMs,
+    long untilMs,
+    boolean withGaps,
+    Set<String> spellings) {
+  public static final AlertFilter ALL =
+      new AlertFilter(null, null, Time.MIN_TIME, Time.MAX_TIME, true);
+
+  public AlertFilter(
+      @Nullable String rule, @Nullable String key, long sinceMs, long untilMs, boolean withGaps) {
+    this(rule, key, sinceMs, untilMs, withGaps, Set.of());
+  }
+
+  /** Selects only alerts and revisions. */
+  public AlertFilter(@Nullable String rule, @Nullable String key, long sinceMs, long untilMs) {
+    this(rule, key, sinceMs, untilMs, false);
+  }
+
+  public boolean matches(Command.Published record) {
+    if (record instanceof Command.Alert alert) {
+      return (rule == null || rule.equals(alert.rule()))
+          && (key == null || key.equals(alert.key()) || spellings.contains(alert.key()))
+          && overlaps(alert.endMs(), alert.endMs());
+    }
+    Command.Gap gap = (Command.Gap) record;
+    return withGaps
+        && (rule == null || gap.concerns(rule))
+        && overlaps(gap.fromMs(), gap.untilMs());
+  }
+
+  boolean overlaps(long firstMs, long lastMs) {
+    return firstMs <= untilMs && lastMs >= sinceMs;
+  }
+}

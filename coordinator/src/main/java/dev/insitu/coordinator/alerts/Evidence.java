@@ -1,0 +1,95 @@
+package dev.insitu.coordinator.alerts;
+
+import dev.insitu.protocol.catalog.LaneRule;
+import dev.insitu.protocol.codec.ByteWriter;
+import dev.insitu.protocol.message.Command;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Value;
+import dev.insitu.rules.WorkBudget;
+import dev.insitu.rules.probability.PatternEvidence;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** Chooses the events that an alert shows, so that its size is bounded whatever they hold. */
+public final class Evidence {
+  private static final int MOST_EVENTS = 8;
+
+  /** An event that the alert can do without is shown only while all encoded values fit in this. */
+  static final int MOST_BYTES = 4096;
+
+  /** The events that an alert must show have equal shares of this. */
+  private static final int MOST_NEEDED_BYTES = 64 << 10;
+
+  private Evidence() {}
+
+  /**
+   * The weightiest events that fit, or for a pattern those that its match needs most. One event, or
+   * one for each step, is shown however large it is.
+   *
+   * @param exhibits the events of the window that can be shown, in time order
+   */
+  public static List<Command.Exhibit> select(
+      LaneRule rule, List<Command.Exhibit> exhibits, WorkBudget work) {
+    exhibits.forEach(exhibit -> work.charge(rule.units(exhibit.event())));
+    PatternEvidence pattern = rule.patternEvidence();
+    if (pattern == null) {
+      return fitting(weightiest(rule, exhibits));
+    }
+    int most = Math.max(MOST_EVENTS, pattern.steps());
+    // Only the first events are sure to fit, so the match must be among those.
+    List<Command.Exhibit> ranked =
+        pattern.matchAmongFirst(pattern.steps(), exhibits, Command.Exhibit::event, work);
+    return fitting(ranked.stream().limit(most), pattern.steps());
+  }
+
+  /** It holds only those that it returns, since the exhibits may be paged. */
+  private static Stream<Command.Exhibit> weightiest(LaneRule rule, List<Command.Exhibit> exhibits) {
+    List<Map.Entry<Command.Exhibit, Double>> best = new ArrayList<>();
+    for (Command.Exhibit exhibit : exhibits) {
+      best.add(Map.entry(exhibit, -rule.weight(exhibit.event())));
+      best.sort(Map.Entry.comparingByValue());
+      best.subList(Math.min(best.size(), MOST_EVENTS), best.size()).clear();
+    }
+    return best.stream().map(Map.Entry::getKey);
+  }
+
+  /** The first, and the others that fit, in time order. */
+  public static List<Command.Exhibit> fitting(Stream<Command.Exhibit> mostWantedFirst) {
+    return fitting(mostWantedFirst, 1);
+  }
+
+  private static List<Command.Exhibit> fitting(
+      Stream<Command.Exhibit> mostWantedFirst, int needed) {
+    List<Command.Exhibit> chosen = new ArrayList<>();
+    int bytes = 0;
+    for (Command.Exhibit exhibit : mostWantedFirst.toList()) {
+      ByteWriter values = new ByteWriter();
+      exhibit.event().values().forEach(values::writeValue);
+      boolean isNeeded = chosen.size() < needed;
+      if (isNeeded || bytes + values.size() <= MOST_BYTES) {
+        bytes += values.size();
+        chosen.add(isNeeded ? cutTo(MOST_NEEDED_BYTES / needed, exhibit) : exhibit);
+      }
+    }
+    chosen.sort(Comparator.comparingLong(exhibit -> exhibit.event().time()));
+    return chosen;
+  }
+
+  /** Leaves off the last columns that don't fit, so that none of them passes for missing. */
+  private static Command.Exhibit cutTo(int mostBytes, Command.Exhibit exhibit) {
+    Event whole = exhibit.event();
+    ByteWriter values = new ByteWriter();
+    List<Value> shown = new ArrayList<>();
+    for (Value value : whole.values()) {
+      values.writeValue(value);
+      if (values.size() > mostBytes) {
+        return new Command.Exhibit(exhibit.seq(), new Event(whole.time(), whole.site(), shown));
+      }
+      shown.add(value);
+    }
+    return exhibit;
+  }
+}

@@ -1,0 +1,253 @@
+package dev.insitu.coordinator.alerts;
+
+import static dev.insitu.coordinator.log.KeyValueStore.Table.RECORDS;
+import static dev.insitu.coordinator.log.KeyValueStore.Table.STATE;
+import static dev.insitu.coordinator.log.KeyValueStore.Table.TERM_INDEX;
+import static dev.insitu.coordinator.log.KeyValueStore.Table.TIME_INDEX;
+
+import dev.insitu.coordinator.log.KeyValueStore;
+import dev.insitu.coordinator.log.KeyValueStore.Batch;
+import dev.insitu.coordinator.log.Rows;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.codec.CommandCodec;
+import dev.insitu.protocol.message.Command;
+import dev.insitu.rules.KeyedHash;
+import java.util.Arrays;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.zip.CRC32C;
+
+/**
+ * The records that clients read, with their indexes. Any thread may read it.
+ *
+ * <p>Every table is ordered by offset first, so writes go to its end and retention is one range
+ * deletion. The term index is cut into segments of offsets for that purpose, and a search seeks
+ * once in each. The time index has only the range of window ends in each block of records.
+ *
+ * <p>Offsets are consecutive, except for a jump wherever the log may have lost records.
+ */
+public final class RecordLog {
+  private static final int READ_BYTES = 1 << 20;
+
+  static final int BLOCK_RECORDS = 1 << 10;
+  static final int SEGMENT_RECORDS = 1 << 18;
+
+  /** The term under which gaps are indexed. No rule or key has it. */
+  static final long GAP_TERM = Long.MAX_VALUE;
+
+  /** What a record's indexes take on disk, at most. */
+  private static final int INDEX_BYTES = 48;
+
+  private static final byte[] BOUNDS_ROW = Rows.of("records");
+
+  /**
+   * The extent of the log. It counts the bytes of all records since offset 0, and has the range of
+   * window ends in the last block, which the time index lacks until that block is full.
+   */
+  private record Bounds(
+      long first, long next, long bytes, long leastMs, long mostMs, SkippedOffsets skipped) {
+    static final Bounds EMPTY =
+        new Bounds(0, 0, 0, Time.MAX_TIME, Time.MIN_TIME, SkippedOffsets.NONE);
+  }
+
+  private final KeyValueStore store;
+  private Bounds written = Bounds.EMPTY;
+  private volatile Bounds visible = written;
+
+  public RecordLog(KeyValueStore store) {
+    this.store = store;
+  }
+
+  /** The oldest offset that retention has left. */
+  public long firstOffset() {
+    return visible.first;
+  }
+
+  /** The offset that the next record will get. */
+  public long nextOffset() {
+    return visible.next;
+  }
+
+  /** How many records the log has had, with those that retention has removed. */
+  public long count() {
+    Bounds bounds = visible;
+    return bounds.next - bounds.skipped.count();
+  }
+
+  /**
+   * Reads from an offset on, with bounded effort. The page can therefore be empty before the end of
+   * the log, but its {@code next} always advances. Records that retention has removed are passed
+   * over, so a caller who must not miss any checks {@link #firstOffset} afterwards.
+   */
+  public AlertPage read(AlertFilter filter, long offset, int limit) {
+    return read(filter, offset, limit, READ_BYTES);
+  }
+
+  /** A read that ends with the row that takes the bytes it has read past a given number. */
+  public AlertPage read(AlertFilter filter, long offset, int limit, int mostBytes) {
+    Bounds bounds = visible;
+    long from = bounds.skipped.firstUsedFrom(Math.max(offset, bounds.first));
+    return new RecordSearch(store, filter, limit, mostBytes)
+        .run(from, Math.min(bounds.next, bounds.skipped.firstSkippedAfter(from)));
+  }
+
+  /** It covers the record and the size of all before it. There is none for an unused offset. */
+  public OptionalLong checksumOf(long offset) {
+    byte[] row = store.get(RECORDS, Rows.of(offset));
+    if (row == null) {
+      return OptionalLong.empty();
+    }
+    CRC32C checksum = new CRC32C();
+    checksum.update(row);
+    return OptionalLong.of(checksum.getValue());
+  }
+
+  /**
+   * Whether this record is missing or is another, and no gap lies ahead of those who have read it.
+   */
+  public boolean lacks(long offset, long checksum) {
+    return lacks(visible, offset, checksum);
+  }
+
+  /** The same, counting the records that readers can't see yet. */
+  public boolean hasLost(long offset, long checksum) {
+    return lacks(written, offset, checksum);
+  }
+
+  private boolean lacks(Bounds bounds, long offset, long checksum) {
+    return offset >= Math.max(bounds.first, bounds.skipped.end())
+        && !checksumOf(offset).equals(OptionalLong.of(checksum));
+  }
+
+  /** The first offset to keep, if records are kept from this instant on and up to this size. */
+  public long firstToKeep(long raisedFromMs, long mostBytes) {
+    long low = firstOffset();
+    for (long high = nextOffset(); low < high; ) {
+      long middle = (low + high) >>> 1;
+      if (isExpired(middle, raisedFromMs, mostBytes)) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  public boolean isExpired(long offset, long raisedFromMs, long mostBytes) {
+    byte[] row = store.get(RECORDS, Rows.of(visible.skipped.firstUsedFrom(offset)));
+    return row != null
+        && (visible.bytes - Rows.number(row, 1) > mostBytes
+            || decode(row).raisedAtMs() < raisedFromMs);
+  }
+
+  /** The size that retention counts: the encoded records that are left, and their indexes. */
+  public long bytes() {
+    Bounds bounds = visible;
+    byte[] row = store.get(RECORDS, Rows.of(bounds.skipped.firstUsedFrom(bounds.first)));
+    return row == null ? 0 : Math.max(0, bounds.bytes - Rows.number(row, 1));
+  }
+
+  public void load() {
+    byte[] row = store.get(STATE, BOUNDS_ROW);
+    written =
+        row == null
+            ? Bounds.EMPTY
+            : new Bounds(
+                Rows.number(row, 5),
+                Rows.number(row, 4),
+                Rows.number(row, 3),
+                Rows.number(row, 2),
+                Rows.number(row, 1),
+                SkippedOffsets.load(store));
+    publish();
+  }
+
+  public void append(Batch batch, Command.Published record) {
+    long offset = written.next;
+    byte[] encoded = CommandCodec.encode(List.of(record));
+    batch.put(RECORDS, Rows.of(offset), Rows.of(encoded, written.bytes));
+    long leastMs = written.leastMs;
+    long mostMs = written.mostMs;
+    if (record instanceof Command.Alert alert) {
+      byte[] end = Rows.of(alert.endMs());
+      batch.put(TERM_INDEX, termRow(ruleTerm(alert.rule()), offset, offset), end);
+      batch.put(TERM_INDEX, termRow(keyTerm(alert.key()), offset, offset), end);
+      leastMs = Math.min(leastMs, alert.endMs());
+      mostMs = Math.max(mostMs, alert.endMs());
+    } else if (record instanceof Command.Gap gap) {
+      batch.put(TERM_INDEX, termRow(GAP_TERM, offset, offset), new byte[0]);
+      leastMs = Math.min(leastMs, gap.fromMs());
+      mostMs = Math.max(mostMs, gap.untilMs());
+    }
+    if ((offset + 1) % BLOCK_RECORDS == 0) {
+      batch.put(TIME_INDEX, Rows.of(offset / BLOCK_RECORDS), Rows.of(leastMs, mostMs));
+      leastMs = Time.MAX_TIME;
+      mostMs = Time.MIN_TIME;
+    }
+    long bytes = written.bytes + encoded.length + INDEX_BYTES;
+    write(batch, new Bounds(written.first, offset + 1, bytes, leastMs, mostMs, written.skipped));
+  }
+
+  /** Gives the next record this offset, unless the log is already further on. */
+  public void skipTo(Batch batch, long offset) {
+    Bounds old = written;
+    if (offset > old.next) {
+      SkippedOffsets skipped = old.skipped.with(batch, old.next, offset);
+      write(batch, new Bounds(old.first, offset, old.bytes, old.leastMs, old.mostMs, skipped));
+    }
+  }
+
+  public void trimBefore(Batch batch, long offset) {
+    Bounds old = written;
+    long first = Math.min(offset, old.next);
+    if (first > old.first) {
+      write(batch, new Bounds(first, old.next, old.bytes, old.leastMs, old.mostMs, old.skipped));
+      // Readers must learn of the new start before the rows go. Earlier batches are in the store.
+      publish();
+      deleteRange(batch, RECORDS, old.first, first);
+      deleteRange(batch, TIME_INDEX, old.first / BLOCK_RECORDS, first / BLOCK_RECORDS);
+      deleteRange(batch, TERM_INDEX, old.first / SEGMENT_RECORDS, first / SEGMENT_RECORDS);
+    }
+  }
+
+  /** The next offset, counting the records that readers can't see yet. */
+  public long written() {
+    return written.next;
+  }
+
+  /** Shows readers what has been appended. Call it once the store has the batch. */
+  public void publish() {
+    visible = written;
+  }
+
+  private static void deleteRange(Batch batch, KeyValueStore.Table table, long from, long until) {
+    if (from < until) {
+      batch.deleteRange(table, Rows.of(from), Rows.of(until));
+    }
+  }
+
+  private void write(Batch batch, Bounds to) {
+    written = to;
+    batch.put(STATE, BOUNDS_ROW, Rows.of(to.first, to.next, to.bytes, to.leastMs, to.mostMs));
+  }
+
+  public static Command.Published decode(byte[] row) {
+    byte[] encoded = Arrays.copyOf(row, row.length - Long.BYTES);
+    return (Command.Published) CommandCodec.decode(encoded).get(0);
+  }
+
+  // A term is a hash, so that long keys cost no more than short ones. A search checks each record.
+
+  static long ruleTerm(String rule) {
+    return 2 * KeyedHash.shared(rule);
+  }
+
+  public static long keyTerm(String key) {
+    return 2 * KeyedHash.shared(key) + 1;
+  }
+
+  /** The row for an offset under a term, in the segment that holds another offset. */
+  static byte[] termRow(long term, long inSegmentOf, long offset) {
+    return Rows.of(inSegmentOf / SEGMENT_RECORDS, term, offset);
+  }
+}

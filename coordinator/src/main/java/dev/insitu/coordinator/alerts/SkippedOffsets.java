@@ -1,0 +1,65 @@
+package dev.insitu.coordinator.alerts;
+
+import static dev.insitu.coordinator.log.KeyValueStore.Table.STATE;
+
+import dev.insitu.coordinator.log.KeyValueStore;
+import dev.insitu.coordinator.log.KeyValueStore.Batch;
+import dev.insitu.coordinator.log.Rows;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/** The ranges of offsets that the {@link RecordLog} left out, one after each loss. Immutable. */
+final class SkippedOffsets {
+  static final SkippedOffsets NONE = new SkippedOffsets(new TreeMap<>());
+
+  private static final byte[] PREFIX = Rows.of("skipped/");
+
+  /** For the first offset of each range, the offset of the record that follows the range. */
+  private final NavigableMap<Long, Long> ranges;
+
+  private SkippedOffsets(NavigableMap<Long, Long> ranges) {
+    this.ranges = ranges;
+  }
+
+  static SkippedOffsets load(KeyValueStore store) {
+    NavigableMap<Long, Long> ranges = new TreeMap<>();
+    store.scan(
+        STATE,
+        Rows.of(PREFIX, 0),
+        Rows.of(PREFIX, Long.MAX_VALUE),
+        (from, until) -> {
+          ranges.put(Rows.number(from, 1), Rows.number(until, 1));
+          return true;
+        });
+    return new SkippedOffsets(ranges);
+  }
+
+  SkippedOffsets with(Batch batch, long from, long until) {
+    batch.put(STATE, Rows.of(PREFIX, from), Rows.of(until));
+    NavigableMap<Long, Long> more = new TreeMap<>(ranges);
+    more.put(from, until);
+    return new SkippedOffsets(more);
+  }
+
+  /** The first offset from this one on that is not left out. */
+  long firstUsedFrom(long offset) {
+    Map.Entry<Long, Long> range = ranges.floorEntry(offset);
+    return range == null ? offset : Math.max(offset, range.getValue());
+  }
+
+  /** Where the next range after this offset begins, or {@link Long#MAX_VALUE}. */
+  long firstSkippedAfter(long offset) {
+    return Objects.requireNonNullElse(ranges.higherKey(offset), Long.MAX_VALUE);
+  }
+
+  /** The offset of the gap record that follows the last range, or 0. */
+  long end() {
+    return ranges.isEmpty() ? 0 : ranges.lastEntry().getValue();
+  }
+
+  long count() {
+    return ranges.entrySet().stream().mapToLong(range -> range.getValue() - range.getKey()).sum();
+  }
+}

@@ -1,0 +1,166 @@
+package dev.insitu.coordinator.catalog;
+
+import dev.insitu.coordinator.evaluation.EvaluationContext;
+import dev.insitu.coordinator.gateway.SiteRouter;
+import dev.insitu.coordinator.ingress.ShardDispatcher;
+import dev.insitu.coordinator.log.AlertLogStateMachine;
+import dev.insitu.coordinator.log.AlertProposer;
+import dev.insitu.coordinator.shard.ShardStats;
+import dev.insitu.coordinator.state.SiteId;
+import dev.insitu.coordinator.state.SiteIds;
+import dev.insitu.protocol.bounds.Steps;
+import dev.insitu.protocol.bounds.WeightLevel;
+import dev.insitu.protocol.catalog.Lane;
+import dev.insitu.protocol.catalog.LaneRule;
+import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.Shards;
+import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.message.Request;
+import dev.insitu.protocol.message.Statement;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
+
+/** The lead's slow chores that only save bytes: it chooses filters, and tells sites about pulls. */
+public final class FilterPlanner {
+  private static final long PLAN_EVERY_MS = 60_000;
+
+  /** Another filter must weigh the traffic this much lighter to be worth the change. */
+  private static final double WORTHWHILE = 1.0 / 4;
+
+  /** While the mean event weighs less than this, so few are pushed that there is little to gain. */
+  private static final double HEAVY = 1.0 / 500;
+
+  /** Time for the sites to open a new filter before any event can be dated in its span. */
+  private static final long NOTICE_MS = Time.EARLIEST_MS + 30_000;
+
+  /** A filter that replaced another is kept at least this long. */
+  private static final long LEAST_LIFE_MS = 1_800_000;
+
+  private record RuleId(int lane, int rule) {}
+
+  private final SiteIds sites;
+  private final AlertLogStateMachine alertLog;
+  private final AlertProposer proposer;
+  private final Map<RuleId, Map<SiteId, List<Integer>>> surveys = new HashMap<>();
+  private final Map<RuleId, Long> talliedPulls = new HashMap<>();
+
+  private long plannedMs = Time.MAX_TIME;
+  private boolean tallyDue;
+
+  public FilterPlanner(SiteIds sites, AlertLogStateMachine alertLog, AlertProposer proposer) {
+    this.sites = sites;
+    this.alertLog = alertLog;
+    this.proposer = proposer;
+  }
+
+  public void take(SiteId site, Statement.Survey survey) {
+    surveys
+        .computeIfAbsent(new RuleId(survey.lane(), survey.rule()), unused -> new LinkedHashMap<>())
+        .put(site, survey.levels());
+  }
+
+  /**
+   * A lead that has only just begun waits first, or it would tell the sites that there are no
+   * pulls.
+   */
+  public void poll(boolean lead, ShardDispatcher shards, SiteRouter router, long nowMs) {
+    if (!lead || plannedMs == Time.MAX_TIME) {
+      plannedMs = lead ? nowMs : Time.MAX_TIME;
+      tallyDue = false;
+    } else if (Math.abs(nowMs - plannedMs) >= PLAN_EVERY_MS) {
+      plannedMs = nowMs;
+      List<EvaluationContext> lanes = shards.contexts(nowMs);
+      Set<RuleId> running = new HashSet<>();
+      for (EvaluationContext context : lanes) {
+        for (LaneRule rule : context.lane().members()) {
+          if (rule.untilMs() == Time.MAX_TIME
+              && !rule.isPreparing()
+              && context.lane().plan() == Plan.ADAPTIVE) {
+            running.add(new RuleId(context.lane().id(), rule.id()));
+            reconsider(context, rule, nowMs);
+            if (tallyDue) {
+              tally(context, rule, shards.stats(), router);
+            }
+          }
+        }
+      }
+      surveys.keySet().retainAll(running);
+      talliedPulls.keySet().retainAll(running);
+      tallyDue = !tallyDue;
+    }
+  }
+
+  /** Tells the sites that have no allowance about how many pulls all shards have spared them. */
+  private void tally(
+      EvaluationContext context, LaneRule rule, List<ShardStats> shards, SiteRouter router) {
+    Lane lane = context.lane();
+    long total =
+        shards.stream()
+            .mapToLong(
+                shard ->
+                    shard.pulls().getOrDefault(lane.id(), Map.of()).getOrDefault(rule.id(), 0L))
+            .sum();
+    long pulls =
+        Math.max(
+                0,
+                total
+                    - Objects.requireNonNullElse(
+                        talliedPulls.put(new RuleId(lane.id(), rule.id()), total), 0L))
+            * Shards.COUNT
+            / shards.size();
+    for (SiteId site : sites.all()) {
+      Steps allowance = context.allowances().of(rule, site);
+      if (!(rule.isCertain() && rule.countsSites())
+          && context.hears(site)
+          && allowance != null
+          && allowance.at(Time.MAX_TIME) == WeightLevel.NONE) {
+        router.request(site, new Request.Tally(lane.id(), rule.id(), (int) pulls), false);
+      }
+    }
+  }
+
+  /** Moves a rule to the filter under which the sites' traffic weighs least. */
+  private void reconsider(EvaluationContext context, LaneRule rule, long nowMs) {
+    int lane = context.lane().id();
+    Collection<List<Integer>> levels =
+        surveys.getOrDefault(new RuleId(lane, rule.id()), Map.of()).values();
+    if (2 * levels.size() <= context.covered().size()
+        || nowMs - rule.fromMs() < LEAST_LIFE_MS && isSuccessor(rule)) {
+      return;
+    }
+    IntToDoubleFunction weight =
+        filter ->
+            levels.stream()
+                .mapToDouble(
+                    survey -> filter < survey.size() ? WeightLevel.weight(survey.get(filter)) : 0)
+                .sum();
+    int lightest =
+        IntStream.range(0, rule.filters().size())
+            .boxed()
+            .min(Comparator.comparingDouble(weight::applyAsDouble))
+            .orElseThrow();
+    double now = weight.applyAsDouble(rule.spec().filter());
+    if (weight.applyAsDouble(lightest) < WORTHWHILE * now
+        && now > HEAVY * Statement.Survey.EVENTS * levels.size()) {
+      proposer.propose(new Command.Refilter(lane, rule.id(), lightest, nowMs + NOTICE_MS));
+    }
+  }
+
+  private boolean isSuccessor(LaneRule member) {
+    return alertLog.rules().stream()
+        .noneMatch(
+            rule ->
+                rule.fromMs() == member.fromMs()
+                    && rule.rule().name().equals(member.rule().name()));
+  }
+}

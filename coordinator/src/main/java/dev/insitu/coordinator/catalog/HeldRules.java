@@ -1,0 +1,153 @@
+package dev.insitu.coordinator.catalog;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.insitu.protocol.catalog.Lane;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.rules.Rule;
+import dev.insitu.rules.probability.CompiledSize;
+import java.time.Instant;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * The rule versions that the lanes hold, and the limits on them. A version that was replaced or
+ * deleted is <em>retired</em>: it is held for late events, and counts until it expires. The
+ * versions of one rule may take only half of each limit, so that its edits leave room for others.
+ */
+public record HeldRules(List<Held> all) {
+  public static final int MAX_IN_FORCE = 1_000;
+  public static final int MAX_VERSIONS = 1_250;
+  public static final int MAX_LANES_PER_STREAM = 32;
+
+  /**
+   * A catalog must fit in one entry of either log, which holds 4 MiB. So must the merger of two,
+   * after the alert log was restored.
+   */
+  public static final int MAX_TEXT_BYTES = 1_536 << 10;
+
+  /** Every node compiles every version. See {@link CompiledSize}. */
+  public static final int MAX_COMPILED_TESTS = 200_000;
+
+  /** A member of a lane. */
+  public record Held(int lane, Rule rule, long untilMs, boolean preparing) {}
+
+  /** What is left once a put of this rule has ended the preparation of an earlier one. */
+  public HeldRules overtaking(String name) {
+    return new HeldRules(
+        all.stream()
+            .filter(held -> !(held.preparing() && held.rule().name().equals(name)))
+            .toList());
+  }
+
+  public Set<String> names() {
+    return all.stream().map(held -> held.rule().name()).collect(Collectors.toSet());
+  }
+
+  /** The versions that have been replaced or deleted, with effect from after this instant. */
+  public List<Rule> outgoing(long nowMs) {
+    return all.stream()
+        .filter(held -> nowMs < held.untilMs() && held.untilMs() < Time.MAX_TIME)
+        .map(Held::rule)
+        .toList();
+  }
+
+  /** The lane that has the sites' indexes and claims ready for this rule, if there is one. */
+  OptionalInt laneFor(Rule rule, long fromMs) {
+    // A lane forgets its claims an hour after its longest window. A rule that looks back further
+    // than that when it starts can't rely on them.
+    return all.stream()
+        .filter(held -> Lane.canShare(rule, held.rule()))
+        .filter(
+            held ->
+                fromMs == Time.MIN_TIME
+                    || rule.withinMs() <= held.rule().withinMs() + Time.LATEST_MS)
+        .mapToInt(Held::lane)
+        .findFirst();
+  }
+
+  /** Why there is no room for a further version, if there is none. */
+  public Optional<String> refusal(Rule rule, long fromMs) {
+    long othersInForce =
+        all.stream()
+            .filter(held -> held.untilMs() == Time.MAX_TIME && !isVersionOf(rule, held))
+            .map(held -> held.rule().name())
+            .distinct()
+            .count();
+    if (othersInForce >= MAX_IN_FORCE) {
+      return Optional.of("a cluster has at most " + MAX_IN_FORCE + " rules: delete one first");
+    }
+    Held added = new Held(laneFor(rule, fromMs).orElse(-1), rule, Time.MAX_TIME, true);
+    List<Held> ofStream =
+        all.stream()
+            .filter(held -> held.rule().stream().name().equals(rule.stream().name()))
+            .toList();
+    return excess(all, added, "rule versions", MAX_VERSIONS, Stream::count)
+        .or(
+            () ->
+                excess(
+                    all,
+                    added,
+                    "bytes of rule text",
+                    MAX_TEXT_BYTES,
+                    some -> textBytes(some.map(Held::rule))))
+        .or(
+            () ->
+                excess(
+                    all,
+                    added,
+                    "compiled tests",
+                    MAX_COMPILED_TESTS,
+                    some -> some.mapToLong(held -> CompiledSize.tests(held.rule().body())).sum()))
+        .or(
+            () ->
+                excess(
+                    ofStream,
+                    added,
+                    "indexes of a stream (one for each PARTITION BY and AT SITES)",
+                    MAX_LANES_PER_STREAM,
+                    some -> some.map(Held::lane).distinct().count()));
+  }
+
+  public static long textBytes(Stream<Rule> rules) {
+    return rules.mapToLong(rule -> rule.text().getBytes(UTF_8).length).sum();
+  }
+
+  private static Optional<String> excess(
+      List<Held> held, Held added, String what, int limit, ToLongFunction<Stream<Held>> measure) {
+    List<Held> own = held.stream().filter(other -> isVersionOf(added.rule(), other)).toList();
+    if (exceeds(own, added, limit / 2, measure)) {
+      return Optional.of(describe("the versions of one rule may take", limit / 2, what, own));
+    }
+    return exceeds(held, added, limit, measure)
+        ? Optional.of(describe("a cluster may hold", limit, what, held))
+        : Optional.empty();
+  }
+
+  /** The rules that a cluster starts with may be over a limit. What adds nothing is still taken. */
+  private static boolean exceeds(
+      List<Held> held, Held added, int limit, ToLongFunction<Stream<Held>> measure) {
+    return measure.applyAsLong(Stream.concat(held.stream(), Stream.of(added)))
+        > Math.max(limit, measure.applyAsLong(held.stream()));
+  }
+
+  private static String describe(String who, int limit, String what, List<Held> held) {
+    long retiredMs = held.stream().mapToLong(Held::untilMs).min().orElse(Time.MAX_TIME);
+    return String.format(Locale.ROOT, "%s at most %,d %s. ", who, limit, what)
+        + "Replaced and deleted versions count while they are held for late events"
+        + (retiredMs == Time.MAX_TIME
+            ? ""
+            : ", and the next expires soon after "
+                + Instant.ofEpochMilli(retiredMs + Time.KEPT_MS));
+  }
+
+  private static boolean isVersionOf(Rule rule, Held held) {
+    return held.rule().name().equals(rule.name());
+  }
+}

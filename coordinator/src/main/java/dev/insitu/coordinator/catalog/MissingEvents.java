@@ -1,0 +1,56 @@
+package dev.insitu.coordinator.catalog;
+
+import dev.insitu.coordinator.evaluation.EvaluationContext;
+import dev.insitu.coordinator.state.SiteId;
+import dev.insitu.protocol.catalog.LaneRule;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.message.Command;
+import java.time.Instant;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps a version from becoming live if some site may lack events of its first windows. */
+final class MissingEvents {
+  private MissingEvents() {}
+
+  /**
+   * Why the version must be refused, if so.
+   *
+   * @param due whether it would otherwise be activated now
+   */
+  static @Nullable String refusal(EvaluationContext context, LaneRule member, boolean due) {
+    Set<SiteId> lacking = context.allowances().keptFromMs(member).keySet();
+    if (!lacking.isEmpty()) {
+      long readyMs = context.nowMs() + Math.max(0, member.withinMs() - Time.LATEST_MS);
+      return reason(
+          "some have expired at " + lacking.iterator().next().name(),
+          "after " + Instant.ofEpochSecond(readyMs / 1000));
+    }
+    if (!due || isKeptEverywhere(context, member)) {
+      return null;
+    }
+    List<String> silent =
+        context.covered().stream()
+            .filter(site -> context.allowances().of(member, site) == null)
+            .map(SiteId::name)
+            .toList();
+    return silent.isEmpty()
+        ? null
+        : reason(
+            String.join(", ", silent) + " has not said that it still has them",
+            "when all its sites are reachable");
+  }
+
+  /** A window that is or was in force is one for which all sites of the lane keep their events. */
+  private static boolean isKeptEverywhere(EvaluationContext context, LaneRule member) {
+    return member.withinMs() <= Time.SURE_WINDOW_MS
+        || context.lane().members().stream()
+            .anyMatch(other -> !other.isPreparing() && other.withinMs() >= member.withinMs());
+  }
+
+  private static String reason(String what, String when) {
+    return "%s: %s. The sites now keep events for such a window, until this rule is next put or deleted. Put it again %s"
+        .formatted(Command.RefuseRule.LACKS_EVENTS, what, when);
+  }
+}

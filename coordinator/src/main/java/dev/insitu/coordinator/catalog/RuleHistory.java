@@ -1,0 +1,257 @@
+package dev.insitu.coordinator.catalog;
+
+import static dev.insitu.coordinator.log.KeyValueStore.Table.STATE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.insitu.coordinator.log.KeyValueStore;
+import dev.insitu.coordinator.log.KeyValueStore.Batch;
+import dev.insitu.coordinator.log.Rows;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.codec.ByteReader;
+import dev.insitu.protocol.codec.ByteWriter;
+import dev.insitu.protocol.codec.Plain;
+import dev.insitu.rules.Rule;
+import dev.insitu.rules.Schema;
+import dev.insitu.rules.Script;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What is remembered of every rule version that was live, and of every rule name and catalog
+ * version. It grows with each change, so it lies in the store, and only the versions that lanes
+ * still hold are on the heap. The log's thread has the one that writes. Any thread may read a
+ * {@link #view}.
+ */
+public final class RuleHistory {
+  private static final String NAMES = "rule name/";
+  private static final String ASKED = "rule asked/";
+  private static final String ALERTED = "rule alerted/";
+  private static final String ANSWERED = "rule answered/";
+  private static final String DELETED = "rule deleted/";
+  private static final byte[] FORGOTTEN = {};
+
+  /** Two coordinators' readings of cluster time are closer than this. */
+  private static final long CLOCKS_DIFFER_MS = 2 * Time.CLOCK_TOLERANCE_MS;
+
+  /**
+   * No link holds a change up for so long. An alert that is further ahead of one is from before
+   * cluster time was set back, and must not put the change off until then.
+   */
+  private static final long LONGEST_HOLDUP_MS = 60_000;
+
+  record VersionId(String name, int version) {}
+
+  /**
+   * @param lastVersion 0 if no rule has had this name
+   * @param requestedMs when an operator asked for the last change of the rule that took effect
+   * @param changedMs when it did
+   * @param reachMs how long after its end an alert still bears on windows. It stands for the hits
+   *     of every version within QUIET, and its evidence keeps windows pending for one WITHIN.
+   */
+  public record OfName(int lastVersion, long requestedMs, long changedMs, long reachMs) {}
+
+  private final KeyValueStore store;
+  private final Map<VersionId, Rule> held;
+  private final Map<String, byte[]> unwritten = new TreeMap<>();
+
+  /** Some of the versions that are noted to have alerted, to spare noting it for each alert. */
+  private final Set<VersionId> alerted = new HashSet<>();
+
+  /** Some of the rows that {@link #noteAnswered} writes, to spare reading one for each alert. */
+  private final Map<String, Long> answeredMs = new HashMap<>();
+
+  RuleHistory(KeyValueStore store) {
+    this(store, new HashMap<>());
+  }
+
+  private RuleHistory(KeyValueStore store, Map<VersionId, Rule> held) {
+    this.store = store;
+    this.held = held;
+  }
+
+  /** Keeps just these versions on the heap, and returns a reader that does so too. */
+  RuleHistory view(Set<VersionId> ids) {
+    held.keySet().retainAll(ids);
+    alerted.retainAll(ids);
+    answeredMs.clear();
+    ids.forEach(id -> rule(id.name(), id.version()).ifPresent(rule -> held.put(id, rule)));
+    return new RuleHistory(store, Map.copyOf(held));
+  }
+
+  /** A version, with the columns that its stream had when it was made. */
+  public Optional<Rule> rule(String name, int version) {
+    return Optional.ofNullable(held.get(new VersionId(name, version)))
+        .or(() -> Optional.ofNullable(get(versionRow(name, version))).map(RuleHistory::decode));
+  }
+
+  void put(Rule rule, int version) {
+    ByteWriter row = new ByteWriter();
+    row.writeString(rule.stream().text());
+    row.writeString(rule.text());
+    unwritten.put(versionRow(rule.name(), version), row.toByteArray());
+    held.put(new VersionId(rule.name(), version), rule);
+    OfName old = of(rule.name());
+    long reachMs = Math.max(old.reachMs(), Math.max(rule.quietMs(), rule.withinMs()));
+    unwritten.put(
+        NAMES + rule.name(),
+        Rows.of(Math.max(old.lastVersion(), version), old.requestedMs(), old.changedMs(), reachMs));
+  }
+
+  /** Only for a version that was never live, and so has raised no alert. Its number stays used. */
+  void forget(String name, int version) {
+    unwritten.put(versionRow(name, version), FORGOTTEN);
+    held.remove(new VersionId(name, version));
+  }
+
+  /** Whether this log has published an alert of the version, whose id then holds its number. */
+  boolean hasAlerted(String name, int version) {
+    return get(ALERTED + version + "/" + name) != null;
+  }
+
+  void noteAlerted(Batch batch, String name, int version) {
+    if (alerted.add(new VersionId(name, version))) {
+      batch.put(STATE, Rows.of(ALERTED + version + "/" + name), Rows.of(1));
+    }
+  }
+
+  /** Notes that an alert shows the rule to have been in force at this instant. */
+  void noteAnswered(Batch batch, String name, long timeMs) {
+    if (timeMs > answeredMs.computeIfAbsent(name, this::answeredMs)) {
+      answeredMs.put(name, timeMs);
+      batch.put(STATE, Rows.of(ANSWERED + name), Rows.of(timeMs));
+    }
+  }
+
+  private long answeredMs(String name) {
+    byte[] row = get(ANSWERED + name);
+    return row == null ? Time.MIN_TIME : Rows.number(row, 1);
+  }
+
+  void noteDeleted(String name, RuleSet.Deleted deleted) {
+    unwritten.put(DELETED + name, Rows.of(deleted.version(), deleted.fromMs()));
+  }
+
+  Optional<RuleSet.Deleted> lastDeleted(String name) {
+    return Optional.ofNullable(get(DELETED + name))
+        .map(row -> new RuleSet.Deleted((int) Rows.number(row, 2), Rows.number(row, 1)));
+  }
+
+  public OfName of(String name) {
+    byte[] row = get(NAMES + name);
+    return row == null
+        ? new OfName(0, Time.MIN_TIME, Time.MIN_TIME, 0)
+        : new OfName(
+            (int) Rows.number(row, 4),
+            Rows.number(row, 3),
+            Rows.number(row, 2),
+            Rows.number(row, 1));
+  }
+
+  /**
+   * Changes may cross on their way to the log, or be held up. None takes effect before the change
+   * or the alert that is ahead of it there.
+   */
+  long changeInTurn(String name, long requestedMs, long fromMs) {
+    OfName old = of(name);
+    long changedMs = Math.max(old.changedMs(), fromMs);
+    if (answeredMs(name) < fromMs + LONGEST_HOLDUP_MS) {
+      changedMs = Math.max(changedMs, answeredMs(name) + 1);
+    }
+    unwritten.put(
+        NAMES + name,
+        Rows.of(
+            old.lastVersion(), Math.max(old.requestedMs(), requestedMs), changedMs, old.reachMs()));
+    return changedMs;
+  }
+
+  /** See {@link RuleSet#lastAskedMs}. */
+  long lastAskedMs(String name) {
+    byte[] row = get(ASKED + name);
+    return row == null ? 0 : Rows.number(row, 1);
+  }
+
+  /**
+   * Whether a change that was asked for at this instant would undo one that was asked for later.
+   */
+  boolean isOvertaken(String name, long askedMs) {
+    return lastAskedMs(name) > askedMs + CLOCKS_DIFFER_MS;
+  }
+
+  void noteAsked(String name, long askedMs) {
+    if (askedMs > lastAskedMs(name)) {
+      unwritten.put(ASKED + name, Rows.of(askedMs));
+    }
+  }
+
+  /**
+   * The rules whose last change was requested after this instant, and when it took effect. A
+   * restored log may activate a version that was put long before, and that is no new wish of an
+   * operator.
+   */
+  SortedMap<String, Long> changedAfter(long timeMs) {
+    SortedMap<String, Long> changes = new TreeMap<>();
+    byte[] from = Rows.of(NAMES);
+    byte[] until = from.clone();
+    until[until.length - 1]++;
+    store.scan(
+        STATE,
+        from,
+        until,
+        (key, row) -> {
+          if (Rows.number(row, 3) > timeMs) {
+            changes.put(new String(key, UTF_8).substring(NAMES.length()), Rows.number(row, 2));
+          }
+          return true;
+        });
+    return changes;
+  }
+
+  /** See {@link RuleSet#readableSince}. */
+  long readableSince(long catalogVersion) {
+    byte[] row = get(catalogRow(catalogVersion));
+    return row != null ? Rows.number(row, 1) : catalogVersion == 0 ? 0 : Long.MAX_VALUE;
+  }
+
+  void putReadableSince(long catalogVersion, long since) {
+    unwritten.put(catalogRow(catalogVersion), Rows.of(since));
+  }
+
+  /** Moves the changes into a batch, which must be written before the next command. */
+  void flush(Batch batch) {
+    unwritten.forEach(
+        (key, row) -> {
+          if (row.length == 0) {
+            batch.delete(STATE, Rows.of(key));
+          } else {
+            batch.put(STATE, Rows.of(key), row);
+          }
+        });
+    unwritten.clear();
+  }
+
+  private byte @Nullable [] get(String key) {
+    byte[] row = unwritten.get(key);
+    return row == null ? store.get(STATE, Rows.of(key)) : row.length == 0 ? null : row;
+  }
+
+  private static Rule decode(byte[] row) {
+    ByteReader in = new ByteReader(row);
+    Schema stream = Plain.parseStream(in.readString());
+    return Script.parseRule(in.readString(), List.of(stream));
+  }
+
+  private static String versionRow(String name, int version) {
+    return "rule version/" + version + "/" + name;
+  }
+
+  private static String catalogRow(long version) {
+    return "catalog version/" + version;
+  }
+}

@@ -1,0 +1,354 @@
+package dev.insitu.coordinator.catalog;
+
+import dev.insitu.protocol.catalog.LaneSpec;
+import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.message.Message;
+import dev.insitu.rules.Rule;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+
+/**
+ * The versions of each rule of the {@link Rulebook}, which it keeps in step with the lanes.
+ *
+ * <p>A version that is put joins its lane as a preparing member. It is then activated, and retires
+ * the version before it, or else it leaves again without a trace in the lanes.
+ */
+final class RuleTable {
+  /** Refusals count against no limit, so only those of the latest puts are kept. */
+  static final int MAX_REFUSALS = 100;
+
+  /** The span of ends for which a version answers, under any filter. */
+  private record Tenure(Rule rule, int version, long fromMs, long untilMs) {}
+
+  private final Map<String, NamedRule> rules = new LinkedHashMap<>();
+  private final RuleHistory history;
+  private final LaneTable lanes;
+  private final Function<String, Optional<Rule>> parser;
+  private final Supplier<Plan> plan;
+
+  /**
+   * Spares parsing a lane's rules for each one that joins. Only their keys and windows are read.
+   */
+  private final Map<String, Rule> parsed = new HashMap<>();
+
+  RuleTable(
+      RuleHistory history,
+      LaneTable lanes,
+      Function<String, Optional<Rule>> parser,
+      Supplier<Plan> plan) {
+    this.history = history;
+    this.lanes = lanes;
+    this.parser = parser;
+    this.plan = plan;
+  }
+
+  /** A copy, by name and in the order in which the names came. */
+  Map<String, NamedRule> all() {
+    return Collections.unmodifiableMap(new LinkedHashMap<>(rules));
+  }
+
+  NamedRule named(String name) {
+    return rules.getOrDefault(name, NamedRule.none(name));
+  }
+
+  HeldRules held() {
+    List<HeldRules.Held> all = new ArrayList<>();
+    for (LaneSpec lane : lanes.all()) {
+      for (LaneSpec.Member member : lane.members()) {
+        all.add(
+            new HeldRules.Held(lane.id(), ruleOf(member), member.untilMs(), member.preparing()));
+      }
+    }
+    return new HeldRules(all);
+  }
+
+  Rule ruleOf(LaneSpec.Member member) {
+    return parsed.computeIfAbsent(member.text(), text -> parser.apply(text).orElseThrow());
+  }
+
+  /** Gives a rule the next version of its name. */
+  RuleVersion enter(Rule rule, long fromMs) {
+    return enter(rule, fromMs, 1);
+  }
+
+  RuleVersion enter(Rule rule, long fromMs, int leastVersion) {
+    int version = Math.max(leastVersion, history.of(rule.name()).lastVersion() + 1);
+    history.put(rule, version);
+    return new RuleVersion(rule, version, fromMs);
+  }
+
+  /** Only for a rule that has no current version. */
+  void putInForce(RuleVersion version) {
+    join(version, false);
+    keep(named(version.rule().name()).withCurrent(version));
+  }
+
+  void prepare(RuleVersion version) {
+    dropCandidate(version.rule().name());
+    join(version, true);
+    keep(named(version.rule().name()).withCandidate(version));
+  }
+
+  /** Returns the instant from which the version is live, unless it is not the one preparing. */
+  OptionalLong activate(String name, int version, long wantedMs) {
+    RuleVersion next = named(name).preparing();
+    if (next == null || next.version() != version) {
+      return OptionalLong.empty();
+    }
+    long fromMs = history.changeInTurn(name, next.fromMs(), Math.max(next.fromMs(), wantedMs));
+    endCurrent(name, fromMs);
+    lanes.change(isPreparing(next), member -> member.liveFrom(fromMs));
+    keep(named(name).withCandidate(null).withCurrent(next.from(fromMs)));
+    return OptionalLong.of(fromMs);
+  }
+
+  /** Returns whether the version was the one preparing. */
+  boolean refuse(String name, int version, String reason) {
+    RuleVersion next = named(name).preparing();
+    if (next == null || next.version() != version) {
+      return false;
+    }
+    lanes.remove(isPreparing(next));
+    keep(named(name).refused(reason));
+    forgetOldRefusals();
+    return true;
+  }
+
+  /** Forgets the versions that were replaced before this instant. */
+  void forgetBefore(long timeMs) {
+    rules.replaceAll((name, rule) -> rule.forgetBefore(timeMs));
+  }
+
+  /** Forgets how the texts parse that no lane holds any more. */
+  void trimParsed() {
+    parsed
+        .keySet()
+        .retainAll(lanes.members().map(LaneSpec.Member::text).collect(Collectors.toSet()));
+  }
+
+  /** Call it before the streams are replaced. */
+  void clearParsed() {
+    parsed.clear();
+  }
+
+  /** Cancels a preparation, or forgets a refusal. */
+  void dropCandidate(String name) {
+    RuleVersion preparing = named(name).preparing();
+    if (preparing != null) {
+      lanes.remove(isPreparing(preparing));
+    }
+    RuleVersion candidate = named(name).candidate();
+    if (candidate != null) {
+      history.forget(name, candidate.version());
+    }
+    keep(named(name).withCandidate(null));
+  }
+
+  void remove(String name, long untilMs) {
+    dropCandidate(name);
+    endCurrent(name, untilMs);
+    rules.remove(name);
+  }
+
+  /**
+   * Takes the lost catalog's rules, and then repeats the changes that were made after it. It may
+   * also lack the changes since {@code knownMs}, so those are repeated where it shows no later one.
+   */
+  void rebaseOnto(Message.Catalog lost, long knownMs, int leastVersion) {
+    Map<String, NamedRule> own = new LinkedHashMap<>(rules);
+    List<Tenure> tenures = tenures();
+    rules.clear();
+    lanes.reopen(readopt(lost.lanes()));
+    keepLiveFrom(own);
+    List<Tenure> adopted = tenures();
+    Map<String, Long> newer = history.changedAfter(lost.changedMs());
+    history
+        .changedAfter(knownMs)
+        .forEach(
+            (name, lastMs) -> {
+              boolean isNewer = newer.containsKey(name);
+              if (isNewer || !showsChangeSince(adopted, name, lastMs)) {
+                repeat(
+                    name,
+                    tenures.stream().filter(it -> it.rule.name().equals(name)).toList(),
+                    isNewer ? lost.changedMs() : knownMs,
+                    lastMs,
+                    leastVersion);
+              }
+            });
+    for (NamedRule rule : own.values()) {
+      RuleVersion later = rule.preparing();
+      if (later != null && later.fromMs() > lost.changedMs()) {
+        dropCandidate(rule.name());
+        if (!named(rule.name()).hasCurrent(later.rule().text())) {
+          prepare(reenter(later.rule(), later.version(), later.fromMs(), leastVersion));
+        }
+      }
+    }
+  }
+
+  private static boolean showsChangeSince(List<Tenure> tenures, String name, long timeMs) {
+    return tenures.stream()
+        .filter(it -> it.rule.name().equals(name))
+        .anyMatch(it -> it.fromMs >= timeMs || it.untilMs >= timeMs && it.untilMs < Time.MAX_TIME);
+  }
+
+  /** A version whose filter was changed has been live for longer than its latest member. */
+  private void keepLiveFrom(Map<String, NamedRule> own) {
+    for (Tenure tenure : tenures()) {
+      String name = tenure.rule.name();
+      RuleVersion current = named(name).current();
+      if (current != null && current.version() == tenure.version) {
+        RuleVersion known = own.getOrDefault(name, NamedRule.none(name)).current();
+        long knownMs =
+            known != null
+                    && known.version() == tenure.version
+                    && known.rule().text().equals(tenure.rule.text())
+                ? known.fromMs()
+                : Time.MAX_TIME;
+        keep(named(name).liveFrom(Math.min(knownMs, tenure.fromMs)));
+      }
+    }
+  }
+
+  /** The versions that the lanes hold and that have been live, in the order in which they were. */
+  private List<Tenure> tenures() {
+    Map<RuleHistory.VersionId, Tenure> found = new LinkedHashMap<>();
+    for (LaneSpec.Member member : lanes.members().filter(it -> !it.preparing()).toList()) {
+      for (Rule rule : parser.apply(member.text()).stream().toList()) {
+        found.merge(
+            new RuleHistory.VersionId(rule.name(), member.version()),
+            new Tenure(rule, member.version(), member.fromMs(), member.untilMs()),
+            (one, other) ->
+                new Tenure(
+                    rule,
+                    one.version,
+                    Math.min(one.fromMs, other.fromMs),
+                    Math.max(one.untilMs, other.untilMs)));
+      }
+    }
+    return found.values().stream().sorted(Comparator.comparingLong(Tenure::fromMs)).toList();
+  }
+
+  /** From a rule's first change after {@code afterMs} on, its own versions stay as they were. */
+  private void repeat(
+      String name, List<Tenure> tenures, long afterMs, long lastChangeMs, int leastVersion) {
+    long firstChangeMs =
+        tenures.stream()
+            .flatMapToLong(it -> LongStream.of(it.fromMs, it.untilMs))
+            .filter(timeMs -> timeMs > afterMs)
+            .reduce(lastChangeMs, Math::min);
+    remove(name, firstChangeMs);
+    for (Tenure tenure : tenures) {
+      if (tenure.untilMs > firstChangeMs) {
+        putInForce(reenter(tenure.rule, tenure.version, tenure.fromMs, leastVersion));
+        if (tenure.untilMs != Time.MAX_TIME) {
+          remove(name, tenure.untilMs);
+        }
+      }
+    }
+  }
+
+  /** A version keeps its number, unless a lost one has taken it, or may yet. */
+  private RuleVersion reenter(Rule rule, int version, long fromMs, int leastVersion) {
+    if (isTaken(rule, version)
+        || (version < leastVersion && !history.hasAlerted(rule.name(), version))) {
+      return enter(rule, fromMs, leastVersion);
+    }
+    history.put(rule, version);
+    return new RuleVersion(rule, version, fromMs);
+  }
+
+  private boolean isTaken(Rule rule, int version) {
+    return !history.rule(rule.name(), version).orElse(rule).text().equals(rule.text());
+  }
+
+  void keep(NamedRule rule) {
+    if (rule.current() == null && rule.candidate() == null) {
+      rules.remove(rule.name());
+    } else {
+      rules.put(rule.name(), rule);
+    }
+  }
+
+  /**
+   * A rule keeps its version, and so its alerts keep their ids, unless the number was used again.
+   * All such numbers are claimed first, so that a version which must move displaces no other.
+   */
+  private List<LaneSpec> readopt(List<LaneSpec> lost) {
+    for (LaneSpec lane : lost) {
+      for (LaneSpec.Member member : lane.members()) {
+        parser
+            .apply(member.text())
+            .filter(rule -> history.rule(rule.name(), member.version()).isEmpty())
+            .ifPresent(rule -> history.put(rule, member.version()));
+      }
+    }
+    return lost.stream().map(this::readopt).filter(lane -> !lane.members().isEmpty()).toList();
+  }
+
+  private LaneSpec readopt(LaneSpec lane) {
+    List<LaneSpec.Member> members = new ArrayList<>();
+    for (LaneSpec.Member member : lane.members()) {
+      for (Rule rule : parser.apply(member.text()).stream().toList()) {
+        int version = member.version();
+        while (isTaken(rule, version)) {
+          version++;
+        }
+        if (history.rule(rule.name(), version).isEmpty()) {
+          history.put(rule, version);
+        }
+        members.add(member.withVersion(version));
+        NamedRule known = named(rule.name());
+        RuleVersion adopted = new RuleVersion(rule, version, member.fromMs());
+        if (member.preparing()) {
+          keep(known.withCandidate(adopted));
+        } else if (member.untilMs() == Time.MAX_TIME && known.current() == null) {
+          keep(known.withCurrent(adopted));
+        }
+      }
+    }
+    return lane.with(members);
+  }
+
+  /** Puts a rule into the lane of its key, so that it finds the sites' indexes and claims ready. */
+  private void join(RuleVersion version, boolean preparing) {
+    int lane =
+        held().laneFor(version.rule(), version.fromMs()).orElseGet(() -> lanes.open(plan.get()));
+    parsed.put(version.rule().text(), version.rule());
+    lanes.add(lane, version, 0, preparing);
+  }
+
+  private void endCurrent(String name, long untilMs) {
+    NamedRule rule = named(name);
+    lanes.change(member -> rule.hasCurrent(member.text()), member -> member.endingBy(untilMs));
+  }
+
+  private void forgetOldRefusals() {
+    rules.values().stream()
+        .filter(rule -> rule.refusal() != null)
+        .map(rule -> Objects.requireNonNull(rule.candidate()))
+        .sorted(Comparator.comparingLong(RuleVersion::fromMs).reversed())
+        .skip(MAX_REFUSALS)
+        .toList()
+        .forEach(old -> dropCandidate(old.rule().name()));
+  }
+
+  private static Predicate<LaneSpec.Member> isPreparing(RuleVersion version) {
+    return member -> member.preparing() && member.text().equals(version.rule().text());
+  }
+}

@@ -1,0 +1,413 @@
+package dev.insitu.coordinator.catalog;
+
+import dev.insitu.coordinator.log.KeyValueStore;
+import dev.insitu.protocol.catalog.LaneSpec;
+import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.codec.ByteWriter;
+import dev.insitu.protocol.codec.Plain;
+import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.message.Message;
+import dev.insitu.rules.Rule;
+import dev.insitu.rules.RuleException;
+import dev.insitu.rules.Schema;
+import dev.insitu.rules.SchemaEvolution;
+import dev.insitu.rules.Script;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.zip.CRC32C;
+
+/**
+ * The cluster's streams, its rules and the lanes that filter for them, as the replicated log has
+ * them. It depends on nothing but its commands.
+ */
+public final class Rulebook {
+
+  private final Map<String, Schema> streams = new LinkedHashMap<>();
+
+  private final RuleHistory history;
+  private final LaneTable lanes = new LaneTable();
+
+  private final RuleTable rules;
+
+  private Plan plan = Plan.ADAPTIVE;
+  private Message.Catalog catalog = Message.Catalog.NONE;
+  private FoundingVotes votes = FoundingVotes.NONE;
+
+  private long foundedMs;
+
+  /** A site's catalog is taken back only if it was changed after this. */
+  private long recoveredThroughMs = Time.MIN_TIME;
+
+  private OptionalLong lossFoundMs = OptionalLong.empty();
+
+  /** Starts from what the store holds. */
+  public Rulebook(KeyValueStore store) {
+    history = new RuleHistory(store);
+    rules = new RuleTable(history, lanes, this::parse, () -> plan);
+    StoredRulebook.read(store, history).ifPresent(this::restore);
+  }
+
+  private void restore(StoredRulebook stored) {
+    catalog = stored.catalog();
+    catalog.streams().forEach(stream -> streams.put(stream.name(), stream));
+    lanes.restore(catalog.lanes(), stored.nextMembers(), stored.nextLane());
+    stored.rules().forEach(rules::keep);
+    plan = stored.plan();
+    foundedMs = stored.foundedMs();
+    recoveredThroughMs = stored.recoveredThroughMs();
+    lossFoundMs = stored.lossFoundMs();
+  }
+
+  /** Call it after each command that has changed the catalog. */
+  public void save(KeyValueStore.Batch batch) {
+    history.flush(batch);
+    new StoredRulebook(
+            catalog,
+            List.copyOf(rules.all().values()),
+            lanes.nextMembers(),
+            lanes.nextLane(),
+            plan,
+            foundedMs,
+            recoveredThroughMs,
+            lossFoundMs)
+        .write(batch);
+  }
+
+  /** Call it after a command that has left the catalog as it was. */
+  public void saveHistory(KeyValueStore.Batch batch) {
+    history.flush(batch);
+  }
+
+  public void noteAlerted(KeyValueStore.Batch batch, Command.Alert alert) {
+    history.noteAlerted(batch, alert.rule(), alert.version());
+    // An event that is dated ahead puts off no change, since that would then lie in the future.
+    history.noteAnswered(
+        batch, alert.rule(), Math.min(alert.endMs(), alert.asOfMs() + Time.CLOCK_TOLERANCE_MS));
+  }
+
+  public OptionalLong lossFoundMs() {
+    return lossFoundMs;
+  }
+
+  boolean isFounded() {
+    return catalog.version() > 0;
+  }
+
+  public Message.Catalog catalog() {
+    return catalog;
+  }
+
+  /** Whether this version is preparing, or is the current one. */
+  public boolean isRunning(String name, int version) {
+    return rules.named(name).running().stream().anyMatch(running -> running.version() == version);
+  }
+
+  /** The longest window of any rule that is preparing or in force. */
+  public long longestWindowMs() {
+    return rules.all().values().stream()
+        .flatMap(rule -> rule.running().stream())
+        .mapToLong(it -> it.rule().withinMs())
+        .max()
+        .orElse(0);
+  }
+
+  /** The last end that any version answers for whose window can hold such an event of the site. */
+  public long lastEndHolding(String site, long eventMs) {
+    long lastMs = Time.MIN_TIME;
+    for (LaneSpec.Member member : lanes.members().filter(it -> !it.preparing()).toList()) {
+      Rule rule = rules.ruleOf(member);
+      long endMs = Math.min(eventMs + rule.withinMs(), member.untilMs());
+      if (rule.covers(site) && endMs >= member.fromMs()) {
+        lastMs = Math.max(lastMs, endMs);
+      }
+    }
+    return lastMs;
+  }
+
+  public RuleSet ruleSet() {
+    Map<RuleHistory.VersionId, Long> untilMs =
+        lanes
+            .members()
+            .collect(
+                Collectors.toUnmodifiableMap(
+                    member ->
+                        new RuleHistory.VersionId(rules.ruleOf(member).name(), member.version()),
+                    LaneSpec.Member::untilMs,
+                    Math::max));
+    Map<String, NamedRule> named = rules.all();
+    return new RuleSet(
+        catalog,
+        named,
+        named.values().stream().map(NamedRule::current).filter(Objects::nonNull).toList(),
+        rules.held(),
+        untilMs,
+        history.view(untilMs.keySet()),
+        votes,
+        lossFoundMs);
+  }
+
+  public void found(Command.Found found) {
+    if (isFounded()) {
+      return;
+    }
+    votes = votes.with(found);
+    if (!votes.hasQuorum(found)) {
+      return;
+    }
+    plan = found.plan();
+    foundedMs = found.atMs();
+    found.streams().forEach(stream -> streams.put(stream.name(), stream));
+    found.rules().stream()
+        .flatMap(text -> parse(text).stream())
+        .forEach(rule -> rules.putInForce(rules.enter(rule, Time.MIN_TIME)));
+    // The same files of the same founding come back after the restore of a copy.
+    recoveredThroughMs = -foundedMs - 1;
+    publish(-foundedMs);
+  }
+
+  public void put(Command.PutStream put) {
+    Schema wanted = put.stream();
+    Schema old = streams.get(wanted.name());
+    if (isFounded()
+        && StreamLimit.hasRoom(catalog.streams(), wanted)
+        && (old == null
+            || (SchemaEvolution.refusal(old, wanted).isEmpty()
+                && wanted.version() > old.version()))) {
+      streams.merge(wanted.name(), wanted, SchemaEvolution::widen);
+      publish(put.atMs());
+    }
+  }
+
+  /** A new version gets at least the number {@code leastVersion}. */
+  public void put(Command.PutRule put, int leastVersion) {
+    Rule rule = parse(put.text()).orElse(null);
+    if (rule == null || history.isOvertaken(rule.name(), put.askedMs())) {
+      return;
+    }
+    if (rules.named(rule.name()).isAlready(rule.text())) {
+      history.noteAsked(rule.name(), put.seenMs());
+    } else if (rules.named(rule.name()).hasCurrent(rule.text())) {
+      history.noteAsked(rule.name(), put.seenMs());
+      rules.dropCandidate(rule.name());
+      publish(put.atMs());
+    } else if (rules.held().overtaking(rule.name()).refusal(rule, put.atMs()).isEmpty()
+        && PreparationLimit.hasRoom(rules.all().values(), rule.name(), put.atMs())) {
+      history.noteAsked(rule.name(), put.seenMs());
+      rules.prepare(rules.enter(rule, put.atMs(), leastVersion));
+      publish(put.atMs());
+    }
+  }
+
+  public void activate(Command.ActivateRule activate) {
+    rules.activate(activate.name(), activate.version(), activate.fromMs()).ifPresent(this::publish);
+  }
+
+  public void refuse(Command.RefuseRule refuse) {
+    if (rules.refuse(refuse.name(), refuse.version(), refuse.reason())) {
+      publish(refuse.atMs());
+    }
+  }
+
+  public void delete(Command.DeleteRule delete) {
+    if (rules.all().containsKey(delete.name())
+        && !history.isOvertaken(delete.name(), delete.askedMs())) {
+      history.noteAsked(delete.name(), delete.seenMs());
+      NamedRule rule = rules.named(delete.name());
+      long fromMs =
+          rule.current() == null
+              ? Math.max(delete.fromMs(), history.of(delete.name()).changedMs())
+              : history.changeInTurn(delete.name(), delete.fromMs(), delete.fromMs());
+      int version = Objects.requireNonNullElse(rule.current(), rule.candidate()).version();
+      history.noteDeleted(delete.name(), new RuleSet.Deleted(version, fromMs));
+      rules.remove(delete.name(), fromMs);
+      publish(fromMs);
+    }
+  }
+
+  /**
+   * Drops the retired versions that a rule's gap stands for, and returns whether there were any.
+   */
+  public boolean abandon(Command.Gap gap) {
+    Predicate<LaneSpec.Member> covered =
+        member ->
+            member.untilMs() <= gap.untilMs() && rules.ruleOf(member).name().equals(gap.rule());
+    boolean any = lanes.members().anyMatch(covered);
+    if (any) {
+      lanes.remove(covered);
+      publish(catalog.changedMs());
+    }
+    return any;
+  }
+
+  /**
+   * One gap for each rule that has waited for a site in the span of its gap, because it waits for
+   * all sites. Only the versions count that end by the given instant.
+   */
+  public Collection<Command.Gap> heldBack(Command.Gap ofSite, long endingByMs) {
+    Map<String, Command.Gap> gaps = new TreeMap<>();
+    for (LaneSpec.Member member : lanes.members().filter(it -> !it.preparing()).toList()) {
+      Rule rule = rules.ruleOf(member);
+      long fromMs = Math.max(ofSite.fromMs(), member.fromMs());
+      long untilMs = Math.min(ofSite.untilMs(), member.untilMs());
+      if (rule.waitsForAllSites()
+          && rule.covers(ofSite.site())
+          && member.untilMs() <= endingByMs
+          && fromMs <= untilMs) {
+        Command.Gap other = gaps.get(rule.name());
+        gaps.put(
+            rule.name(),
+            new Command.Gap(
+                Command.Gap.ALL_SITES,
+                other == null ? fromMs : Math.min(fromMs, other.fromMs()),
+                other == null ? untilMs : Math.max(untilMs, other.untilMs()),
+                ofSite.raisedAtMs(),
+                rule.name()));
+      }
+    }
+    return gaps.values();
+  }
+
+  public void refilter(Command.Refilter change) {
+    LaneSpec.Member old = lanes.member(change.lane(), change.rule()).orElse(null);
+    if (old != null
+        && !old.preparing()
+        && old.untilMs() == Time.MAX_TIME
+        && old.fromMs() < change.fromMs()
+        && rules.held().refusal(rules.ruleOf(old), Time.MIN_TIME).isEmpty()) {
+      lanes.change(old::equals, member -> member.endingBy(change.fromMs()));
+      RuleVersion successor = new RuleVersion(rules.ruleOf(old), old.version(), change.fromMs());
+      lanes.add(change.lane(), successor, change.filter(), false);
+      publish(catalog.changedMs());
+    }
+  }
+
+  /**
+   * Gives every lane a new id. Sites then index and report their events anew, and coordinators
+   * forget what they were told, as they must when a site has forgotten what it said.
+   */
+  public void reopenLanes() {
+    if (isFounded()) {
+      lanes.reopen(lanes.all());
+      publish(catalog.changedMs());
+    }
+  }
+
+  /** Gives the catalog a new version with the same content. */
+  public void publishAgain() {
+    if (isFounded()) {
+      publish(catalog.changedMs());
+    }
+  }
+
+  /** Drops the members, and then the lanes, whose last window is no longer judged. */
+  public void expire(long nowMs) {
+    long floorMs = nowMs - Time.KEPT_MS;
+    if (lanes.members().anyMatch(member -> member.untilMs() < floorMs)) {
+      lanes.remove(member -> member.untilMs() < floorMs);
+      rules.forgetBefore(floorMs);
+      publish(catalog.changedMs());
+    }
+  }
+
+  /**
+   * Takes back what the log has lost from a site's catalog. Afterwards no lane has the id of one of
+   * that catalog's, so nothing that a site said under it can be taken for something else.
+   *
+   * @param leastVersion the least number for the versions that were put since, unless they have
+   *     alerted
+   */
+  public void recover(Command.Recover recover, int leastVersion) {
+    Message.Catalog lost = recover.catalog();
+    if (!isFounded() || history.readableSince(lost.version()) != Long.MAX_VALUE) {
+      return;
+    }
+    rules.clearParsed();
+    boolean newest = lost.changedMs() > recoveredThroughMs;
+    // Rules files never overrule the cluster, so all that came from them alone gives way.
+    boolean onlyFiles = newest && catalog.changedMs() == -foundedMs;
+    if (onlyFiles) {
+      streams.clear();
+    }
+    lost.streams().forEach(stream -> streams.merge(stream.name(), stream, SchemaEvolution::widen));
+    if (newest) {
+      for (LaneSpec lane : lost.lanes()) {
+        for (LaneSpec.Member member : lane.members()) {
+          // A lost version takes its number back, unless the ids of this log's alerts hold that.
+          parse(member.text())
+              .filter(rule -> onlyFiles || !history.hasAlerted(rule.name(), member.version()))
+              .ifPresent(rule -> history.put(rule, member.version()));
+        }
+      }
+    }
+
+    int firstFree = lost.lanes().stream().mapToInt(LaneSpec::id).max().orElse(-1) + 1;
+    lanes.skipTo(firstFree);
+    // Another log that began after this one has used offsets of its own, whatever rules it had.
+    if (newest || lost.beganMs() > catalog.beganMs()) {
+      lossFoundMs = OptionalLong.of(recover.atMs());
+    }
+    if (newest) {
+      recoveredThroughMs = lost.changedMs();
+      // Another log may have started from an old catalog of this one, and missed the later changes.
+      boolean forked = catalog.beganMs() <= lost.recoveredMs();
+      rules.rebaseOnto(lost, forked ? lost.recoveredMs() : lost.changedMs(), leastVersion);
+    } else if (lanes.all().stream().anyMatch(lane -> lane.id() < firstFree)) {
+      lanes.reopen(lanes.all());
+    }
+    // The result is only just newer than its parts. Dated now, an old catalog that was taken back
+    // would later overrule the changes that it never knew of.
+    long changedMs = Math.max(lost.changedMs(), onlyFiles ? Time.MIN_TIME : catalog.changedMs());
+    publish(Math.max(catalog.version(), lost.version()), changedMs + 1);
+    history.putReadableSince(lost.version(), catalog.version());
+  }
+
+  /** A rule was checked before it was proposed, but perhaps against streams that were then lost. */
+  private Optional<Rule> parse(String text) {
+    try {
+      return Optional.of(Script.parseRule(text, List.copyOf(streams.values())));
+    } catch (RuleException unfit) {
+      return Optional.empty();
+    }
+  }
+
+  private void publish(long atMs) {
+    publish(catalog.version(), Math.max(catalog.changedMs(), atMs));
+  }
+
+  private void publish(long afterVersion, long changed) {
+    List<Schema> schemas = List.copyOf(streams.values());
+    List<LaneSpec> specs = lanes.all();
+    rules.trimParsed();
+    long wantedMs =
+        rules.all().values().stream().mapToLong(NamedRule::wantedWindowMs).max().orElse(0);
+    long beganMs = lossFoundMs.orElse(foundedMs);
+    ByteWriter content = new ByteWriter();
+    Plain.writeCatalog(
+        content,
+        new Message.Catalog(
+            afterVersion, changed, beganMs, recoveredThroughMs, schemas, specs, wantedMs, ""));
+    CRC32C checksum = new CRC32C();
+    checksum.update(content.toByteArray());
+    long count = (afterVersion >>> Integer.SIZE) + 1;
+    catalog =
+        new Message.Catalog(
+            count << Integer.SIZE | checksum.getValue(),
+            changed,
+            beganMs,
+            recoveredThroughMs,
+            schemas,
+            specs,
+            wantedMs,
+            "");
+    history.putReadableSince(catalog.version(), catalog.version());
+  }
+}

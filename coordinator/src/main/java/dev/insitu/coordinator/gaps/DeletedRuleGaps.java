@@ -1,0 +1,58 @@
+package dev.insitu.coordinator.gaps;
+
+import dev.insitu.coordinator.shard.LaneState;
+import dev.insitu.coordinator.shard.OpenKey;
+import dev.insitu.coordinator.shard.ShardEnvironment;
+import dev.insitu.coordinator.state.KeyState;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.message.Command;
+
+/**
+ * Lets the costly verdicts of a deleted or replaced version be given up, once all its windows have
+ * expired and gap records stand for them. Its lane may end soon after, and the work with it.
+ */
+public final class DeletedRuleGaps {
+  /** Work that has only just begun gets so long, since most of it takes less. */
+  private static final long PATIENCE_MS = 10_000;
+
+  private final LaneState state;
+  private final ShardEnvironment environment;
+
+  public DeletedRuleGaps(LaneState state, ShardEnvironment environment) {
+    this.state = state;
+    this.environment = environment;
+  }
+
+  public boolean mayGiveUp(OpenKey key, OpenKey.Background costly) {
+    return isAbandoned(costly) && isCoveredByGaps(key, costly);
+  }
+
+  private boolean isAbandoned(OpenKey.Background costly) {
+    long nowMs = state.context().nowMs();
+    return nowMs - costly.sinceMs > PATIENCE_MS
+        && nowMs - costly.member.untilMs() > Time.LATEST_MS + PATIENCE_MS;
+  }
+
+  /**
+   * Whether the log has a gap for these windows at each site that may take part. If not, it
+   * proposes one. The bounds are rough, so that the rule's other keys mostly need no further gap.
+   */
+  private boolean isCoveredByGaps(OpenKey key, OpenKey.Background costly) {
+    if (costly.gapTicket != null && !costly.gapTicket.isDone()) {
+      return false;
+    }
+    long fromMs =
+        state.owedFromMs(key.state, costly.ends.hull(costly.deferred)) & -Time.COARSE_GRAIN_MS;
+    long untilMs = costly.member.untilMs();
+    boolean covered = true;
+    for (KeyState.Party party : key.state.parties()) {
+      String site = party.site.name();
+      if (party.contributes() && !environment.alertLog().hasGap(site, fromMs, untilMs)) {
+        Command.Gap gap = new Command.Gap(site, fromMs, untilMs, state.context().nowMs());
+        costly.gapTicket = environment.proposer().propose(gap);
+        covered = false;
+      }
+    }
+    return covered;
+  }
+}

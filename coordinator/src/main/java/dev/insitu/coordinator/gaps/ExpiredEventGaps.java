@@ -1,0 +1,54 @@
+package dev.insitu.coordinator.gaps;
+
+import dev.insitu.coordinator.evaluation.EvaluationContext;
+import dev.insitu.coordinator.log.AlertLogStateMachine;
+import dev.insitu.coordinator.log.AlertProposer;
+import dev.insitu.coordinator.state.SiteId;
+import dev.insitu.protocol.catalog.LaneRule;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.message.Command;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Has the log tell of the windows that lack events, because a site had let those expire before it
+ * learned of their rule. Such a rule is refused ({@code MissingEvents}), so this is only for one
+ * that came into force without being prepared, as when the alert log was restored. The gap stands
+ * for their hits, of which only the certain ones are alerted.
+ */
+public final class ExpiredEventGaps {
+  private final AlertLogStateMachine alertLog;
+  private final AlertProposer proposer;
+  private AlertProposer.@Nullable Ticket ticket;
+
+  public ExpiredEventGaps(AlertLogStateMachine alertLog, AlertProposer proposer) {
+    this.alertLog = alertLog;
+    this.proposer = proposer;
+  }
+
+  /** Sites repeat what they lack to every new owner, so a takeover loses no gap. */
+  public void poll(List<EvaluationContext> lanes) {
+    if (ticket != null && !ticket.isDone()) {
+      return;
+    }
+    for (EvaluationContext context : lanes) {
+      for (LaneRule rule : context.lane().members()) {
+        context
+            .allowances()
+            .keptFromMs(rule)
+            .forEach((site, fromMs) -> propose(rule, site, fromMs, context.nowMs()));
+      }
+    }
+  }
+
+  private void propose(LaneRule rule, SiteId site, long keptFromMs, long nowMs) {
+    long untilMs = Math.min(keptFromMs + rule.withinMs(), rule.untilMs());
+    Command.Gap gap =
+        new Command.Gap(site.name(), rule.fromMs(), untilMs, nowMs, rule.rule().name());
+    if (!rule.isPreparing()
+        && untilMs > Math.max(rule.fromMs(), nowMs - Time.KEPT_MS)
+        && !alertLog.hasRuleGap(gap)) {
+      ticket = proposer.propose(gap);
+    }
+  }
+}

@@ -1,0 +1,351 @@
+package dev.insitu.coordinator.gaps;
+
+import dev.insitu.coordinator.evaluation.EvaluationContext;
+import dev.insitu.coordinator.ingress.ShardDispatcher;
+import dev.insitu.coordinator.ingress.SiteStream;
+import dev.insitu.coordinator.ingress.SiteStreams;
+import dev.insitu.coordinator.log.AlertLogStateMachine;
+import dev.insitu.coordinator.log.AlertProposer;
+import dev.insitu.coordinator.shard.ShardOutput;
+import dev.insitu.coordinator.state.SiteId;
+import dev.insitu.coordinator.state.Span;
+import dev.insitu.protocol.catalog.LaneRule;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.Shards;
+import dev.insitu.protocol.cluster.Topology;
+import dev.insitu.protocol.message.Command;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sees to it that the log tells of every span in which matches grew too old to evaluate.
+ *
+ * <p>While a site is away, any window that changes may need it. The oldest such window is kept in
+ * the log, since the coordinator that sees the site return may not be the one that saw it leave. So
+ * is the beat up to which each site is settled.
+ */
+public final class GapTracker {
+  private static final long MINUTE_MS = 60_000;
+
+  private static final class Debt {
+    long fromMs = Time.MAX_TIME;
+
+    /**
+     * The oldest pending window. If it is at the horizon already, a brief absence loses nothing
+     * more.
+     */
+    long pendingFromMs = Time.MAX_TIME;
+
+    Command.@Nullable Gap gap;
+    AlertProposer.@Nullable Ticket ticket;
+  }
+
+  private final Topology topology;
+  private final AlertLogStateMachine alertLog;
+  private final AlertProposer proposer;
+  private final SiteStreams streams;
+
+  /** For each site, the oldest window that may be undecided, until the site has caught up. */
+  private final Map<SiteStream, Debt> debts = new LinkedHashMap<>();
+
+  /** The oldest event in any site's recent reports, for this minute and for the one before. */
+  private long oldestMs = Time.MAX_TIME;
+
+  private long oldestBeforeMs = Time.MAX_TIME;
+  private long minute;
+  private long settledMs = Time.MIN_TIME;
+
+  /** By the minute in which reports came, the oldest event that they accounted for. */
+  private final NavigableMap<Long, Long> oldestByMinute = new TreeMap<>();
+
+  /** The events that were reported before this beat may be missing from those. */
+  private long knownSinceBeat = Long.MIN_VALUE;
+
+  public GapTracker(
+      Topology topology,
+      AlertLogStateMachine alertLog,
+      AlertProposer proposer,
+      SiteStreams streams) {
+    this.topology = topology;
+    this.alertLog = alertLog;
+    this.proposer = proposer;
+    this.streams = streams;
+  }
+
+  /** Notes that a shard's windows from this instant on wait for the site. */
+  public void onWaiting(SiteId site, long fromMs, long nowMs) {
+    SiteStream stream = streams.of(site);
+    note(site, stream.heard ? fromMs : Math.max(fromMs, nowMs - Time.EVALUATED_MS));
+    Debt debt = Objects.requireNonNull(debts.get(stream));
+    debt.pendingFromMs = Math.min(debt.pendingFromMs, fromMs);
+  }
+
+  /**
+   * The same for windows that only ceilings may have opened. A claim reaches back much further than
+   * its events, and no match is undecided that ends before all events reported since the key
+   * opened.
+   */
+  public void onPending(ShardOutput.Pending pending, long nowMs) {
+    long eventMs =
+        Math.min(pending.knownEventMs(), oldestSince(pending.sinceBeat(), pending.site(), nowMs));
+    onWaiting(pending.site(), Math.max(pending.fromMs(), eventMs), nowMs);
+  }
+
+  /** No event that was reported since this beat, and that still waits for the site, is older. */
+  private long oldestSince(long beat, SiteId site, long nowMs) {
+    if (beat < topology.beatOf(nowMs - Time.LATEST_MS) || beat > topology.beatOf(nowMs)) {
+      return Time.MIN_TIME;
+    }
+    // A site's clock may be a little ahead of this one.
+    long firstMinute = Math.floorDiv(topology.timeOf(beat), MINUTE_MS) - 1;
+    long toldMs =
+        oldestByMinute.tailMap(firstMinute).values().stream()
+            .reduce(Math::min)
+            .orElse(Time.MIN_TIME);
+    return beat < knownSinceBeat ? Math.min(toldMs, oldestSettled(beat, site)) : toldMs;
+  }
+
+  /**
+   * No scan tells of settled events. But those of a key that is still open were waiting for an
+   * unheard site when they were settled, so the last owner has put them into that site's debt. That
+   * is this site, or one that has not been settled since the key opened.
+   */
+  private long oldestSettled(long beat, SiteId site) {
+    return streams.all().stream()
+        .map(stream -> stream.site.name())
+        .filter(name -> name.equals(site.name()) || alertLog.settledBeat(name) <= beat)
+        .mapToLong(alertLog::owedFromMs)
+        .filter(owedMs -> owedMs < Time.MAX_TIME)
+        .min()
+        .orElse(Time.MIN_TIME);
+  }
+
+  /**
+   * Notes the keys that the checkpoints of these shards list, and whose windows have expired since.
+   * Their events may be settled, so no scan tells of them, and it is not known which sites took
+   * part. A checkpoint that waits for a site has that site's gap to stand for them.
+   */
+  public void onAcquired(long shards, long nowMs) {
+    if (shards != Shards.NONE) {
+      streams.all().forEach(this::forgetSettled);
+    }
+    for (Command.Checkpoint start : checkpointsOf(shards)) {
+      for (Command.Checkpoint.OpenKey key : start.openKeys()) {
+        long listedMs = topology.timeOf(start.beat());
+        long firstMs = Math.max(key.fromMs(), listedMs - Time.EVALUATED_MS);
+        // Ends that begin at the horizon were opened from the beginning of time, not by an event.
+        long eventMs = key.fromMs() == firstMs ? firstMs : listedMs - Time.LATEST_MS;
+        if (start.laggards().isEmpty() && isTooOld(eventMs, nowMs)) {
+          streams.all().forEach(stream -> note(stream.site, firstMs));
+        }
+      }
+    }
+  }
+
+  private void note(SiteId site, long fromMs) {
+    Debt debt = debts.computeIfAbsent(streams.of(site), unused -> new Debt());
+    debt.gap = fromMs < debt.fromMs ? null : debt.gap;
+    debt.fromMs = Math.min(debt.fromMs, fromMs);
+  }
+
+  /** Drops the debts, because another location now keeps them. */
+  public void clear() {
+    debts.clear();
+    oldestByMinute.clear();
+    oldestMs = Time.MAX_TIME;
+    oldestBeforeMs = Time.MAX_TIME;
+  }
+
+  /**
+   * Call it about once a second while this coordinator is active. The lead also settles the sites.
+   */
+  public void poll(boolean lead, ShardDispatcher shards, long nowMs) {
+    if (Math.floorDiv(nowMs, MINUTE_MS) != minute) {
+      minute = Math.floorDiv(nowMs, MINUTE_MS);
+      oldestByMinute.headMap(minute - Time.KEPT_MS / MINUTE_MS).clear();
+      oldestBeforeMs = oldestMs;
+      oldestMs = Time.MAX_TIME;
+    }
+    // What waits for a shard's turn grows old just as what waits for a site does.
+    boolean stuck = shards.delayMs(nowMs) > MINUTE_MS / 2;
+    for (SiteStream stream : streams.all()) {
+      // A site may also have come back while this coordinator only stood by.
+      long owedMs = alertLog.owedFromMs(stream.site.name());
+      if (stuck || isAway(stream)) {
+        note(stream.site, Math.min(owedMs, Math.min(oldestMs, oldestBeforeMs)));
+      } else if (owedMs < Time.MAX_TIME) {
+        note(stream.site, owedMs);
+      }
+    }
+    passOnDebts(nowMs);
+    debts.entrySet().removeIf(entry -> pay(entry.getKey(), entry.getValue(), nowMs) && !stuck);
+    if (lead && Math.abs(nowMs - settledMs) >= MINUTE_MS) {
+      settledMs = nowMs;
+      settle(shards, nowMs);
+    }
+  }
+
+  /**
+   * Some windows that waited for a site are reopened only by the replay that its return begins. So
+   * they go on to wait for each site that has yet to do its part of that replay.
+   */
+  private void passOnDebts(long nowMs) {
+    long owedMs =
+        streams.all().stream()
+            .filter(stream -> stream.heard && stream.isComplete())
+            .mapToLong(stream -> alertLog.owedFromMs(stream.site.name()))
+            .reduce(Time.MAX_TIME, Math::min);
+    for (SiteStream stream : streams.all()) {
+      if (owedMs < Time.MAX_TIME && !stream.replay.isDone()) {
+        note(stream.site, Math.max(owedMs, nowMs - Time.EVALUATED_MS));
+      }
+    }
+  }
+
+  /** Notes the oldest event that a scan accounts for, which is all that is not settled. */
+  public void onScanned(SiteStream stream, int lateMinutes, long nowMs) {
+    forgetSettled(stream);
+    note(stream, lateMinutes, nowMs);
+  }
+
+  private void forgetSettled(SiteStream stream) {
+    knownSinceBeat = Math.max(knownSinceBeat, alertLog.settledBeat(stream.site.name()));
+  }
+
+  /** Notes the oldest event that the site's latest reports account for. */
+  public void note(SiteStream stream, int lateMinutes, long nowMs) {
+    long eventMs =
+        Math.max(
+            topology.timeOf(stream.closedBeat) - (lateMinutes + 1L) * MINUTE_MS,
+            alertLog.firstOpenMs(stream.site.name()));
+    oldestByMinute.merge(Math.floorDiv(nowMs, MINUTE_MS), eventMs, Math::min);
+    boolean matters = eventMs < oldestMs || !stream.heard || isTooOld(eventMs, nowMs);
+    if (matters && stream.closedBeat > alertLog.settledBeat(stream.site.name())) {
+      oldestMs = Math.min(oldestMs, Math.max(eventMs, nowMs - Time.EVALUATED_MS));
+      if (!stream.heard || isTooOld(eventMs, nowMs)) {
+        note(stream.site, eventMs);
+      }
+    }
+  }
+
+  /**
+   * Whatever is open half a minute after its beat was closed waits for an unheard site. A site is
+   * settled no further than its lagging rules and the checkpoints of all shards, whoever owns them,
+   * so that a new owner finds what they have let expire.
+   */
+  private void settle(ShardDispatcher shards, long nowMs) {
+    long beat = topology.beatOf(nowMs - MINUTE_MS / 2);
+    Map<String, Long> laggards = new TreeMap<>();
+    Map<String, Long> firstOpenBeats = new TreeMap<>();
+    List<EvaluationContext> contexts = shards.contexts(nowMs);
+    List<Command.Checkpoint> checkpoints = checkpointsOf(Shards.ALL);
+    long checkpointedBeat =
+        checkpoints.stream().mapToLong(Command.Checkpoint::beat).min().orElseThrow();
+    Set<String> awaited = new HashSet<>();
+    checkpoints.forEach(checkpoint -> awaited.addAll(checkpoint.laggards().keySet()));
+    for (SiteStream stream : streams.all()) {
+      long settledBeat = alertLog.settledBeat(stream.site.name());
+      long laggingBeat = laggingBeat(contexts, stream.site);
+      long reachedBeat =
+          laggingBeat < topology.beatOf(nowMs)
+              ? Math.min(checkpointedBeat, beat - (topology.beatOf(nowMs) - laggingBeat))
+              : checkpointedBeat;
+      if (isAway(stream)
+          || awaited.contains(stream.site.name())
+          || stream.closedBeat < beat
+          || debts.containsKey(stream)
+          || settledBeat < beat && nowMs - stream.changedMs < MINUTE_MS / 2) {
+        laggards.put(stream.site.name(), settledBeat);
+      } else if (reachedBeat < beat) {
+        laggards.put(stream.site.name(), Math.max(settledBeat, reachedBeat));
+        // What was saved earlier matters only to the rules that lag, and so only from their start.
+        long unjudgedMs =
+            topology.timeOf(Math.min(beat, checkpointedBeat)) - Time.LATEST_MS - 2 * MINUTE_MS;
+        long firstOpenMs = Math.min(unjudgedMs, laggingFromMs(contexts, stream.site));
+        if (laggingBeat < Long.MAX_VALUE && firstOpenMs > Time.MIN_TIME / 2) {
+          firstOpenBeats.put(stream.site.name(), topology.beatOf(firstOpenMs) - 1);
+        }
+      }
+    }
+    proposer.propose(new Command.Settled(beat, laggards, firstOpenBeats));
+  }
+
+  private List<Command.Checkpoint> checkpointsOf(long shards) {
+    List<Command.Checkpoint> checkpoints = new ArrayList<>();
+    Shards.forEach(shards, shard -> checkpoints.add(alertLog.checkpointOf(shard)));
+    return checkpoints;
+  }
+
+  /**
+   * The least beat that a live rule of this site has reached where it lags, or the most there is. A
+   * rule that lags at any site holds up its matches at all.
+   */
+  private static long laggingBeat(List<EvaluationContext> contexts, SiteId site) {
+    long beat = Long.MAX_VALUE;
+    for (EvaluationContext context : contexts) {
+      for (LaneRule rule : context.lane().members()) {
+        if (!rule.isPreparing() && context.lane().covers(site.name())) {
+          beat = Math.min(beat, context.allowances().laggingBeat(rule, context.unheard()));
+        }
+      }
+    }
+    return beat;
+  }
+
+  /** The first end that a rule of this site answers for which lags anywhere. */
+  private static long laggingFromMs(List<EvaluationContext> contexts, SiteId site) {
+    return contexts.stream()
+        .filter(context -> context.lane().covers(site.name()))
+        .map(context -> context.endsOfLaggingRules(Span.from(Time.MIN_TIME)))
+        .filter(Objects::nonNull)
+        .mapToLong(Span::firstMs)
+        .reduce(Time.MAX_TIME, Math::min);
+  }
+
+  /** Returns whether the site is back, and the log has all that it should of its absence. */
+  private boolean pay(SiteStream stream, Debt debt, long nowMs) {
+    String site = stream.site.name();
+    Command due = null;
+    if (isAway(stream)) {
+      boolean longAway = !stream.heard && nowMs - stream.changedMs > MINUTE_MS / 4;
+      if (longAway) {
+        note(stream.site, debt.pendingFromMs);
+      }
+      due =
+          longAway && debt.fromMs < alertLog.owedFromMs(site)
+              ? new Command.Owed(site, Math.floorDiv(debt.fromMs, MINUTE_MS) * MINUTE_MS)
+              : null;
+    } else if (!isTooOld(debt.fromMs, nowMs)) {
+      return true;
+    } else {
+      // Further windows expire while a gap waits for the log.
+      if (debt.gap == null || isTooOld(debt.gap.untilMs(), nowMs)) {
+        debt.gap = new Command.Gap(site, debt.fromMs, minute * MINUTE_MS - Time.LATEST_MS, nowMs);
+      }
+      if (alertLog.hasGap(site, debt.gap.fromMs(), debt.gap.untilMs())) {
+        return true;
+      }
+      due = debt.gap;
+    }
+    if (due != null && (debt.ticket == null || debt.ticket.isDone())) {
+      debt.ticket = proposer.propose(due);
+    }
+    return false;
+  }
+
+  private static boolean isAway(SiteStream stream) {
+    return !stream.heard || !stream.isComplete() || !stream.replay.isDone();
+  }
+
+  private static boolean isTooOld(long timeMs, long nowMs) {
+    return timeMs < nowMs - Time.EVALUATED_MS - MINUTE_MS / 2;
+  }
+}

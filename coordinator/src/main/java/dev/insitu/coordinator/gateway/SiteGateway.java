@@ -1,0 +1,463 @@
+package dev.insitu.coordinator.gateway;
+
+import dev.insitu.coordinator.catalog.CatalogBootstrap;
+import dev.insitu.coordinator.liveness.Assignment;
+import dev.insitu.coordinator.liveness.ClusterView;
+import dev.insitu.coordinator.liveness.PauseMonitor;
+import dev.insitu.coordinator.liveness.StalledSites;
+import dev.insitu.coordinator.liveness.Timeouts;
+import dev.insitu.coordinator.log.AlertLogStateMachine;
+import dev.insitu.coordinator.state.SiteId;
+import dev.insitu.coordinator.state.SiteIds;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.Shards;
+import dev.insitu.protocol.cluster.Topology;
+import dev.insitu.protocol.message.LineBytes;
+import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.message.Network;
+import dev.insitu.protocol.message.Statement;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BiFunction;
+
+/**
+ * Speaks to some of the sites for the whole active location, so that a site has one busy link
+ * however many coordinators there are. It is the only one that may give such a site up, or take it
+ * back.
+ */
+public final class SiteGateway {
+  /** Takes this coordinator's own share of what a site sends. */
+  public interface Owner {
+    void receive(SiteId site, Message share);
+
+    /** The next report that it wants, or {@link Message.Subscribe#LATEST}. */
+    long cursorOf(SiteId site);
+  }
+
+  /**
+   * A site is not given up for so long after a live gateway has handed it over. Its line may still
+   * be full of what that one asked for. After a death, the session timeout has let the line drain.
+   */
+  private static final long HANDOVER_MS = 2 * Timeouts.SESSION_TIMEOUT_MS;
+
+  /**
+   * A site that sends nothing for so long is given up, although it answers probes. That is longer
+   * than any announced message may take.
+   */
+  private static final long MUTE_MS = 2 * StalledSites.STALL_MS;
+
+  /**
+   * A site that was given up is called overdue again for the end of each such period. The probes
+   * then show whether it is back, and only this gateway can't reach it.
+   */
+  private static final long RECHECK_EVERY_MS = 12_000;
+
+  private static final long RECHECK_MS = 3_000;
+
+  private static final int MOST_EARLY_SCANS = 16;
+
+  private final String node;
+  private final Topology topology;
+  private final SiteIds sites;
+  private final Network network;
+  private final AlertLogStateMachine alertLog;
+  private final CatalogBootstrap bootstrap;
+  private final IncarnationCheck incarnations;
+  private final SiteWitness witness;
+  private final Owner owner;
+  private final RecentCatalogs catalogs = new RecentCatalogs();
+  private final PauseMonitor clock = new PauseMonitor();
+  private final Map<SiteId, SiteSubscription> subscriptions = new LinkedHashMap<>();
+  private final Set<SiteSubscription> urgent = new LinkedHashSet<>();
+
+  /**
+   * The sites for which an owner took this coordinator to be the gateway before it knew so itself.
+   */
+  private final Set<SiteId> dropped = new HashSet<>();
+
+  /** The first scans for such a site are kept, since asking again would take a round trip. */
+  private final Map<SiteId, List<Message>> earlyScans = new HashMap<>();
+
+  /** Until when the lines of other gateways' sites may be taken up by what they have announced. */
+  private final Map<SiteId, Long> drainedMs = new HashMap<>();
+
+  private final Set<String> unreachable = new TreeSet<>();
+
+  private ClusterView view;
+  private Set<String> reached = Set.of();
+  private List<String> overdue = List.of();
+  private long heardBeat;
+
+  public SiteGateway(
+      String node,
+      Topology topology,
+      SiteIds sites,
+      Network network,
+      AlertLogStateMachine alertLog,
+      CatalogBootstrap bootstrap,
+      IncarnationCheck incarnations,
+      ClusterView view,
+      Owner owner) {
+    this.node = node;
+    this.topology = topology;
+    this.sites = sites;
+    this.network = network;
+    this.alertLog = alertLog;
+    this.bootstrap = bootstrap;
+    this.incarnations = incarnations;
+    this.view = view;
+    this.owner = owner;
+    this.witness = new SiteWitness(alertLog);
+  }
+
+  /** The sites that this gateway, or any other, has given up. */
+  public Set<String> unreachable() {
+    return unreachable;
+  }
+
+  public SiteWitness witness() {
+    return witness;
+  }
+
+  public List<String> overdue() {
+    return overdue;
+  }
+
+  public long heardBeat() {
+    return heardBeat;
+  }
+
+  /** For each of its sites, the last beat that the site has closed, or {@link Long#MIN_VALUE}. */
+  public Map<SiteId, Long> closedBeats() {
+    Map<SiteId, Long> beats = new LinkedHashMap<>();
+    subscriptions.forEach((site, subscription) -> beats.put(site, subscription.closedBeat()));
+    return beats;
+  }
+
+  /** Takes the overdue sites of which some member answers this coordinator's probes. */
+  public void setReached(Set<String> sites) {
+    reached = sites;
+  }
+
+  public void follow(ClusterView later) {
+    Assignment before = view.assignment();
+    view = later;
+    if (before != later.assignment()) {
+      resubscribe(before);
+    }
+    unreachable.removeIf(site -> !isOwn(site) && !later.unreachable().contains(site));
+    later.unreachable().stream().filter(site -> !isOwn(site)).forEach(unreachable::add);
+  }
+
+  /** Takes a message from a site's member, which came by way of this or another coordinator. */
+  public void fromSite(SiteId site, String member, String via, Message message, long nowMs) {
+    SiteSubscription subscription = subscriptions.get(site);
+    if (subscription == null && message instanceof Message.Announcement large) {
+      drainedMs.merge(site, clock.awakeMs() + SiteSubscription.busyMs(large.bytes()), Math::max);
+    } else if (subscription == null) {
+      turnAway(site, member, via, message);
+    } else if (message instanceof Message.Hello) {
+      subscription.onHello(member, via);
+    } else if (message instanceof Message.Incarnation incarnation) {
+      incarnations.receive(site.name(), member, incarnation).ifPresent(subscription::sendToAll);
+      admits(subscription, member, via, nowMs);
+    } else if (!admits(subscription, member, via, nowMs)) {
+      return;
+    } else if (message instanceof Message.Reports claimed && isBeat(claimed.closedBeat())) {
+      Message.Reports reports = claimed.closingBy(lastCredibleBeat(nowMs));
+      witness.onReports(
+          topology.sites().get(subscription.position), member, topology.beatOf(nowMs));
+      long sinceBeatMs = nowMs - topology.timeOf(reports.closedBeat());
+      Message.Reports next =
+          subscription.receive(
+              member, via, reports, sinceBeatMs, topology.beatMs(), clock.awakeMs());
+      if (next != null) {
+        subscription.sharedMs = clock.awakeMs();
+        if (witness.note(site.name(), Math.min(next.closedBeat(), topology.beatOf(nowMs)))) {
+          subscription.sendToAll(via, new Message.ClosedBeatRequest());
+        }
+        if (next.closedBeat() < topology.beatOf(nowMs) - 2) {
+          tellOfBusyLine(site, member, next.statements());
+        }
+        deal(site, member, Shards.ALL, next.statements(), next::share);
+        checkCatalog(subscription, next.catalog(), nowMs);
+      }
+      if (subscription.lacksReportsBefore(reports.first())) {
+        dealOutOfTurn(site, member, reports.closedBeat(), reports.catalog(), reports.statements());
+      }
+    } else if (message instanceof Message.Announcement large) {
+      subscription.onAnnouncement(large.bytes(), clock.awakeMs());
+    } else if (message instanceof Message.ClosedBeat closed) {
+      witness.onClosedBeat(site.name(), member, closed.beat());
+      if (isBeat(closed.beat()) && closed.beat() <= lastCredibleBeat(nowMs)) {
+        long sinceBeatMs = nowMs - topology.timeOf(closed.beat());
+        subscription.onClosedBeat(clock.awakeMs() - sinceBeatMs + topology.beatMs());
+      }
+    } else if (message instanceof Message.NoRoom declined) {
+      bootstrap.refuse(site.name(), declined, nowMs);
+    } else if (message instanceof Message.Catalog catalog) {
+      subscription.onCatalog(clock.awakeMs());
+      bootstrap.receive(site.name(), member, catalog, nowMs);
+    } else if (message instanceof Message.Restatements claimed && isBeat(claimed.closedBeat())) {
+      Message.Restatements restated = claimed.closingBy(lastCredibleBeat(nowMs));
+      if (subscription.onRestatements(member, via, claimed, clock.awakeMs())) {
+        subscription.sharedMs = clock.awakeMs();
+        if (!restated.page().last()) {
+          tellOfBusyLine(site, member, restated.statements());
+        }
+        deal(site, member, restated.page().shards(), restated.statements(), restated::share);
+      } else if (subscription.lacksReportsBefore(restated.next())) {
+        dealOutOfTurn(
+            site, member, restated.closedBeat(), restated.catalog(), restated.statements());
+      }
+    }
+  }
+
+  /** The site may be cut off before it can send these again, and their windows must then wait. */
+  private void dealOutOfTurn(
+      SiteId site, String leader, long closedBeat, long catalog, List<Statement> statements) {
+    List<Statement> events =
+        statements.stream()
+            .filter(it -> it instanceof Statement.Push || it instanceof Statement.Raise)
+            .toList();
+    if (!events.isEmpty()) {
+      Message.Reports early = Message.Reports.outOfTurn(closedBeat, catalog, events);
+      deal(site, leader, Shards.ALL, events, early::share);
+    }
+  }
+
+  /**
+   * An owner sees only its share, so it is told how much the site's line has carried. The site's
+   * own announcements are not passed on, since they cost a dishonest member nothing.
+   */
+  private void tellOfBusyLine(SiteId site, String leader, List<Statement> statements) {
+    Message.Announcement carried = new Message.Announcement(LineBytes.of(statements));
+    if (carried.bytes() < LineBytes.LARGE) {
+      return;
+    }
+    for (String member : view.assignment().members()) {
+      if (member.equals(node)) {
+        owner.receive(site, carried);
+      } else {
+        network.send(member, new Message.Relay(leader, member, carried));
+      }
+    }
+  }
+
+  private boolean admits(SiteSubscription subscription, String member, String via, long nowMs) {
+    return incarnations.admits(
+        topology.sites().get(subscription.position),
+        member,
+        () -> subscription.sendToAll(via, new Message.IncarnationRequest()),
+        nowMs);
+  }
+
+  /** Whether its time can be worked out without an overflow. */
+  private boolean isBeat(long beat) {
+    return beat > Time.MIN_TIME / topology.beatMs();
+  }
+
+  /**
+   * A report may claim to close any beat. If a future one were believed, the true reports would
+   * look stale until then.
+   */
+  private long lastCredibleBeat(long nowMs) {
+    return topology.beatOf(nowMs) + 1;
+  }
+
+  /** Takes what an owner in this location has for a site. */
+  public void toSite(SiteId site, Message message) {
+    SiteSubscription subscription = subscriptions.get(site);
+    if (subscription == null) {
+      List<Message> kept = earlyScans.computeIfAbsent(site, unused -> new ArrayList<>());
+      if (message instanceof Message.Scan && kept.size() < MOST_EARLY_SCANS) {
+        kept.add(message);
+      } else {
+        dropped.add(site);
+      }
+      return;
+    }
+    if (message instanceof Message.Requests requests) {
+      subscription.add(requests.requests(), clock.awakeMs());
+      if (requests.urgent()) {
+        urgent.add(subscription);
+      }
+    } else if (message instanceof Message.Backpressure) {
+      subscription.sendToAll(message);
+    } else {
+      subscription.send(
+          message, message instanceof Message.Scan scan && scan.isUrgent(), clock.awakeMs());
+    }
+  }
+
+  /** Looks for the sites that are overdue, gives up the silent ones, and takes back the rest. */
+  public void poll(long nowMs) {
+    clock.tick(nowMs);
+    witness.setTime(topology.beatOf(nowMs));
+    long awakeMs = clock.awakeMs();
+    long slackMs = Math.max(clock.slackMs(), view.slackMs());
+    long beat = topology.beatOf(nowMs) - 1;
+    List<String> late = new ArrayList<>(0);
+    heardBeat = view.assignment().active() ? beat : 0;
+    for (SiteSubscription subscription : subscriptions.values()) {
+      String site = subscription.site.name();
+      long muteMs = awakeMs - subscription.sharedMs;
+      if (muteMs > MUTE_MS + slackMs) {
+        unreachable.add(site);
+      }
+      if (subscription.isOverdue(slackMs / 2, awakeMs)) {
+        subscription.tryAllPaths(carriersOf(subscription.position), slackMs, awakeMs);
+        // A deaf leader hands over to a follower that is reached, which takes longer than a probe.
+        boolean handsOver =
+            (subscription.seemsDeaf(awakeMs) || subscription.hasHiddenLeader(awakeMs))
+                && reached.contains(site);
+        boolean spared = awakeMs < subscription.sparedUntilMs || subscription.isDraining(awakeMs);
+        if (view.silent().contains(site) && !spared && !handsOver) {
+          unreachable.add(site);
+        }
+        if (!unreachable.contains(site)
+            || muteMs % RECHECK_EVERY_MS > RECHECK_EVERY_MS - RECHECK_MS) {
+          late.add(site);
+        }
+      } else if (!unreachable.isEmpty() && subscription.closedBeat() >= beat - 1) {
+        // Until it has sent its backlog it stays out, or all alerts would wait for that.
+        unreachable.remove(site);
+      }
+      if (subscription.heardBeat() < heardBeat && !unreachable.contains(site)) {
+        heardBeat = subscription.heardBeat();
+      }
+    }
+    overdue = late;
+  }
+
+  public void flush() {
+    urgent.forEach(subscription -> subscription.flush(true, clock.awakeMs()));
+    urgent.clear();
+  }
+
+  private boolean isOwn(String site) {
+    return subscriptions.containsKey(sites.named(site));
+  }
+
+  private void resubscribe(Assignment before) {
+    Assignment assignment = view.assignment();
+    boolean newEpoch = before.epoch() != assignment.epoch();
+    for (int position = 0; position < sites.all().size(); position++) {
+      SiteId site = sites.all().get(position);
+      if (!assignment.gatewayOf(position).equals(node)) {
+        subscriptions.remove(site);
+      } else if (newEpoch || !subscriptions.containsKey(site)) {
+        SiteSubscription fresh =
+            new SiteSubscription(
+                node,
+                site,
+                position,
+                topology.sites().get(position).members(),
+                network,
+                assignment.epoch(),
+                owner.cursorOf(site),
+                dropped.remove(site) || subscriptions.containsKey(site));
+        if (assignment.members().contains(before.gatewayOf(position))) {
+          fresh.sparedUntilMs = clock.awakeMs() + HANDOVER_MS;
+        }
+        fresh.drainedMs = drainedMs.getOrDefault(site, Time.MIN_TIME);
+        fresh.sharedMs = clock.awakeMs();
+        fresh.witnessedBeat = () -> witness.heardBeat(site.name());
+        subscriptions.put(site, fresh);
+        fresh.tryAllPaths(carriersOf(position), 0, clock.awakeMs());
+        earlyScans.getOrDefault(site, List.of()).forEach(scan -> toSite(site, scan));
+        earlyScans.remove(site);
+      }
+    }
+  }
+
+  /** The site's gateways in the other locations. */
+  private List<String> carriersOf(int position) {
+    return view.assignment().gateways().stream()
+        .map(gateways -> gateways.get(position))
+        .filter(carrier -> !carrier.isEmpty() && !carrier.equals(node))
+        .toList();
+  }
+
+  /** A new leader's hello is passed on, in case its path to the active gateway is cut. */
+  private void turnAway(SiteId site, String member, String via, Message message) {
+    Assignment assignment = view.assignment();
+    String gateway = assignment.gatewayOf(sites.all().indexOf(site));
+    if (message instanceof Message.Hello
+        && via.equals(node)
+        && !gateway.isEmpty()
+        && assignment.activeLocation() != Topology.indexOf(topology.teams(), node)) {
+      network.send(gateway, new Message.Relay(member, gateway, message));
+    } else if (message instanceof Message.Reports) {
+      Message stop = new Message.Subscribe(Message.Subscribe.Action.STOP, assignment.epoch(), 0);
+      network.send(
+          via.equals(node) ? member : via,
+          via.equals(node) ? stop : new Message.Relay(node, member, stop));
+    }
+  }
+
+  private void checkCatalog(SiteSubscription subscription, long version, long nowMs) {
+    // Its first catalog lets a site save. The log must list it first, so that no alert omits it.
+    List<String> listed = alertLog.siteList().seats();
+    if (version == 0 && !listed.isEmpty() && !listed.contains(subscription.site.name())) {
+      return;
+    }
+    Message.Catalog latest = bootstrap.signedCatalog();
+    catalogs.remember(latest);
+    if (alertLog.ruleSet().readableSince(version) == Long.MAX_VALUE) {
+      subscription.sendAboutCatalog(new Message.CatalogRequest(), clock.awakeMs());
+      return;
+    }
+    subscription.confirmCatalog(
+        new Message.CatalogConfirmation(latest.version(), nowMs), clock.awakeMs());
+    if (version != latest.version()) {
+      subscription.sendAboutCatalog(catalogs.update(version, latest), clock.awakeMs());
+    }
+  }
+
+  /**
+   * Passes each member the statements on its shards, and those that have no key. A message for only
+   * some shards goes only to their owners.
+   */
+  private void deal(
+      SiteId site,
+      String leader,
+      long wanted,
+      List<Statement> statements,
+      BiFunction<Long, List<Statement>, Message> share) {
+    Assignment assignment = view.assignment();
+    if (assignment.owned() == Shards.ALL && assignment.members().size() == 1) {
+      owner.receive(site, share.apply(wanted, statements));
+      return;
+    }
+    Map<String, List<Statement>> shares = new HashMap<>();
+    assignment.members().forEach(member -> shares.put(member, new ArrayList<>()));
+    for (Statement statement : statements) {
+      if (!(statement instanceof Statement.OfKey ofKey)) {
+        shares.values().forEach(list -> list.add(statement));
+      } else {
+        List<Statement> list = shares.get(assignment.owners().get(Shards.of(ofKey.key())));
+        if (list != null) {
+          list.add(statement);
+        }
+      }
+    }
+    for (String member : assignment.members()) {
+      long shards = wanted & assignment.shardsOf(member);
+      Message message = share.apply(shards, Objects.requireNonNull(shares.get(member)));
+      if (member.equals(node)) {
+        owner.receive(site, message);
+      } else if (shards != Shards.NONE || message instanceof Message.Reports) {
+        network.send(member, new Message.Relay(leader, member, message));
+      }
+    }
+  }
+}

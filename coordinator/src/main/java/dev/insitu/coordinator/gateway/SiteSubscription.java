@@ -1,0 +1,407 @@
+package dev.insitu.coordinator.gateway;
+
+import dev.insitu.coordinator.liveness.PauseMonitor;
+import dev.insitu.coordinator.liveness.Timeouts;
+import dev.insitu.coordinator.state.SiteId;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.Shards;
+import dev.insitu.protocol.message.LineBytes;
+import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.message.Message.Reports;
+import dev.insitu.protocol.message.Message.Subscribe;
+import dev.insitu.protocol.message.Network;
+import dev.insitu.protocol.message.Request;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A gateway's subscription to one site: how far it has read, by which path, and what the site owes
+ * it. When the site is overdue it subscribes by every path at once, keeps the first that answers,
+ * and goes back to the direct one when that works again. Times are a {@link PauseMonitor}'s.
+ */
+public final class SiteSubscription {
+  private static final int REQUESTS_PER_MESSAGE = 8192;
+  private static final int LINE_BYTES_PER_MILLISECOND = 125;
+
+  /** However much is on a line, an answer is awaited no longer than this for it. */
+  private static final long MOST_BUSY_MS = 4 * Timeouts.ALERT_DEADLINE_MS;
+
+  /** From the first subscription, a leader that is cut off has handed over within this time. */
+  private static final long HANDOVER_MS = 3 * Timeouts.ALERT_DEADLINE_MS / 4;
+
+  final SiteId site;
+  final int position;
+
+  /** The site is not given up before this, however silent it is. */
+  long sparedUntilMs = Time.MIN_TIME;
+
+  /** Until when the site's line may be taken up by a message for the last gateway. */
+  long drainedMs = Time.MIN_TIME;
+
+  /** When it last had reports or restatements to pass on, or else when it began. */
+  long sharedMs;
+
+  /** The last beat that any gateway is known to have had from the site. */
+  LongSupplier witnessedBeat = () -> Subscribe.NEVER;
+
+  private final String node;
+  private final List<String> members;
+  private final Network network;
+  private final long epoch;
+  private final ResponseTimeout reportTimeout = new ResponseTimeout(Timeouts.ROUND_TRIP_MS / 2);
+  private final ResponseTimeout answerTimeout = new ResponseTimeout(Timeouts.ROUND_TRIP_MS);
+
+  /** The ids of the urgent scans whose last page has yet to come. */
+  private final Set<Long> urgentScans = new HashSet<>();
+
+  private long cursor;
+  private long closedBeat = Long.MIN_VALUE;
+  private long heardBeat;
+
+  /** Empty until some member has answered. */
+  private String leader = "";
+
+  /** The coordinator that carries the site's messages; this one for the direct path. */
+  private String path;
+
+  private boolean confirmed;
+
+  /**
+   * Whether every request so far has followed the first subscription, and so can't have been lost.
+   */
+  private boolean firstTry;
+
+  private long subscribedMs = Time.MIN_TIME;
+  private long firstSubscribedMs = Time.MAX_TIME;
+
+  /** When the site's next beat was due, by the latest word of a follower. */
+  private long followersBeatDueMs = Time.MIN_TIME;
+
+  private long reportDueMs = Time.MIN_TIME;
+
+  /** Since when the site has owed an urgent answer, and has given none. */
+  private long askedMs = Time.MAX_TIME;
+
+  /** Until when the site's line may be taken up by a message that it has announced. */
+  private long busyUntilMs = Time.MIN_TIME;
+
+  private List<Request> requests = new ArrayList<>();
+  private long gatheringSinceMs;
+  private long catalogSentMs = Time.MIN_TIME;
+  private long catalogConfirmedMs = Time.MIN_TIME;
+
+  /** Until when the line to the site may be taken up by what it has been sent. */
+  private long sendingUntilMs = Time.MIN_TIME;
+
+  SiteSubscription(
+      String node,
+      SiteId site,
+      int position,
+      List<String> members,
+      Network network,
+      long epoch,
+      long cursor,
+      boolean droppedRequests) {
+    this.node = node;
+    this.site = site;
+    this.position = position;
+    this.members = members;
+    this.network = network;
+    this.epoch = epoch;
+    this.cursor = cursor;
+    this.path = node;
+    this.firstTry = !droppedRequests;
+  }
+
+  long closedBeat() {
+    return closedBeat;
+  }
+
+  /** Whether reports before this one have yet to come. */
+  boolean lacksReportsBefore(long report) {
+    return cursor != Subscribe.LATEST && cursor < report;
+  }
+
+  /** A beat at or after which the site was alive. */
+  long heardBeat() {
+    return heardBeat;
+  }
+
+  boolean isOverdue(long slackMs, long nowMs) {
+    return nowMs - slackMs
+        > Math.min(reportDueMs + reportTimeout.timeoutMs(), askedMs + answerTimeout.timeoutMs());
+  }
+
+  /** Whether the leader has gone on reporting, well after a recent request that it has ignored. */
+  boolean seemsDeaf(long nowMs) {
+    return sharedMs - askedMs > Timeouts.ROUND_TRIP_MS + Timeouts.HEARTBEAT_INTERVAL_MS
+        && nowMs - askedMs < Timeouts.ALERT_DEADLINE_MS;
+  }
+
+  /**
+   * Whether no leader has answered yet, although the followers say that one goes on closing beats.
+   * It may have been cut off long ago, and finds that out only from this subscription.
+   */
+  boolean hasHiddenLeader(long nowMs) {
+    // They are asked every two round trips, and answer within a third.
+    return leader.isEmpty()
+        && nowMs - followersBeatDueMs < 3 * Timeouts.ROUND_TRIP_MS
+        && nowMs - firstSubscribedMs < HANDOVER_MS;
+  }
+
+  /** Takes a follower's word that the site has closed the beat before the one due at this time. */
+  void onClosedBeat(long nextDueMs) {
+    followersBeatDueMs = Math.max(followersBeatDueMs, nextDueMs);
+  }
+
+  /** Whether the first answer to this subscription may wait behind what the last one was sent. */
+  boolean isDraining(long nowMs) {
+    return leader.isEmpty() && nowMs < drainedMs + 2 * Timeouts.ROUND_TRIP_MS;
+  }
+
+  /** For how long an announced message may take up the line. */
+  static long busyMs(int bytes) {
+    return Math.min(lineMs(bytes), MOST_BUSY_MS);
+  }
+
+  /** How long the slowest line that is planned for takes for so many bytes. */
+  public static long lineMs(int bytes) {
+    return bytes / LINE_BYTES_PER_MILLISECOND;
+  }
+
+  /** Subscribes by these carriers and directly, unless the last try may still be answered. */
+  void tryAllPaths(List<String> carriers, long slackMs, long nowMs) {
+    if (nowMs - subscribedMs >= 2 * Timeouts.ROUND_TRIP_MS + slackMs
+        || confirmed && nowMs - subscribedMs >= Timeouts.ROUND_TRIP_MS) {
+      firstTry &= subscribedMs == Time.MIN_TIME;
+      firstSubscribedMs = Math.min(firstSubscribedMs, nowMs);
+      if (leader.isEmpty()
+          && nowMs > firstSubscribedMs
+          && nowMs - firstSubscribedMs < HANDOVER_MS) {
+        sendToAll(new Message.ClosedBeatRequest());
+      }
+      confirmed = false;
+      subscribedMs = nowMs;
+      members.forEach(member -> subscribe(Subscribe.Action.TRY, node, member));
+      carriers.forEach(
+          carrier -> members.forEach(member -> subscribe(Subscribe.Action.TRY, carrier, member)));
+    }
+  }
+
+  /** A leader is new, or has found that the direct path works again. */
+  void onHello(String from, String via) {
+    firstTry = false;
+    if (via.equals(node) || !confirmed || !from.equals(leader)) {
+      subscribe(Subscribe.Action.TRY, via, from);
+    }
+  }
+
+  /**
+   * Takes reports from any leader by any path. Returns what the owners must get, which is each
+   * report once and in order, with a greeting whenever requests may have been lost.
+   *
+   * @param sinceBeatMs how long ago, in cluster time, the beat was that the reports have closed
+   */
+  @Nullable Reports receive(
+      String from, String via, Reports reports, long sinceBeatMs, int beatMs, long nowMs) {
+    boolean known = from.equals(leader) && via.equals(path);
+    boolean fits = cursor == Subscribe.LATEST || reports.first() == cursor || skips(reports, known);
+    boolean progress = fits && reports.next() > reports.first();
+    boolean confirms =
+        reports.greeting() && (!confirmed || via.equals(node) && from.equals(leader))
+            || !from.equals(leader)
+                && (progress || reports.greeting() && reports.closedBeat() >= closedBeat);
+    busyUntilMs = Time.MIN_TIME;
+    if (confirmed && !confirms) {
+      measure(reports, progress, sinceBeatMs, nowMs);
+    }
+    if (fits) {
+      cursor = reports.next();
+      closedBeat = reports.closedBeat();
+      // A stretch with no report in it shows only that the site lived when it last closed a beat.
+      long untilBeatMs = Math.min(beatMs, beatMs - sinceBeatMs);
+      reportDueMs =
+          Math.max(reportDueMs, nowMs + (progress ? Math.max(0, untilBeatMs) : untilBeatMs));
+      heardBeat =
+          Math.max(heardBeat, closedBeat + (progress ? Math.floorDiv(sinceBeatMs, beatMs) : 0));
+    }
+    boolean reconnected = confirms && !(firstTry && via.equals(node));
+    if (confirms) {
+      if (!from.equals(leader) && seemsDeaf(nowMs) || isDraining(nowMs) || hasHiddenLeader(nowMs)) {
+        // The probers have yet to hear this leader, and still call the site silent.
+        sparedUntilMs = Math.max(sparedUntilMs, nowMs + Timeouts.SESSION_TIMEOUT_MS);
+      }
+      firstTry = false;
+      confirm(from, via);
+    } else if (nowMs - subscribedMs >= Timeouts.ROUND_TRIP_MS
+        && (known ? !fits && reports.next() > cursor : confirmed && from.equals(leader))) {
+      // Either some reports were lost, or the site still sends by a second path.
+      subscribedMs = nowMs;
+      confirmed = !known;
+      subscribe(known ? Subscribe.Action.TRY : Subscribe.Action.KEEP, path, leader);
+    }
+    if (fits && !requests.isEmpty() && nowMs - gatheringSinceMs >= Request.LINGER_MS) {
+      flush(false, nowMs);
+    }
+    if (fits) {
+      return reports.withGreeting(reconnected);
+    }
+    return reconnected
+        ? new Reports(
+            Shards.ALL, true, cursor, cursor, closedBeat, 0, reports.catalog(), true, List.of())
+        : null;
+  }
+
+  /** Allows the time that the slowest line which is planned for needs for a large message. */
+  void onAnnouncement(int bytes, long nowMs) {
+    busyUntilMs = nowMs + busyMs(bytes);
+    reportDueMs = Math.max(reportDueMs, busyUntilMs);
+    askedMs = askedMs == Time.MAX_TIME ? askedMs : Math.max(askedMs, busyUntilMs);
+  }
+
+  /**
+   * Restatements come only when the feed is up to date, and answer the requests before them.
+   * Returns whether they are in their place, just after the last report.
+   */
+  boolean onRestatements(String from, String via, Message.Restatements restated, long nowMs) {
+    long next = restated.next();
+    if (next != cursor) {
+      if (next > cursor
+          && from.equals(leader)
+          && via.equals(path)
+          && nowMs - subscribedMs >= Timeouts.ROUND_TRIP_MS) {
+        // The reports before them were lost.
+        subscribedMs = nowMs;
+        confirmed = false;
+        subscribe(Subscribe.Action.TRY, path, leader);
+      }
+      return false;
+    }
+    if (restated.page().last()) {
+      urgentScans.remove(restated.page().id());
+    }
+    busyUntilMs = Time.MIN_TIME;
+    onAnswer(nowMs);
+    reportDueMs = Math.max(reportDueMs, nowMs);
+    return true;
+  }
+
+  void onCatalog(long nowMs) {
+    onAnswer(nowMs);
+  }
+
+  /** A site that answers one request may not have got the next, so it stays due to answer that. */
+  private void onAnswer(long nowMs) {
+    askedMs = urgentScans.isEmpty() ? Time.MAX_TIME : Math.max(nowMs, sendingUntilMs);
+  }
+
+  /** Sends a message to the leader, or to every member while the leader is not known. */
+  void send(Message message, boolean needsAnswer, long nowMs) {
+    sendingUntilMs =
+        Math.min(
+            Math.max(sendingUntilMs, nowMs) + lineMs(LineBytes.toSite(message)),
+            nowMs + MOST_BUSY_MS);
+    if (message instanceof Message.Scan scan && scan.isUrgent()) {
+      urgentScans.add(scan.id());
+    }
+    if (needsAnswer && askedMs == Time.MAX_TIME) {
+      askedMs = Math.max(nowMs, Math.max(busyUntilMs, sendingUntilMs));
+    }
+    (leader.isEmpty() ? members : List.of(leader)).forEach(member -> send(path, member, message));
+  }
+
+  void sendToAll(Message message) {
+    sendToAll(path, message);
+  }
+
+  void sendToAll(String via, Message message) {
+    members.forEach(member -> send(via, member, message));
+  }
+
+  /** Sends a message about the catalog, unless the last one may still be queued or answered. */
+  void sendAboutCatalog(Message message, long nowMs) {
+    boolean queued = !leader.isEmpty() && network.isCongested(path.equals(node) ? leader : path);
+    if (!queued && nowMs - catalogSentMs >= Timeouts.ALERT_DEADLINE_MS / 2) {
+      catalogSentMs = nowMs;
+      send(message, true, nowMs);
+    }
+  }
+
+  /** Sends a confirmation, unless the leader has lately had one. */
+  void confirmCatalog(Message.CatalogConfirmation confirmation, long nowMs) {
+    if (nowMs - catalogConfirmedMs >= Message.CatalogConfirmation.EVERY_MS) {
+      catalogConfirmedMs = nowMs;
+      send(confirmation, false, nowMs);
+    }
+  }
+
+  /** Requests that can wait leave just after a report, or with the next urgent ones. */
+  void add(List<Request> more, long nowMs) {
+    gatheringSinceMs = requests.isEmpty() ? nowMs : gatheringSinceMs;
+    requests.addAll(more);
+  }
+
+  void flush(boolean urgent, long nowMs) {
+    for (int from = 0; from < requests.size(); from += REQUESTS_PER_MESSAGE) {
+      send(
+          new Message.Requests(
+              urgent,
+              requests.subList(from, Math.min(requests.size(), from + REQUESTS_PER_MESSAGE))),
+          urgent,
+          nowMs);
+    }
+    requests = new ArrayList<>();
+  }
+
+  /** Whether the site no longer has the reports that were wanted, or has gone back in time. */
+  private boolean skips(Reports reports, boolean known) {
+    return reports.greeting()
+        && (reports.first() > cursor
+            ? known || !confirmed || reports.closedBeat() > closedBeat + 1
+            : reports.next() < cursor && reports.closedBeat() > closedBeat);
+  }
+
+  private void measure(Reports reports, boolean progress, long sinceBeatMs, long nowMs) {
+    if (progress
+        && reports.closedBeat() > closedBeat
+        && reports.statements().size() < Reports.BULK) {
+      reportTimeout.note(sinceBeatMs);
+    }
+    if (askedMs != Time.MAX_TIME && progress && reports.answers()) {
+      answerTimeout.note(nowMs - askedMs);
+      onAnswer(nowMs);
+    } else if (askedMs != Time.MAX_TIME
+        && progress
+        && reports.statements().size() >= Reports.BULK) {
+      // An answer can't pass the reports before it.
+      askedMs = nowMs;
+    }
+  }
+
+  private void confirm(String from, String via) {
+    catalogConfirmedMs = from.equals(leader) ? catalogConfirmedMs : Time.MIN_TIME;
+    leader = from;
+    path = via;
+    confirmed = true;
+    askedMs = Time.MAX_TIME;
+    urgentScans.clear();
+    catalogSentMs = Time.MIN_TIME;
+    subscribe(Subscribe.Action.KEEP, via, from);
+  }
+
+  private void subscribe(Subscribe.Action action, String via, String member) {
+    send(via, member, new Subscribe(action, epoch, cursor, witnessedBeat.getAsLong()));
+  }
+
+  private void send(String via, String member, Message message) {
+    if (via.equals(node)) {
+      network.send(member, message);
+    } else {
+      network.send(via, new Message.Relay(node, member, message));
+    }
+  }
+}

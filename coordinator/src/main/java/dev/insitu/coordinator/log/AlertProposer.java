@@ -1,0 +1,252 @@
+package dev.insitu.coordinator.log;
+
+import dev.insitu.coordinator.marks.UnloggedMarks;
+import dev.insitu.protocol.codec.CommandCodec;
+import dev.insitu.protocol.message.Command;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Gathers commands into entries of the replicated log. Safe for concurrent use.
+ *
+ * <p>The log is first in, first out, so a flood must wait here and not in it. Each rule's alerts
+ * are a flow, and so is each other kind of command. A small window bounds the bytes in flight, from
+ * the append until this coordinator has applied the entry. Any flow may fill it, but one that has
+ * less than an equal share in flight may always send. So an alert of a quiet rule goes out with the
+ * next flush, behind little more than one window.
+ *
+ * <p>Nothing is retried and nothing times out. Whoever proposed a command looks at the state again
+ * once its {@link Ticket} is done, and proposes what is then still due.
+ *
+ * <p>Marks are the exception: they are {@linkplain UnloggedMarks sent until the log has them}, in a
+ * small window of their own. An alert shows its key's events, so its entry also has those of the
+ * key's marks that are not logged yet.
+ */
+public final class AlertProposer {
+  /**
+   * What all evaluating coordinators together may have in flight. At 350 ms from append to apply,
+   * it carries 5,000 alerts a second of 600 bytes each. Applying it takes at most about 150 ms.
+   */
+  public static final int WINDOW_BYTES = 1 << 20;
+
+  /** What the flows may have waiting between them before they are reported as full. */
+  static final int QUEUE_BYTES = 2 * WINDOW_BYTES;
+
+  /** A window is many entries, so that sending, syncing and applying overlap. */
+  private static final int ENTRY_BYTES = WINDOW_BYTES / 16;
+
+  /** The window for marks is so many times smaller. It carries about 30,000 of them a second. */
+  private static final int MARK_WINDOW_DIVISOR = 8;
+
+  /** An entry of marks stays small enough to be compressed on its way. */
+  private static final int MARK_ENTRY_BYTES = 4 << 10;
+
+  /** While appends fail, marks are tried again after ever more flushes, up to so many. */
+  private static final int LONGEST_PAUSE = 32;
+
+  /** Follows one command. */
+  public static final class Ticket {
+    private volatile boolean done;
+
+    /**
+     * Whether the command has been applied here, or its append has failed. Ask this before reading
+     * the state machine: if the command then shows no effect, it was refused or may be lost.
+     */
+    public boolean isDone() {
+      return done;
+    }
+  }
+
+  private static final class Flow {
+    final Queue<Proposal> queued = new ArrayDeque<>();
+    long queuedBytes;
+    long bytesInFlight;
+  }
+
+  private record Proposal(Flow flow, Command command, int bytes, Ticket ticket) {}
+
+  private record Entry(byte[] bytes, List<Proposal> proposals, UnloggedMarks.Taken marks) {}
+
+  private final Function<byte[], CompletableFuture<?>> log;
+  private final int windowBytes;
+
+  /** The flows that have commands queued or in flight, by rule name or by class of command. */
+  private final Map<Object, Flow> flows = new LinkedHashMap<>();
+
+  private final List<Entry> inFlight = new ArrayList<>();
+  private final UnloggedMarks marks = new UnloggedMarks();
+
+  // In flushes: the last pause of the marks, and what is left of it.
+  private int pause;
+  private int pauseLeft;
+
+  /** For a coordinator that evaluates alone. */
+  public AlertProposer(Function<byte[], CompletableFuture<?>> log) {
+    this(log, 1);
+  }
+
+  /**
+   * @param log appends an entry. Its result must fail if the entry may never be committed.
+   * @param proposers how many coordinators evaluate at once, and so share the window
+   */
+  public AlertProposer(Function<byte[], CompletableFuture<?>> log, int proposers) {
+    this.log = log;
+    this.windowBytes = WINDOW_BYTES / proposers;
+  }
+
+  public UnloggedMarks marks() {
+    return marks;
+  }
+
+  /** Queues a command, even if its flow is full. */
+  public Ticket propose(Command command) {
+    int bytes = CommandCodec.encode(List.of(command)).length;
+    Object name = flowOf(command);
+    Ticket ticket = new Ticket();
+    synchronized (this) {
+      Flow flow = flows.computeIfAbsent(name, unused -> new Flow());
+      flow.queued.add(new Proposal(flow, command, bytes, ticket));
+      flow.queuedBytes += bytes;
+    }
+    return ticket;
+  }
+
+  /** The events of a window go with its alert, unless they would hold up the rule's others. */
+  private static Object flowOf(Command command) {
+    if (command instanceof Command.Counted counted && counted.parts() == 1) {
+      return counted.window().rule();
+    }
+    return command instanceof Command.Alert alert ? alert.rule() : command.getClass();
+  }
+
+  /** Whether evaluators should put off this rule's alerts. That is what bounds the queues. */
+  public synchronized boolean isFull(String rule) {
+    Flow flow = flows.get(rule);
+    return flow != null && flow.queuedBytes * flows.size() >= QUEUE_BYTES;
+  }
+
+  /** The encoded size of all that is queued or in flight. */
+  public synchronized long backlogBytes() {
+    return flows.values().stream().mapToLong(flow -> flow.queuedBytes + flow.bytesInFlight).sum();
+  }
+
+  /** Appends what the flows' shares allow. Call it every few milliseconds. */
+  public void flush() {
+    for (List<Proposal> proposals : takeSendable()) {
+      Set<String> shownKeys = new LinkedHashSet<>();
+      for (Proposal proposal : proposals) {
+        if (proposal.command() instanceof Command.Alert alert) {
+          shownKeys.add(alert.key());
+        } else if (proposal.command() instanceof Command.Pending pending) {
+          pending.windows().forEach(window -> shownKeys.add(window.key()));
+        }
+      }
+      append(proposals, marks.takeAll(shownKeys));
+    }
+    if (!pausesMarks()) {
+      takeSendableMarks().forEach(taken -> append(List.of(), taken));
+    }
+  }
+
+  private void append(List<Proposal> proposals, UnloggedMarks.Taken taken) {
+    byte[] bytes =
+        CommandCodec.encode(
+            Stream.concat(taken.command().stream(), proposals.stream().map(Proposal::command))
+                .toList());
+    Entry entry = new Entry(bytes, proposals, taken);
+    synchronized (this) {
+      inFlight.add(entry);
+    }
+    log.apply(bytes)
+        .whenComplete(
+            (result, failure) -> {
+              if (failure != null) {
+                finish(sent -> sent == entry, false);
+              }
+            });
+  }
+
+  private synchronized boolean pausesMarks() {
+    pauseLeft = Math.max(0, pauseLeft - 1);
+    return pauseLeft > 0;
+  }
+
+  private List<UnloggedMarks.Taken> takeSendableMarks() {
+    return Stream.generate(
+            () -> marks.takeNext(MARK_ENTRY_BYTES, windowBytes / MARK_WINDOW_DIVISOR))
+        .takeWhile(taken -> taken.command().isPresent())
+        .toList();
+  }
+
+  /**
+   * Call it after the state machine has applied any entry. An entry is recognized by its bytes,
+   * which saves sending an id between coordinators.
+   */
+  public void onApplied(byte[] entry) {
+    finish(sent -> Arrays.equals(sent.bytes, entry), true);
+  }
+
+  /** Call it after the state machine has loaded a snapshot, which may cover entries in flight. */
+  public void onSnapshotLoaded() {
+    finish(sent -> true, false);
+  }
+
+  /** The commands to send now, entry by entry. The shortest queues go first. */
+  private synchronized List<List<Proposal>> takeSendable() {
+    if (flows.isEmpty()) {
+      return List.of();
+    }
+    List<Flow> inOrder = new ArrayList<>(flows.values());
+    inOrder.sort(Comparator.comparingLong(flow -> flow.queuedBytes));
+    List<List<Proposal>> entries = new ArrayList<>();
+    long total = inOrder.stream().mapToLong(flow -> flow.bytesInFlight).sum();
+    int entryBytes = ENTRY_BYTES;
+    for (Flow flow : inOrder) {
+      while (!flow.queued.isEmpty()
+          && (total < windowBytes || flow.bytesInFlight * flows.size() < windowBytes)) {
+        if (entryBytes >= ENTRY_BYTES) {
+          entries.add(new ArrayList<>());
+          entryBytes = 0;
+        }
+        Proposal next = flow.queued.remove();
+        entries.get(entries.size() - 1).add(next);
+        entryBytes += next.bytes;
+        total += next.bytes;
+        flow.queuedBytes -= next.bytes;
+        flow.bytesInFlight += next.bytes;
+      }
+    }
+    return entries;
+  }
+
+  private synchronized void finish(Predicate<Entry> isOver, boolean applied) {
+    for (var entries = inFlight.iterator(); entries.hasNext(); ) {
+      Entry entry = entries.next();
+      if (isOver.test(entry)) {
+        entries.remove();
+        marks.finish(entry.marks, applied);
+        if (applied || pauseLeft == 0) {
+          pause = applied ? 0 : Math.min(LONGEST_PAUSE, 2 * pause + 2);
+          pauseLeft = pause;
+        }
+        for (Proposal proposal : entry.proposals) {
+          proposal.flow.bytesInFlight -= proposal.bytes;
+          proposal.ticket.done = true;
+        }
+      }
+    }
+    flows.values().removeIf(flow -> flow.queuedBytes + flow.bytesInFlight == 0);
+  }
+}

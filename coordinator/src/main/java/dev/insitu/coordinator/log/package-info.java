@@ -1,0 +1,15 @@
+/**
+ * The coordinators' replicated state: the alerts, the rules, and how far each site is settled.
+ *
+ * <ul>
+ *   <li>Writing: evaluators hand commands to the {@link AlertProposer}, which shares the replicated
+ *       log fairly among rules. One thread applies the committed entries to the {@link
+ *       AlertLogStateMachine}. Every other thread may read it.
+ *   <li>Storage: all state is in a {@link KeyValueStore}. {@code RecordLog} holds the records and
+ *       their indexes, {@code AlertedEndsIndex} what prevents duplicates, {@code UnrevisedAlerts}
+ *       what may need a revision, {@code SentMarks} which windows must wait for a site, and each
+ *       {@link CommandMap} a small piece of state that is also kept on the heap.
+ *   <li>Reading: a {@code RecordSearch} fills an {@code AlertPage} for an {@code AlertFilter}.
+ * </ul>
+ */
+package dev.insitu.coordinator.log;

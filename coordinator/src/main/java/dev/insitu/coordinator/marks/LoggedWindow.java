@@ -1,0 +1,78 @@
+package dev.insitu.coordinator.marks;
+
+import dev.insitu.coordinator.evaluation.EvaluationContext;
+import dev.insitu.coordinator.evaluation.KeyEvaluation;
+import dev.insitu.coordinator.revision.CountedEvents;
+import dev.insitu.coordinator.state.PushedEvent;
+import dev.insitu.coordinator.state.SiteId;
+import dev.insitu.protocol.catalog.LaneRule;
+import dev.insitu.protocol.message.Command;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What the alert log has of the events in an alert's window, for the sites that can't be asked. */
+public final class LoggedWindow {
+  private final Command.Alert alert;
+  private final CountedEvents log;
+  private @Nullable List<CountedEvents.Whole> logged;
+  private List<SiteId> removed = List.of();
+
+  public LoggedWindow(Command.Alert alert, CountedEvents log) {
+    this.alert = alert;
+    this.log = log;
+  }
+
+  /** If so, the log has only the events of its evidence. */
+  public boolean isCertain() {
+    return isCertain(alert);
+  }
+
+  /** Whether the log has all that a revision needs of this site, as of the alert or later. */
+  public boolean has(SiteId site) {
+    return latestOf(site) != null;
+  }
+
+  /** Counts these removed sites from now on, as far as the log has events of theirs. */
+  public List<SiteId> recallRemoved(List<SiteId> sites) {
+    removed = sites;
+    return sites.stream().filter(this::has).toList();
+  }
+
+  public List<PushedEvent> eventsOf(SiteId site, LaneRule rule) {
+    CountedEvents.Whole whole = latestOf(site);
+    return whole == null
+        ? List.of()
+        : whole.events().stream()
+            .filter(one -> one.event().site().equals(site.name()))
+            .map(
+                one ->
+                    new PushedEvent(one.event(), site, one.savedBeat(), one.seq(), rule.columns()))
+            .toList();
+  }
+
+  /** The context in which the site's logged events count. */
+  public EvaluationContext counting(SiteId site, EvaluationContext context) {
+    CountedEvents.Whole whole = latestOf(site);
+    return whole == null ? context : context.recalling(site, whole.window().asOfMs());
+  }
+
+  private CountedEvents.@Nullable Whole latestOf(SiteId site) {
+    logged = logged == null ? log.of(alert) : logged;
+    return logged.stream()
+        .filter(whole -> whole.window().asOfMs() >= alert.asOfMs())
+        .filter(whole -> isCertain() || !isCertain(whole.window()))
+        .filter(whole -> !whole.window().unheard().contains(site.name()))
+        // What was logged after a removal neither has that site's events nor says so.
+        .filter(whole -> !removed.contains(site) || hasEventOf(whole, site))
+        .reduce((earlier, later) -> later)
+        .orElse(null);
+  }
+
+  private static boolean hasEventOf(CountedEvents.Whole whole, SiteId site) {
+    return whole.events().stream().anyMatch(one -> one.event().site().equals(site.name()));
+  }
+
+  private static boolean isCertain(Command.Alert record) {
+    return record.probability() >= KeyEvaluation.CERTAIN;
+  }
+}

@@ -1,0 +1,359 @@
+package dev.insitu.coordinator.marks;
+
+import static dev.insitu.coordinator.log.KeyValueStore.Table.MARKS;
+import static dev.insitu.coordinator.log.KeyValueStore.Table.STATE;
+
+import dev.insitu.coordinator.log.KeyValueStore;
+import dev.insitu.coordinator.log.KeyValueStore.Batch;
+import dev.insitu.coordinator.log.Rows;
+import dev.insitu.protocol.catalog.Relevance;
+import dev.insitu.protocol.cluster.Shards;
+import dev.insitu.protocol.codec.ByteReader;
+import dev.insitu.protocol.codec.ByteWriter;
+import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.message.Command.Mark;
+import dev.insitu.rules.Rule;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * When the events happened that each site has sent, by key. A window that meets a mark holds such
+ * an event, and must wait while the site is unheard. Any thread may read them.
+ *
+ * <p>They stay in the store. A row has the marks of one site, key and relevance in one
+ * <em>period</em> of event time, joined wherever no window fits between two. So a row stays small
+ * however many events it stands for, and a whole period expires with one write.
+ */
+public final class SentMarks {
+  /** A period is about 17 minutes long. */
+  private static final int PERIOD_BITS = 20;
+
+  private static final byte[] PERIODS_ROW = Rows.of("periods of marks");
+  private static final byte[] GAPS_ROW = Rows.of("gaps of marks");
+  private static final int MOST_CACHED_RULES = 256;
+
+  /** Reads the marks of one shard that were noted since some beat, a few rows at a time. */
+  public final class Cursor {
+    private record Range(long period, String site, byte[] prefix, long sinceBeat) {}
+
+    private final Queue<Range> ranges = new ArrayDeque<>();
+    private byte[] from = {};
+
+    public boolean isDone() {
+      return ranges.isEmpty();
+    }
+
+    /**
+     * Looks at so many further rows at most, and stops once it has found enough marks. It must not
+     * be done. Older marks that share a row with a recent one come too.
+     */
+    public List<Mark> next(int mostRows, int enough) {
+      Range range = ranges.element();
+      List<Mark> found = new ArrayList<>();
+      int[] rowsLeft = {mostRows};
+      byte[] end = range.prefix().clone();
+      end[end.length - 1]++;
+      store.scan(
+          MARKS,
+          from.length == 0 ? range.prefix() : from,
+          end,
+          (row, value) -> {
+            from = Arrays.copyOf(row, row.length + 1);
+            if (beatOf(value) >= range.sinceBeat()) {
+              ByteReader in = new ByteReader(row, range.prefix().length);
+              String key = in.readKey();
+              Relevance relevance = new Relevance(in.readLong(), in.readVarInt());
+              found.addAll(decode(value, range.period(), relevance, key, range.site()));
+            }
+            return --rowsLeft[0] > 0 && found.size() < enough;
+          });
+      if (rowsLeft[0] > 0 && found.size() < enough) {
+        ranges.remove();
+        from = new byte[0];
+      }
+      return found;
+    }
+  }
+
+  private final KeyValueStore store;
+
+  /** By the texts of a stream and a rule, as a flood of alerts must not digest a rule for each. */
+  private final Map<List<String>, Relevance> relevances = new ConcurrentHashMap<>();
+
+  /** The periods that have rows. It is replaced, and never changed. */
+  private volatile NavigableSet<Long> periods = new TreeSet<>();
+
+  /** By digest and gap, the last period that has such marks. It is replaced too. */
+  private volatile Map<Long, Map<Integer, Long>> gaps = Map.of();
+
+  public SentMarks(KeyValueStore store) {
+    this.store = store;
+  }
+
+  public void load() {
+    byte[] row = store.get(STATE, PERIODS_ROW);
+    NavigableSet<Long> loaded = new TreeSet<>();
+    for (int i = 1; row != null && i <= row.length / Long.BYTES; i++) {
+      loaded.add(Rows.number(row, i));
+    }
+    periods = loaded;
+    byte[] stored = store.get(STATE, GAPS_ROW);
+    Map<Long, Map<Integer, Long>> known = new TreeMap<>();
+    for (ByteReader in = new ByteReader(stored == null ? new byte[0] : stored); in.hasMore(); ) {
+      known
+          .computeIfAbsent(in.readLong(), unused -> new TreeMap<>())
+          .put(in.readVarInt(), in.readSignedLong());
+    }
+    gaps = known;
+  }
+
+  /** As {@link #of}, with what the marks for other lengths of windows tell of the same events. */
+  public List<Mark> bearingOn(
+      Relevance relevance, String key, String site, long firstMs, long lastMs) {
+    List<Mark> found = new ArrayList<>(0);
+    for (int gapMs : gaps.getOrDefault(relevance.digest(), Map.of()).keySet()) {
+      found.addAll(of(new Relevance(relevance.digest(), gapMs), key, site, firstMs, lastMs));
+    }
+    return bearingOn(relevance, found, firstMs, lastMs);
+  }
+
+  /**
+   * What these marks prove in a span, to the rules of a relevance. Their windows may fit between
+   * the events of a mark with a longer gap, so only its ends count, unless a period has cut it
+   * there.
+   */
+  public static List<Mark> bearingOn(
+      Relevance relevance, List<Mark> marks, long firstMs, long lastMs) {
+    List<Mark> proven = new ArrayList<>(0);
+    for (Mark mark : marks) {
+      if (mark.relevance().digest() != relevance.digest()) {
+        continue;
+      }
+      if (mark.relevance().gapMs() <= relevance.gapMs() || mark.firstMs() == mark.lastMs()) {
+        proven.add(mark);
+        continue;
+      }
+      if (periodOf(mark.firstMs() - 1) == periodOf(mark.firstMs())) {
+        proven.add(mark.within(mark.firstMs(), mark.firstMs()));
+      }
+      if (periodOf(mark.lastMs() + 1) == periodOf(mark.lastMs())) {
+        proven.add(mark.within(mark.lastMs(), mark.lastMs()));
+      }
+    }
+    proven.removeIf(mark -> !mark.meets(firstMs, lastMs));
+    return proven;
+  }
+
+  /** The site's marks on the key that meet a span of time, in time order. */
+  public List<Mark> of(Relevance relevance, String key, String site, long firstMs, long lastMs) {
+    List<Mark> found = new ArrayList<>(0);
+    if (firstMs <= lastMs) {
+      for (long period : periods.subSet(periodOf(firstMs), true, periodOf(lastMs), true)) {
+        byte[] value = store.get(MARKS, rowOf(period, relevance, key, site));
+        if (value != null) {
+          found.addAll(decode(value, period, relevance, key, site));
+        }
+      }
+    }
+    found.removeIf(mark -> !mark.meets(firstMs, lastMs));
+    return found;
+  }
+
+  /** The digests under which the site may have marks on the key in a span of time. */
+  public Set<Long> digestsOf(String key, String site, long firstMs, long lastMs) {
+    Set<Long> found = new TreeSet<>();
+    if (firstMs <= lastMs) {
+      for (long period : periods.subSet(periodOf(firstMs), true, periodOf(lastMs), true)) {
+        ByteWriter start = prefixOf(period, site, Shards.of(key));
+        start.writeKey(key);
+        byte[] prefix = start.toByteArray();
+        // No row goes on with so many of the highest byte.
+        start.writeLong(-1);
+        start.writeLong(-1);
+        store.scan(
+            MARKS,
+            prefix,
+            start.toByteArray(),
+            (row, value) -> {
+              found.add(new ByteReader(row, prefix.length).readLong());
+              return true;
+            });
+      }
+    }
+    return found;
+  }
+
+  /** Whether a mark may have been cut at this instant, where it then has no event. */
+  public static boolean isEdgeOfPeriod(long timeMs) {
+    return periodOf(timeMs - 1) != periodOf(timeMs + 1);
+  }
+
+  /** For each of some sites, the marks that were noted since its beat. */
+  public Cursor ofShard(int shard, Map<String, Long> sinceBeats) {
+    Cursor cursor = new Cursor();
+    sinceBeats.forEach(
+        (site, sinceBeat) -> {
+          for (long period : periods) {
+            byte[] prefix = prefixOf(period, site, shard).toByteArray();
+            cursor.ranges.add(new Cursor.Range(period, site, prefix, sinceBeat));
+          }
+        });
+    return cursor;
+  }
+
+  /** Whether a site that the alert leaves out has sent an event of its window. */
+  public boolean contradicts(Command.Alert alert, Rule rule) {
+    long firstMs = alert.endMs() - rule.withinMs() + 1;
+    return alert.unheard().stream()
+        .anyMatch(
+            site ->
+                !bearingOn(relevanceOf(rule), alert.key(), site, firstMs, alert.endMs()).isEmpty());
+  }
+
+  public void add(Batch batch, Command.Sent sent) {
+    Map<byte[], List<Mark>> byRow = new TreeMap<>(Arrays::compareUnsigned);
+    NavigableSet<Long> later = new TreeSet<>(periods);
+    for (Mark mark : sent.marks()) {
+      noteGap(batch, mark.relevance(), periodOf(mark.lastMs()));
+      for (long period = periodOf(mark.firstMs()); period <= periodOf(mark.lastMs()); period++) {
+        later.add(period);
+        byRow
+            .computeIfAbsent(
+                rowOf(period, mark.relevance(), mark.key(), mark.site()),
+                unused -> new ArrayList<>())
+            .add(mark.within(startOf(period), startOf(period + 1) - 1));
+      }
+    }
+    byRow.forEach((row, marks) -> addToRow(batch, row, marks, sent.beat()));
+    setPeriods(batch, later);
+  }
+
+  /** Forgets the periods that were over before this instant. */
+  public void expire(Batch batch, long beforeMs) {
+    long firstKept = periodOf(beforeMs);
+    if (!periods.headSet(firstKept, false).isEmpty()) {
+      batch.deleteRange(MARKS, Rows.of(periods.first()), Rows.of(firstKept));
+      setPeriods(batch, new TreeSet<>(periods.tailSet(firstKept, true)));
+      Map<Long, Map<Integer, Long>> kept = copyOfGaps();
+      kept.values().forEach(own -> own.values().removeIf(period -> period < firstKept));
+      kept.values().removeIf(Map::isEmpty);
+      setGaps(batch, kept);
+    }
+  }
+
+  private void noteGap(Batch batch, Relevance relevance, long period) {
+    Long last = gaps.getOrDefault(relevance.digest(), Map.of()).get(relevance.gapMs());
+    if (last == null || last < period) {
+      Map<Long, Map<Integer, Long>> later = copyOfGaps();
+      later
+          .computeIfAbsent(relevance.digest(), unused -> new TreeMap<>())
+          .put(relevance.gapMs(), period);
+      setGaps(batch, later);
+    }
+  }
+
+  private Map<Long, Map<Integer, Long>> copyOfGaps() {
+    Map<Long, Map<Integer, Long>> copy = new TreeMap<>();
+    gaps.forEach((digest, own) -> copy.put(digest, new TreeMap<>(own)));
+    return copy;
+  }
+
+  private void setGaps(Batch batch, Map<Long, Map<Integer, Long>> later) {
+    ByteWriter row = new ByteWriter();
+    later.forEach(
+        (digest, own) ->
+            own.forEach(
+                (gapMs, period) -> {
+                  row.writeLong(digest);
+                  row.writeVarLong(gapMs);
+                  row.writeSignedLong(period);
+                }));
+    batch.put(STATE, GAPS_ROW, row.toByteArray());
+    gaps = later;
+  }
+
+  private void addToRow(Batch batch, byte[] row, List<Mark> marks, long beat) {
+    Mark any = marks.get(0);
+    long period = periodOf(any.firstMs());
+    byte[] before = store.get(MARKS, row);
+    if (before != null) {
+      marks.addAll(decode(before, period, any.relevance(), any.key(), any.site()));
+    }
+    ByteWriter value = new ByteWriter();
+    value.writeSignedLong(before == null ? beat : Math.max(beat, beatOf(before)));
+    long lastMs = startOf(period);
+    for (Mark mark : Mark.joined(marks)) {
+      value.writeVarLong(mark.firstMs() - lastMs);
+      value.writeVarLong(mark.lastMs() - mark.firstMs());
+      lastMs = mark.lastMs();
+    }
+    batch.put(MARKS, row, value.toByteArray());
+  }
+
+  private static long beatOf(byte[] value) {
+    return new ByteReader(value).readSignedLong();
+  }
+
+  private static List<Mark> decode(
+      byte[] value, long period, Relevance relevance, String key, String site) {
+    ByteReader in = new ByteReader(value);
+    in.readSignedLong();
+    List<Mark> marks = new ArrayList<>();
+    for (long lastMs = startOf(period); in.hasMore(); ) {
+      long firstMs = lastMs + in.readVarLong();
+      lastMs = firstMs + in.readVarLong();
+      marks.add(new Mark(relevance, key, site, firstMs, lastMs));
+    }
+    return marks;
+  }
+
+  private void setPeriods(Batch batch, NavigableSet<Long> later) {
+    if (!later.equals(periods)) {
+      batch.put(STATE, PERIODS_ROW, Rows.of(later.stream().mapToLong(it -> it).toArray()));
+      periods = later;
+    }
+  }
+
+  private Relevance relevanceOf(Rule rule) {
+    if (relevances.size() > MOST_CACHED_RULES) {
+      relevances.clear();
+    }
+    return relevances.computeIfAbsent(
+        List.of(rule.stream().text(), rule.text()), unused -> Relevance.of(rule));
+  }
+
+  private static byte[] rowOf(long period, Relevance relevance, String key, String site) {
+    ByteWriter row = prefixOf(period, site, Shards.of(key));
+    row.writeKey(key);
+    row.writeLong(relevance.digest());
+    row.writeVarLong(relevance.gapMs());
+    return row.toByteArray();
+  }
+
+  private static ByteWriter prefixOf(long period, String site, int shard) {
+    ByteWriter prefix = new ByteWriter();
+    for (byte part : Rows.of(period)) {
+      prefix.writeByte(part);
+    }
+    prefix.writeString(site);
+    prefix.writeByte(shard);
+    return prefix;
+  }
+
+  private static long periodOf(long timeMs) {
+    return timeMs >> PERIOD_BITS;
+  }
+
+  private static long startOf(long period) {
+    return period << PERIOD_BITS;
+  }
+}

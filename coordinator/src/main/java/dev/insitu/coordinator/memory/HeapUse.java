@@ -1,0 +1,100 @@
+package dev.insitu.coordinator.memory;
+
+import dev.insitu.coordinator.shard.LaneState;
+import dev.insitu.coordinator.shard.OpenKey;
+import dev.insitu.coordinator.state.KeyStateStore;
+import dev.insitu.coordinator.state.SiteId;
+import dev.insitu.coordinator.state.SiteIds;
+import dev.insitu.protocol.cluster.Shards;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * How much heap each site's keys take in each shard, with the work that is open on them. A shard
+ * notes its part at every tick, and the others see that at once. Safe for concurrent use.
+ */
+public final class HeapUse {
+  /** About what an {@link OpenKey} takes beside the key's state, with its places in the queues. */
+  public static final int OPEN_KEY_BYTES = 1280;
+
+  /** About what the lookup of a parked key takes in the queues. */
+  private static final int LOOKUP_BYTES = 96;
+
+  private record Part(long[] bySeat, long bytes) {
+    static final Part NONE = new Part(new long[0], 0);
+  }
+
+  private final AtomicReferenceArray<Part> parts = new AtomicReferenceArray<>(Shards.COUNT);
+
+  /** By site, what its statements were expected to take for opening keys that were open already. */
+  private final Map<SiteId, Long> unneededBytes = new ConcurrentHashMap<>();
+
+  HeapUse() {
+    IntStream.range(0, Shards.COUNT).forEach(this::forget);
+  }
+
+  void note(int shard, Collection<LaneState> lanes, SiteIds sites) {
+    long[] bySeat = new long[sites.seats()];
+    for (LaneState lane : lanes) {
+      lane.addHeldBytes(bySeat);
+      for (OpenKey key : lane.openKeys()) {
+        if (!key.state.parties().isEmpty()) {
+          bySeat[key.state.chargedSite().seat()] += OPEN_KEY_BYTES;
+        }
+      }
+    }
+    // All lanes of a shard share their lookups, which are laid on the site that holds the most.
+    int lookups =
+        lanes.stream().mapToInt(lane -> lane.coverage().lookupsForParked()).max().orElse(0);
+    IntStream.range(0, bySeat.length)
+        .reduce((one, other) -> bySeat[other] > bySeat[one] ? other : one)
+        .ifPresent(seat -> bySeat[seat] += (long) LOOKUP_BYTES * lookups);
+    parts.set(shard, new Part(bySeat, Arrays.stream(bySeat).sum()));
+  }
+
+  /** About what it takes to open a key that has no state yet. */
+  public static long bytesToOpen(String key) {
+    return OPEN_KEY_BYTES + KeyStateStore.OBJECT_BYTES + (long) Character.BYTES * key.length();
+  }
+
+  public void noteUnneeded(SiteId site, long bytes) {
+    if (bytes > 0) {
+      unneededBytes.merge(site, bytes, Long::sum);
+    }
+  }
+
+  /** Returns what has been noted as unneeded since the last call. */
+  public long takeUnneededBytes(SiteId site) {
+    return Objects.requireNonNullElse(unneededBytes.remove(site), 0L);
+  }
+
+  void forget(int shard) {
+    parts.set(shard, Part.NONE);
+  }
+
+  public long totalBytes() {
+    return IntStream.range(0, Shards.COUNT).mapToLong(shard -> parts.get(shard).bytes()).sum();
+  }
+
+  public long bytesOf(SiteId site) {
+    return IntStream.range(0, Shards.COUNT)
+        .mapToObj(shard -> parts.get(shard).bySeat())
+        .mapToLong(bySeat -> site.seat() < bySeat.length ? bySeat[site.seat()] : 0)
+        .sum();
+  }
+
+  /** The sites that take at least half as much as any other. */
+  Set<SiteId> heaviest(SiteIds sites) {
+    long most = sites.all().stream().mapToLong(this::bytesOf).max().orElse(0);
+    return sites.all().stream()
+        .filter(site -> 2 * bytesOf(site) >= most)
+        .collect(Collectors.toSet());
+  }
+}

@@ -1,0 +1,236 @@
+package dev.insitu.coordinator.memory;
+
+import dev.insitu.coordinator.shard.KeyScan;
+import dev.insitu.coordinator.shard.LaneState;
+import dev.insitu.coordinator.shard.OpenKey;
+import dev.insitu.coordinator.shard.ShardEnvironment;
+import dev.insitu.coordinator.state.KeyStateStore;
+import dev.insitu.coordinator.state.PackedKeys;
+import dev.insitu.coordinator.state.SiteId;
+import dev.insitu.protocol.cluster.Shards;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiPredicate;
+
+/**
+ * Moves one shard's idle keys from the heap to the disk, where they count as before.
+ *
+ * <p>Old keys go well before the budget is used up, so only the rate of recent pushes can get a
+ * source refused. All others go once the budget is passed by a margin, since nothing holds back a
+ * backlog, a successor's fetches, or a site that ignores backpressure.
+ *
+ * <p>If open keys alone take too much, those that only wait for sites or for an idle worker are
+ * <em>parked</em>: closed, with a note of their undecided ends. They are opened again in turn, or
+ * by their next statement.
+ */
+public final class KeySpiller {
+  /** A key is old if none of its pushed events was saved within this time. */
+  private static final long OLD_MS = 600_000;
+
+  /** It is a little less than the share above which large keys stop growing. */
+  private static final double SHARE_FOR_OLD = 0.7;
+
+  /** A rule that lags gives way before it is paused, and before any source is refused. */
+  private static final double SHARE_FOR_BACKLOGS = 0.85;
+
+  /** Sources stay refused at this share. */
+  private static final double SHARE_FOR_ANY = 1.25;
+
+  /** Above this, even the keys are parked that wait for a site which is heard. */
+  private static final double SHARE_FOR_WAITING = 1.5;
+
+  /** Above this, so are those that wait for a lookup, whose answer would soon be refused. */
+  private static final double SHARE_FOR_LOOKUPS = 1.625;
+
+  private static final double SHARE_FOR_RESUMED = 1.4;
+  private static final double SHARE_SPARED = 0.125;
+  private static final int LEAST_SPARED = 2;
+  private static final int MOST_RESUMED = 1024;
+
+  private static final int PARTS_PER_TICK = 4;
+
+  // A tick writes at most some thousands of keys, since urgent ones wait for it.
+  private static final long OLD_BYTES_PER_TICK = 128 << 10;
+  private static final long ANY_BYTES_PER_TICK = 1 << 20;
+
+  private final int shard;
+  private final ShardEnvironment environment;
+  private final Map<Integer, LaneState> lanes;
+  private KeyScan resuming = new KeyScan(KeyStateStore.Selection.PARKED);
+  private long resumedPerTick;
+
+  /** So many of the shard's keys may be open before the next tick. */
+  private long mostOpenKeys = Long.MAX_VALUE;
+
+  /** Whether the heap has been counted in this tick, and no key parked or spilled since. */
+  private boolean isCounted;
+
+  public KeySpiller(int shard, ShardEnvironment environment, Map<Integer, LaneState> lanes) {
+    this.shard = shard;
+    this.environment = environment;
+    this.lanes = lanes;
+  }
+
+  /** Call it about once a second. */
+  public void tick() {
+    isCounted = false;
+    if (excessOver(SHARE_FOR_OLD) > 0) {
+      parkReplayed();
+      spillOld();
+      parkBacklogs();
+      spillAny();
+      MemoryBudget memory = environment.memory();
+      park(
+          (lane, key) -> key.isOnlyPending() && lane.mayPark(key, memory),
+          excessOver(SHARE_FOR_ANY));
+      park((lane, key) -> lane.mayParkPostponed(key, memory), excessOver(SHARE_FOR_RESUMED));
+      park((lane, key) -> lane.mayPark(key, memory), excessOver(SHARE_FOR_WAITING));
+      park(
+          (lane, key) -> lane.mayParkAsLastResort(key, memory),
+          excessOver(0) - (long) (SHARE_FOR_LOOKUPS * memory.quotaBytes()));
+      spillAny();
+    }
+    long keys = openKeys();
+    resumeSome();
+    mostOpenKeys = Math.max(keys + keysIn(roomToOpen()), openKeys() + 1);
+  }
+
+  private long roomToOpen() {
+    MemoryBudget memory = environment.memory();
+    return (long) (SHARE_FOR_WAITING * memory.quotaBytes()) - memory.use().totalBytes();
+  }
+
+  /** Whether a scan, which no quota holds back, may open further keys. It may after each tick. */
+  public boolean hasRoomToOpen() {
+    return openKeys() < mostOpenKeys;
+  }
+
+  private long openKeys() {
+    long keys = 0;
+    for (LaneState lane : lanes.values()) {
+      keys += lane.openKeys().size();
+    }
+    return keys;
+  }
+
+  public void close() {
+    lanes.values().forEach(LaneState::discard);
+    environment.memory().use().forget(shard);
+  }
+
+  private void spillOld() {
+    long bytes = Math.min(excessOver(SHARE_FOR_OLD), OLD_BYTES_PER_TICK);
+    for (LaneState lane : lanes.values()) {
+      long beat = (lane.context().nowMs() - OLD_MS) / lane.context().beatMs();
+      bytes -= spill(lane, new KeyStateStore.Spill(beat, PARTS_PER_TICK, bytes));
+    }
+  }
+
+  private void spillAny() {
+    long bytes = Math.min(excessOver(SHARE_FOR_ANY), ANY_BYTES_PER_TICK);
+    for (LaneState lane : lanes.values()) {
+      bytes -= spill(lane, new KeyStateStore.Spill(Long.MAX_VALUE, PackedKeys.PARTS, bytes));
+    }
+  }
+
+  private long spill(LaneState lane, KeyStateStore.Spill wanted) {
+    long freed = lane.spill(wanted, environment.memory());
+    isCounted &= freed == 0;
+    return freed;
+  }
+
+  private void parkOne(LaneState lane, OpenKey key) {
+    lane.park(key);
+    isCounted = false;
+  }
+
+  /**
+   * A replay names keys much faster than they are looked up. If they all stayed open, it would have
+   * to rest, and the chores of each beat would leave little time for the lookups.
+   */
+  private void parkReplayed() {
+    for (LaneState lane : lanes.values()) {
+      List<OpenKey> keys =
+          lane.openKeys().stream()
+              .filter(
+                  key ->
+                      key.awaitsLookup && !key.urgent && !key.isOnlyListed && key.loaded.isEmpty())
+              .filter(key -> lane.mayParkAsLastResort(key, environment.memory()))
+              .toList();
+      keys.stream().skip(LEAST_SPARED).forEach(key -> parkOne(lane, key));
+    }
+  }
+
+  /** The keys that other rules bring would else stay open for as long as one rule lags. */
+  private void parkBacklogs() {
+    long bytes = excessOver(SHARE_FOR_BACKLOGS);
+    for (LaneState lane : lanes.values()) {
+      for (OpenKey key : bytes > 0 ? List.copyOf(lane.openKeys()) : List.<OpenKey>of()) {
+        if (bytes > 0
+            && lane.mayPark(key, environment.memory())
+            && key.onlyWaitsForBacklogs(lane.context())) {
+          bytes -= HeapUse.OPEN_KEY_BYTES + key.state.heapBytes();
+          resumedPerTick = key.urgent ? resumedPerTick : 0;
+          parkOne(lane, key);
+        }
+      }
+    }
+  }
+
+  /**
+   * Only the sites that hold the most give way, and their keys that were opened first. A few stay,
+   * so that no verdict is put off for memory that something else has taken.
+   */
+  private void park(BiPredicate<LaneState, OpenKey> chosen, long bytes) {
+    if (bytes <= 0 || lanes.isEmpty()) {
+      return;
+    }
+    MemoryBudget memory = environment.memory();
+    Set<SiteId> heaviest = memory.use().heaviest(environment.sites());
+    long spared =
+        Math.max(LEAST_SPARED, keysIn((long) (SHARE_SPARED * budgetBytes())) / lanes.size());
+    for (LaneState lane : lanes.values()) {
+      List<OpenKey> keys =
+          lane.openKeys().stream()
+              .filter(key -> chosen.test(lane, key))
+              .filter(key -> heaviest.contains(key.state.chargedSite()))
+              .toList();
+      long freed = 0;
+      for (int i = 0; i < keys.size() - spared && freed < bytes; i++) {
+        freed += HeapUse.OPEN_KEY_BYTES + keys.get(i).state.heapBytes();
+        parkOne(lane, keys.get(i));
+      }
+      bytes -= freed;
+      resumedPerTick = freed > 0 ? 0 : resumedPerTick;
+    }
+  }
+
+  /** How many small open keys fit in one shard's part of these bytes. */
+  private static long keysIn(long bytes) {
+    return bytes / Shards.COUNT / (HeapUse.OPEN_KEY_BYTES + 2 * KeyStateStore.OBJECT_BYTES);
+  }
+
+  /** Keys that still can't be decided are parked again, and the pace then begins anew. */
+  private void resumeSome() {
+    if (lanes.values().stream().anyMatch(LaneState::hasParkedKeys)) {
+      long room = keysIn(-excessOver(SHARE_FOR_RESUMED));
+      resumedPerTick = Math.max(1, Math.min(Math.min(room, MOST_RESUMED), 4 * resumedPerTick));
+      if (resuming.advance(lanes, resumedPerTick, LaneState::resumeIfDue)) {
+        resuming = new KeyScan(KeyStateStore.Selection.PARKED);
+      }
+    }
+  }
+
+  private long excessOver(double share) {
+    if (!isCounted) {
+      environment.memory().use().note(shard, lanes.values(), environment.sites());
+      isCounted = true;
+    }
+    return environment.memory().use().totalBytes() - (long) (share * budgetBytes());
+  }
+
+  private long budgetBytes() {
+    return Math.min(environment.memory().bytes(), environment.limits().mostHeapBytes());
+  }
+}

@@ -1,0 +1,283 @@
+package dev.insitu.coordinator.pending;
+
+import dev.insitu.coordinator.evaluation.EvaluationContext;
+import dev.insitu.coordinator.evaluation.KeyEvaluation;
+import dev.insitu.coordinator.shard.BackgroundWork;
+import dev.insitu.coordinator.shard.LaneEvaluator;
+import dev.insitu.coordinator.shard.LaneState;
+import dev.insitu.coordinator.shard.OpenKey;
+import dev.insitu.coordinator.state.PushedEvent;
+import dev.insitu.coordinator.state.SiteId;
+import dev.insitu.coordinator.state.Span;
+import dev.insitu.protocol.catalog.LaneRule;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.message.PendingWindow;
+import dev.insitu.protocol.message.PendingWindow.Cursor;
+import dev.insitu.rules.KeyedHash;
+import dev.insitu.rules.WorkBudget;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps one lane's part of the {@link ListedWindows} in step with the evaluations of its keys. No
+ * alert depends on that, so it is done in small steps and only when no key is due.
+ */
+public final class PendingLister {
+  private static final int WINDOWS_PER_STEP = 16;
+
+  /** Removing a window costs little. */
+  private static final int ROWS_PER_STEP = 256;
+
+  /** One key under one member of the lane. */
+  private record Subject(int rule, String key) {
+    @Override
+    public int hashCode() {
+      return Objects.hash(rule, KeyedHash.of(key));
+    }
+  }
+
+  private final LaneEvaluator evaluator;
+  private final LaneState lane;
+  private final ListedWindows listed;
+
+  /** The ends that have been evaluated since they were last listed, in the order of their turns. */
+  private final Map<Subject, Span> changed = new LinkedHashMap<>();
+
+  /**
+   * By key and rule, the listed ends that wait for the key's next evaluation. The key may have been
+   * closed and opened again since they were listed, and then knows nothing of them.
+   */
+  private final Map<String, Map<Integer, Span>> awaited = new HashMap<>();
+
+  public PendingLister(LaneEvaluator evaluator, ListedWindows listed) {
+    this.evaluator = evaluator;
+    this.lane = evaluator.state;
+    this.listed = listed;
+  }
+
+  /** Notes that the key's windows with these ends may have become pending, or ceased to be. */
+  public void onEvaluated(OpenKey key, @Nullable Span ends) {
+    String name = key.state.key;
+    if (ends != null) {
+      key.listedRules.forEach(rule -> noteChange(rule, name, ends));
+    }
+    Map<Integer, Span> earlier = awaited.remove(name);
+    if (earlier != null) {
+      earlier.forEach((rule, listedEnds) -> noteChange(rule, name, listedEnds));
+    }
+  }
+
+  private void noteChange(int rule, String key, Span ends) {
+    changed.merge(new Subject(rule, key), ends, (one, more) -> one.hull(more));
+  }
+
+  private void awaitEvaluation(LaneRule rule, String key, Span ends) {
+    awaited
+        .computeIfAbsent(key, unused -> new TreeMap<>())
+        .merge(rule.id(), ends, (one, more) -> one.hull(more));
+  }
+
+  public boolean hasDue() {
+    return !changed.isEmpty();
+  }
+
+  /** The keys whose pending windows may not be listed yet. */
+  public Stream<String> dueKeys() {
+    return changed.keySet().stream().map(Subject::key);
+  }
+
+  public void advanceNext() {
+    Subject subject = changed.keySet().iterator().next();
+    Span ends = Objects.requireNonNull(changed.remove(subject));
+    LaneRule rule = lane.lane().member(subject.rule());
+    Span own = rule == null ? null : ends.within(rule.fromMs(), rule.untilMs() - 1);
+    if (rule == null || own == null || own.isEmpty()) {
+      return;
+    }
+    if (!lane.coverage().isComplete(subject.key())) {
+      // A site that has just returned makes the key incomplete, and has it evaluated again.
+      if (lane.openKey(subject.key()) != null && !read(rule, subject.key(), own, 1).isEmpty()) {
+        awaitEvaluation(rule, subject.key(), own);
+      }
+      return;
+    }
+    long lastMs = list(rule, subject.key(), own);
+    if (lastMs < own.lastMs()) {
+      changed.put(subject, new Span(lastMs + 1, own.lastMs()));
+    }
+  }
+
+  /** Lists the first of these ends anew, and returns the last that it has got to. */
+  private long list(LaneRule rule, String name, Span ends) {
+    List<PendingWindow> before = read(rule, name, ends, ROWS_PER_STEP);
+    long lastMs = before.size() < ROWS_PER_STEP ? ends.lastMs() : lastOf(before).endMs();
+    OpenKey key = lane.openKey(name);
+    List<PendingWindow> found = List.of();
+    if (key == null ? isParked(name) : key.background.containsKey(rule.id())) {
+      // It will be evaluated again. One that was parked before its turn here must not wait for
+      // room.
+      lane.resume(name);
+      if (!before.isEmpty()) {
+        awaitEvaluation(rule, name, ends);
+      }
+      return ends.lastMs();
+    } else if (key != null && !lane.context().unheard().isEmpty()) {
+      try {
+        found = find(rule, key, new Span(ends.firstMs(), lastMs));
+        key.rules.holdsHit |= found.stream().anyMatch(window -> ListedWindows.isHit(rule, window));
+      } catch (WorkBudget.Exceeded overrun) {
+        listAsEvaluating(rule, key, ends);
+        return ends.lastMs();
+      }
+    }
+    long doneMs = found.isEmpty() ? lastMs : lastOf(found).endMs();
+    Predicate<PendingWindow> isKept = window -> key != null && isInProgress(rule, key, window);
+    List<PendingWindow> done = before.stream().filter(window -> window.endMs() <= doneMs).toList();
+    replace(rule, done, found, isKept);
+    done.stream()
+        .filter(isKept)
+        .forEach(window -> awaitEvaluation(rule, name, new Span(window.endMs(), window.endMs())));
+    return doneMs;
+  }
+
+  /** A window whose site has returned stays listed until it has its alert, or is ruled out. */
+  private boolean isInProgress(LaneRule rule, OpenKey key, PendingWindow window) {
+    Span ends = Span.hull(key.fresh, key.waiting);
+    return ends != null
+        && ends.contains(new Span(window.endMs(), window.endMs()))
+        && evaluator.isUndecided(rule, window);
+  }
+
+  private boolean isParked(String key) {
+    return lane.hasParkedKeys() && lane.peek(key).parked != null;
+  }
+
+  private List<PendingWindow> find(LaneRule rule, OpenKey key, Span ends) {
+    Span open =
+        ends.within(Math.max(key.openFromMs(), lane.context().horizonMs()), Time.MAX_TIME - 1);
+    if (open.isEmpty()) {
+      return List.of();
+    }
+    return KeyEvaluation.listPending(
+        evaluator.input(key, rule, open, false),
+        WINDOWS_PER_STEP,
+        key.state.events().size() > KeyEvaluation.COSTLY
+            ? lastListedMs(
+                rule, key, new Span(open.firstMs() - rule.withinMs(), open.firstMs() - 1))
+            : Time.MIN_TIME,
+        WorkBudget.of(4 * BackgroundWork.INLINE_UNITS));
+  }
+
+  /**
+   * One window stands for those of a key that are too costly to list, and says so. It is the first
+   * if it can be, since all are listed anew when that one is decided or expires.
+   */
+  private void listAsEvaluating(LaneRule rule, OpenKey key, Span costly) {
+    Span live = Span.from(lane.context().horizonMs());
+    if (key.pending == null
+        || read(rule, key.state.key, live, ROWS_PER_STEP).stream()
+            .anyMatch(window -> window.evaluating() && evaluator.isUndecided(rule, window))) {
+      return;
+    }
+    Span ends = costly.within(key.pending.firstMs(), key.pending.lastMs());
+    List<PushedEvent> events =
+        ends.isEmpty()
+            ? List.of()
+            : PushedEvent.between(key.state.events(), ends.firstMs(), ends.lastMs());
+    if (!events.isEmpty()) {
+      List<String> sites = lane.context().unheardNames();
+      listed.change(
+          Stream.of(events.get(0), lastOf(events))
+              .map(
+                  end ->
+                      new PendingWindow(
+                          rule.rule().name(), key.state.key, end.timeMs(), 0, sites, true))
+              .filter(window -> evaluator.isUndecided(rule, window))
+              .limit(1)
+              .map(window -> window.listedBy(rule.rule()))
+              .toList());
+    }
+  }
+
+  /**
+   * The last end in a window's span that stands for others, or {@link Time#MIN_TIME}. Only the
+   * windows that are not costly come before the first such end.
+   */
+  private long lastListedMs(LaneRule rule, OpenKey key, Span ends) {
+    return read(rule, key.state.key, ends, KeyEvaluation.COSTLY + WINDOWS_PER_STEP).stream()
+        .filter(window -> window.evaluating() && evaluator.isUndecided(rule, window))
+        .mapToLong(PendingWindow::endMs)
+        .reduce(Time.MIN_TIME, Math::max);
+  }
+
+  private void replace(
+      LaneRule rule,
+      List<PendingWindow> before,
+      List<PendingWindow> found,
+      Predicate<PendingWindow> isKept) {
+    Map<Long, PendingWindow> after = new TreeMap<>();
+    found.forEach(window -> after.put(window.endMs(), window.listedBy(rule.rule())));
+    for (PendingWindow old : before) {
+      PendingWindow later = after.get(old.endMs());
+      if (!old.waitingFor().isEmpty() && !old.isListedByAnother(rule.rule()) && knewMore(old)) {
+        after.put(old.endMs(), later == null ? old : both(old, later).listedBy(rule.rule()));
+      } else if (later == null && !isKept.test(old)) {
+        after.put(old.endMs(), old.decided());
+      }
+    }
+    List<PendingWindow> changes = new ArrayList<>(after.values());
+    changes.removeAll(before);
+    listed.change(changes);
+  }
+
+  /**
+   * Whether the owner that listed the window may have had what this one can't ask for: the claims
+   * of a site that it waits for, or the event that ends it.
+   */
+  private boolean knewMore(PendingWindow window) {
+    EvaluationContext context = lane.context();
+    List<SiteId> absent =
+        context.unheard().stream()
+            .filter(site -> context.lacksReports(site, window.key()))
+            .toList();
+    if (absent.isEmpty() || window.endMs() < context.horizonMs()) {
+      return false;
+    }
+    return absent.stream().anyMatch(site -> window.waitingFor().contains(site.name()))
+        || PushedEvent.between(lane.peek(window.key()).events(), window.endMs(), window.endMs())
+            .isEmpty();
+  }
+
+  private PendingWindow both(PendingWindow old, PendingWindow later) {
+    List<String> sites =
+        Stream.concat(old.waitingFor().stream(), later.waitingFor().stream())
+            .filter(lane.context().unheardNames()::contains)
+            .distinct()
+            .toList();
+    return new PendingWindow(
+        old.rule(),
+        old.key(),
+        old.endMs(),
+        Math.max(old.atLeast(), later.atLeast()),
+        sites,
+        old.evaluating() || later.evaluating());
+  }
+
+  private List<PendingWindow> read(LaneRule rule, String key, Span ends, int limit) {
+    String name = rule.rule().name();
+    return listed.read(
+        new Cursor(name, key, ends.firstMs() - 1), new Cursor(name, key, ends.lastMs()), limit);
+  }
+
+  private static <T> T lastOf(List<T> list) {
+    return list.get(list.size() - 1);
+  }
+}

@@ -1,0 +1,398 @@
+package dev.insitu.coordinator.pending;
+
+import dev.insitu.coordinator.evaluation.EvaluationContext;
+import dev.insitu.coordinator.liveness.Timeouts;
+import dev.insitu.coordinator.pull.LargeKeyTransfer;
+import dev.insitu.coordinator.pull.PullRound;
+import dev.insitu.coordinator.shard.LaneEvaluator;
+import dev.insitu.coordinator.shard.LaneState;
+import dev.insitu.coordinator.shard.OpenKey;
+import dev.insitu.coordinator.state.KeyState;
+import dev.insitu.coordinator.state.PackedKeys;
+import dev.insitu.coordinator.state.PushedEvent;
+import dev.insitu.coordinator.state.Span;
+import dev.insitu.protocol.catalog.LaneRule;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.message.PendingWindow;
+import dev.insitu.protocol.message.PendingWindow.Cursor;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Works out one shard's part of a page of pending windows, one at a time. They are the {@link
+ * ListedWindows}, and one for each key and rule whose evaluation is overdue.
+ */
+public final class PendingWindowScan {
+  private static final int WINDOWS_PER_READ = 64;
+
+  /** A key that the sites take longer to restate is listed as evaluating. */
+  private static final long PATIENCE_MS = Timeouts.ALERT_DEADLINE_MS / 2;
+
+  /**
+   * The first page of the list has waited that long already. Pages are worked out one at a time, so
+   * a few clients that each waited as long for every page would all be given up.
+   */
+  private static final long LATER_PAGES_PATIENCE_MS = PATIENCE_MS / 4;
+
+  /** The first windows after a cursor; of one key, unless that is empty. */
+  public record Page(String key, Cursor after, int limit) {}
+
+  /** The windows after one cursor, and up to another if that is given. */
+  private record Range(Cursor after, @Nullable Cursor last) {}
+
+  private final Page page;
+  private final Collection<LaneEvaluator> lanes;
+  private final ListedWindows listed;
+  private final BooleanSupplier hasAllKeys;
+  private final BooleanSupplier isReplayOverdue;
+  private final long askedMs;
+  private final NavigableMap<Cursor, PendingWindow> found = new TreeMap<>();
+  private final Deque<PendingWindow> read = new ArrayDeque<>();
+  private @Nullable List<OpenKey> fetching;
+  private @Nullable Deque<Range> unread;
+
+  /**
+   * @param hasAllKeys whether every key is open or listed that the last owner may have left open
+   * @param isReplayOverdue whether an {@code OwedReplay} is
+   */
+  public PendingWindowScan(
+      Page page,
+      Collection<LaneEvaluator> lanes,
+      ListedWindows listed,
+      BooleanSupplier hasAllKeys,
+      BooleanSupplier isReplayOverdue) {
+    this.page = page;
+    this.lanes = lanes;
+    this.listed = listed;
+    this.hasAllKeys = hasAllKeys;
+    this.isReplayOverdue = isReplayOverdue;
+    this.askedMs = nowMs();
+  }
+
+  /** Whether it has waited so long that keys which are still due are listed as evaluating. */
+  public boolean isLate() {
+    boolean isLaterPage = page.key().isEmpty() && !page.after().equals(Cursor.START);
+    return nowMs() - askedMs >= (isLaterPage ? LATER_PAGES_PATIENCE_MS : PATIENCE_MS);
+  }
+
+  /**
+   * Whether every key that must be listed is known as such. After a takeover or a site's return,
+   * that takes a watermark, the replay, and the lookups and fetches that were under way then.
+   */
+  public boolean isReady() {
+    if (unread != null) {
+      return true;
+    } else if (!lanes.stream().allMatch(lane -> lane.state.context().hasWatermark())
+        || awaitsReplay()) {
+      return false;
+    } else if (isLate()) {
+      return true;
+    } else if (lanes.stream().anyMatch(lane -> lane.state.dueKeys() > 0)) {
+      return false;
+    }
+    if (fetching == null) {
+      fetching = new ArrayList<>();
+      for (LaneEvaluator lane : lanes) {
+        boolean anyUnheard = !lane.state.context().unheard().isEmpty();
+        keysIn(lane).stream()
+            .filter(key -> isRestated(key) && (anyUnheard || key.urgent))
+            .forEach(fetching::add);
+        if (anyUnheard && lane.state.openKey(page.key()) != null) {
+          lane.state.coverage().require(page.key(), true);
+        }
+      }
+    }
+    long nowMs = nowMs();
+    fetching.removeIf(key -> !isRestated(key) || key.isOverdue(nowMs));
+    return fetching.isEmpty()
+        && lanesWithUnheard().stream().noneMatch(lane -> lane.lister.hasDue());
+  }
+
+  /**
+   * A page that lists the keys of a replay needs only their names. The whole list has them only if
+   * they may wait for a site.
+   */
+  private boolean awaitsReplay() {
+    return page.key().isEmpty() && lanesWithUnheard().isEmpty()
+        ? isReplayOverdue.getAsBoolean()
+        : !hasAllKeys.getAsBoolean();
+  }
+
+  private long nowMs() {
+    return lanes.stream().mapToLong(lane -> lane.state.context().nowMs()).max().orElse(0);
+  }
+
+  /** Looks at one more window. Returns them all once there are enough, or no more. */
+  public Optional<List<PendingWindow>> advance() {
+    if (unread == null) {
+      unread = new ArrayDeque<>(ranges());
+      lanes.forEach(this::listOverdue);
+    }
+    if (read.isEmpty() && !unread.isEmpty()) {
+      Range range = unread.remove();
+      read.addAll(listed.read(range.after(), range.last(), WINDOWS_PER_READ));
+      if (read.size() == WINDOWS_PER_READ) {
+        unread.addFirst(new Range(read.getLast().cursor(), range.last()));
+      }
+    }
+    PendingWindow next = read.poll();
+    if (next != null) {
+      listIfUndecided(next);
+    }
+    dropSurplus();
+    boolean full =
+        next != null && found.size() == page.limit() && found.higherKey(next.cursor()) == null;
+    if (!full && !(read.isEmpty() && unread.isEmpty())) {
+      return Optional.empty();
+    }
+    return Optional.of(List.copyOf(found.values()));
+  }
+
+  private List<LaneEvaluator> lanesWithUnheard() {
+    return lanes.stream().filter(lane -> !lane.state.context().unheard().isEmpty()).toList();
+  }
+
+  private Collection<OpenKey> keysIn(LaneEvaluator lane) {
+    return page.key().isEmpty()
+        ? lane.state.openKeys()
+        : Stream.ofNullable(lane.state.openKey(page.key())).toList();
+  }
+
+  /** In the order of the list. */
+  private List<Range> ranges() {
+    if (page.key().isEmpty()) {
+      return List.of(new Range(page.after(), null));
+    }
+    return lanes.stream()
+        .flatMap(lane -> lane.state.lane().members().stream())
+        .map(member -> member.rule().name())
+        .distinct()
+        .sorted()
+        .map(rule -> rangeOf(rule, page.key()))
+        .map(
+            all ->
+                all.after().compareTo(page.after()) < 0 ? new Range(page.after(), all.last()) : all)
+        .toList();
+  }
+
+  private static Range rangeOf(String rule, String key) {
+    return new Range(new Cursor(rule, key, Time.MIN_TIME), new Cursor(rule, key, Time.MAX_TIME));
+  }
+
+  /** If its own sites have returned, it may wait for the others, or else only for its verdict. */
+  private void listIfUndecided(PendingWindow window) {
+    for (LaneEvaluator lane : lanes) {
+      LaneRule rule = lane.state.answeringFor(window.rule(), window.endMs());
+      List<String> unheard = lane.state.context().unheardNames();
+      if (rule != null && lane.isUndecided(rule, window)) {
+        List<String> own = window.waitingFor().stream().filter(unheard::contains).toList();
+        found.put(
+            window.cursor(),
+            new PendingWindow(
+                window.rule(),
+                window.key(),
+                window.endMs(),
+                window.atLeast(),
+                own.isEmpty() ? unheard : own,
+                window.evaluating() || unheard.isEmpty() || found.containsKey(window.cursor())));
+      }
+    }
+  }
+
+  /** One window stands for all those of a key, and nothing is known of its probability. */
+  private void listOverdue(LaneEvaluator lane) {
+    Set<String> unlisted =
+        lane.state.context().unheard().isEmpty()
+            ? Set.of()
+            : lane.lister.dueKeys().collect(Collectors.toSet());
+    List<String> keys = keysInProgress(lane.state, keysIn(lane), unlisted);
+    for (LaneRule rule : lane.state.lane().members()) {
+      String name = rule.rule().name();
+      for (String key : rule.isPreparing() ? List.<String>of() : keys) {
+        Cursor first = new Cursor(name, key, Time.MIN_TIME);
+        // Its end moves, so it must not come again on the page that follows it.
+        if (first.compareTo(page.after()) <= 0) {
+          continue;
+        } else if (found.size() == page.limit() && found.higherKey(first) == null) {
+          break;
+        }
+        OpenKey open = lane.state.openKey(key);
+        long endMs =
+            open == null
+                ? parkedEndMs(lane, rule, key, unlisted.contains(key))
+                : overdueEndMs(lane, rule, open, open.pending != null && unlisted.contains(key));
+        if (endMs < Time.MAX_TIME) {
+          PendingWindow window = new PendingWindow(name, key, endMs, 0, List.of(), true);
+          found.put(window.cursor(), window);
+          dropSurplus();
+        }
+      }
+    }
+  }
+
+  /** Those that may be overdue, in the order of the list. */
+  private List<String> keysInProgress(
+      LaneState lane, Collection<OpenKey> open, Set<String> unlisted) {
+    Set<String> keys = new HashSet<>(unlisted);
+    keys.removeIf(key -> !page.key().isEmpty() && !key.equals(page.key()));
+    for (OpenKey key : open) {
+      if (!key.isOnlyPending() || key.backlog.hasDelays() || lane.due().isDue(key)) {
+        keys.add(key.state.key);
+      }
+    }
+    if (page.key().isEmpty() && lane.parkedCounts().overdue() > 0) {
+      for (int part = 0; part < PackedKeys.PARTS; part++) {
+        lane.keysOf(part, lane.parkedCounts().overdueSelection()).forEach(keys::add);
+      }
+    } else if (!page.key().isEmpty() && open.isEmpty() && lane.hasParkedKeys()) {
+      keys.add(page.key());
+    }
+    return keys.stream().sorted().toList();
+  }
+
+  private void dropSurplus() {
+    while (found.size() > page.limit()) {
+      found.pollLastEntry();
+    }
+  }
+
+  /** The end to show for a key whose verdict waits for memory, or none. */
+  private long parkedEndMs(LaneEvaluator lane, LaneRule rule, String key, boolean isUnlisted) {
+    KeyState.Parked parked = lane.state.peek(key).parked;
+    return parked != null
+            && (isUnlisted
+                || lane.state.parkedCounts().isOverdue(parked)
+                || !page.key().isEmpty() && parked.awaited() == KeyState.Parked.Awaited.REPLAY)
+            && !hasListedWindow(lane, rule, key)
+        ? firstEndMs(lane.state, rule, key, parked.ends())
+        : Time.MAX_TIME;
+  }
+
+  /** None if the sites have a backlog for the rule, since its status tells of that. */
+  private static long firstEndMs(LaneState lane, LaneRule rule, String key, Span open) {
+    EvaluationContext context = lane.context();
+    Span ends = own(rule, open).within(context.horizonMs(), Time.MAX_TIME - 1);
+    return !ends.isEmpty() && (context.keepsUp(rule) || lane.mayWaitForASite(key, rule, ends))
+        ? ends.firstMs()
+        : Time.MAX_TIME;
+  }
+
+  /** The end to show for a key whose evaluation under the rule is overdue, or none. */
+  private long overdueEndMs(
+      LaneEvaluator evaluator, LaneRule rule, OpenKey key, boolean isUnlisted) {
+    LaneState lane = evaluator.state;
+    EvaluationContext context = lane.context();
+    OpenKey.Background costly = key.background.get(rule.id());
+    LargeKeyTransfer.Delay delay = key.backlog.delayOf(rule.id());
+    if (delay != null && delay.isLong(context.nowMs())) {
+      // The first end may be that of an event which is still at its site.
+      Span ends = own(rule, delay.ends());
+      return ends.isEmpty() ? Time.MAX_TIME : ends.firstMs();
+    } else if (costly != null) {
+      boolean overdue = context.nowMs() - costly.sinceMs > Timeouts.ROUND_TRIP_MS;
+      return overdue
+              || lane.mayWaitForASite(key.state.key, rule, costly.ends)
+                  && !hasListedWindow(evaluator, rule, key.state.key)
+          ? lastKnownEndMs(key, own(rule, costly.ends))
+          : Time.MAX_TIME;
+    }
+    if (isUnlisted || lane.due().isDue(key) && !key.isOnlyListed) {
+      // The page can't wait for its turn.
+      Span open = Span.hull(Span.hull(key.fresh, key.waiting), key.pending);
+      return open == null || !key.hasNews() && !key.rules.ids().contains(rule.id())
+          ? Time.MAX_TIME
+          : firstEndMs(lane, rule, key.state.key, open);
+    } else if (key.waiting == null) {
+      return Time.MAX_TIME;
+    }
+    Span ends = own(rule, key.waiting).within(context.horizonMs(), Time.MAX_TIME - 1);
+    if (awaitsSlowPull(context, rule, key, ends)) {
+      return ends.firstMs();
+    }
+    return isHeldUp(evaluator, rule, key, ends) && !hasListedWindow(evaluator, rule, key.state.key)
+        ? firstEndMs(lane, rule, key.state.key, ends)
+        : Time.MAX_TIME;
+  }
+
+  /**
+   * Whether the key has waited too long for anything else. Few of the keys that a replay names have
+   * a hit, and they would drown all others. So they count only if they may have to wait for a site,
+   * or are asked for.
+   */
+  private boolean isHeldUp(LaneEvaluator lane, LaneRule rule, OpenKey key, Span ends) {
+    long nowMs = lane.state.context().nowMs();
+    if (ends.isEmpty() || key.isOnlyListed) {
+      return false;
+    }
+    // A key that a replay has only just named may have waited long for that.
+    boolean overdue =
+        key.isOverdue(nowMs) || isLate() && isRestated(key) || !key.urgent && !page.key().isEmpty();
+    BooleanSupplier mayBeHeld = () -> lane.state.mayWaitForASite(key.state.key, rule, ends);
+    if (key.awaitsLookup) {
+      return overdue && (key.urgent || !page.key().isEmpty() || mayBeHeld.getAsBoolean());
+    } else if (!key.rules.ids().contains(rule.id())) {
+      return false;
+    } else if (key.fetch != null) {
+      return overdue;
+    }
+    // The events of a key that was restated or postponed are older than its wait.
+    boolean inherited = !key.loaded.isEmpty() || lane.state.due().isPostponed(key);
+    return nowMs - ends.firstMs() > PATIENCE_MS
+        && (overdue || inherited && mayBeHeld.getAsBoolean());
+  }
+
+  /**
+   * A site paces its answers for a key that floods, even where its ceilings show no sign of that.
+   * The pulls of a rule that lags are slow too, but the rule's status tells of those.
+   */
+  private static boolean awaitsSlowPull(
+      EvaluationContext context, LaneRule rule, OpenKey key, Span ends) {
+    PullRound pull = key.pulls.get(rule.id());
+    return pull != null
+        && pull.isSlow(context.nowMs())
+        && context.keepsUp(rule)
+        && !ends.isEmpty()
+        && context.nowMs() - ends.firstMs() > PATIENCE_MS;
+  }
+
+  private boolean hasListedWindow(LaneEvaluator lane, LaneRule rule, String key) {
+    Range all = rangeOf(rule.rule().name(), key);
+    return listed.read(all.after(), all.last(), 1).stream()
+        .anyMatch(window -> lane.isUndecided(rule, window));
+  }
+
+  private static long lastKnownEndMs(OpenKey key, Span ends) {
+    List<PushedEvent> events =
+        PushedEvent.between(key.state.events(), ends.firstMs(), ends.lastMs());
+    return events.isEmpty() ? Time.MAX_TIME : events.get(events.size() - 1).timeMs();
+  }
+
+  private static Span own(LaneRule rule, Span ends) {
+    return ends.within(rule.fromMs(), rule.untilMs() - 1);
+  }
+
+  /** Whether the key waits for the sites to say again what they have said of it. */
+  private static boolean isFetching(OpenKey key) {
+    return (key.awaitsLookup || key.fetch != null)
+        && !key.isOnlyListed
+        && key.openFromMs() < Time.MAX_TIME;
+  }
+
+  /** The same, or whether it has been restated and its verdict is still in progress. */
+  private static boolean isRestated(OpenKey key) {
+    return isFetching(key)
+        || !key.loaded.isEmpty() && !key.isOnlyListed && key.waiting != null && key.hasUrgentPull();
+  }
+}

@@ -1,0 +1,2 @@
+/** The list of windows that wait for a verdict. */
+package dev.insitu.coordinator.pending;

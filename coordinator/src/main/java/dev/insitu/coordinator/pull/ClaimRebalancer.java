@@ -1,0 +1,103 @@
+package dev.insitu.coordinator.pull;
+
+import dev.insitu.coordinator.evaluation.EvaluationContext;
+import dev.insitu.coordinator.shard.ShardOutput;
+import dev.insitu.coordinator.state.KeyState;
+import dev.insitu.coordinator.state.PushedEvent;
+import dev.insitu.protocol.bounds.WeightLevel;
+import dev.insitu.protocol.catalog.Lane;
+import dev.insitu.protocol.catalog.LaneRule;
+import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.message.Request;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Makes the requests that only save bytes: no verdict depends on them, and none is repeated. */
+public final class ClaimRebalancer {
+  /** Claims are shrunk before they add up to so much that they alone would call for a pull. */
+  private static final double CROWDED = 0.7;
+
+  public static final int CROWD = 5;
+  private static final double AFTER_SHRINKING = 0.45;
+
+  /** A key with this many events in a window is worth leaving alone while an alert stands. */
+  private static final int HOT = 512;
+
+  private final Consumer<ShardOutput> output;
+
+  // When a key's sites were last asked, for as long as those requests may be on their way.
+  private final Map<String, Long> shrunkMs = new LinkedHashMap<>();
+  private final Map<String, Long> restedMs = new LinkedHashMap<>();
+
+  ClaimRebalancer(Consumer<ShardOutput> output) {
+    this.output = output;
+  }
+
+  /** While an alert stands for a hot key, none of its events need move. */
+  void rest(KeyState state, LaneRule rule, long quietUntilMs, EvaluationContext context) {
+    Lane lane = context.lane();
+    long nowMs = context.nowMs();
+    long fromMs = Time.floor(nowMs);
+    long untilMs = Time.floor(quietUntilMs);
+    if (untilMs - fromMs < 4 * Request.LINGER_MS
+        || lane.plan() != Plan.ADAPTIVE
+        || PushedEvent.between(state.events(), nowMs - rule.withinMs(), Time.MAX_TIME).size()
+            < (rule.heaviest() * HOT < 8 ? HOT : 8 * HOT)
+        || isRecent(restedMs, rule.id() + " " + state.key, 2L * context.beatMs(), nowMs)) {
+      return;
+    }
+    for (KeyState.Party party : state.parties()) {
+      if (context.hears(party.site)
+          && party.terms().of(rule.id()).claimed().at(untilMs - 1) < WeightLevel.UNLIMITED) {
+        output.accept(
+            new ShardOutput.ToSite(
+                party.site,
+                new Request.Rest(lane.id(), state.key, rule.id(), fromMs, untilMs),
+                true));
+        restedMs.put(rule.id() + " " + state.key, nowMs);
+      }
+    }
+  }
+
+  /** Asks all but the newest of a crowd of claimants to make room. */
+  void shrinkClaims(KeyState state, EvaluationContext context) {
+    if (state.parties().size() < CROWD) {
+      return;
+    }
+    List<KeyState.Party> claimants =
+        state.parties().stream().filter(party -> standingClaim(party) > WeightLevel.NONE).toList();
+    double claimed =
+        claimants.stream().mapToDouble(party -> WeightLevel.weight(standingClaim(party))).sum();
+    if (claimants.size() < CROWD
+        || claimed < CROWDED
+        || isRecent(shrunkMs, state.key, 2 * Request.LINGER_MS, context.nowMs())) {
+      return;
+    }
+    shrunkMs.put(state.key, context.nowMs());
+    int level = Math.max(1, WeightLevel.atMost(AFTER_SHRINKING / claimants.size()));
+    for (KeyState.Party party : claimants.subList(0, claimants.size() - 1)) {
+      if (context.hears(party.site) && standingClaim(party) > level) {
+        output.accept(
+            new ShardOutput.ToSite(
+                party.site, new Request.Shrink(context.lane().id(), state.key, level), false));
+      }
+    }
+  }
+
+  private static int standingClaim(KeyState.Party party) {
+    return party.terms().shared().last();
+  }
+
+  private static boolean isRecent(
+      Map<String, Long> timesMs, String key, long withinMs, long nowMs) {
+    Iterator<Long> oldest = timesMs.values().iterator();
+    while (oldest.hasNext() && Math.abs(nowMs - oldest.next()) > withinMs) {
+      oldest.remove();
+    }
+    return timesMs.containsKey(key);
+  }
+}

@@ -1,0 +1,106 @@
+package dev.insitu.coordinator.pull;
+
+import dev.insitu.coordinator.evaluation.Decision;
+import dev.insitu.coordinator.evaluation.EvaluationContext;
+import dev.insitu.coordinator.evaluation.KeyEvaluation;
+import dev.insitu.coordinator.liveness.Timeouts;
+import dev.insitu.coordinator.shard.LaneState;
+import dev.insitu.coordinator.shard.OpenKey;
+import dev.insitu.coordinator.shard.ShardOutput;
+import dev.insitu.coordinator.state.PushedEvent;
+import dev.insitu.protocol.catalog.LaneRule;
+import dev.insitu.protocol.message.Request;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Sends the sites what the decisions of one lane in one shard call for. */
+public final class SiteRequests {
+  private final LaneState state;
+  private final Consumer<ShardOutput> output;
+  private final ClaimRebalancer rebalancer;
+
+  /** By the id of the rule, the pulls that pushed events have called for. */
+  private final Map<Integer, Long> pulls = new HashMap<>();
+
+  public SiteRequests(LaneState state, Consumer<ShardOutput> output) {
+    this.state = state;
+    this.output = output;
+    this.rebalancer = new ClaimRebalancer(output);
+  }
+
+  public Map<Integer, Long> pulls() {
+    pulls.keySet().removeIf(id -> state.lane().member(id) == null);
+    return Map.copyOf(pulls);
+  }
+
+  /** Begins, keeps or ends the rule's round of pulls for the key. */
+  public void follow(
+      OpenKey key, KeyEvaluation.Input input, Decision decision, EvaluationContext context) {
+    LaneRule rule = input.key().rule();
+    PullPlan plan = decision.pull();
+    if (plan != null && key.backlog.beginFetching(plan, context)) {
+      state.wake(key);
+    }
+    PullRound pull = key.pulls.get(rule.id());
+    if (plan != null && (pull == null || !pull.serves(plan, context))) {
+      pull = new PullRound(key.state, rule, plan, pull, context, output);
+      key.pulls.put(rule.id(), pull);
+      // Claims alone call for pulls that allowances would have spared, and not spread.
+      pulls.merge(
+          rule.id(),
+          input.key().events().size() > 1 && !plan.sparesUnlimited() ? 1L : 0,
+          Long::sum);
+    } else if (plan == null && !decision.cutShort() && decision.exhibits().isEmpty()) {
+      // An evaluation that goes on at once keeps its round, or each part would pull evidence anew.
+      key.pulls.remove(rule.id());
+    }
+    key.noteExhibits(rule, decision, context);
+    askForExhibits(key, rule, decision.exhibits());
+    if (pull != null) {
+      pull.settlesAll =
+          !decision.needsBeat() && decision.pending() == null && key.proposed.isEmpty();
+    }
+    if (key.proposed.stream().noneMatch(alert -> alert.rule().equals(rule.rule().name()))
+        && (plan == null || !plan.urgent())) {
+      rebalancer.rest(key.state, rule, decision.quietUntilMs(), context);
+    }
+  }
+
+  /**
+   * Asks for the next slices of the floods that a paged key's rules are gathering. Evaluating such
+   * a key takes far longer than a slice does, so the pulls don't wait for that.
+   */
+  public void pullOn(OpenKey key) {
+    if (!key.state.isPaged() || key.backlog.isPaused()) {
+      return;
+    }
+    for (OpenKey.Background costly : key.background.values()) {
+      key.pulls.computeIfPresent(
+          costly.member.id(),
+          (id, last) -> last.continued(key.state, costly.member, state.context(), output));
+    }
+  }
+
+  /** The key is evaluated on every beat meanwhile, so a lost request is soon repeated. */
+  private void askForExhibits(OpenKey key, LaneRule rule, List<PushedEvent> events) {
+    long nowMs = state.context().nowMs();
+    if (!events.isEmpty()) {
+      key.exhibitsAskedMs
+          .values()
+          .removeIf(askedMs -> Math.abs(nowMs - askedMs) > 2 * Timeouts.ROUND_TRIP_MS);
+    }
+    for (PushedEvent event : events) {
+      Request.Exhibit request =
+          new Request.Exhibit(state.id(), key.state.key, rule.id(), event.timeMs());
+      if (key.exhibitsAskedMs.putIfAbsent(request, nowMs) == null) {
+        output.accept(new ShardOutput.ToSite(event.site(), request, true));
+      }
+    }
+  }
+
+  public void onDecided(OpenKey key) {
+    rebalancer.shrinkClaims(key.state, state.context());
+  }
+}

@@ -1,0 +1,198 @@
+package dev.insitu.coordinator.query;
+
+import dev.insitu.coordinator.evaluation.EvaluationContext;
+import dev.insitu.coordinator.liveness.Timeouts;
+import dev.insitu.coordinator.pending.ListedWindows;
+import dev.insitu.coordinator.pending.PendingWindowScan;
+import dev.insitu.coordinator.pull.WindowFetch;
+import dev.insitu.coordinator.shard.LaneEvaluator;
+import dev.insitu.coordinator.shard.LaneState;
+import dev.insitu.coordinator.shard.ShardEnvironment;
+import dev.insitu.protocol.message.KeyStatus;
+import dev.insitu.protocol.message.PendingWindow;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+
+/**
+ * Answers clients' questions about one shard's keys, in small steps and when no key is due. Only a
+ * page that has waited too long for that goes first.
+ */
+public final class QueryExecutor {
+  /** Enough for the largest page. */
+  private static final int STEPS_WHEN_LATE = 1024;
+
+  private static final class KeyQuestion {
+
+    final WindowFetch window;
+    final long askedMs;
+    final CompletableFuture<KeyStatus> answer;
+    boolean begun;
+
+    KeyQuestion(WindowFetch window, long askedMs, CompletableFuture<KeyStatus> answer) {
+
+      this.window = window;
+      this.askedMs = askedMs;
+      this.answer = answer;
+    }
+  }
+
+  private record PageQuestion(
+      PendingWindowScan scan, CompletableFuture<List<PendingWindow>> answer) {}
+
+  private final Collection<LaneState> lanes;
+  private final Collection<LaneEvaluator> evaluators;
+  private final ListedWindows listed;
+  private final BooleanSupplier hasAllKeys;
+  private final BooleanSupplier isReplayOverdue;
+  private final ShardEnvironment environment;
+  private final Executor shard;
+  private final Set<KeyQuestion> keys = new LinkedHashSet<>();
+  private final Set<KeyQuestion> due = new LinkedHashSet<>();
+  private final ArrayDeque<PageQuestion> pages = new ArrayDeque<>();
+
+  public QueryExecutor(
+      Collection<LaneState> lanes,
+      Collection<LaneEvaluator> evaluators,
+      ListedWindows listed,
+      BooleanSupplier hasAllKeys,
+      BooleanSupplier isReplayOverdue,
+      ShardEnvironment environment,
+      Executor shard) {
+    this.lanes = lanes;
+    this.evaluators = evaluators;
+    this.listed = listed;
+    this.hasAllKeys = hasAllKeys;
+    this.isReplayOverdue = isReplayOverdue;
+    this.environment = environment;
+    this.shard = shard;
+  }
+
+  /** A question is dropped when its asker completes the answer itself, having given up. */
+  public void ask(String rule, String key, long askedMs, CompletableFuture<KeyStatus> answer) {
+    WindowFetch window = WindowFetch.of(lanes, rule, key, askedMs, environment, shard);
+    if (window != null) {
+      KeyQuestion question = new KeyQuestion(window, askedMs, answer);
+      keys.add(question);
+      due.add(question);
+    }
+  }
+
+  public void ask(PendingWindowScan.Page page, CompletableFuture<List<PendingWindow>> answer) {
+    pages.add(
+        new PageQuestion(
+            new PendingWindowScan(page, evaluators, listed, hasAllKeys, isReplayOverdue), answer));
+  }
+
+  public boolean isIdle() {
+    return keys.isEmpty() && pages.isEmpty();
+  }
+
+  public void wakeAll() {
+    due.addAll(keys);
+    pages.removeIf(question -> question.answer().isDone());
+  }
+
+  public void cancelAll() {
+    keys.forEach(question -> question.window.cancel());
+  }
+
+  public boolean hasDue() {
+    return !due.isEmpty() || firstReadyPage().isPresent();
+  }
+
+  private Optional<PageQuestion> firstReadyPage() {
+    return pages.stream().filter(question -> question.scan().isReady()).findFirst();
+  }
+
+  public boolean hasLatePage() {
+    return !pages.isEmpty() && pages.stream().anyMatch(question -> question.scan().isLate());
+  }
+
+  public void finishLatePage() {
+    pages.stream()
+        .filter(question -> question.scan().isLate() && question.scan().isReady())
+        .findFirst()
+        .ifPresent(
+            question -> {
+              for (int step = 0; step < STEPS_WHEN_LATE && !question.answer().isDone(); step++) {
+                question.scan().advance().ifPresent(question.answer()::complete);
+              }
+              pages.removeIf(other -> other.answer().isDone());
+            });
+  }
+
+  public void advanceNext() {
+    if (due.isEmpty()) {
+      PageQuestion question = firstReadyPage().orElseThrow();
+      pages.remove(question);
+      question.scan().advance().ifPresent(question.answer()::complete);
+      if (!question.answer().isDone()) {
+        pages.add(question);
+      }
+      return;
+    }
+    KeyQuestion question = due.iterator().next();
+    due.remove(question);
+    if (!question.answer.isDone()) {
+      advance(question);
+    }
+    if (question.answer.isDone()) {
+      question.window.cancel();
+      keys.remove(question);
+    }
+  }
+
+  /** The first look starts the pull. Another is of no use until the sites have closed that time. */
+  private void advance(KeyQuestion question) {
+    EvaluationContext context = question.window.context();
+    if (context.lags(question.window.member)
+        && context.nowMs() - question.askedMs > Timeouts.ALERT_DEADLINE_MS / 2) {
+      question.answer.complete(evaluating(question, context));
+      return;
+    }
+    if (question.begun && context.asOfMs() < question.askedMs) {
+      return;
+    }
+    question.begun = true;
+    WindowFetch.Finding finding = question.window.advance(context, true, any -> true);
+    if (finding != null && finding.context().asOfMs() >= question.askedMs) {
+      question.answer.complete(status(question, finding));
+    } else if (question.window.isEvaluating()
+        && context.nowMs() - question.askedMs > Timeouts.ALERT_DEADLINE_MS / 2) {
+      question.answer.complete(evaluating(question, context));
+    }
+  }
+
+  private static KeyStatus evaluating(KeyQuestion question, EvaluationContext context) {
+    return new KeyStatus(
+        KeyStatus.Verdict.PENDING, question.askedMs, 0, context.unheardNames(), true);
+  }
+
+  private KeyStatus status(KeyQuestion question, WindowFetch.Finding finding) {
+    WindowFetch window = question.window;
+    boolean allHeard = finding.context().unheard().isEmpty();
+    List<String> removed = environment.removedSitesOf(window.member.rule(), question.askedMs);
+    boolean match =
+        window.reachesThreshold(finding)
+            && !finding.missesKnownEvent()
+            && (allHeard || !window.isMarked())
+            && (allHeard || !window.member.rule().waitsForAllSites());
+    return new KeyStatus(
+        match
+            ? KeyStatus.Verdict.MATCH
+            : allHeard && removed.isEmpty() && window.isWhole(finding)
+                ? KeyStatus.Verdict.CLEAR
+                : KeyStatus.Verdict.PENDING,
+        question.askedMs,
+        finding.probability(),
+        Stream.concat(finding.context().unheardNames().stream(), removed.stream()).toList());
+  }
+}

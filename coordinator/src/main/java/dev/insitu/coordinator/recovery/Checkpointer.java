@@ -1,0 +1,113 @@
+package dev.insitu.coordinator.recovery;
+
+import dev.insitu.coordinator.ingress.ShardDispatcher;
+import dev.insitu.coordinator.ingress.SiteStream;
+import dev.insitu.coordinator.ingress.SiteStreams;
+import dev.insitu.coordinator.log.AlertProposer;
+import dev.insitu.coordinator.shard.ShardOutput;
+import dev.insitu.protocol.cluster.Shards;
+import dev.insitu.protocol.cluster.Topology;
+import dev.insitu.protocol.message.Command.Checkpoint;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes a {@link Checkpoint} of this coordinator's shards to the log every few seconds. Its age
+ * decides only how much the next owner replays, and never a deadline.
+ */
+public final class Checkpointer {
+  private static final long INTERVAL_MS = 10_000;
+
+  /** After so many statements, a replay would cost more than an early checkpoint does. */
+  private static final int MANY_STATEMENTS = 8192;
+
+  private static final long LEAST_INTERVAL_MS = 4_000;
+
+  /**
+   * A checkpoint stays so many beats behind. Nearly all keys are decided by then, and need no
+   * listing.
+   */
+  private static final int LAG_BEATS = 4;
+
+  /** A shard's checkpoint is set back by less than this, to be written together with others. */
+  private static final long ALIKE_BEATS = 20;
+
+  private final Topology topology;
+  private final AlertProposer proposer;
+  private final SiteStreams streams;
+  private final ShardDispatcher dispatcher;
+  private long number;
+  private long begunMs;
+  private long statementsBefore;
+
+  /** The shards whose parts are yet to come. */
+  private long awaited;
+
+  /**
+   * The parts so far, by how far they are behind. Those that differ much are kept apart, so that
+   * the next owner need not replay the shards again that this one has finished.
+   */
+  private final Map<Long, Checkpoint> gathered = new TreeMap<>();
+
+  private AlertProposer.@Nullable Ticket ticket;
+
+  public Checkpointer(
+      Topology topology, AlertProposer proposer, SiteStreams streams, ShardDispatcher dispatcher) {
+    this.topology = topology;
+    this.proposer = proposer;
+    this.streams = streams;
+    this.dispatcher = dispatcher;
+  }
+
+  /** Call it about once a second, when the shards have just been given all that was received. */
+  public void poll(long nowMs) {
+    boolean busy = dispatcher.statements() - statementsBefore >= MANY_STATEMENTS;
+    if (dispatcher.owned() == Shards.NONE
+        || awaited != Shards.NONE
+        || ticket != null && !ticket.isDone()
+        || Math.abs(nowMs - begunMs) < (busy ? LEAST_INTERVAL_MS : INTERVAL_MS)) {
+      return;
+    }
+    number++;
+    begunMs = nowMs;
+    statementsBefore = dispatcher.statements();
+    awaited = dispatcher.owned();
+    gathered.clear();
+    long latestBeat = topology.beatOf(nowMs) - LAG_BEATS;
+    Shards.forEach(
+        awaited, shard -> dispatcher.shard(shard).checkpoint(number, received(shard, latestBeat)));
+  }
+
+  public void take(ShardOutput.Checkpointed answer) {
+    if (answer.number() == number) {
+      long beatsBehind = topology.beatOf(begunMs) - answer.part().beat();
+      gathered.merge(beatsBehind / ALIKE_BEATS, answer.part(), Checkpoint::and);
+      awaited &= ~answer.part().shards();
+      if (awaited == Shards.NONE) {
+        gathered.values().forEach(checkpoint -> ticket = proposer.propose(checkpoint));
+      }
+    }
+  }
+
+  /** Drops the checkpoint that is being gathered, as shards have moved or a replay has begun. */
+  public void abandon() {
+    number++;
+    awaited = Shards.NONE;
+  }
+
+  private Checkpoint received(int shard, long latestBeat) {
+    long beat = latestBeat;
+    Map<String, Long> laggards = new TreeMap<>();
+    for (SiteStream stream : streams.all()) {
+      if (stream.heard) {
+        beat = Math.min(beat, stream.receivedBeat(shard));
+      } else {
+        laggards.put(stream.site.name(), stream.receivedBeat(shard));
+      }
+    }
+    return new Checkpoint(
+        Shards.only(shard), beat, laggards, List.of(), topology.roster().seats().size());
+  }
+}

@@ -1,0 +1,285 @@
+package dev.insitu.coordinator.recovery;
+
+import dev.insitu.coordinator.ingress.SiteStream;
+import dev.insitu.coordinator.liveness.Timeouts;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.Shards;
+import dev.insitu.protocol.cluster.SlotSet;
+import dev.insitu.protocol.cluster.Slots;
+import dev.insitu.protocol.message.Message.Scan;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+
+/**
+ * An owner's place in one {@link Scan} of one site's keys. Whatever is lost, it asks again from
+ * there, so no scan starts anew and none needs state at the site.
+ */
+public final class ScanCursor {
+  private static final int MOST_DOUBLINGS = 2;
+
+  /** Queued shards whose beats are so close are scanned together. */
+  private static final long ALIKE_BEATS = 60;
+
+  private final SiteStream stream;
+
+  /** For a lookup, the wanted slots by shard. */
+  private final Map<Integer, SlotSet> slots;
+
+  /** By shard, the beats that further passes go back to. It is empty if no pass is running. */
+  private final Map<Integer, Long> queued = new TreeMap<>();
+
+  private long queuedShards;
+  private Scan.Scope scope;
+
+  /** The shards that the running pass has not finished. */
+  private long shards;
+
+  private int nextSlot;
+
+  /** How many pages have come that end within the next slot. A new answer begins that slot anew. */
+  private int nextPart;
+
+  private boolean setBack;
+  private long sinceBeat;
+
+  /** Answers with another id are ignored. It is 0 until the next request gets a new one. */
+  private long id;
+
+  private boolean asked;
+  private boolean repeated;
+  private long askedMs = Time.MIN_TIME;
+  private long progressMs;
+
+  /** When its site last answered a request that it may be queued behind. */
+  private long queuedMs = Time.MIN_TIME;
+
+  /** When it was first asked, and when it last moved on. Neither is set back by a repeat. */
+  private long owedSinceMs = Time.MAX_TIME;
+
+  private long answeredMs = Time.MIN_TIME;
+
+  /** When it was first asked for a part that has not ended yet. */
+  private long unansweredSinceMs = Time.MAX_TIME;
+
+  private int reconnections;
+  private int tries;
+  private int askedBytes;
+
+  public ScanCursor(SiteStream stream, Scan.Scope scope, Map<Integer, SlotSet> slots) {
+    this.stream = stream;
+    this.scope = scope;
+    this.slots = slots;
+  }
+
+  public Scan.Scope scope() {
+    return scope;
+  }
+
+  /** The shards that are not finished, in this pass or a later one. */
+  public long shards() {
+    return shards | queuedShards;
+  }
+
+  /** The shard that the running pass has reached, or {@link Shards#COUNT}. */
+  int firstShard() {
+    return Long.numberOfTrailingZeros(shards);
+  }
+
+  public boolean isDone() {
+    return shards == Shards.NONE;
+  }
+
+  /** The beat that the running pass goes back to. */
+  public long sinceBeat() {
+    return isDone() ? Long.MAX_VALUE : sinceBeat;
+  }
+
+  /** The beat from which a shard has yet to be scanned, in this pass or a later one. */
+  public long sinceBeat(int shard) {
+    return Shards.contains(shards, shard) ? sinceBeat : queued.getOrDefault(shard, Long.MAX_VALUE);
+  }
+
+  /**
+   * Has each of these shards scanned from its own beat. Those that the running pass has left behind
+   * wait for its end, so the last shards get their turn however often the first are added again.
+   */
+  void queue(Map<Integer, Long> beats) {
+    beats.forEach(
+        (shard, beat) -> {
+          if (Shards.contains(shards, shard)) {
+            add(Shards.only(shard), scope, beat);
+          } else {
+            queued.merge(shard, beat, Math::min);
+          }
+        });
+    beginNextPass();
+  }
+
+  /** The shards that are furthest behind go first, and no others are made to reach back so far. */
+  private void beginNextPass() {
+    if (isDone() && !queued.isEmpty()) {
+      long latestBeat = Collections.min(queued.values()) + ALIKE_BEATS;
+      queued.forEach(
+          (shard, beat) -> add(beat <= latestBeat ? Shards.only(shard) : Shards.NONE, scope, beat));
+      queued.keySet().removeIf(shard -> Shards.contains(shards, shard));
+    }
+    queuedShards =
+        queued.isEmpty() ? Shards.NONE : queued.keySet().stream().mapToLong(Shards::only).sum();
+  }
+
+  /** Has these shards scanned from their start, and the unfinished ones in the same way. */
+  public void add(long more, Scan.Scope wanted, long beat) {
+    if (more != Shards.NONE) {
+      // Restating a key mentions it too.
+      scope = !isDone() && scope == Scan.Scope.MISSED ? scope : wanted;
+      sinceBeat = Math.min(sinceBeat(), beat);
+      setBack = !isDone() && (setBack || nextSlot > 0);
+      shards |= more;
+      nextSlot = 0;
+      askAnew();
+    }
+  }
+
+  void retain(long kept) {
+    queued.keySet().removeIf(shard -> !Shards.contains(kept, shard));
+    narrowPass(kept);
+  }
+
+  private void narrowPass(long kept) {
+    shards &= kept;
+    asked &= !isDone();
+    if (isDone()) {
+      owedSinceMs = Time.MAX_TIME;
+      unansweredSinceMs = Time.MAX_TIME;
+    }
+    beginNextPass();
+  }
+
+  /**
+   * What its site may still be expected to send. One that is idle and sends nothing keeps no room.
+   */
+  int bytesUnderWay(long nowMs) {
+    long idleSinceMs = Math.max(unansweredSinceMs, stream.busyMs);
+    return asked && stream.heard && nowMs - idleSinceMs < Timeouts.ALERT_DEADLINE_MS
+        ? askedBytes
+        : 0;
+  }
+
+  int askedBytes() {
+    return askedBytes;
+  }
+
+  /** {@link Time#MAX_TIME} until it is asked. */
+  public long owedSinceMs() {
+    return owedSinceMs;
+  }
+
+  public long answeredMs() {
+    return answeredMs;
+  }
+
+  /** Whether the scan has had to start again before it was finished. */
+  public boolean wasSetBack() {
+    return setBack;
+  }
+
+  /** Whether the running pass has had a page. */
+  boolean hasAdvanced() {
+    return nextSlot > 0;
+  }
+
+  public boolean isAsked() {
+    return asked;
+  }
+
+  public long askedMs() {
+    return askedMs;
+  }
+
+  /**
+   * Whether the next page shows how long a request takes. After a repeat it does not, since it may
+   * answer the earlier request.
+   */
+  public boolean timesNextPage() {
+    return asked && !repeated && progressMs == askedMs;
+  }
+
+  /** Whether the next part is to be asked for, with at least this pause since the last. */
+  boolean wantsMore(long pauseMs, long nowMs) {
+    return !isDone() && !asked && Math.abs(nowMs - askedMs) >= pauseMs;
+  }
+
+  /** Whether the request or its answer may be lost. A site that is silent will reconnect first. */
+  boolean needsRepeat(boolean siteIsReporting, long nowMs) {
+    long timeoutMs = 2 * Timeouts.ROUND_TRIP_MS << Math.min(tries, MOST_DOUBLINGS);
+    long waitedMs = Math.max(0, Math.max(stream.busyMs, queuedMs) - progressMs);
+    return asked
+        && (reconnections != stream.reconnections
+            || siteIsReporting && Math.abs(nowMs - progressMs) > waitedMs + timeoutMs);
+  }
+
+  Scan request(LongSupplier ids, long askedBeat, long settledBeat, int mostBytes, long nowMs) {
+    tries = asked && reconnections == stream.reconnections ? tries + 1 : 0;
+    id = id == 0 ? ids.getAsLong() : id;
+    owedSinceMs = Math.min(owedSinceMs, nowMs);
+    unansweredSinceMs = Math.min(unansweredSinceMs, nowMs);
+    repeated = asked;
+    asked = true;
+    askedBytes = mostBytes;
+    askedMs = nowMs;
+    progressMs = nowMs;
+    reconnections = stream.reconnections;
+    List<SlotSet> wanted = new ArrayList<>();
+    Shards.forEach(slots.isEmpty() ? Shards.NONE : shards, shard -> wanted.add(slots.get(shard)));
+    return new Scan(id, scope, shards, nextSlot, askedBeat, settledBeat, mostBytes, wanted);
+  }
+
+  /** A site serves requests in turn, so this one is not lost while earlier ones are answered. */
+  void onPageOf(ScanCursor other, long nowMs) {
+    queuedMs = other.askedMs <= askedMs ? nowMs : queuedMs;
+  }
+
+  boolean isFor(Scan.Page page) {
+    return !isDone() && page.id() == id;
+  }
+
+  /**
+   * Moves on past a page of this scan, and returns whether its statements are to be taken.
+   *
+   * @param usable false if the page is out of its place in the site's reports
+   */
+  public boolean receive(Scan.Page page, boolean usable, long nowMs) {
+    boolean skips =
+        page.firstSlot() > nextSlot
+            || page.firstSlot() == nextSlot && page.firstPart() > 0 && page.firstPart() != nextPart;
+    if (!usable || skips || (shards & ~page.shards()) != Shards.NONE) {
+      askAnew();
+      return false;
+    }
+    if (page.nextSlot() < nextSlot || page.nextSlot() == nextSlot && page.nextPart() == 0) {
+      return false;
+    }
+    nextSlot = page.nextSlot();
+    nextPart = page.nextPart();
+    progressMs = nowMs;
+    answeredMs = nowMs;
+    unansweredSinceMs = page.last() ? Time.MAX_TIME : unansweredSinceMs;
+    asked &= !page.last();
+    if (repeated && page.last()) {
+      // A second answer may follow, and must not be taken for a very quick one to the next request.
+      askAnew();
+    }
+    narrowPass(Slots.shardsFrom(nextSlot));
+    return true;
+  }
+
+  private void askAnew() {
+    id = 0;
+    nextPart = 0;
+    asked = false;
+  }
+}

@@ -1,0 +1,124 @@
+package dev.insitu.coordinator.revision;
+
+import static dev.insitu.coordinator.log.KeyValueStore.Table.UNREVISED;
+
+import dev.insitu.coordinator.alerts.AlertPage;
+import dev.insitu.coordinator.alerts.RecordLog;
+import dev.insitu.coordinator.log.KeyValueStore;
+import dev.insitu.coordinator.log.KeyValueStore.Batch;
+import dev.insitu.coordinator.log.Rows;
+import dev.insitu.protocol.cluster.Shards;
+import dev.insitu.protocol.codec.CommandCodec;
+import dev.insitu.protocol.message.Command;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The latest record of each recent alert that leaves a site unheard, without its evidence. While
+ * one site is cut off that is every alert, so none of them is on the heap. Any thread may read.
+ *
+ * <p>Each has a row under its shard and offset, and another under its window end and id that gives
+ * the offset.
+ */
+public final class UnrevisedAlerts {
+  /** Stands in place of a shard in the rows by id. */
+  private static final long BY_ID = -1;
+
+  private final KeyValueStore store;
+  private long added;
+  private volatile long version;
+
+  public UnrevisedAlerts(KeyValueStore store) {
+    this.store = store;
+  }
+
+  /** Changes whenever a record has been added. */
+  public long version() {
+    return version;
+  }
+
+  /** A shard's first records from an offset on. */
+  public List<AlertPage.Item> read(int shard, long offset, int limit) {
+    List<AlertPage.Item> items = new ArrayList<>();
+    store.scan(
+        UNREVISED,
+        Rows.of(shard, offset),
+        Rows.of(shard + 1),
+        (key, row) -> {
+          items.add(new AlertPage.Item(Rows.number(key, 1), RecordLog.decode(row)));
+          return items.size() < limit;
+        });
+    return items;
+  }
+
+  /** Whether the record at this offset has neither been revised nor expired. */
+  public boolean has(int shard, long offset) {
+    return store.get(UNREVISED, Rows.of(shard, offset)) != null;
+  }
+
+  /** Removes the record that a revision replaces. It must have heard a site that that had not. */
+  public boolean removeIfRevised(Batch batch, Command.Alert revision) {
+    byte[] offset = store.get(UNREVISED, idRow(revision));
+    byte[] key = offset == null ? null : Rows.of(Shards.of(revision.key()), Rows.number(offset, 1));
+    byte[] row = key == null ? null : store.get(UNREVISED, key);
+    if (key == null
+        || row == null
+        || !(RecordLog.decode(row) instanceof Command.Alert last)
+        || revision.asOfMs() < last.asOfMs()
+        || revision.unheard().containsAll(last.unheard())) {
+      return false;
+    }
+    batch.delete(UNREVISED, idRow(revision));
+    batch.delete(UNREVISED, key);
+    return true;
+  }
+
+  public void add(Batch batch, long offset, Command.Alert alert) {
+    byte[] encoded = CommandCodec.encode(List.of(alert.withoutEvidence()));
+    batch.put(UNREVISED, Rows.of(Shards.of(alert.key()), offset), Rows.of(encoded, alert.endMs()));
+    batch.put(UNREVISED, idRow(alert), Rows.of(offset));
+    added++;
+  }
+
+  /** Removes from the start of each shard the records whose windows end before this instant. */
+  public void expire(Batch batch, long horizonMs) {
+    boolean any = false;
+    for (int shard = 0; shard < Shards.COUNT; shard++) {
+      long[] until = {0};
+      store.scan(
+          UNREVISED,
+          Rows.of(shard),
+          Rows.of(shard + 1),
+          (key, row) -> {
+            boolean expired = Rows.number(row, 1) < horizonMs;
+            until[0] = expired ? Rows.number(key, 1) + 1 : until[0];
+            return expired;
+          });
+      if (until[0] > 0) {
+        batch.deleteRange(UNREVISED, Rows.of(shard), Rows.of(shard, until[0]));
+        any = true;
+      }
+    }
+    if (any) {
+      batch.deleteRange(UNREVISED, Rows.of(BY_ID), Rows.of(BY_ID, horizonMs));
+    }
+  }
+
+  /** Tells readers of what was added. Call it once the store has the batch. */
+  public void publish() {
+    version = added;
+  }
+
+  /** A snapshot may have brought any number of records. */
+  public void load() {
+    added++;
+    publish();
+  }
+
+  private static byte[] idRow(Command.Alert alert) {
+    byte[] end = Rows.of(BY_ID, alert.endMs());
+    byte[] id = Rows.of(alert.id());
+    return ByteBuffer.allocate(end.length + id.length).put(end).put(id).array();
+  }
+}

@@ -1,0 +1,91 @@
+package dev.insitu.coordinator.log;
+
+import static dev.insitu.coordinator.log.TestLog.alert;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.insitu.protocol.codec.CommandCodec;
+import dev.insitu.protocol.codec.WireException;
+import dev.insitu.protocol.message.Command;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** No committed command may stop the replicas, since every replay would stop them again. */
+class FailingCommandTest {
+  /** Throws at the next scan, which a {@code Settled} makes after it has changed the heap. */
+  private static final class TrappedStore implements KeyValueStore {
+    private final KeyValueStore rows = new InMemoryStore();
+    @Nullable RuntimeException trap;
+
+    @Override
+    public byte @Nullable [] get(Table table, byte[] key) {
+      return rows.get(table, key);
+    }
+
+    @Override
+    public void scan(Table table, byte[] from, byte[] until, BiPredicate<byte[], byte[]> visitor) {
+      RuntimeException sprung = trap;
+      trap = null;
+      if (sprung != null) {
+        throw sprung;
+      }
+      rows.scan(table, from, until, visitor);
+    }
+
+    @Override
+    public void write(Batch batch) {
+      rows.write(batch);
+    }
+  }
+
+  private final TrappedStore store = new TrappedStore();
+  private final TestLog log = new TestLog(store);
+
+  @Test
+  void anAlertOfAnUnknownRuleOrVersionIsRefused() {
+    assertThat(log.apply(alert("unknown", "+1", 0))).isFalse();
+    assertThat(
+            log.apply(
+                new Command.Alert(
+                    false, "each", 2, "calls", "+1", 0, 1, 0, 0, List.of(), List.of())))
+        .isFalse();
+    assertThat(log.apply(alert("each", "+1", 0))).isTrue();
+  }
+
+  @Test
+  void aCommandThatMeetsABugHasNoEffectAndTheRestOfItsEntryHas() {
+    log.apply(alert("each", "+0", 0));
+    long beat = log.state.settledBeat("s0");
+    store.trap = new IllegalStateException("a bug");
+    byte[] entry =
+        CommandCodec.encode(
+            List.of(alert("each", "+1", 0), TestLog.settled(60_000), alert("each", "+2", 0)));
+
+    assertThat(log.state.apply(2, entry)).singleElement().isInstanceOf(IllegalStateException.class);
+    for (AlertLogStateMachine state :
+        List.of(log.state, new AlertLogStateMachine(TestLog.TOPOLOGY, store))) {
+      assertThat(state.settledBeat("s0")).isEqualTo(beat);
+      assertThat(state.records().nextOffset()).isEqualTo(3);
+      assertThat(state.appliedIndex()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void aMalformedEntryIsSkipped() {
+    assertThat(log.state.apply(1, new byte[] {CommandCodec.VERSION, 1, 99})).hasSize(1);
+    assertThat(new AlertLogStateMachine(TestLog.TOPOLOGY, store).appliedIndex()).isOne();
+  }
+
+  @Test
+  void whatOtherReplicasMayWellApplyIsNeverSkipped() {
+    assertThatThrownBy(() -> log.state.apply(1, new byte[] {CommandCodec.VERSION + 1, 0}))
+        .isInstanceOf(WireException.class);
+    store.trap = new UncheckedIOException(new IOException("a bad disk"));
+    assertThatThrownBy(() -> log.apply(TestLog.settled(60_000)))
+        .isInstanceOf(UncheckedIOException.class);
+  }
+}

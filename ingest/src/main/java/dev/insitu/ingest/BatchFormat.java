@@ -1,0 +1,53 @@
+package dev.insitu.ingest;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.insitu.rules.Event;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+
+/** The forms in which a batch of events may be sent. */
+public enum BatchFormat {
+  NDJSON("application/x-ndjson"),
+  CSV("text/csv");
+
+  private static final char BYTE_ORDER_MARK = 0xfeff;
+
+  private final String mediaType;
+
+  BatchFormat(String mediaType) {
+    this.mediaType = mediaType;
+  }
+
+  public static Optional<BatchFormat> of(String mediaType) {
+    return Arrays.stream(values()).filter(format -> format.mediaType.equals(mediaType)).findFirst();
+  }
+
+  public String mediaType() {
+    return mediaType;
+  }
+
+  /** Every event of the body, with times in cluster time, or else a {@link BadBatch}. */
+  public List<Event> decode(byte[] body, Intake intake) {
+    EventBuilder events = new EventBuilder(intake);
+    switch (this) {
+      case NDJSON -> new NdjsonDecoder(events).decode(text(body));
+      case CSV -> new CsvDecoder(events).decode(text(body));
+    }
+    return events.finish();
+  }
+
+  /** Strict, because a replacement character would quietly merge different keys. */
+  private static CharBuffer text(byte[] body) {
+    CharBuffer text = CharBuffer.allocate(body.length);
+    boolean malformed = UTF_8.newDecoder().decode(ByteBuffer.wrap(body), text, true).isError();
+    text.flip();
+    if (malformed) {
+      throw new BadBatch(1 + text.chars().filter(c -> c == '\n').count(), "the text is not UTF-8");
+    }
+    return text.hasRemaining() && text.get(0) == BYTE_ORDER_MARK ? text.position(1) : text;
+  }
+}

@@ -1,0 +1,102 @@
+package dev.insitu.ingest;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Schema;
+import dev.insitu.rules.Value;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+
+/** The pieces of JSON that several answers share. */
+public final class Json {
+  private static final JsonFactory FACTORY = new JsonFactory();
+
+  private Json() {}
+
+  /** Loaded on first use, as most nodes never need it. */
+  private static final class Mapper {
+    static final ObjectMapper SNAKE_CASE =
+        new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
+  }
+
+  /** Writes the fields of an object that is already open. */
+  public interface Fields {
+    void write(JsonGenerator json) throws IOException;
+  }
+
+  /** One object on one line, in UTF-8. */
+  public static byte[] object(Fields fields) {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream(256);
+    try (JsonGenerator json = FACTORY.createGenerator(bytes)) {
+      json.writeStartObject();
+      fields.write(json);
+      json.writeEndObject();
+    } catch (IOException impossibleInMemory) {
+      throw new UncheckedIOException(impossibleInMemory);
+    }
+    return bytes.toByteArray();
+  }
+
+  public static byte[] of(Record value) {
+    try {
+      return Mapper.SNAKE_CASE.writeValueAsBytes(value);
+    } catch (IOException impossibleInMemory) {
+      throw new UncheckedIOException(impossibleInMemory);
+    }
+  }
+
+  /** How many bytes an {@link #object} has so far. */
+  public static int written(JsonGenerator json) {
+    return ((ByteArrayOutputStream) json.getOutputTarget()).size() + json.getOutputBuffered();
+  }
+
+  public static void writeNames(JsonGenerator json, String field, List<String> names)
+      throws IOException {
+    json.writeArrayFieldStart(field);
+    for (String name : names) {
+      json.writeString(name);
+    }
+    json.writeEndArray();
+  }
+
+  /** Writes the event's time and columns as fields, in the form in which they are sent. */
+  public static void writeEvent(JsonGenerator json, Schema stream, Event event) throws IOException {
+    json.writeNumberField("time", event.time());
+    for (int column = 0;
+        column < Math.min(stream.columns().size(), event.values().size());
+        column++) {
+      json.writeFieldName(stream.columns().get(column).name());
+      writeValue(json, stream.columns().get(column), event.values().get(column));
+    }
+  }
+
+  public static void writeValue(JsonGenerator json, Schema.Column column, Value value)
+      throws IOException {
+    if (value instanceof Value.Text text) {
+      json.writeString(text.text());
+    } else if (value instanceof Value.Int number) {
+      json.writeRawValue(column.format(number));
+    } else if (value instanceof Value.Chance chance) {
+      json.writeNumber(chance.probability());
+    } else if (value instanceof Value.Choice choice) {
+      json.writeStartObject();
+      for (Value.Outcome outcome : choice.outcomes()) {
+        json.writeNumberField(nameOf(outcome.value()), outcome.probability());
+      }
+      json.writeEndObject();
+    } else {
+      json.writeNull();
+    }
+  }
+
+  private static String nameOf(Value outcome) {
+    return outcome instanceof Value.Int number
+        ? Long.toString(number.number())
+        : ((Value.Text) outcome).text();
+  }
+}

@@ -1,0 +1,404 @@
+package dev.insitu.lab.promises.clocks;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import dev.insitu.coordinator.catalog.NamedRule;
+import dev.insitu.lab.promises.Stage;
+import dev.insitu.lab.simulator.Machine;
+import dev.insitu.lab.simulator.SiteMachine;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.codec.CommandCodec;
+import dev.insitu.protocol.message.Command;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Machines lose power, and boot with wall clocks that are far off. Simulated time is true time. */
+class WrongWallClocksTest {
+  private static final long MINUTE_MS = 60_000;
+  private static final long HOUR_MS = 60 * MINUTE_MS;
+
+  private final Stage stage = new Stage(Stage.RULES);
+  private final List<SiteMachine> site = stage.world.sites.get("s0");
+
+  @ParameterizedTest
+  @CsvSource({
+    "120, 0, 0",
+    "120, 120, 0",
+    "120, 120, 120",
+    "5, 5, 5",
+    "-120, -120, -120",
+    "600000, 120, -120"
+  })
+  void aCutOffSiteKeepsItsEventsGoesOnSavingAndWorksWhenTheLinkReturns(long a, long b, long c) {
+    stage.cut("s0");
+    fraud("+1");
+    cutPower(site, 20_000);
+    boot(site.get(0), a * MINUTE_MS);
+    stage.pass(15_000);
+    boot(site.get(1), b * MINUTE_MS);
+    boot(site.get(2), c * MINUTE_MS);
+    stage.pass(10_000);
+    fraud("+2");
+    stage.pass(40_000);
+
+    stage.heal("s0");
+    stage.pass(5_000);
+    fraud("+3");
+    stage.pass(1_000);
+
+    assertThat(alertedKeys()).containsExactlyInAnyOrder("+1", "+2", "+3");
+    stage.pass(MINUTE_MS);
+    assertThat(site).allMatch(member -> member.site().heldEvents() == 6);
+  }
+
+  @Test
+  void whatACutOffSiteSavesAfterARealOutageOfHoursIsKeptAndAlerted() {
+    stage.cut("s0");
+    cutPower(site, 80 * MINUTE_MS);
+    site.forEach(member -> boot(member, 0));
+    stage.pass(10_000);
+    fraud("+1");
+    stage.save("s0", List.of("+2"), 0.9, trueMs());
+    stage.save("s1", List.of("+2"), 0.9, trueMs());
+    stage.pass(40_000);
+
+    stage.heal("s0");
+    stage.pass(5_000);
+
+    assertThat(alertedKeys()).containsExactlyInAnyOrder("+1", "+2");
+    stage.pass(MINUTE_MS);
+    assertThat(site).allMatch(member -> member.site().heldEvents() == 3);
+    stage.pass(Time.KEPT_MS + 13 * MINUTE_MS);
+    assertThat(site).allMatch(member -> member.site().heldEvents() == 0);
+  }
+
+  @Test
+  void eventsThatAFastGuessHasDatedAreAlertedAndHoldUpNoOthers() {
+    stage.cut("s0");
+    cutPower(site, 20_000);
+    site.forEach(member -> boot(member, 2 * HOUR_MS));
+    stage.pass(10_000);
+    stage.save("s0", List.of("+1", "+1"), 0.9, site.get(0).nowMs());
+    stage.pass(10_000);
+
+    stage.heal("s0");
+    stage.pass(5_000);
+    fraud("+2");
+    stage.pass(1_000);
+
+    assertThat(alertedKeys()).containsExactlyInAnyOrder("+1", "+2");
+  }
+
+  @Test
+  void aNewSiteThatStartsOutOfReachWithFastClocksWorksOnceItIsLinked() {
+    Stage fresh =
+        new Stage(
+            Stage.RULES,
+            1,
+            world -> {
+              world.sites.get("s0").forEach(member -> member.skew(2 * HOUR_MS));
+              world.topology.teams().forEach(team -> world.fabric.cut(team.name(), "s0"));
+            });
+    fresh.world.topology.teams().forEach(team -> fresh.world.fabric.heal(team.name(), "s0"));
+    fresh.pass(10_000);
+
+    fresh.call("s0", 2, 0.9);
+    fresh.pass(2_000);
+
+    assertThat(fresh.alerts()).hasSize(1);
+  }
+
+  @Test
+  void aWholeClusterThatBootsHoursAheadKeepsItsEvents() {
+    fraud("+1");
+    cutPower(stage.world.machines(), 20_000);
+    stage.world.machines().forEach(machine -> boot(machine, 2 * HOUR_MS));
+    stage.pass(2 * MINUTE_MS);
+
+    assertThat(site).allMatch(member -> member.site().heldEvents() == 2);
+  }
+
+  /** No node can tell this from an outage of two hours, and the logs can't go back afterwards. */
+  @Test
+  @ExpectedToFail("Cluster time stays ahead once most machines have booted with fast wall clocks")
+  void aWholeClusterThatBootedAheadReturnsToTrueTimeWhenItsWallClocksAreSetRight() {
+    cutPower(stage.world.machines(), 20_000);
+    stage.world.machines().forEach(machine -> boot(machine, 2 * HOUR_MS));
+    stage.pass(20_000);
+    stage.world.machines().forEach(machine -> machine.skew(0));
+    stage.pass(MINUTE_MS);
+
+    assertThat(site.get(0).nowMs() - trueMs()).isLessThan(Time.EARLIEST_MS);
+  }
+
+  @Test
+  void coordinatorsThatBootAheadOutOfReachOfAllSitesSettleNothingByThatTime() {
+    stage.world.sites.keySet().forEach(stage::cut);
+    fraud("+1");
+    cutPower(stage.world.coordinators, 20_000);
+    stage.world.coordinators.forEach(machine -> boot(machine, 2 * HOUR_MS));
+    stage.pass(2 * MINUTE_MS);
+
+    stage.world.sites.keySet().forEach(stage::heal);
+    stage.pass(3 * MINUTE_MS);
+
+    assertThat(alertedKeys()).containsExactly("+1");
+    assertThat(stage.gaps()).isEmpty();
+    assertThat(
+            stage.world.topology.timeOf(stage.active().coordinator().alertLog().settledBeat("s1")))
+        .isBetween(trueMs() - 2 * MINUTE_MS, trueMs());
+  }
+
+  @Test
+  void coordinatorsThatBootOutOfReachOfAllSitesMakeARuleLiveWithinAMinute() {
+    stage.world.sites.keySet().forEach(stage::cut);
+    cutPower(stage.world.coordinators, 20_000);
+    stage.world.coordinators.forEach(machine -> boot(machine, 0));
+    stage.pass(10_000);
+    putLateRule();
+    stage.pass(MINUTE_MS - 1_000);
+    assertThat(lateRule().current()).isNotNull();
+
+    stage.save("s0", List.of("+1"), 0.9, trueMs());
+    stage.pass(10_000);
+    stage.world.sites.keySet().forEach(stage::heal);
+    stage.pass(10_000);
+    assertThat(alertedKeys()).containsExactly("+1");
+    assertThat(stage.gaps()).isEmpty();
+  }
+
+  @Test
+  void coordinatorsThatBootAheadOutOfReachOfAllSitesMakeNoEarlierVersionLiveByThatTime() {
+    stage.world.sites.keySet().forEach(stage::cut);
+    putLateRule();
+    stage.pass(400);
+    cutPower(stage.world.coordinators, 20_000);
+    stage.world.coordinators.forEach(machine -> boot(machine, 2 * HOUR_MS));
+    stage.pass(2 * MINUTE_MS);
+    stage.world.sites.keySet().forEach(stage::heal);
+    stage.pass(MINUTE_MS);
+
+    assertThat(lateRule().current().fromMs()).isLessThan(trueMs());
+  }
+
+  private void putLateRule() {
+    String rule =
+        "CREATE RULE late ON calls PARTITION BY caller WITHIN 1 MINUTE HAVING COUNT(*) >= 1;";
+    Command put = new Command.PutRule(rule, stage.active().nowMs());
+    stage.world.alertLog.append(stage.active(), CommandCodec.encode(List.of(put)));
+  }
+
+  private NamedRule lateRule() {
+    return stage.active().coordinator().alertLog().ruleSet().named().get("late");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {20_000, 150_000})
+  void coordinatorsThatWereAllFrozenCatchUpWithTheSites(long spanMs) {
+    stage.pass(10_000);
+    stage.world.coordinators.forEach(Machine::pause);
+    stage.pass(spanMs - 1_000);
+    fraud("+1");
+    stage.world.coordinators.forEach(machine -> machine.thaw(spanMs));
+    passComparingClocks(5_000);
+    fraud("+2");
+
+    assertTrueTime();
+    assertThat(alertedKeys()).containsExactlyInAnyOrder("+1", "+2");
+  }
+
+  /** One site could be in a thief's hands, so its word does not move running coordinators. */
+  @Test
+  @ExpectedToFail("Cluster time stays behind if only one of several sites was not frozen")
+  void oneSiteThatRanOnBringsBackTheTimeThatAllOthersLostInAFreeze() {
+    List<Machine> others = new ArrayList<>(stage.world.machines());
+    others.removeAll(site);
+    others.forEach(Machine::pause);
+    stage.pass(20_000);
+    others.forEach(machine -> machine.thaw(20_000));
+    passComparingClocks(10_000);
+
+    assertTrueTime();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSiteThatKeptTrueTimeBringsItBackToAClusterThatBootedWithSlowClocks(boolean restarted) {
+    List<Machine> others = new ArrayList<>(stage.world.machines());
+    others.removeAll(site);
+    stage.cut("s0");
+    cutPower(others, 3 * MINUTE_MS);
+    others.forEach(machine -> boot(machine, -HOUR_MS));
+    if (restarted) {
+      site.forEach(Machine::kill);
+      site.forEach(Machine::start);
+    }
+    stage.pass(20_000);
+    fraud("+1");
+
+    stage.heal("s0");
+    passComparingClocks(5_000);
+    stage.save("s0", List.of("+2"), 0.9, trueMs());
+    stage.save("s1", List.of("+2"), 0.9, trueMs());
+    stage.pass(2_000);
+
+    assertTrueTime();
+    assertThat(alertedKeys()).containsExactlyInAnyOrder("+1", "+2");
+  }
+
+  /** Simulated coordinators don't do this by themselves, as real ones do. */
+  private void passComparingClocks(long spanMs) {
+    for (long passedMs = 0; passedMs < spanMs; passedMs += 100) {
+      stage.world.coordinators.forEach(machine -> machine.clock().compare(machine.countedMs()));
+      stage.pass(100);
+    }
+  }
+
+  private void assertTrueTime() {
+    for (Machine machine : stage.world.machines()) {
+      assertThat(machine.nowMs())
+          .as(machine.name)
+          .isCloseTo(trueMs(), within(Time.CLOCK_TOLERANCE_MS));
+    }
+  }
+
+  private void fraud(String phone) {
+    stage.save("s0", List.of(phone, phone), 0.9, trueMs());
+    stage.pass(1_000);
+  }
+
+  private void cutPower(Collection<? extends Machine> machines, long spanMs) {
+    machines.forEach(Machine::kill);
+    stage.pass(spanMs);
+  }
+
+  private void boot(Machine machine, long wallErrorMs) {
+    machine.reboot();
+    machine.skew(wallErrorMs);
+    machine.start();
+  }
+
+  private long trueMs() {
+    return stage.world.timeline.nowMs();
+  }
+
+  private List<String> alertedKeys() {
+    return stage.alerts().stream()
+        .filter(alert -> !alert.revision())
+        .map(Command.Alert::key)
+        .toList();
+  }
+
+  @Test
+  void aVersionThatIsOverdueWhenCoordinatorsBootOutOfReachOfAllSitesBecomesLive() {
+    stage.world.sites.keySet().forEach(stage::cut);
+    putLateRule();
+    stage.pass(400);
+    cutPower(stage.world.coordinators, MINUTE_MS);
+    stage.world.coordinators.forEach(machine -> boot(machine, 0));
+    stage.pass(2 * MINUTE_MS);
+    boolean liveWithoutASite = lateRule().current() != null;
+    stage.world.sites.keySet().forEach(stage::heal);
+    stage.pass(10_000);
+    if (lateRule().current() == null) {
+      throw new IllegalStateException("not even the sites' return made it live");
+    }
+
+    assertThat(liveWithoutASite).as("live two minutes after the boot").isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 20})
+  void suchAVersionAnswersForWhatIsSavedOnceItIsLive(long fastMinutes) {
+    stage.world.sites.keySet().forEach(stage::cut);
+    putLateRule();
+    stage.pass(400);
+    cutPower(stage.world.coordinators, MINUTE_MS);
+    stage.world.coordinators.forEach(machine -> boot(machine, fastMinutes * MINUTE_MS));
+    stage.pass(40_000);
+    assertThat(lateRule().current()).isNotNull();
+    assertThat(lateRule().current().fromMs()).isLessThan(trueMs());
+
+    stage.save("s0", List.of("+1"), 0.9, trueMs());
+    stage.pass(1_000);
+    stage.world.sites.keySet().forEach(stage::heal);
+    stage.pass(15_000);
+    assertThat(alertedKeys()).containsExactly("+1");
+  }
+
+  @Test
+  void suchAVersionAlsoAnswersForWhatWasSavedLateInALongOutage() {
+    stage.world.sites.keySet().forEach(stage::cut);
+    putLateRule();
+    stage.pass(400);
+    cutPower(stage.world.coordinators, 80 * MINUTE_MS);
+    stage.save("s0", List.of("+1"), 0.9, trueMs());
+    stage.world.coordinators.forEach(machine -> boot(machine, 0));
+    stage.pass(40_000);
+    stage.world.sites.keySet().forEach(stage::heal);
+    stage.pass(15_000);
+
+    assertThat(alertedKeys()).containsExactly("+1");
+  }
+
+  @Test
+  void suchAVersionIsRefusedIfTheSitesMayLackEventsOfItsWindow() {
+    stage.world.sites.keySet().forEach(stage::cut);
+    String rule =
+        "CREATE RULE late ON calls PARTITION BY caller WITHIN 5 HOURS HAVING COUNT(*) >= 9;";
+    Command put = new Command.PutRule(rule, stage.active().nowMs());
+    stage.world.alertLog.append(stage.active(), CommandCodec.encode(List.of(put)));
+    stage.pass(400);
+    cutPower(stage.world.coordinators, MINUTE_MS);
+    stage.world.coordinators.forEach(machine -> boot(machine, 0));
+    stage.pass(40_000);
+
+    assertThat(lateRule().refusal()).startsWith(Command.RefuseRule.LACKS_EVENTS);
+  }
+
+  @Test
+  void theVersionThatAnOverdueOneReplacesAnswersForAsLongAsItIsInForce() {
+    bootWithAnOverdueReplacement();
+    stage.pass(10_000);
+    fraud("+1");
+    stage.pass(30_000);
+    stage.world.sites.keySet().forEach(stage::heal);
+    stage.pass(15_000);
+
+    assertThat(alertedKeys()).containsExactly("+1");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Without the true time, its start would lie in the past or in the future.",
+      withExceptions = AssertionError.class)
+  void anOverdueVersionThatReplacesAnotherBecomesLiveWithoutASite() {
+    String name = bootWithAnOverdueReplacement();
+    stage.pass(2 * MINUTE_MS);
+
+    assertThat(stage.active().coordinator().alertLog().ruleSet().named().get(name).preparing())
+        .isNull();
+  }
+
+  /** Returns the rule's name. Its new version alerts on nothing that these tests save. */
+  private String bootWithAnOverdueReplacement() {
+    stage.world.sites.keySet().forEach(stage::cut);
+    String name = stage.active().coordinator().alertLog().rules().get(0).rule().name();
+    String rule =
+        "CREATE RULE %s ON calls PARTITION BY caller WITHIN 1 MINUTE HAVING COUNT(*) >= 9;"
+            .formatted(name);
+    Command put = new Command.PutRule(rule, stage.active().nowMs());
+    stage.world.alertLog.append(stage.active(), CommandCodec.encode(List.of(put)));
+    stage.pass(400);
+    cutPower(stage.world.coordinators, 2 * MINUTE_MS);
+    stage.world.coordinators.forEach(machine -> boot(machine, 0));
+    return name;
+  }
+}

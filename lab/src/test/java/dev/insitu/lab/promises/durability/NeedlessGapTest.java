@@ -1,0 +1,134 @@
+package dev.insitu.lab.promises.durability;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.insitu.lab.promises.Stage;
+import java.util.Collections;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Claims for late events reach back twice as far as the events, and s2 is cut off meanwhile. */
+class NeedlessGapTest {
+  private static final long MINUTE_MS = 60_000;
+
+  private final Stage stage =
+      new Stage(
+          """
+          CREATE STREAM calls (caller TEXT, premium UNCERTAIN BOOLEAN);
+          CREATE RULE spread ON calls PARTITION BY caller WITHIN 10 SECONDS
+          WHERE premium HAVING COUNT(DISTINCT site) >= 3 WITH PROBABILITY >= 0.3;
+          """);
+
+  @ParameterizedTest
+  @CsvSource({"30, 50, false", "30, 50, true", "25, 600, false"})
+  void noGapIsWrittenWhileNoEventHasExpired(int lateMinutes, int cutSeconds, boolean takeover) {
+    cutWithLateEvents(lateMinutes, cutSeconds, takeover);
+
+    assertThat(stage.gaps()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void aGapCoversTheEventsThatHave(boolean takeover) {
+    long oldestMs = cutWithLateEvents(54, 600, takeover);
+
+    assertThat(stage.gaps())
+        .anyMatch(
+            gap ->
+                gap.site().equals("s2") && gap.fromMs() <= oldestMs && oldestMs <= gap.untilMs());
+  }
+
+  /** Returns the time of the oldest event, which is five minutes later still. */
+  private long cutWithLateEvents(int lateMinutes, int cutSeconds, boolean takeover) {
+    stage.pass(2 * MINUTE_MS);
+    long newestMs = stage.active().nowMs() - lateMinutes * MINUTE_MS;
+    saveLightEvents("s2", newestMs);
+    saveLightEvents("s1", newestMs);
+    stage.pass(3_000);
+    stage.cut("s2");
+    stage.pass(3_000);
+    saveLightEvents("s0", newestMs);
+    stage.pass(3_000);
+    if (takeover) {
+      stage.restartCoordinators();
+    }
+    stage.pass(cutSeconds * 1_000L - 6_000);
+    stage.heal("s2");
+    stage.pass(15_000);
+    return newestMs - 5 * MINUTE_MS;
+  }
+
+  private void saveLightEvents(String site, long newestMs) {
+    IntStream.rangeClosed(0, 30)
+        .forEach(
+            key ->
+                stage.save(
+                    site, Collections.nCopies(12, "k" + key), 0.1, newestMs - key * 10_000L));
+  }
+
+  @Test
+  void noGapIsWrittenForASecondCut() {
+    cutLongAndThenAnotherSite(false);
+
+    assertThat(stage.gaps()).isEmpty();
+  }
+
+  @Test
+  void noGapIsWrittenForASecondCutAfterATakeover() {
+    cutLongAndThenAnotherSite(true);
+
+    assertThat(stage.gaps()).isEmpty();
+  }
+
+  @Test
+  void aSecondCutAfterATakeoverStillGetsTheGapForSettledEventsThatExpireInIt() {
+    stage.pass(2 * MINUTE_MS);
+    long newestMs = stage.active().nowMs() - 54 * MINUTE_MS;
+    saveLightEvents("s2", newestMs);
+    saveLightEvents("s1", newestMs);
+    stage.pass(3_000);
+    stage.cut("s2");
+    stage.pass(3_000);
+    saveLightEvents("s0", newestMs);
+    stage.pass(2 * MINUTE_MS);
+    stage.restartCoordinators();
+    stage.pass(10_000);
+    stage.cut("s1");
+    stage.pass(5_000);
+    stage.heal("s2");
+    stage.pass(6 * MINUTE_MS);
+    stage.heal("s1");
+    stage.pass(15_000);
+
+    long oldestMs = newestMs - 5 * MINUTE_MS;
+    assertThat(stage.gaps())
+        .anyMatch(
+            gap ->
+                gap.site().equals("s1") && gap.fromMs() <= oldestMs && oldestMs <= gap.untilMs());
+  }
+
+  /** The events of s0 and s1 are settled during the first cut. None gets older than 40 minutes. */
+  private void cutLongAndThenAnotherSite(boolean takeover) {
+    stage.pass(2 * MINUTE_MS);
+    long newestMs = stage.active().nowMs() - 30 * MINUTE_MS;
+    saveLightEvents("s2", newestMs);
+    saveLightEvents("s1", newestMs);
+    stage.pass(3_000);
+    stage.cut("s2");
+    stage.pass(3_000);
+    saveLightEvents("s0", newestMs);
+    stage.pass(2 * MINUTE_MS);
+    if (takeover) {
+      stage.restartCoordinators();
+    }
+    stage.pass(10_000);
+    stage.cut("s1");
+    stage.pass(5_000);
+    stage.heal("s2");
+    stage.pass(MINUTE_MS);
+    stage.heal("s1");
+    stage.pass(15_000);
+  }
+}

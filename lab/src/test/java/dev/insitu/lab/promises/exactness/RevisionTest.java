@@ -1,0 +1,298 @@
+package dev.insitu.lab.promises.exactness;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import dev.insitu.lab.promises.Stage;
+import dev.insitu.lab.simulator.CoordinatorMachine;
+import dev.insitu.lab.simulator.Machine;
+import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.message.Request;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** An alert leaves out s0 and counts s1, and s1 is cut off before s0 returns. */
+class RevisionTest {
+  private static final String COSTLY_RULES =
+      """
+      CREATE STREAM calls (caller TEXT, premium UNCERTAIN BOOLEAN);
+      CREATE RULE busy ON calls PARTITION BY caller WITHIN 10 MINUTES
+      WHERE premium HAVING COUNT(*) >= 4000 WITH PROBABILITY >= 0.4 QUIET 10 MINUTES;
+      """;
+
+  enum Takeover {
+    NONE,
+    BY_THE_STANDBY,
+    BY_A_RESTART
+  }
+
+  private Stage stage = new Stage(Stage.RULES);
+
+  @ParameterizedTest
+  @EnumSource
+  void aRevisionWaitsForAllThatItsSiteCameBackWith(Takeover takeover) {
+    Stage cuts = new Stage(Stage.RULES.replace("0.6;", "0.6 QUIET 20 MINUTES;"));
+    cuts.cut("s2");
+    long thenMs = cuts.active().nowMs();
+    cuts.call("s2", 1, 0.1, thenMs);
+    cuts.pass(3_000);
+    cuts.call("s0", 1, 0.8, thenMs + 2_000);
+    cuts.call("s1", 1, 0.8, thenMs + 2_000);
+    cuts.pass(5_000);
+    cuts.cut("s1");
+    cuts.pass(5_000);
+    cuts.call("s2", 1, 0.9, thenMs + 1_000);
+    cuts.pass(2_000);
+    cuts.heal("s2");
+    cuts.pass(20_000);
+    if (takeover == Takeover.BY_THE_STANDBY) {
+      cuts.active().kill();
+      cuts.pass(10_000);
+    } else if (takeover == Takeover.BY_A_RESTART) {
+      cuts.restartCoordinators();
+      cuts.pass(10_000);
+    }
+    cuts.heal("s1");
+    cuts.pass(30_000);
+
+    Command.Alert last = cuts.alerts().get(cuts.alerts().size() - 1);
+    assertThat(last.unheard()).isEmpty();
+    assertThat(last.probability()).isCloseTo(0.9348, within(1e-9));
+  }
+
+  /** The log has the window as of the first return of s2, the only one that the next owner sees. */
+  @Test
+  void anOwnerThatMissedASecondCutWaitsForAllThatTheSiteCameBackWith() {
+    stage = new Stage(Stage.RULES.replace("0.6;", "0.6 QUIET 20 MINUTES;"));
+    stage.cut("s2");
+    long thenMs = stage.active().nowMs();
+    stage.call("s2", 1, 0.1, thenMs);
+    stage.pass(3_000);
+    stage.call("s0", 1, 0.8, thenMs + 2_000);
+    stage.call("s1", 1, 0.8, thenMs + 2_000);
+    stage.pass(5_000);
+    stage.cut("s1");
+    stage.pass(5_000);
+    stage.call("s2", 1, 0.9, thenMs + 1_000);
+    stage.pass(2_000);
+    stage.heal("s2");
+    stage.pass(10_000);
+    CoordinatorMachine next = stage.world.coordinators.get(1);
+    next.pause();
+    stage.pass(3_000);
+    stage.cut("s2");
+    stage.call("s2", 1, 0.5, thenMs + 1_500);
+    stage.pass(5_000);
+    stage.heal("s2");
+    stage.pass(10_000);
+    next.resume();
+    stage.pass(10_000);
+    stage.cut("s0");
+    stage.pass(3_000);
+    stage.active().kill();
+    stage.pass(10_000);
+    assertThat(stage.active()).isSameAs(next);
+    stage.heal("s1");
+    stage.pass(10_000);
+    stage.heal("s0");
+    stage.pass(10_000);
+
+    Command.Alert last = stage.alerts().get(stage.alerts().size() - 1);
+    assertThat(last.unheard()).isEmpty();
+    assertThat(last.probability()).isCloseTo(0.9656, within(1e-9));
+  }
+
+  /** The rule's watermark at s0 has passed the alert, but not the event that s0 saved after it. */
+  @Test
+  void anOwnerThatMissedAReturnWaitsForTheSitesBacklog() {
+    stage =
+        new Stage(
+            Stage.RULES.replace("0.6;", "0.6 QUIET 20 MINUTES;"), 1, Plan.CENTRAL, world -> {});
+    long thenMs = stage.active().nowMs();
+    stage.cut("s0");
+    stage.pass(3_000);
+    stage.call("s1", 2, 0.9);
+    stage.pass(5_000);
+    stage.world.coordinators.forEach(Machine::kill);
+    stage.heal("s0");
+    pause("s0", 1_000);
+    stage.call("s0", 1, 0.9, thenMs);
+    pause("s0", 2_000);
+    stage.world.coordinators.forEach(Machine::start);
+    pause("s0", 15_000);
+    stage.pass(15_000);
+
+    assertRevised();
+  }
+
+  /** The alert stands for all other windows, so only the revision can call for the gap. */
+  @ParameterizedTest
+  @CsvSource({"s0, NONE", "s0, BY_A_RESTART", "s1, NONE", "s1, BY_A_RESTART"})
+  void aGapStandsForARevisionThatWaitsForASiteForOverAnHour(String away, Takeover takeover) {
+    stage = new Stage(Stage.RULES.replace("0.6;", "0.6 QUIET 20 MINUTES;"));
+    long earlyMs = stage.active().nowMs();
+    stage.cut("s0");
+    stage.pass(3_000);
+    stage.call("s1", 2, 0.9);
+    stage.pass(300_000);
+    if (away.equals("s1")) {
+      stage.cut("s1");
+      stage.pass(300_000);
+    }
+    stage.call("s0", 1, 0.9, earlyMs);
+    stage.pass(300_000);
+    if (away.equals("s1")) {
+      stage.heal("s0");
+      stage.pass(300_000);
+    }
+    if (takeover == Takeover.BY_A_RESTART) {
+      takeOver();
+    }
+    stage.pass(Time.LATEST_MS);
+    stage.heal(away);
+    stage.pass(60_000);
+
+    assertThat(stage.alerts()).hasSize(1);
+    long endMs = stage.alerts().get(0).endMs();
+    assertThat(stage.gaps())
+        .anyMatch(
+            gap -> gap.site().equals(away) && gap.fromMs() <= endMs && endMs <= gap.untilMs());
+  }
+
+  @Test
+  void aRevisionOutlivesATakeoverBetweenTheReturnsOfItsTwoSites() {
+    alertAndLoseTheSecondSite();
+    returnBriefly("s0");
+    takeOver();
+    stage.heal("s1");
+    stage.pass(10_000);
+
+    assertRevised();
+  }
+
+  @Test
+  void anOwnerThatNeverHeardBothSitesAtOnceRevisesAsSoonAsItHasHeardEach() {
+    alertAndLoseTheSecondSite();
+    takeOver();
+    returnBriefly("s0");
+    stage.heal("s1");
+    stage.pass(10_000);
+
+    assertRevised();
+  }
+
+  @Test
+  void aLateEventRevisesAnAlertAlthoughNoOwnerEverHeardBothSites() {
+    stage = new Stage(Stage.RULES.replace("0.6;", "0.6 QUIET 20 MINUTES;"));
+    long earlyMs = stage.active().nowMs();
+    stage.cut("s0");
+    stage.pass(3_000);
+    stage.call("s1", 2, 0.9);
+    stage.pass(5_000);
+    stage.call("s0", 1, 0.9, earlyMs);
+    stage.cut("s1");
+    takeOver();
+    returnBriefly("s0");
+    takeOver();
+    stage.heal("s1");
+    stage.pass(10_000);
+
+    assertRevised();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 1", "3000, 0.0015", "3000, 0.9"})
+  void anOwnerThatNeverHeardASiteCountsItsEventsFromTheLog(int calls, double premium) {
+    stage = new Stage(Stage.RULES.replace("0.6;", "0.6 QUIET 20 MINUTES;"));
+    stage.cut("s0");
+    stage.call("s0", 1, 0.9);
+    stage.pass(3_000);
+    stage.call("s1", calls, premium);
+    stage.pass(5_000);
+    stage.cut("s1");
+    takeOver();
+    stage.heal("s0");
+    stage.pass(10_000);
+
+    assertThat(stage.alerts())
+        .extracting(Command.Alert::unheard)
+        .containsExactly(List.of("s0"), List.of());
+    double justOne = calls * premium * Math.pow(1 - premium, calls - 1);
+    assertThat(stage.alerts().get(1).probability())
+        .isCloseTo(1 - Math.pow(1 - premium, calls) - 0.1 * justOne, within(1e-9));
+  }
+
+  @Test
+  void aRevisionThatWaitsForASiteIsNotEvaluatedAgainMeanwhile() {
+    stage = new Stage(COSTLY_RULES);
+    stage.cut("s0");
+    long earlyMs = stage.active().nowMs();
+    stage.pass(3_000);
+    stage.call("s1", 8_000, 0.5);
+    stage.pass(10_000);
+    // These are saved after the alert, so the events that the log has of s1 are too old to count.
+    IntStream.range(0, 100).forEach(batch -> stage.call("s0", 80, 0.48 + batch * 1e-4, earlyMs));
+    stage.cut("s1");
+    takeOver();
+    stage.heal("s0");
+    stage.pass(20_000);
+    long before = costlyTasks();
+    stage.pass(30_000);
+
+    assertThat(stage.alerts()).hasSize(1);
+    assertThat(costlyTasks()).isPositive().isEqualTo(before);
+
+    stage.heal("s1");
+    stage.pass(20_000);
+    assertThat(stage.alerts()).last().matches(last -> last.revision() && last.unheard().isEmpty());
+  }
+
+  private void alertAndLoseTheSecondSite() {
+    stage.cut("s0");
+    stage.call("s0", 1, 0.9);
+    stage.pass(3_000);
+    stage.call("s1", 2, 0.9);
+    stage.pass(300_000);
+    stage.cut("s1");
+    stage.pass(3_000);
+  }
+
+  private void returnBriefly(String site) {
+    stage.heal(site);
+    stage.pass(10_000);
+    stage.cut(site);
+    stage.pass(3_000);
+  }
+
+  private void pause(String site, long spanMs) {
+    Message pause = new Message.Requests(true, List.of(new Request.Pause(0, 0, false)));
+    String from = stage.world.coordinators.get(0).name;
+    for (long passedMs = 0; passedMs < spanMs; passedMs += 100) {
+      stage.world.sites.get(site).forEach(member -> member.handle(from, pause));
+      stage.pass(100);
+    }
+  }
+
+  private void takeOver() {
+    stage.restartCoordinators();
+    stage.pass(10_000);
+  }
+
+  private long costlyTasks() {
+    return stage.world.coordinators.stream().mapToLong(CoordinatorMachine::costlyTasks).sum();
+  }
+
+  private void assertRevised() {
+    assertThat(stage.alerts())
+        .extracting(Command.Alert::unheard)
+        .containsExactly(List.of("s0"), List.of());
+    assertThat(stage.alerts().get(1).probability()).isCloseTo(0.972, within(1e-9));
+  }
+}

@@ -1,0 +1,75 @@
+package dev.insitu.lab.worlds;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import dev.insitu.reference.Coins;
+import dev.insitu.reference.Model.Bounds;
+import dev.insitu.reference.Reference;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Rule;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+
+class ReferenceTest {
+  @Property(tries = 1500)
+  void agreesWithAnEnumerationOfAllWorlds(@ForAll Random random) {
+    Enumeration enumeration = new Enumeration(random);
+    List<Event> window = Enumeration.events(random, random.nextInt(7), 4, 1);
+    Reference reference = new Reference(enumeration.rule);
+
+    double expected = enumeration.probability(window);
+
+    assertThat(reference.probability(window)).isCloseTo(expected, within(1e-12));
+    assertThat(reference.isHit(window))
+        .isEqualTo(expected >= enumeration.rule.threshold() - Rule.TOLERANCE);
+  }
+
+  @Property(tries = 300)
+  void skipsNoWindowThatIsAHit(@ForAll Random random) {
+    Rule rule = new Enumeration(random).rule;
+    Reference reference = new Reference(rule);
+    List<Event> events = new ArrayList<>(Enumeration.events(random, 150, 200, 3));
+    events.sort(Comparator.comparingLong(Event::time));
+
+    List<String> expected = new ArrayList<>();
+    Map<String, Long> lastMs = new HashMap<>();
+    for (Event end : events) {
+      String key = rule.keyOf(end);
+      List<Event> window =
+          events.stream()
+              .filter(event -> rule.keyOf(event).equals(key) && event.time() <= end.time())
+              .filter(event -> event.time() > end.time() - rule.withinMs())
+              .toList();
+      if (reference.isRelevant(end)
+          && end.time() - lastMs.getOrDefault(key, -1000L) >= rule.quietMs()
+          && reference.probability(window) >= rule.threshold() - Rule.TOLERANCE) {
+        lastMs.put(key, end.time());
+        expected.add(key + "@" + end.time());
+      }
+    }
+
+    assertThat(reference.alerts(events).stream().map(it -> it.key() + "@" + it.endMs()))
+        .containsExactlyInAnyOrderElementsOf(expected);
+  }
+
+  @Property(tries = 100)
+  void theEstimateForManyCoinsHoldsTheExactValue(
+      @ForAll Random random, @ForAll @IntRange(min = 1, max = 3000) int count) {
+    double[] coins = random.doubles(count, 0, random.nextDouble(0.01, 1)).toArray();
+    double mean = Arrays.stream(coins).sum();
+    long heads = Math.round(mean + random.nextGaussian() * Math.sqrt(mean));
+
+    Bounds bounds = Coins.estimate(heads, coins);
+
+    assertThat(Coins.atLeast(heads, coins)).isBetween(bounds.low(), bounds.high());
+  }
+}

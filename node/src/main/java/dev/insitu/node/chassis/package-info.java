@@ -1,6 +1,0 @@
-/**
- * What every node has around its core. The {@link Chassis} owns the links, the log and the HTTP
- * server, and calls its {@link Role} on the one {@link CoreThread}, which the {@link
- * EventLoopWatchdog} watches.
- */
-package dev.insitu.node.chassis;

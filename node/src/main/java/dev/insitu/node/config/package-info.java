@@ -1,5 +1,0 @@
-/**
- * A cluster's files: reading them ({@link NodeConfig}, {@link Deployment}), writing them ({@link
- * HostList}, {@link DeploymentFolder}), and the tokens and certificates in them.
- */
-package dev.insitu.node.config;

@@ -1,0 +1,40 @@
+package dev.insitu.protocol.catalog;
+
+import dev.insitu.rules.Evaluator;
+import dev.insitu.rules.Filter;
+import dev.insitu.rules.Rule;
+import dev.insitu.rules.probability.Cost;
+import dev.insitu.rules.probability.PatternEvidence;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The parts of a {@link LaneRule} that are costly to make. They depend only on the rule's text and
+ * on the columns that it reads, so they outlast every other change. Safe for concurrent use.
+ */
+final class CompiledRule {
+  final Evaluator evaluator;
+  final @Nullable PatternEvidence patternEvidence;
+  final List<Filter> filters;
+
+  private final Rule rule;
+
+  /** Compiled at its first use. Threads that race for it compile equal ones. */
+  private volatile @Nullable Cost cost;
+
+  CompiledRule(Rule rule) {
+    this.rule = rule;
+    this.evaluator = Evaluator.of(rule);
+    this.patternEvidence = PatternEvidence.of(rule, evaluator);
+    this.filters = Filter.of(rule);
+  }
+
+  Cost cost() {
+    Cost known = cost;
+    if (known == null) {
+      known = Cost.of(rule);
+      cost = known;
+    }
+    return known;
+  }
+}

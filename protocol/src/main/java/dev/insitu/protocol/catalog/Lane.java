@@ -1,0 +1,240 @@
+package dev.insitu.protocol.catalog;
+
+import dev.insitu.protocol.bounds.WeightLevel;
+import dev.insitu.protocol.cluster.Roster;
+import dev.insitu.protocol.message.Projection;
+import dev.insitu.protocol.message.Statement;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Rule;
+import dev.insitu.rules.Schema;
+import dev.insitu.rules.Script;
+import dev.insitu.rules.Value;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A {@link LaneSpec} with its rules compiled. Immutable. */
+public final class Lane {
+  /** A site's first claim on a key: room for a few events, and for several sites side by side. */
+  public static final int STANDARD_CLAIM = WeightLevel.atMost(1.0 / 8);
+
+  /** What the allowances of all sites may weigh together, for one rule, under the adaptive plan. */
+  private static final double ALLOWANCES = 0.4;
+
+  private final LaneSpec spec;
+
+  private final List<LaneRule> members;
+  private final Map<Integer, LaneRule> byId = new HashMap<>();
+  private final Map<Long, LaneRule> firstReaders = new HashMap<>();
+  private final Map<Integer, LaneRule> runStarters = new HashMap<>();
+  private final long withinMs;
+  private final long untilMs;
+
+  public Lane(LaneSpec spec, List<Schema> streams) {
+    this(spec, streams, null);
+  }
+
+  /** Takes from an earlier form of the lane all that is compiled already. */
+  public Lane(LaneSpec spec, List<Schema> streams, @Nullable Lane earlier) {
+    this(spec, streams, earlier, membersByText(earlier == null ? List.of() : List.of(earlier)));
+  }
+
+  Lane(LaneSpec spec, List<Schema> streams, @Nullable Lane earlier, Map<String, LaneRule> byText) {
+    this.spec = spec;
+    Map<Integer, LaneRule> before =
+        earlier != null && streams.contains(earlier.stream()) ? earlier.byId : Map.of();
+    List<LaneRule> all = new ArrayList<>();
+    for (LaneSpec.Member member : spec.members()) {
+      LaneRule rule = before.get(member.id());
+      if (rule == null || !rule.spec().equals(member)) {
+        rule = compile(member, streams, byText.get(member.text()), all);
+      }
+      all.add(rule);
+      byId.put(member.id(), rule);
+      firstReaders.merge(
+          rule.relevance().digest(),
+          rule,
+          (one, other) -> other.fromMs() < one.fromMs() ? other : one);
+    }
+    this.members = List.copyOf(all);
+    findRuns();
+    this.withinMs = members.stream().mapToLong(LaneRule::withinMs).max().orElseThrow();
+    this.untilMs = members.stream().mapToLong(LaneRule::untilMs).max().orElseThrow();
+  }
+
+  private void findRuns() {
+    record Run(LaneRule starter, long untilMs) {}
+    Map<Long, Run> latest = new HashMap<>();
+    for (LaneRule rule :
+        members.stream().sorted(Comparator.comparingLong(LaneRule::fromMs)).toList()) {
+      Run run =
+          latest.merge(
+              rule.relevance().digest(),
+              new Run(rule, rule.untilMs()),
+              (old, own) ->
+                  old.untilMs() < rule.fromMs()
+                      ? own
+                      : new Run(old.starter(), Math.max(old.untilMs(), own.untilMs())));
+      runStarters.put(rule.id(), run.starter());
+    }
+  }
+
+  static Map<String, LaneRule> membersByText(Collection<Lane> lanes) {
+    Map<String, LaneRule> byText = new HashMap<>();
+    lanes.forEach(lane -> lane.members.forEach(rule -> byText.put(rule.spec().text(), rule)));
+    return byText;
+  }
+
+  /** A member with the same text, if there was one, spares parsing and compiling. */
+  private static LaneRule compile(
+      LaneSpec.Member member,
+      List<Schema> streams,
+      @Nullable LaneRule twin,
+      List<LaneRule> earlier) {
+    Rule kept = twin == null ? null : twin.rule().onWider(streams).orElse(null);
+    if (twin != null && kept != null) {
+      return new LaneRule(member, kept, twin.compiled(), triedSinceMs(member, kept, earlier));
+    }
+    Rule parsed = Script.parseRule(member.text(), streams);
+    return new LaneRule(
+        member, parsed, new CompiledRule(parsed), triedSinceMs(member, parsed, earlier));
+  }
+
+  private static long triedSinceMs(LaneSpec.Member member, Rule rule, List<LaneRule> earlier) {
+    return earlier.stream()
+        .filter(other -> !other.isPreparing() && rule.retunes(other.rule()))
+        .mapToLong(LaneRule::fromMs)
+        .reduce(member.fromMs(), Math::min);
+  }
+
+  /** Deals rules into their lanes. */
+  public static List<List<Rule>> group(List<Rule> rules) {
+    List<List<Rule>> groups = new ArrayList<>();
+    for (Rule rule : rules) {
+      groups.stream()
+          .filter(group -> canShare(rule, group.get(0)))
+          .findFirst()
+          .ifPresentOrElse(
+              group -> group.add(rule), () -> groups.add(new ArrayList<>(List.of(rule))));
+    }
+    return groups;
+  }
+
+  /** Whether two rules belong in the same lane. */
+  public static boolean canShare(Rule one, Rule other) {
+    return one.stream().name().equals(other.stream().name())
+        && one.key().equals(other.key())
+        && Set.copyOf(one.sites()).equals(Set.copyOf(other.sites()));
+  }
+
+  public LaneSpec spec() {
+    return spec;
+  }
+
+  public int id() {
+    return spec.id();
+  }
+
+  public Plan plan() {
+    return spec.plan();
+  }
+
+  public List<LaneRule> members() {
+    return members;
+  }
+
+  /** The member with this id, unless it has expired. */
+  public @Nullable LaneRule member(int id) {
+    return byId.get(id);
+  }
+
+  /** The member that began first, among those whose {@link Relevance} has this digest. */
+  public @Nullable LaneRule firstReaderOf(long digest) {
+    return firstReaders.get(digest);
+  }
+
+  /**
+   * The member since whose beginning the lane has read the same events as this one, without a
+   * break. An edit that is taken back leaves a break.
+   */
+  public LaneRule starterOf(LaneRule rule) {
+    return runStarters.getOrDefault(rule.id(), rule);
+  }
+
+  public Schema stream() {
+    return anyRule().stream();
+  }
+
+  public boolean covers(String site) {
+    return anyRule().covers(site);
+  }
+
+  public int keyColumn() {
+    return anyRule().keyColumn();
+  }
+
+  public boolean hasKey(Event event) {
+    return anyRule().hasKey(event);
+  }
+
+  /** Only for an event that {@link #hasKey}, as every relevant one does. */
+  public String keyOf(Event event) {
+    return anyRule().keyOf(event);
+  }
+
+  /** The longest window among the rules. */
+  public long withinMs() {
+    return withinMs;
+  }
+
+  /** No rule needs an event dated and saved from this instant on. Finite once all are retired. */
+  public long untilMs() {
+    return untilMs;
+  }
+
+  /** Every column but the key. */
+  public Projection allColumns() {
+    BitSet columns = new BitSet();
+    columns.set(0, stream().columns().size());
+    return new Projection(anyRule().key().toSend(columns));
+  }
+
+  /** What the allowances of all sites weigh together for one rule, at most. It is below 1. */
+  public double allowances() {
+    return switch (plan()) {
+      case ADAPTIVE -> ALLOWANCES;
+      case EVEN -> 0.999;
+      case CENTRAL -> 0;
+    };
+  }
+
+  /**
+   * One site's part of the {@link #allowances}, or nothing if that would hold no event. No change
+   * of the sites alters it.
+   */
+  public int allowance(LaneRule rule, Roster roster, String site) {
+    int named = anyRule().sites().size();
+    int shares = named == 0 ? roster.shares() : Math.min(named, roster.shares());
+    int level = WeightLevel.atMost(allowances() / shares * rule.share(rule.spec().filter()));
+    return roster.hasShare(site) && WeightLevel.weight(level) >= rule.lightest()
+        ? level
+        : WeightLevel.NONE;
+  }
+
+  /** The event that a site pushed, with its key back in place: a copy that others can share. */
+  public Event restore(String site, String key, Statement.Push push) {
+    Value[] values = push.values().toArray(Value[]::new);
+    anyRule().key().restore(key, values);
+    return new Event(push.timeMs(), site, List.of(values));
+  }
+
+  private Rule anyRule() {
+    return members.get(0).rule();
+  }
+}

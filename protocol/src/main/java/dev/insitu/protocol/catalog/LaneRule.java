@@ -1,0 +1,274 @@
+package dev.insitu.protocol.catalog;
+
+import dev.insitu.protocol.bounds.Terms;
+import dev.insitu.protocol.bounds.WeightLevel;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.message.Projection;
+import dev.insitu.rules.Evaluator;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Filter;
+import dev.insitu.rules.Rule;
+import dev.insitu.rules.WorkBudget;
+import dev.insitu.rules.probability.PatternEvidence;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link LaneSpec.Member}, compiled. It gives the scale on which all sites weigh events for this
+ * rule: a site's events <em>weigh</em> the most that they do under any of its filters, each taken
+ * at its share. A ceiling therefore bounds every one of the rule's totals.
+ */
+public final class LaneRule {
+  /**
+   * The filters that are not in use still count with this much of their weight. It costs almost
+   * nothing, and lets a low ceiling rule out a pattern whose pushed step is already there.
+   */
+  private static final double SIDE_SHARE = 1.0 / 32;
+
+  /** An event that weighs more than this is a large part of a hit. */
+  public static final double HEAVY = 1.0 / 16;
+
+  /** Keeps a site's presence under the standard claim, whatever the rounding. */
+  private static final double JUST_UNDER = 1 - 1e-6;
+
+  private final LaneSpec.Member spec;
+  private final Rule rule;
+  private final long triedSinceMs;
+  private final Evaluator evaluator;
+  private final CompiledRule compiled;
+  private final List<Filter> filters;
+  private final double[] shares;
+  private final Projection columns;
+  private final boolean certain;
+  private final Relevance relevance;
+
+  public LaneRule(LaneSpec.Member spec, Rule rule) {
+    this(spec, rule, new CompiledRule(rule), spec.fromMs());
+  }
+
+  /** A member that only changes a filter, or {@link Rule#retunes} a version, counts as no newer. */
+  LaneRule(LaneSpec.Member spec, Rule rule, CompiledRule compiled, long triedSinceMs) {
+    this.triedSinceMs = triedSinceMs;
+    this.spec = spec;
+    this.rule = rule;
+    this.compiled = compiled;
+    this.evaluator = compiled.evaluator;
+    this.filters = compiled.filters;
+    this.certain = Filter.isCertain(rule, evaluator);
+    this.shares = new double[filters.size()];
+    Arrays.fill(shares, SIDE_SHARE);
+    // Where merely being at a site is what counts, the standard claim says just that.
+    shares[spec.filter()] =
+        certain && countsSites()
+            ? Math.min(1, JUST_UNDER * WeightLevel.weight(Lane.STANDARD_CLAIM) / inUse().heaviest())
+            : 1;
+    this.columns = new Projection(rule.key().toSend(evaluator.columns()));
+    this.relevance = Relevance.of(rule);
+  }
+
+  public LaneSpec.Member spec() {
+    return spec;
+  }
+
+  public int id() {
+    return spec.id();
+  }
+
+  public Rule rule() {
+    return rule;
+  }
+
+  CompiledRule compiled() {
+    return compiled;
+  }
+
+  public int version() {
+    return spec.version();
+  }
+
+  /** Whether it must raise no alert yet. See {@link LaneSpec.Member}. */
+  public boolean isPreparing() {
+    return spec.preparing();
+  }
+
+  /** The first window end that it answers for. It rises when a preparing member is activated. */
+  public long fromMs() {
+    return spec.fromMs();
+  }
+
+  /** Whether sites had claimed keys in its lane before it came. Those claims count for it too. */
+  public boolean joinsRunningLane() {
+    return id() > 0 && fromMs() > Time.MIN_TIME;
+  }
+
+  /**
+   * Whether it falls behind if it costs too much. Once a rule has run for an hour, a sudden cost is
+   * laid on the source whose traffic has changed instead. A small edit does not begin that hour
+   * anew.
+   */
+  public boolean mayLag(long nowMs) {
+    return triedSinceMs > nowMs - Time.LATEST_MS;
+  }
+
+  /** The first window end that it no longer answers for. */
+  public long untilMs() {
+    return spec.untilMs();
+  }
+
+  public long withinMs() {
+    return rule.withinMs();
+  }
+
+  public Evaluator evaluator() {
+    return evaluator;
+  }
+
+  public Relevance relevance() {
+    return relevance;
+  }
+
+  /** Null unless the rule is a pattern. */
+  public @Nullable PatternEvidence patternEvidence() {
+    return compiled.patternEvidence;
+  }
+
+  public List<Filter> filters() {
+    return filters;
+  }
+
+  /** The most that testing and weighing this event takes of a {@link WorkBudget}. */
+  public long units(Event event) {
+    return compiled.cost().units(event);
+  }
+
+  /** What a pushed event must carry to be known to this rule. */
+  public Projection columns() {
+    return columns;
+  }
+
+  /** Whether it reads no uncertain column. */
+  public boolean isCertain() {
+    return certain;
+  }
+
+  /**
+   * Whether events tell hardly more than their weight does. That is so if nothing is uncertain, and
+   * for a count of many, which stays close to its mean. A claim is then as good as any push.
+   */
+  public boolean isTight() {
+    return certain || heaviest() <= WeightLevel.weight(Lane.STANDARD_CLAIM);
+  }
+
+  /** Whether the filter in use counts distinct sites. */
+  public boolean countsSites() {
+    return inUse().mostAtOneSite() < Double.POSITIVE_INFINITY;
+  }
+
+  /** Whether the event counts in some window that this member may alert on or revise. */
+  public boolean isRelevant(Event event) {
+    return reads(event.time()) && evaluator.isRelevant(event);
+  }
+
+  /**
+   * Whether this instant lies in such a window. While it was in force, the member may have alerted
+   * on one that was dated ahead of its end. That counts only the events saved before the end, so
+   * sites need keep no ceiling for the others.
+   */
+  public boolean reads(long timeMs) {
+    return timeMs > fromMs() - withinMs() && timeMs < untilMs() + 2 * Time.EARLIEST_MS;
+  }
+
+  /** What the weights of the filter at this position are multiplied by. */
+  public double share(int filter) {
+    return shares[filter];
+  }
+
+  /** The weight of a relevant event under the filter at this position. */
+  public double weight(int filter, Event event) {
+    return filters.get(filter).weight(event) * shares[filter];
+  }
+
+  /** The weight of a relevant event by itself. */
+  public double weight(Event event) {
+    double weight = 0;
+    for (int filter = 0; filter < shares.length; filter++) {
+      weight = Math.max(weight, weight(filter, event));
+    }
+    return weight;
+  }
+
+  /**
+   * Whether a relevant event is a large part of a hit, which no other event of its site could stand
+   * for.
+   */
+  public boolean isHeavy(Event event) {
+    return !countsSites() && weight(event) > HEAVY;
+  }
+
+  /**
+   * Whether coordinators have lately had to limit the key. Its heavy events are then pushed even if
+   * they fit: one that turned up in the answer to a pull would take a second round, for all events.
+   */
+  public boolean isNearHit(Terms terms) {
+    return !isTight()
+        && !terms.own().isEmpty()
+        && terms.of(id()).limit().size() > 1
+        && terms.of(id()).claimed().highest(Time.MIN_TIME, Time.MAX_TIME) < WeightLevel.UNLIMITED;
+  }
+
+  /** A level that holds a few events, and leaves room for several sites side by side. */
+  public int roomForAFew() {
+    return Math.min(Lane.STANDARD_CLAIM, WeightLevel.atMost(8 * heaviest()));
+  }
+
+  /** The most that one event can weigh. */
+  public double heaviest() {
+    return inUse().heaviest() * shares[spec.filter()];
+  }
+
+  /**
+   * A ceiling under this weight holds no event at all. It is 0 unless the rule is a certain count.
+   */
+  public double lightest() {
+    return inUse().lightest() * shares[spec.filter()];
+  }
+
+  /** The most that a site's events under this ceiling give toward a hit, which needs 1. */
+  public double partOfHit(int level) {
+    double weight = WeightLevel.weight(level);
+    return weight < JUST_UNDER * lightest()
+        ? 0
+        : Math.min(weight / shares[spec.filter()], inUse().mostAtOneSite());
+  }
+
+  /** The most that a relevant event gives toward a hit, which needs 1. */
+  public double partOfHit(Event event) {
+    return inUse().weight(event);
+  }
+
+  /** False only if the known events, and unseen ones under these ceilings, can't make a hit. */
+  public boolean mayHit(List<Event> known, Map<String, Double> unseen, WorkBudget work) {
+    int tried = unseen.isEmpty() ? 1 : filters.size();
+    for (int i = 0; i < tried; i++) {
+      int filter = (spec.filter() + i) % filters.size();
+      Map<String, Double> scaled = shares[filter] == 1 ? unseen : scaled(unseen, shares[filter]);
+      if (!filters.get(filter).mayHit(known, scaled, work)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static Map<String, Double> scaled(Map<String, Double> unseen, double share) {
+    Map<String, Double> scaled = new LinkedHashMap<>(2 * unseen.size());
+    unseen.forEach((site, weight) -> scaled.put(site, weight / share));
+    return scaled;
+  }
+
+  private Filter inUse() {
+    return filters.get(spec.filter());
+  }
+}

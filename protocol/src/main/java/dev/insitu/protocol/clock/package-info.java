@@ -1,0 +1,4 @@
+/**
+ * Cluster time ({@link ClusterClock}), and the spans of it that all nodes agree on ({@link Time}).
+ */
+package dev.insitu.protocol.clock;

@@ -1,0 +1,168 @@
+package dev.insitu.protocol.codec.link;
+
+import dev.insitu.protocol.codec.coding.Coder;
+import dev.insitu.protocol.codec.coding.DoubleModel;
+import dev.insitu.protocol.codec.coding.FlagModel;
+import dev.insitu.protocol.codec.coding.NumberModel;
+import dev.insitu.protocol.codec.coding.SteadyModel;
+import dev.insitu.protocol.codec.coding.TextModel;
+import dev.insitu.protocol.message.Command.Alert;
+import dev.insitu.protocol.message.Command.Exhibit;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Value;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Codes an alert with its evidence, whose columns are learned as those of pushed events are. */
+final class AlertModel {
+  static final Alert BLANK = new Alert(false, "", 0, "", "", 0, 0, 0, 0, List.of(), List.of());
+
+  private static final Exhibit BLANK_EXHIBIT = new Exhibit(0, new Event(0, "", List.of()));
+
+  /** Columns past this many share the last one's odds. */
+  private static final int MAX_COLUMNS = 32;
+
+  private static final int VALUE_BYTES = 32;
+
+  // These bound what a peer can make this end remember.
+  private static final int MAX_SITES = 4096;
+  private static final int MAX_NAME_CHARS = 64;
+
+  private enum Field {
+    AS_OF,
+    END,
+    RAISED,
+    UNHEARD,
+    EXHIBITS,
+    LAST_TIME,
+    EARLIER_TIME,
+    SEQ
+  }
+
+  /** The earliest and the latest event that a site has been shown with. */
+  private record Numbering(long firstMs, long firstSeq, long lastMs, long lastSeq) {
+    /** A site saves at a fairly even rate, so an event's time tells much of its number. */
+    long guessSeq(long timeMs) {
+      double rate = lastMs == firstMs ? 0 : (double) (lastSeq - firstSeq) / (lastMs - firstMs);
+      return lastSeq + (long) (rate * (timeMs - lastMs));
+    }
+
+    Numbering with(long timeMs, long seq) {
+      if (timeMs > lastMs) {
+        return new Numbering(firstMs, firstSeq, timeMs, seq);
+      }
+      return timeMs < firstMs ? new Numbering(timeMs, seq, lastMs, lastSeq) : this;
+    }
+  }
+
+  private final Coder coder;
+  private final FlagModel isRevision;
+  private final FlagModel isKey;
+  private final NumberModel numbers;
+  private final SteadyModel versions;
+  private final SteadyModel widths;
+  private final DoubleModel probabilities;
+  private final TextModel rules;
+  private final TextModel streams;
+  private final TextModel sites;
+  private final TextModel keys;
+  private final List<ColumnModel> columns = new ArrayList<>();
+  private final Map<String, Numbering> numberings = new HashMap<>();
+  private long asOfMs;
+
+  /** The time of the exhibit that was coded last, and how many of this alert's have been. */
+  private long laterMs;
+
+  private int exhibitsCoded;
+
+  AlertModel(Coder coder, TextModel keys) {
+    this.coder = coder;
+    this.keys = keys;
+    this.isRevision = new FlagModel(coder, 1);
+    this.isKey = new FlagModel(coder, MAX_COLUMNS);
+    this.numbers = new NumberModel(coder, Field.values().length);
+    this.versions = new SteadyModel(coder, 1);
+    this.widths = new SteadyModel(coder, 1);
+    this.probabilities = new DoubleModel(coder);
+    this.rules = new TextModel(coder, 1);
+    this.streams = new TextModel(coder, 1);
+    this.sites = new TextModel(coder, 1);
+  }
+
+  Alert code(Alert given) {
+    String key = keys.code(0, given.key());
+    asOfMs = number(Field.AS_OF, asOfMs, given.asOfMs());
+    long endMs = number(Field.END, asOfMs, given.endMs());
+    return new Alert(
+        isRevision.code(0, given.revision()),
+        rules.code(0, given.rule()),
+        (int) versions.code(0, given.version()),
+        streams.code(0, given.stream()),
+        key,
+        endMs,
+        probabilities.code(given.probability()),
+        asOfMs,
+        number(Field.RAISED, asOfMs, given.raisedAtMs()),
+        numbers.list(Field.UNHEARD.ordinal(), given.unheard(), "", site -> sites.code(0, site)),
+        evidence(new Value.Text(key), endMs, given.evidence()));
+  }
+
+  /** The latest event comes first, since it mostly is the window's end. */
+  private List<Exhibit> evidence(Value key, long endMs, List<Exhibit> given) {
+    laterMs = endMs;
+    exhibitsCoded = 0;
+    return reversed(
+        numbers.list(
+            Field.EXHIBITS.ordinal(),
+            reversed(given),
+            BLANK_EXHIBIT,
+            exhibit -> exhibit(key, exhibit)));
+  }
+
+  private Exhibit exhibit(Value key, Exhibit given) {
+    Field time = exhibitsCoded++ == 0 ? Field.LAST_TIME : Field.EARLIER_TIME;
+    laterMs = number(time, laterMs, given.event().time());
+    String site = sites.code(0, given.event().site());
+    return new Exhibit(
+        seq(site, laterMs, given.seq()),
+        new Event(laterMs, site, values(key, given.event().values())));
+  }
+
+  private long seq(String site, long timeMs, long given) {
+    Numbering known = numberings.get(site);
+    long seq = number(Field.SEQ, known == null ? 0 : known.guessSeq(timeMs), given);
+    if (known != null) {
+      numberings.put(site, known.with(timeMs, seq));
+    } else if (numberings.size() < MAX_SITES && site.length() <= MAX_NAME_CHARS) {
+      numberings.put(site, new Numbering(timeMs, seq, timeMs, seq));
+    }
+    return seq;
+  }
+
+  private List<Value> values(Value key, List<Value> given) {
+    int width = coder.allocate(widths.code(0, given.size()), VALUE_BYTES);
+    List<Value> values = new ArrayList<>(width);
+    for (int i = 0; i < width; i++) {
+      Value value = i < given.size() ? given.get(i) : Value.ABSENT;
+      int column = Math.min(i, MAX_COLUMNS - 1);
+      if (column == columns.size()) {
+        columns.add(new ColumnModel(coder));
+      }
+      values.add(isKey.code(column, value.equals(key)) ? key : columns.get(column).code(value));
+    }
+    return values;
+  }
+
+  private long number(Field field, long known, long given) {
+    return numbers.near(field.ordinal(), known, given);
+  }
+
+  private static <T> List<T> reversed(List<T> items) {
+    List<T> reversed = new ArrayList<>(items);
+    Collections.reverse(reversed);
+    return reversed;
+  }
+}

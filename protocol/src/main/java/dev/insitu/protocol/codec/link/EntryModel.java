@@ -1,0 +1,169 @@
+package dev.insitu.protocol.codec.link;
+
+import static dev.insitu.protocol.codec.WireException.require;
+
+import dev.insitu.protocol.codec.CommandCodec;
+import dev.insitu.protocol.codec.WireException;
+import dev.insitu.protocol.codec.coding.Coder;
+import dev.insitu.protocol.codec.coding.FlagModel;
+import dev.insitu.protocol.codec.coding.NumberModel;
+import dev.insitu.protocol.codec.coding.TextModel;
+import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.message.Command.Checkpoint;
+import dev.insitu.protocol.message.Command.Checkpoint.OpenKey;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.zip.CRC32C;
+
+/**
+ * Codes the entries of the coordinators' log for one connection between locations. On disk each
+ * entry is readable alone. Here it is coded by what the entries before it have taught, and the
+ * other end makes the very same bytes of it again.
+ */
+public final class EntryModel {
+  /** A larger entry is sent as it is, since it is part of a flood and time matters more. */
+  static final int MOST_MODELLED_BYTES = 8 << 10;
+
+  private static final int CHECKSUM_BITS = 16;
+  private static final Command BLANK = new Command.Trim(0);
+  private static final Checkpoint BLANK_CHECKPOINT = new Checkpoint(0, 0, Map.of(), List.of());
+  private static final OpenKey BLANK_KEY = new OpenKey(0, "", 0, 0);
+
+  private enum Field {
+    BYTES,
+    COMMANDS,
+    BEAT,
+    LAGGARDS,
+    LAGGARD_BEAT,
+    OPEN_KEYS,
+    LANE,
+    OPEN_FROM,
+    OPEN_SINCE,
+    SEATS
+  }
+
+  private enum Flag {
+    MODELLED,
+    RESTORED_EXACTLY,
+    ALERT,
+    SENT,
+    CHECKPOINT
+  }
+
+  private final Coder coder;
+  private final NumberModel numbers;
+  private final FlagModel flags;
+  private final TextModel names;
+  private final TextModel keys;
+  private final AlertModel alerts;
+  private final MarkModel marks;
+  private long lastBeat;
+  private int lastSeats;
+  private OpenKey lastOpen = BLANK_KEY;
+
+  public EntryModel(Coder coder) {
+    this.coder = coder;
+    this.numbers = new NumberModel(coder, Field.values().length);
+    this.flags = new FlagModel(coder, Flag.values().length);
+    this.names = new TextModel(coder, 1);
+    this.keys = new TextModel(coder, 1);
+    this.alerts = new AlertModel(coder, keys);
+    this.marks = new MarkModel(coder, keys);
+  }
+
+  /** Takes any bytes, and the decoder none. */
+  public byte[] code(byte[] given) {
+    List<Command> commands = commandsOf(given);
+    if (flag(Flag.MODELLED, !commands.isEmpty())) {
+      byte[] entry =
+          CommandCodec.encode(
+              numbers.list(Field.COMMANDS.ordinal(), commands, BLANK, this::command));
+      if (flag(Flag.RESTORED_EXACTLY, Arrays.equals(entry, given))) {
+        // Replicas that differed would be far worse than a connection that breaks.
+        int checksum = checksumOf(entry);
+        require(coder.raw(CHECKSUM_BITS, checksum) == checksum, "a log entry is garbled");
+        return entry;
+      }
+    }
+    return bytes(given);
+  }
+
+  private static List<Command> commandsOf(byte[] entry) {
+    try {
+      return entry.length == 0 || entry.length > MOST_MODELLED_BYTES
+          ? List.of()
+          : CommandCodec.decode(entry);
+    } catch (WireException unreadable) {
+      return List.of();
+    }
+  }
+
+  private static int checksumOf(byte[] entry) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(entry);
+    return (int) checksum.getValue() & (1 << CHECKSUM_BITS) - 1;
+  }
+
+  /** Other kinds than these are rare, and keep their stored form. */
+  private Command command(Command given) {
+    if (flag(Flag.ALERT, given instanceof Command.Alert)) {
+      return alerts.code(given instanceof Command.Alert alert ? alert : AlertModel.BLANK);
+    } else if (flag(Flag.SENT, given instanceof Command.Sent)) {
+      return marks.code(given instanceof Command.Sent sent ? sent : MarkModel.BLANK);
+    } else if (flag(Flag.CHECKPOINT, given instanceof Checkpoint)) {
+      return checkpoint(given instanceof Checkpoint checkpoint ? checkpoint : BLANK_CHECKPOINT);
+    }
+    List<Command> stored = CommandCodec.decode(bytes(CommandCodec.encode(List.of(given))));
+    require(stored.size() == 1, "a command is garbled");
+    return stored.get(0);
+  }
+
+  private Checkpoint checkpoint(Checkpoint given) {
+    // As a text, an owner's set of shards is recognized when it comes again.
+    String shards = names.code(0, "x" + Long.toHexString(given.shards()));
+    require(shards.matches("x[0-9a-f]{1,16}"), "a set of shards is garbled");
+    lastBeat = number(Field.BEAT, lastBeat, given.beat());
+    lastSeats = (int) number(Field.SEATS, lastSeats, given.seats());
+    Map<String, Long> laggards = new TreeMap<>();
+    numbers
+        .list(
+            Field.LAGGARDS.ordinal(),
+            List.copyOf(given.laggards().entrySet()),
+            Map.entry("", 0L),
+            laggard ->
+                Map.entry(
+                    names.code(0, laggard.getKey()),
+                    number(Field.LAGGARD_BEAT, lastBeat, laggard.getValue())))
+        .forEach(laggard -> laggards.put(laggard.getKey(), laggard.getValue()));
+    return new Checkpoint(
+        Long.parseUnsignedLong(shards.substring(1), 16),
+        lastBeat,
+        laggards,
+        numbers.list(Field.OPEN_KEYS.ordinal(), given.openKeys(), BLANK_KEY, this::openKey),
+        lastSeats);
+  }
+
+  private OpenKey openKey(OpenKey given) {
+    lastOpen =
+        new OpenKey(
+            (int) number(Field.LANE, lastOpen.lane(), given.lane()),
+            keys.code(0, given.key()),
+            number(Field.OPEN_FROM, lastOpen.fromMs(), given.fromMs()),
+            number(Field.OPEN_SINCE, lastBeat, given.sinceBeat()));
+    return lastOpen;
+  }
+
+  private byte[] bytes(byte[] given) {
+    return coder.bytes(number(Field.BYTES, 0, given.length), given);
+  }
+
+  private boolean flag(Flag flag, boolean given) {
+    return flags.code(flag.ordinal(), given);
+  }
+
+  private long number(Field field, long known, long given) {
+    return numbers.near(field.ordinal(), known, given);
+  }
+}

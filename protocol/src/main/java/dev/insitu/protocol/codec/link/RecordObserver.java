@@ -1,0 +1,11 @@
+package dev.insitu.protocol.codec.link;
+
+import dev.insitu.protocol.message.Statement;
+
+/** Is told the encoded size of each statement and request that concerns a key. */
+public interface RecordObserver {
+  RecordObserver NONE = (record, lane, rule, bytes) -> {};
+
+  /** The rule is {@link Statement#ALL_RULES} for a record that serves its whole lane. */
+  void encoded(Object record, int lane, int rule, double bytes);
+}

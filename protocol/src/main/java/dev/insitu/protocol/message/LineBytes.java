@@ -1,0 +1,60 @@
+package dev.insitu.protocol.message;
+
+import dev.insitu.protocol.codec.ByteWriter;
+import java.util.List;
+
+/**
+ * Guesses what a message takes of a site's line, before it is encoded. Whoever waits behind it
+ * allows that time, so a guess is seldom too low, even for keys that can't be compressed.
+ */
+public final class LineBytes {
+  /** A message of this size is announced. A 1 Mbit/s line takes about 30 ms for it. */
+  public static final int LARGE = 4096;
+
+  private static final int BYTES_PER_STATEMENT = 8;
+  private static final int BYTES_PER_REQUEST = 4;
+
+  /** So many bytes of a key count half, since most keys are numbers. */
+  private static final int SHORT_KEY_BYTES = 24;
+
+  private LineBytes() {}
+
+  public static int of(List<Statement> statements) {
+    int bytes = BYTES_PER_STATEMENT * statements.size();
+    for (Statement statement : statements) {
+      if (statement instanceof Statement.Push push) {
+        ByteWriter values = new ByteWriter();
+        push.values().forEach(values::writeValue);
+        bytes += values.size();
+      }
+      bytes += statement instanceof Statement.OfKey ofKey ? ofKey(ofKey.key()) : 0;
+    }
+    return bytes;
+  }
+
+  /** Of a message to a site. The kinds that are always short count for nothing. */
+  public static int toSite(Message message) {
+    if (message instanceof Message.Scan scan) {
+      return scan.listBytes();
+    } else if (message instanceof Message.Requests requests) {
+      return requests.requests().stream()
+          .mapToInt(
+              it -> BYTES_PER_REQUEST + (it instanceof Request.OfKey of ? ofKey(of.key()) : 0))
+          .sum();
+    } else if (message instanceof Message.Catalog catalog) {
+      return catalog.lanes().stream()
+          .flatMap(lane -> lane.members().stream())
+          .mapToInt(member -> member.text().length())
+          .sum();
+    }
+    return 0;
+  }
+
+  private static int ofKey(String key) {
+    int bytes = 0;
+    for (int i = 0; i < key.length(); i++) {
+      bytes += key.charAt(i) < 0x80 ? 1 : 3;
+    }
+    return Math.max(bytes / 2, bytes - SHORT_KEY_BYTES / 2);
+  }
+}

@@ -1,0 +1,23 @@
+package dev.insitu.protocol.message;
+
+/**
+ * What one node says of itself when an operator asks. No verdict depends on it.
+ *
+ * @param detail why it is not ready, or what needs attention although it is; else empty
+ * @param note what is worth knowing and needs no attention; else empty
+ */
+public record NodeStatus(String node, State state, String detail, String note) {
+  public enum State {
+    READY,
+    NOT_READY,
+    NO_ANSWER
+  }
+
+  public NodeStatus(String node, State state, String detail) {
+    this(node, state, detail, "");
+  }
+
+  public NodeStatus withNote(String text) {
+    return new NodeStatus(node, state, detail, text);
+  }
+}

@@ -1,0 +1,71 @@
+package dev.insitu.reference;
+
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Rule;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Finds the matches of several rules in a stream of events in time order. The rules work through
+ * each batch of events side by side. Matches come in the order of their ends, then of their rules.
+ */
+public final class RulebookMatcher {
+  private static final int BATCH_EVENTS = 1 << 16;
+
+  private record Numbered(long seq, Event event) {}
+
+  private record Worker(Matcher matcher, List<Match> found) {}
+
+  private final List<Worker> workers = new ArrayList<>();
+  private final Consumer<Match> matches;
+  private final Map<String, Long> savedBySite = new HashMap<>();
+  private final List<Numbered> batch = new ArrayList<>();
+
+  public RulebookMatcher(List<Rule> rules, Consumer<Match> matches) {
+    this.matches = matches;
+    for (Rule rule : rules) {
+      List<Match> found = new ArrayList<>();
+      workers.add(new Worker(new Matcher(new Reference(rule), found::add), found));
+    }
+  }
+
+  /** The sites of the events so far. */
+  public Set<String> sites() {
+    return savedBySite.keySet();
+  }
+
+  public void accept(Event event) {
+    batch.add(new Numbered(savedBySite.merge(event.site(), 1L, Long::sum) - 1, event));
+    if (batch.size() == BATCH_EVENTS) {
+      process(false);
+    }
+  }
+
+  /** Gives the matches that are left, after the last event. */
+  public void finish() {
+    process(true);
+  }
+
+  private void process(boolean last) {
+    workers.parallelStream()
+        .map(Worker::matcher)
+        .forEach(
+            matcher -> {
+              batch.forEach(next -> matcher.accept(next.seq(), next.event()));
+              if (last) {
+                matcher.finish();
+              }
+            });
+    batch.clear();
+    workers.stream()
+        .flatMap(worker -> worker.found().stream())
+        .sorted(Comparator.comparingLong(Match::endMs))
+        .forEachOrdered(matches);
+    workers.forEach(worker -> worker.found().clear());
+  }
+}

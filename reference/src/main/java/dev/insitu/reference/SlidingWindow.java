@@ -1,0 +1,98 @@
+package dev.insitu.reference;
+
+import dev.insitu.protocol.message.Command.Exhibit;
+import dev.insitu.rules.Event;
+import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
+import java.util.ArrayDeque;
+import java.util.List;
+
+/** One key's window as it moves forward in time. Most are ruled out without reading the events. */
+public final class SlidingWindow {
+  /** Supplies are summed in whole parts of this, rounded up, so that the sums never drift. */
+  private static final double PARTS = 1 << 30;
+
+  private final Reference reference;
+  private final ArrayDeque<Exhibit> exhibits = new ArrayDeque<>(2);
+
+  /** For each event its time and then its supplies, so that dropping it need not read it again. */
+  private final LongArrayFIFOQueue amounts = new LongArrayFIFOQueue();
+
+  private final long[] supplied;
+  private long newestMs;
+  private long eventsMissing;
+
+  /** The last upper bound, plus all that newer events can have added. Expiry only lowers it. */
+  private double ceiling = 1;
+
+  public SlidingWindow(Reference reference) {
+    this.reference = reference;
+    this.supplied = new long[reference.needs.length];
+  }
+
+  /** Adds a relevant event that is no older than any before it. */
+  public void add(long seq, Event event) {
+    exhibits.addLast(new Exhibit(seq, event));
+    newestMs = event.time();
+    eventsMissing--;
+    amounts.enqueue(event.time());
+    double[] supplies = reference.model.supplies(event);
+    for (int i = 0; i < supplied.length; i++) {
+      long parts = (long) Math.ceil(supplies[i] * PARTS);
+      supplied[i] += parts;
+      amounts.enqueue(parts);
+    }
+    if (ceiling < 1) {
+      ceiling += reference.model.chance(event);
+    }
+  }
+
+  /** Drops the events that are too old for the window with this end. */
+  public void endAt(long endMs) {
+    long startMs = endMs - reference.rule().withinMs();
+    while (!exhibits.isEmpty() && amounts.firstLong() <= startMs) {
+      exhibits.removeFirst();
+      amounts.dequeueLong();
+      for (int i = 0; i < supplied.length; i++) {
+        supplied[i] -= amounts.dequeueLong();
+      }
+    }
+  }
+
+  public boolean isHit() {
+    double hopeless = reference.target() - 1e-9;
+    if (ceiling < hopeless || (eventsMissing > 0 && hopeless > 0)) {
+      return false;
+    }
+    for (int i = 0; i < supplied.length; i++) {
+      if (mostChanceOf(reference.needs[i], supplied[i] / PARTS) < hopeless) {
+        return false;
+      }
+    }
+    Model.Bounds bounds = reference.model.decide(events(), reference.target());
+    ceiling = bounds.high();
+    eventsMissing = bounds.eventsMissing();
+    return bounds.low() >= reference.target();
+  }
+
+  List<Exhibit> exhibits() {
+    return List.copyOf(exhibits);
+  }
+
+  List<Event> events() {
+    return exhibits.stream().map(Exhibit::event).toList();
+  }
+
+  /** The time of the newest event, of which there must be one. */
+  long newestMs() {
+    return newestMs;
+  }
+
+  /**
+   * The better of Markov's and Cantelli's upper bounds on the chance that a sum of independent
+   * terms in [0, 1] reaches {@code need}. Such a sum's variance is at most its mean.
+   */
+  private static double mostChanceOf(double need, double mean) {
+    double lack = need - mean;
+    return lack <= 0 ? 1 : Math.min(mean / need, mean / (mean + lack * lack));
+  }
+}

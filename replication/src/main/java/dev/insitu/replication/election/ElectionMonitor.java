@@ -1,0 +1,264 @@
+package dev.insitu.replication.election;
+
+import static dev.insitu.replication.LogSettings.ELECTION_TIMEOUT_MS;
+
+import dev.insitu.replication.LogSettings;
+import dev.insitu.replication.Uptime;
+import dev.insitu.replication.disk.LogPosition;
+import dev.insitu.replication.disk.LogStore;
+import dev.insitu.replication.peers.Call;
+import dev.insitu.replication.peers.Peers;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Tracks who leads and whether this member is fit to. While there is no leader it polls the other
+ * members, which informs both the {@link VoteGate} and the {@link Succession}.
+ */
+public final class ElectionMonitor {
+  /** How often {@link #tick} is to be called. */
+  public static final long TICK_MS = 20;
+
+  private static final Logger LOG = LoggerFactory.getLogger(ElectionMonitor.class);
+
+  /** What this member is in Raft. */
+  public enum Role {
+    NOT_STARTED,
+    FOLLOWER,
+    CANDIDATE,
+    LEADER
+  }
+
+  private record Contact(String leader, long term, long atMs) {}
+
+  public final RestoreDetector restores;
+  public final IdentityCheck identities;
+  private final LogSettings settings;
+  private final LogStore store;
+  private final Peers peers;
+  private final VoteGate gate;
+  private final Supplier<OptionalLong> replicaProgress;
+  private final StallDetector disk;
+  private final StallDetector replica = new StallDetector(LogSettings.Profile.LOCAL.stallLimitMs);
+  private final StatusPoll poll;
+  private final Succession succession;
+  private final Uptime clock = new Uptime();
+  private volatile Contact contact = new Contact("", 0, -ELECTION_TIMEOUT_MS);
+  private volatile LogPosition lastSent = LogPosition.NONE;
+  private volatile long quietSinceMs;
+  private volatile Role role = Role.NOT_STARTED;
+  private volatile boolean diskStalled;
+  private volatile boolean stalled;
+  private long nextPollAtMs;
+
+  public ElectionMonitor(
+      LogSettings settings,
+      LogStore store,
+      Peers peers,
+      VoteGate gate,
+      Supplier<OptionalLong> replicaProgress) {
+    this.settings = settings;
+    this.store = store;
+    this.peers = peers;
+    this.gate = gate;
+    this.replicaProgress = replicaProgress;
+    this.disk = new StallDetector(settings.profile().stallLimitMs);
+    this.restores = new RestoreDetector(settings.majority(), store.isIntact(), store.last());
+    this.identities = new IdentityCheck(settings, store, () -> status(false), clock::nowMs);
+    this.poll = new StatusPoll(settings.others(), clock);
+    this.succession =
+        new Succession(settings.self(), settings.majority(), settings.profile().suspectAfterMs);
+  }
+
+  /** Returns the term to leave behind, if this member should call an election now. */
+  public OptionalLong tick(Role current) {
+    role = current;
+    watchForStalls();
+    long nowMs = clock.nowMs();
+    if (current == Role.LEADER) {
+      heardLeader(settings.self(), store.term());
+    }
+    if (current != Role.NOT_STARTED && nowMs - quietSinceMs < settings.profile().suspectAfterMs) {
+      return OptionalLong.empty();
+    }
+    if (nowMs >= nextPollAtMs) {
+      // Questions are frequent only while a quick election is still likely.
+      boolean urgent = nowMs - quietSinceMs < ELECTION_TIMEOUT_MS;
+      nextPollAtMs = nowMs + (urgent ? 2 * TICK_MS : settings.profile().heartbeatMs);
+      poll.ask(this::askStatus, nowMs);
+    }
+    long sinceMs = freshSinceMs();
+    Map<String, MemberStatus> answers = answersSince(sinceMs);
+    if (!gate.isOpen() && store.identity().id() != 0) {
+      // A leader that has crashed may have committed an entry, which it never wrote itself, after
+      // its follower answered. So all answers must be newer than the last restart of any member.
+      long settledMs = Math.max(sinceMs, poll.newestRunMetAtMs() + 1);
+      boolean allReachable = poll.awaitedSince(settledMs).isEmpty();
+      Collection<MemberStatus> settled = answersSince(settledMs).values();
+      gate.learn(status(false), settled, settledMs);
+      // The mark comes before any vote, so that no crash can skip the record of the loss.
+      if (allReachable && gate.mayCarryOutOverride(settled) && store.markAsForced()) {
+        gate.learnOfAllReachable(status(false), settled);
+      }
+    }
+    boolean awaiting =
+        poll.awaitedSince(sinceMs).stream().anyMatch(name -> !name.equals(contact.leader()));
+    if (!succession.shouldStand(status(false), answers, awaiting)) {
+      return OptionalLong.empty();
+    }
+    long term = answers.values().stream().mapToLong(MemberStatus::term).reduce(0, Math::max);
+    if (term <= store.term()) {
+      voted();
+    }
+    return OptionalLong.of(Math.max(term, store.term()));
+  }
+
+  private Map<String, MemberStatus> answersSince(long sinceMs) {
+    Map<String, MemberStatus> answers = poll.answersSince(sinceMs);
+    answers.replaceAll((name, answer) -> answer.seenFrom(store.identity()));
+    return answers;
+  }
+
+  private long freshSinceMs() {
+    return Math.max(quietSinceMs, clock.nowMs() - ELECTION_TIMEOUT_MS);
+  }
+
+  private void watchForStalls() {
+    diskStalled = disk.look(store.progress());
+    boolean replicaStalled = replica.look(replicaProgress.get());
+    if ((diskStalled || replicaStalled) && !stalled) {
+      LOG.warn(
+          "{}: the {} has stalled, and this member is out of service meanwhile",
+          settings.self(),
+          diskStalled ? "disk" : "core");
+    }
+    stalled = diskStalled || replicaStalled;
+  }
+
+  private CompletableFuture<MemberStatus> askStatus(String name) {
+    return peers
+        .call(name, Call.STATUS, status(false).encode())
+        .thenApply(
+            bytes -> {
+              MemberStatus answer = MemberStatus.decode(bytes);
+              witness(name, answer);
+              return answer;
+            });
+  }
+
+  /** Answers {@link Call#STATUS}. */
+  public byte[] exchangeStatus(String caller, byte[] callersStatus) {
+    return status(witness(caller, MemberStatus.decode(callersStatus))).encode();
+  }
+
+  private boolean witness(String member, MemberStatus told) {
+    identities.meet(member, told);
+    MemberStatus status = told.seenFrom(store.identity());
+    restores.meet(member, status);
+    return gate.witness(member, status);
+  }
+
+  private MemberStatus status(boolean vouches) {
+    return new MemberStatus(
+        store.term(),
+        store.last().max(lastSent),
+        clock.nowMs() - quietSinceMs,
+        store.run,
+        store.previousRun,
+        vouches,
+        store.isIntact() || gate.trustsDisk(),
+        gate.isOpen(),
+        role != Role.NOT_STARTED && gate.admitsSomeCandidate(),
+        role == Role.FOLLOWER && mayStand(store.last()),
+        store.laterRuns,
+        store.identity());
+  }
+
+  public void heardLeader(String leader, long term) {
+    contact = new Contact(leader, term, clock.nowMs());
+    quietSinceMs = contact.atMs();
+  }
+
+  /**
+   * This member, as leader, is about to send this entry. It may commit it later on a confirmation
+   * that the follower has forgotten by then, so its status must count it before its own disk does.
+   */
+  public synchronized void sending(LogPosition entry) {
+    lastSent = lastSent.max(entry);
+  }
+
+  /** This member has given its vote, and the election gets time to finish. */
+  public void voted() {
+    quietSinceMs = clock.nowMs();
+  }
+
+  /** The leader of the current term, if it was heard lately. */
+  public Optional<String> leader() {
+    Contact last = contact;
+    return hasLeader() && last.term() == store.term() && role != Role.CANDIDATE
+        ? Optional.of(last.leader())
+            .filter(name -> role == Role.LEADER || !name.equals(settings.self()))
+        : Optional.empty();
+  }
+
+  /** Whether some leader was heard lately. This stays true through an ordinary election. */
+  public boolean hasLeader() {
+    return leaderSilenceMs() < ELECTION_TIMEOUT_MS;
+  }
+
+  public long leaderSilenceMs() {
+    return clock.nowMs() - contact.atMs();
+  }
+
+  public boolean mayVoteFor(LogPosition candidatesLastEntry) {
+    return gate.admitsCandidate(candidatesLastEntry);
+  }
+
+  /** A candidate counts its own vote, so it must pass its own gate. */
+  public boolean mayStand(LogPosition lastEntry) {
+    return !stalled && gate.admitsCandidate(lastEntry);
+  }
+
+  /** Whether the disk or the replica has made no progress for too long. */
+  public boolean isStalled() {
+    return stalled;
+  }
+
+  public boolean isDiskStalled() {
+    return diskStalled;
+  }
+
+  /** The other members that do not answer. It is known only while there is no leader. */
+  public List<String> unreachable() {
+    Map<String, MemberStatus> answers = answersSince(freshSinceMs());
+    return settings.others().stream().filter(name -> !answers.containsKey(name)).toList();
+  }
+
+  /** The members without an intact disk, if they are so many that they wait for the operator. */
+  public List<String> withLostDisks() {
+    Map<String, MemberStatus> statuses = new TreeMap<>(answersSince(freshSinceMs()));
+    if (!gate.needsOperator(status(false), statuses.values())) {
+      return List.of();
+    }
+    statuses.put(settings.self(), status(false));
+    statuses.values().removeIf(status -> status.intact() || status.votes());
+    return statuses.size() >= settings.majority() ? List.copyOf(statuses.keySet()) : List.of();
+  }
+
+  /** The other members that answer, but that their gates keep from voting. */
+  public List<String> gated() {
+    return answersSince(freshSinceMs()).entrySet().stream()
+        .filter(answer -> !answer.getValue().votes())
+        .map(Map.Entry::getKey)
+        .sorted()
+        .toList();
+  }
+}

@@ -1,0 +1,132 @@
+package dev.insitu.replication.jraft;
+
+import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
+import com.alipay.sofa.jraft.entity.RaftOutter.EntryMeta;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.insitu.protocol.codec.coding.Coder;
+import dev.insitu.protocol.codec.coding.FlagModel;
+import dev.insitu.protocol.codec.coding.NumberModel;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+
+/** Codes the library's usual AppendEntries request by how it differs from the one before. */
+final class AppendModel {
+  private static final byte[] NONE = {};
+
+  static final Append BLANK = new Append(0, 0, 0, 0, false, List.of());
+
+  /**
+   * A request whose entries are all of the leader's term, and none is the library's own.
+   *
+   * @param hasData without entries, this tells a probe from a heartbeat
+   */
+  record Append(
+      long term,
+      long previousTerm,
+      long previousIndex,
+      long committedIndex,
+      boolean hasData,
+      List<byte[]> entries) {
+    byte[] toBytes() {
+      var request =
+          AppendEntriesRequest.newBuilder()
+              .setGroupId("")
+              .setServerId("")
+              .setPeerId("")
+              .setTerm(term)
+              .setPrevLogTerm(previousTerm)
+              .setPrevLogIndex(previousIndex)
+              .setCommittedIndex(committedIndex);
+      ByteString.Output data = ByteString.newOutput();
+      for (byte[] entry : entries) {
+        request.addEntries(
+            EntryMeta.newBuilder()
+                .setTerm(term)
+                .setType(EntryType.ENTRY_TYPE_DATA)
+                .setDataLen(entry.length));
+        data.write(entry, 0, entry.length);
+      }
+      return (hasData ? request.setData(data.toByteString()) : request).build().toByteArray();
+    }
+  }
+
+  private enum Field {
+    TERM,
+    PREVIOUS_TERM,
+    PREVIOUS_INDEX,
+    COMMITTED_INDEX,
+    ENTRIES
+  }
+
+  private final NumberModel numbers;
+  private final FlagModel hasData;
+  private final FlagModel isEmpty;
+  private final UnaryOperator<byte[]> codeEntry;
+  private long term;
+  private long nextIndex;
+
+  AppendModel(Coder coder, UnaryOperator<byte[]> codeEntry) {
+    this.numbers = new NumberModel(coder, Field.values().length);
+    this.hasData = new FlagModel(coder, 2);
+    this.isEmpty = new FlagModel(coder, 1);
+    this.codeEntry = codeEntry;
+  }
+
+  /** Empty unless the very same bytes can be made of the result again. */
+  static Optional<Append> parse(byte[] bytes) {
+    if (bytes.length == 0) {
+      return Optional.empty();
+    }
+    try {
+      AppendEntriesRequest request = AppendEntriesRequest.parseFrom(bytes);
+      List<byte[]> entries = new ArrayList<>();
+      int from = 0;
+      for (EntryMeta entry : request.getEntriesList()) {
+        int until = from + (int) entry.getDataLen();
+        entries.add(request.getData().substring(from, until).toByteArray());
+        from = until;
+      }
+      return Optional.of(
+              new Append(
+                  request.getTerm(),
+                  request.getPrevLogTerm(),
+                  request.getPrevLogIndex(),
+                  request.getCommittedIndex(),
+                  request.hasData(),
+                  entries))
+          .filter(append -> Arrays.equals(append.toBytes(), bytes));
+    } catch (InvalidProtocolBufferException | IndexOutOfBoundsException unusual) {
+      return Optional.empty();
+    }
+  }
+
+  Append code(Append given) {
+    term = number(Field.TERM, term, given.term());
+    long previousTerm = number(Field.PREVIOUS_TERM, term, given.previousTerm());
+    long previousIndex = number(Field.PREVIOUS_INDEX, nextIndex - 1, given.previousIndex());
+    long committedIndex = number(Field.COMMITTED_INDEX, previousIndex, given.committedIndex());
+    List<byte[]> entries =
+        numbers.list(
+            Field.ENTRIES.ordinal(),
+            given.entries(),
+            NONE,
+            entry -> isEmpty.code(0, entry.length == 0) ? NONE : codeEntry.apply(entry));
+    nextIndex = previousIndex + entries.size() + 1;
+    return new Append(
+        term,
+        previousTerm,
+        previousIndex,
+        committedIndex,
+        hasData.code(entries.isEmpty() ? 0 : 1, given.hasData()),
+        entries);
+  }
+
+  private long number(Field field, long known, long given) {
+    return numbers.near(field.ordinal(), known, given);
+  }
+}

@@ -1,0 +1,146 @@
+package dev.insitu.replication.jraft;
+
+import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
+import com.alipay.sofa.jraft.option.RaftOptions;
+import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
+import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotStorage;
+import dev.insitu.replication.disk.DamagedFileException;
+import dev.insitu.replication.disk.FileScrubber;
+import dev.insitu.replication.disk.LogFolder;
+import dev.insitu.replication.disk.LogPosition;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.zip.CRC32C;
+
+/**
+ * Adds a manifest to each snapshot, with its position and the size and checksum of each of the
+ * replica's files. The library neither syncs nor checks those files.
+ */
+public final class SnapshotFiles {
+  private static final String MANIFEST = "log.manifest";
+
+  static {
+    ProcessSetup.setProperties();
+  }
+
+  private SnapshotFiles() {}
+
+  /** Checks the latest snapshot before the library opens it, and returns its last entry. */
+  public static LogPosition checkLatest(LogFolder folder) throws IOException {
+    return checkLatestIn(folder.snapshots());
+  }
+
+  static LogPosition checkLatestIn(Path snapshots) throws IOException {
+    var storage = new LocalSnapshotStorage(snapshots.toString(), "", new RaftOptions());
+    if (!storage.init(null)) {
+      throw new IOException("can't use " + snapshots);
+    } else if (storage.getLastSnapshotIndex() == 0) {
+      return LogPosition.NONE;
+    }
+    try (SnapshotReader reader = storage.open()) {
+      if (reader == null) {
+        throw new DamagedFileException(snapshots, "the list of its files is unreadable");
+      }
+      return check(reader);
+    } catch (RuntimeException | OutOfMemoryError e) {
+      // The library believes any length that it finds in that list.
+      throw new DamagedFileException(snapshots, "the list of its files is nonsense");
+    }
+  }
+
+  static LogPosition check(SnapshotReader reader) throws IOException {
+    Path folder = Path.of(reader.getPath());
+    SnapshotMeta meta = reader.load();
+    var position = new LogPosition(meta.getLastIncludedTerm(), meta.getLastIncludedIndex());
+    List<String> lines = new ArrayList<>(List.of(headOf(position)));
+    for (Path file : replicaFiles(folder)) {
+      lines.add(lineOf(file));
+    }
+    if (!readManifest(folder.resolve(MANIFEST)).equals(lines)) {
+      throw new DamagedFileException(folder, "it does not match its manifest");
+    }
+    return position;
+  }
+
+  /**
+   * Makes the files that the replica has written durable, and tells the library of them. A file
+   * keeps its first checksum for as long as snapshots link to it, so that each is read only once
+   * and later damage is never taken for its content. The replica's own check rules out earlier
+   * damage.
+   */
+  static void finish(
+      SnapshotWriter writer, LogPosition position, Path previous, FileScrubber.Check ownCheck)
+      throws IOException {
+    Path folder = Path.of(writer.getPath());
+    List<String> earlierLines = readManifest(previous.resolve(MANIFEST));
+    List<String> lines = new ArrayList<>(List.of(headOf(position)));
+    for (Path file : replicaFiles(folder)) {
+      Optional<String> earlier = earlierLineOf(file, previous, earlierLines);
+      if (earlier.isPresent()) {
+        lines.add(earlier.get());
+      } else {
+        lines.add(lineOf(file));
+        ownCheck.run(file);
+      }
+    }
+    Files.write(folder.resolve(MANIFEST), lines, StandardCharsets.ISO_8859_1);
+    for (Path file : LogFolder.list(folder)) {
+      LogFolder.sync(file);
+      writer.addFile(file.getFileName().toString());
+    }
+  }
+
+  static List<Path> replicaFiles(Path folder) throws IOException {
+    return LogFolder.list(folder).stream().filter(SnapshotFiles::isOfReplica).toList();
+  }
+
+  /** Throws if this is one of the replica's files, and does not match its snapshot's manifest. */
+  static void checkFile(Path file) throws IOException {
+    if (isOfReplica(file) && !readManifest(file.resolveSibling(MANIFEST)).contains(lineOf(file))) {
+      throw new DamagedFileException(file, "it does not match its snapshot's manifest");
+    }
+  }
+
+  private static boolean isOfReplica(Path file) {
+    return !List.of(MANIFEST, Snapshot.JRAFT_SNAPSHOT_META_FILE)
+        .contains(file.getFileName().toString());
+  }
+
+  private static List<String> readManifest(Path manifest) throws IOException {
+    return Files.exists(manifest)
+        ? Files.readAllLines(manifest, StandardCharsets.ISO_8859_1)
+        : List.of();
+  }
+
+  private static String headOf(LogPosition position) {
+    return position.term() + " " + position.index();
+  }
+
+  private static String lineOf(Path file) throws IOException {
+    CRC32C checksum = new CRC32C();
+    try (InputStream bytes = Files.newInputStream(file)) {
+      byte[] buffer = new byte[1 << 16];
+      for (int count; (count = bytes.read(buffer)) >= 0; ) {
+        checksum.update(buffer, 0, count);
+      }
+    }
+    return file.getFileName() + " " + Files.size(file) + " " + checksum.getValue();
+  }
+
+  /** The line that the previous snapshot has for a file, if the two share it by a link. */
+  private static Optional<String> earlierLineOf(Path file, Path previous, List<String> lines)
+      throws IOException {
+    Path earlier = previous.resolve(file.getFileName());
+    return Files.exists(earlier) && Files.isSameFile(earlier, file)
+        ? lines.stream().filter(line -> line.startsWith(file.getFileName() + " ")).findAny()
+        : Optional.empty();
+  }
+}

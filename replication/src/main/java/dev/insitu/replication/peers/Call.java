@@ -1,0 +1,32 @@
+package dev.insitu.replication.peers;
+
+/**
+ * What one member can ask of another. The ordinal goes on the wire, so new calls go at the end. A
+ * member refuses a call that it does not know, which lets a release run beside the one before it.
+ */
+public enum Call {
+  // These five are the Raft library's own messages.
+  APPEND_ENTRIES,
+  REQUEST_VOTE,
+  TIMEOUT_NOW,
+  INSTALL_SNAPSHOT,
+  GET_SNAPSHOT_FILE,
+
+  /** Exchanges the two members' statuses, for the vote gate and for elections. */
+  STATUS,
+  /** Has the leader append an entry. */
+  FORWARD,
+  /** Fetches a committed entry, to repair a damaged copy. */
+  READ_ENTRY,
+  /**
+   * Tells the caller's log and formats. It is the first call on a connection, and may be repeated.
+   */
+  HELLO,
+  /** Fetches a part of a snapshot, to replace a damaged one. */
+  READ_SNAPSHOT;
+
+  /** Whether such calls, and their answers, come in a steady flow while a leader is at work. */
+  boolean isRoutine() {
+    return this == APPEND_ENTRIES || this == FORWARD;
+  }
+}

@@ -1,0 +1,85 @@
+package dev.insitu.replication.peers;
+
+import dev.insitu.transport.ByteMeter;
+import dev.insitu.transport.Datagrams;
+import dev.insitu.transport.Frames;
+import dev.insitu.transport.LinkCounters;
+import dev.insitu.transport.OrderedTransport;
+import dev.insitu.transport.Outbox;
+import dev.insitu.transport.RemoteEnd;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelDuplexHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPromise;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * For members in different locations. Frames are compressed, and carried as the messages of a link
+ * are: reliably and in order, but the routine ones as datagrams.
+ */
+final class CompactFraming extends ChannelDuplexHandler implements Framing {
+  private record Outgoing(Frame frame, boolean routine) {}
+
+  private final Channel channel;
+  private final FrameCodec codec;
+  private final Datagrams datagrams;
+  private final LinkCounters counters;
+  private @Nullable OrderedTransport transport;
+
+  CompactFraming(Channel channel, FrameCodec codec, Datagrams datagrams, LinkCounters counters) {
+    this.channel = channel;
+    this.codec = codec;
+    this.datagrams = datagrams;
+    this.counters = counters;
+  }
+
+  @Override
+  public void install() {
+    channel.pipeline().addFirst(new ByteMeter(counters)).addLast(new Frames(), this);
+  }
+
+  @Override
+  public void open(String member) {
+    RemoteEnd end = new RemoteEnd(member, true, counters, new Outbox(true, counters, () -> 0));
+    transport = new OrderedTransport(channel, end, datagrams, this::deliver);
+    transport.greet();
+  }
+
+  @Override
+  public void send(Frame frame, boolean routine) {
+    channel.writeAndFlush(new Outgoing(frame, routine), channel.voidPromise());
+  }
+
+  @Override
+  public boolean needsProbes() {
+    return true;
+  }
+
+  /** A failure reaches the pipeline by way of the void promise, and closes the connection. */
+  @Override
+  public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+    if (message instanceof Outgoing outgoing) {
+      transport().send(codec.encode(outgoing.frame()), outgoing.routine());
+      transport().flush();
+    } else {
+      context.write(message, promise);
+    }
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object signalOrPayload) {
+    transport().receive(signalOrPayload);
+  }
+
+  /** After a bad frame the two ends no longer agree, so what follows it must not be decoded. */
+  private void deliver(byte[] payload) {
+    if (channel.isOpen()) {
+      channel.pipeline().context(this).fireChannelRead(codec.decode(payload));
+    }
+  }
+
+  private OrderedTransport transport() {
+    return Objects.requireNonNull(transport, "the other end is not admitted");
+  }
+}

@@ -1,0 +1,20 @@
+package dev.insitu.replication.peers;
+
+/** How one connection carries frames. It passes those that arrive up the channel's pipeline. */
+interface Framing {
+  /** Adds its handlers to the pipeline, above TLS. */
+  void install();
+
+  /** The other end has proved that it is this member. It is called before any frame is sent. */
+  void open(String member);
+
+  /**
+   * Sends a frame, from any thread.
+   *
+   * @param routine whether it is of a kind that comes in a steady flow
+   */
+  void send(Frame frame, boolean routine);
+
+  /** Whether a routine frame can be lost, and is then sent again only once another follows it. */
+  boolean needsProbes();
+}

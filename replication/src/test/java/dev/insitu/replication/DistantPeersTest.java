@@ -1,0 +1,94 @@
+package dev.insitu.replication;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.insitu.replication.LogSettings.Profile;
+import dev.insitu.replication.jraft.CompactFrameCodec;
+import dev.insitu.replication.peers.Call;
+import dev.insitu.replication.peers.Frame;
+import dev.insitu.replication.peers.FrameCodec;
+import dev.insitu.replication.peers.Peers;
+import dev.insitu.transport.Datagrams;
+import dev.insitu.transport.LinkCounters;
+import dev.insitu.transport.LinkCounters.Count;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The calls between locations, of which the routine ones go as datagrams. */
+class DistantPeersTest {
+  @TempDir Path root;
+
+  @Test
+  void anIdleLogSendsItsHeartbeatsAsDatagramsOfAByteOrTwo() throws Exception {
+    try (Group group = new Group(root, 3, Profile.WIDE, 0)) {
+      group.startAll();
+      RaftLog leader = group.log(group.leader());
+      Group.await("many datagrams", () -> leader.counters().get(Count.SENT_DATAGRAMS) >= 20);
+
+      assertThat(leader.counters().get(Count.SENT_DATAGRAM_BYTES))
+          .isLessThan(Datagrams.wireBytes(4) * leader.counters().get(Count.SENT_DATAGRAMS));
+      group.write(group.except(group.leader()).get(0), "largest", RaftLog.MAX_ENTRY_BYTES);
+      group.assertAllHold(List.of("largest"));
+    }
+  }
+
+  /**
+   * Without a probe, only a long silence would show the loss, by when a leader has been replaced.
+   */
+  @ParameterizedTest
+  @CsvSource({"m0, m1", "m1, m0"})
+  void aLostCallOrAnswerIsProbedForAndSentAgain(String from, String to) throws Exception {
+    List<Integer> sentTypes = new CopyOnWriteArrayList<>();
+    try (Group group = new Group(root, 2, Profile.WIDE, 0);
+        Peers caller = echoing(group.settings("m0"), sentTypes);
+        Peers callee = echoing(group.settings("m1"), new CopyOnWriteArrayList<>())) {
+      Group.await("connections", () -> caller.isConnected("m1") && callee.isConnected("m0"));
+      Relay lossy = group.relays.get(List.of(from, to));
+      Group.await("datagrams", () -> echo(caller, "a").equals("a") && lossy.datagrams.get() > 5);
+
+      lossy.datagramsToLose.set(1);
+      while (lossy.datagramsToLose.get() > 0) {
+        sentTypes.clear();
+        assertThat(echo(caller, "b")).isEqualTo("b");
+      }
+
+      assertThat(sentTypes).containsSubsequence(Call.FORWARD.ordinal(), Call.HELLO.ordinal());
+    }
+  }
+
+  private static String echo(Peers caller, String text) {
+    return new String(caller.call("m1", Call.FORWARD, Group.bytes(text)).join(), UTF_8);
+  }
+
+  private static Peers echoing(LogSettings settings, List<Integer> sentTypes) throws IOException {
+    Peers peers =
+        new Peers(
+            settings,
+            Runnable::run,
+            () -> new Recorder(new CompactFrameCodec(), sentTypes),
+            new LinkCounters());
+    peers.open((name, call, body) -> CompletableFuture.completedFuture(body));
+    return peers;
+  }
+
+  private record Recorder(FrameCodec codec, List<Integer> sentTypes) implements FrameCodec {
+    @Override
+    public byte[] encode(Frame frame) {
+      sentTypes.add(frame.type());
+      return codec.encode(frame);
+    }
+
+    @Override
+    public Frame decode(byte[] bytes) {
+      return codec.decode(bytes);
+    }
+  }
+}

@@ -1,0 +1,160 @@
+package dev.insitu.server.alertlog;
+
+import dev.insitu.coordinator.log.AlertLogStateMachine;
+import dev.insitu.protocol.codec.CommandCodec;
+import dev.insitu.protocol.message.Command;
+import dev.insitu.replication.ReplicatedLog;
+import dev.insitu.replication.mirror.EntryTail;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Applies the replicated log to the state machine and its store, and decides on snapshots. */
+final class AlertLogReplica implements ReplicatedLog.Replica {
+  private static final Logger LOG = LoggerFactory.getLogger(AlertLogReplica.class);
+
+  /** A start replays at most about this much, which takes a few seconds. */
+  private static final long SNAPSHOT_EVERY_BYTES = 16 << 20;
+
+  /** What an entry counts for besides its bytes, so that a quiet log gets snapshots too. */
+  private static final int ENTRY_BYTES = 1 << 10;
+
+  /** A mirror may be away for about three minutes at 5,000 alerts a second without a snapshot. */
+  private static final long TAIL_BYTES = 128 << 20;
+
+  /** Is told of each change, on the thread that made it. */
+  interface Listener {
+    void onApplied(byte[] entry);
+
+    void onSnapshotLoaded();
+
+    void onSnapshotDue();
+  }
+
+  private final RocksDbStore store;
+  private final AlertLogStateMachine state;
+  private final EntryTail tail;
+  private final Listener listener;
+  private final LongSupplier nowMs;
+  private final ExecutorService snapshotThread =
+      Executors.newSingleThreadExecutor(new DefaultThreadFactory("alert-snapshot", true));
+  private long bytesSinceSnapshot;
+  private volatile long generation;
+
+  AlertLogReplica(
+      RocksDbStore store, AlertLogStateMachine state, Listener listener, LongSupplier nowMs) {
+    this.store = store;
+    this.state = state;
+    this.listener = listener;
+    this.nowMs = nowMs;
+    tail = new EntryTail(store, TAIL_BYTES);
+    loadTail();
+  }
+
+  /** Finishes an entry of which the store has a part, since the log may never bring it again. */
+  private void loadTail() {
+    tail.load(state.appliedIndex());
+    tail.unfinished().ifPresent(entry -> write(entry.index(), entry.bytes().array()));
+  }
+
+  private void write(long index, byte[] entry) {
+    tail.append(index, entry);
+    for (RuntimeException failure : state.apply(index, entry)) {
+      LOG.error(
+          "A command in entry {} can't be applied, so all coordinators skip it", index, failure);
+    }
+  }
+
+  EntryTail tail() {
+    return tail;
+  }
+
+  @Override
+  public byte[] apply(long index, byte[] entry) {
+    write(index, entry);
+    listener.onApplied(entry);
+    bytesSinceSnapshot += ENTRY_BYTES + entry.length;
+    if (bytesSinceSnapshot >= SNAPSHOT_EVERY_BYTES) {
+      bytesSinceSnapshot = 0;
+      listener.onSnapshotDue();
+    }
+    return new byte[0];
+  }
+
+  /** Entries go on being applied meanwhile, so the snapshot may hold later ones too. */
+  @Override
+  public CompletableFuture<Long> saveSnapshot(Path folder) {
+    return CompletableFuture.supplyAsync(() -> store.saveSnapshot(folder), snapshotThread);
+  }
+
+  @Override
+  public void loadSnapshot(long index, Path folder) {
+    store.loadSnapshot(folder);
+    state.load();
+    loadTail();
+    listener.onSnapshotLoaded();
+  }
+
+  @Override
+  public void checkSnapshotFile(Path file) throws IOException {
+    try {
+      store.checkFile(file);
+    } catch (IOException damage) {
+      onSnapshotDamaged(damage);
+      throw damage;
+    }
+  }
+
+  /** A snapshot's table files are the store's own. */
+  @Override
+  public void onSnapshotDamaged(IOException damage) {
+    store.fail(damage);
+  }
+
+  /** Others read the state meanwhile, so it can't go back in time. The node starts anew instead. */
+  @Override
+  public void reset() {
+    throw new UncheckedIOException(
+        new IOException("the alert store holds a history that the other voters have lost"));
+  }
+
+  @Override
+  public Optional<byte[]> restoreEntry(long lastIndex, long generation) {
+    return Optional.of(
+        CommandCodec.encode(
+            List.of(new Command.Restored(lastIndex, generation, nowMs.getAsLong()))));
+  }
+
+  @Override
+  public void onGeneration(long later) {
+    generation = later;
+  }
+
+  /**
+   * The record of a forced vote, if the log lacks it. The voter that was forced appends one, but it
+   * may lose its disk first, so every voter looks.
+   */
+  Optional<Command> missingRestore() {
+    return generation > state.recordedGeneration()
+        ? Optional.of(new Command.Restored(0, generation, nowMs.getAsLong()))
+        : Optional.empty();
+  }
+
+  /** Which team evaluates has nothing to do with who leads the log. */
+  @Override
+  public void onLeadership(boolean leading) {}
+
+  void close() {
+    snapshotThread.shutdownNow();
+    store.close();
+  }
+}

@@ -1,0 +1,297 @@
+package dev.insitu.server.alertlog;
+
+import dev.insitu.api.http.Problem;
+import dev.insitu.connectors.Webhook;
+import dev.insitu.coordinator.alerts.AlertFilter;
+import dev.insitu.coordinator.alerts.AlertPage;
+import dev.insitu.coordinator.alerts.RecordLog;
+import dev.insitu.coordinator.alerts.Retention;
+import dev.insitu.coordinator.log.AlertLogStateMachine;
+import dev.insitu.coordinator.log.AlertProposer;
+import dev.insitu.host.Folders;
+import dev.insitu.host.config.NodeConfig;
+import dev.insitu.protocol.cluster.Topology;
+import dev.insitu.protocol.codec.CommandCodec;
+import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.message.Message;
+import dev.insitu.replication.ReplicatedLog;
+import dev.insitu.replication.mirror.MirrorContext;
+import dev.insitu.replication.mirror.MirrorFeed;
+import dev.insitu.replication.mirror.MirrorLog;
+import dev.insitu.replication.mirror.Mirroring;
+import dev.insitu.server.runtime.CoreThread;
+import dev.insitu.server.runtime.NodeMetrics;
+import dev.insitu.server.runtime.NodeRuntime;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Runs a coordinator's alert log. Entries are applied on a thread that does nothing else, so
+ * neither evaluation nor liveness waits for the log, and the log waits for neither.
+ */
+public final class AlertLogService implements Webhook.Progress {
+  private static final long SCRUB_STEP_MS = 1000;
+
+  /** Longer than an ordinary election, through which readers should just go on waiting. */
+  private static final long LEADERLESS_MS = 3_000;
+
+  private final NodeRuntime runtime;
+  private final boolean votes;
+  private final Path folder;
+  private final CoreThread applyThread;
+  private final CoreThread scrubThread;
+  private final AlertLogStateMachine state;
+  private final AlertLogReplica replica;
+  private final AlertProposer proposer;
+  private final AlertReader reader;
+  private final Retention retention;
+  private final LogWitnesses witnesses;
+  private final CoreThread witnessThread;
+  private final ServedOffset ownMark;
+
+  private Optional<AlertProposer.Ticket> restoreTicket = Optional.empty();
+
+  /** Absent only while the log is being opened. */
+  private volatile Optional<Mirroring> mirroring = Optional.empty();
+
+  /** Why no new record can arrive here, once that has lasted. */
+  private volatile Optional<String> cutOff = Optional.empty();
+
+  private long ledMs;
+
+  public AlertLogService(NodeRuntime runtime) {
+    NodeConfig config = runtime.config();
+    this.runtime = runtime;
+    votes = config.topology().voters().contains(config.name());
+    folder = config.data().resolve("alerts");
+    RocksDbStore store = openStore();
+    state = new AlertLogStateMachine(config.topology(), store);
+    replica = new AlertLogReplica(store, state, new Changes(), runtime::nowMs);
+    proposer =
+        new AlertProposer(
+            entry -> runtime.appends().watch(runtime.log().append(entry)),
+            config.group().members().size());
+    reader = new AlertReader(state.records(), () -> runtime.askUpToDate(() -> true));
+    retention =
+        Retention.byRunningTime(
+            state, proposer, config.retention().age().toMillis(), config.retention().bytes());
+    witnesses = new LogWitnesses(state, proposer, runtime.links());
+    witnessThread = runtime.newThread("witness");
+    ownMark =
+        new ServedOffset(
+            state, new WitnessFile(config.data().resolve("witness"), false), witnessThread);
+    applyThread = runtime.newThread("alert-log");
+    scrubThread = runtime.newThread("alert-scrub");
+    scrubThread.repeat(SCRUB_STEP_MS, store::scrub);
+    store.failure().thenAccept(failure -> runtime.core().fail(new UncheckedIOException(failure)));
+    NodeMetrics metrics = runtime.metrics();
+    RecordLog records = state.records();
+    metrics.coreCounter("insitu_alert_records_total", "Records ever in the log", records::count);
+    metrics.gauge(
+        "insitu_alert_first_offset", "The oldest record that is kept", records::firstOffset);
+    metrics.gauge("insitu_alert_log_bytes", "The size that retention limits", records::bytes);
+    metrics.gauge(
+        "insitu_alert_backlog_bytes", "Proposed here and not yet applied", proposer::backlogBytes);
+  }
+
+  /**
+   * A voter's state is whatever its replicated log gives it, from a snapshot and later entries. A
+   * mirror goes on from what it has, once its voter has checked that.
+   */
+  private RocksDbStore openStore() {
+    try {
+      Folders.delete(folder.resolve("transfers"));
+      return new RocksDbStore(folder, !votes);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure.getMessage(), failure);
+    }
+  }
+
+  public AlertLogStateMachine state() {
+    return state;
+  }
+
+  public AlertProposer proposer() {
+    return proposer;
+  }
+
+  /** Joins the coordinators' log. Without a vote, it follows the voter that the supplier names. */
+  public ReplicatedLog openLog(Supplier<String> voter) throws IOException {
+    MirrorContext context =
+        new MirrorContext(
+            replica,
+            replica.tail(),
+            folder.resolve("transfers"),
+            runtime.links(),
+            runtime::monotonicMs);
+    ReplicatedLog log =
+        votes ? runtime.joinGroup(replica, applyThread) : new MirrorLog(voter, context);
+    Mirroring end =
+        log instanceof MirrorLog mirror
+            ? mirror
+            : new MirrorFeed(context, log, applyThread, this::isCoordinator);
+    mirroring = Optional.of(end);
+    applyThread.repeat(NodeRuntime.POLL_MS, end::poll);
+    ledMs = runtime.monotonicMs();
+    applyThread.repeat(NodeRuntime.POLL_MS, () -> watchLeader(log));
+    return log;
+  }
+
+  /**
+   * Records the losses that have come to light. Call it on the core thread.
+   *
+   * @param siteMembers of the sites whose gateway this coordinator is
+   */
+  public void poll(Supplier<List<String>> siteMembers) {
+    if (!runtime.log().isCaughtUp()) {
+      return;
+    }
+    // A gap's offset comes from the time.
+    boolean timeIsKnown = runtime.clock().isSet();
+    if (timeIsKnown && restoreTicket.map(AlertProposer.Ticket::isDone).orElse(true)) {
+      restoreTicket =
+          replica
+              .missingRestore()
+              .or(() -> ownMark.missingRecord(runtime.nowMs()))
+              .map(proposer::propose);
+    }
+    witnesses.poll(timeIsKnown ? siteMembers : List::of, runtime.nowMs(), runtime.monotonicMs());
+  }
+
+  /** Takes a witness's answer, on the core thread. */
+  public void receive(String from, Message.LogMark mark) {
+    witnesses.receive(from, mark);
+  }
+
+  private void watchLeader(ReplicatedLog log) {
+    Optional<String> trouble = log.unavailability();
+    long nowMs = runtime.monotonicMs();
+    ledMs = trouble.isEmpty() ? nowMs : ledMs;
+    cutOff = trouble.filter(lasting -> nowMs - ledMs > LEADERLESS_MS);
+    if (cutOff.isPresent()) {
+      reader.endWaits();
+    }
+  }
+
+  /** Takes a message between a voter and a mirror, on any thread. */
+  public void receive(String from, Message.OfLog message) {
+    mirroring.ifPresent(end -> applyThread.execute(() -> end.receive(from, message)));
+  }
+
+  private boolean isCoordinator(String node) {
+    return Topology.indexOf(runtime.topology().teams(), node) >= 0;
+  }
+
+  /**
+   * See {@link AlertReader#read}. It needs only the log, and works while no team evaluates. Without
+   * a leader it serves the records that it has, but can't say that there are no more.
+   */
+  public CompletableFuture<AlertPage> read(
+      AlertFilter filter, long offset, int limit, long waitMs) {
+    return readHere(filter, offset, limit, waitMs)
+        .thenApply(
+            page -> {
+              Optional<String> reason = cutOff;
+              if (page.items().isEmpty() && reason.isPresent()) {
+                throw Problem.unavailable(reason.get());
+              }
+              return page;
+            });
+  }
+
+  private CompletableFuture<AlertPage> readHere(
+      AlertFilter filter, long offset, int limit, long waitMs) {
+    ReplicatedLog log = runtime.log();
+    if (log.failure().isPresent() || !log.isCaughtUp()) {
+      return CompletableFuture.failedFuture(
+          Problem.unavailable(runtime.hindrance().orElse("this node is catching up")));
+    }
+    String rule = filter.rule();
+    if (rule != null && state.isFounded() && !state.hasHadRule(rule)) {
+      // Another coordinator may have created the rule a moment ago.
+      return runtime
+          .askUpToDate(() -> refusalOfRule(rule))
+          .thenCompose(
+              refusal -> {
+                if (refusal.isPresent()) {
+                  throw refusal.get();
+                }
+                return reader.read(filter, offset, limit, waitMs);
+              });
+    }
+    return reader.read(filter, offset, limit, waitMs);
+  }
+
+  private Optional<Problem> refusalOfRule(String rule) {
+    if (state.hasHadRule(rule)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        state.mayHaveLostRules(runtime.nowMs())
+            ? Problem.unavailable(
+                "the log knows no rule named " + rule + ", but a site that has yet to be heard may")
+            : Problem.notFound("there has never been a rule named " + rule));
+  }
+
+  @Override
+  public CompletableFuture<Long> posted() {
+    return runtime.askUpToDate(state::posted);
+  }
+
+  @Override
+  public CompletableFuture<List<Long>> refused() {
+    return runtime.askUpToDate(state::refusedByWebhook);
+  }
+
+  @Override
+  public CompletableFuture<?> notePosted(long count) {
+    return notePosted(count, List.of());
+  }
+
+  @Override
+  public CompletableFuture<?> notePosted(long count, List<Long> refused) {
+    return runtime.forClient(
+        runtime.log().append(CommandCodec.encode(List.of(new Command.Posted(count, refused)))),
+        "the coordinators' log did not confirm an entry");
+  }
+
+  /** Call it once the replicated log is closed. */
+  public void close() {
+    applyThread.close();
+    witnessThread.close();
+    scrubThread.close();
+    reader.close();
+    replica.close();
+  }
+
+  private final class Changes implements AlertLogReplica.Listener {
+    @Override
+    public void onApplied(byte[] entry) {
+      ownMark.onChange();
+      proposer.onApplied(entry);
+      reader.wake();
+      mirroring.ifPresent(Mirroring::onApplied);
+      ReplicatedLog log = runtime.log();
+      if (log.isCaughtUp() && log.leader().equals(Optional.of(runtime.config().name()))) {
+        retention.check();
+      }
+    }
+
+    @Override
+    public void onSnapshotLoaded() {
+      ownMark.onChange();
+      proposer.onSnapshotLoaded();
+      reader.wake();
+    }
+
+    @Override
+    public void onSnapshotDue() {
+      runtime.log().snapshot();
+    }
+  }
+}

@@ -1,0 +1,374 @@
+package dev.insitu.server.alertlog;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.insitu.coordinator.log.KeyValueStore;
+import dev.insitu.coordinator.log.Rows;
+import dev.insitu.host.Folders;
+import dev.insitu.replication.disk.DamagedFileException;
+import dev.insitu.replication.disk.FileScrubber;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Checkpoint;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.Options;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.RocksObject;
+import org.rocksdb.Slice;
+import org.rocksdb.SstFileReader;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The alert log's tables in RocksDB, one column family each.
+ *
+ * <p>There is no write-ahead log, because the replicated log is one. All tables are flushed
+ * together, so both a crash and a snapshot leave the state after some whole batch.
+ */
+public final class RocksDbStore implements KeyValueStore, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(RocksDbStore.class);
+  private static final long CACHE_BYTES = 32 << 20;
+  private static final long MEMTABLE_BYTES = 16 << 20;
+  private static final int CHECK_OPEN_FILES = 32;
+  private static final int BLOOM_BITS_PER_KEY = 10;
+
+  private interface Call<T> {
+    T on(RocksDB db) throws RocksDBException, IOException;
+  }
+
+  private final Path folder;
+  private final Path live;
+  private final List<RocksObject> resources = new ArrayList<>();
+  private final DBOptions options;
+  private final WriteOptions writeOptions;
+  private final List<ColumnFamilyDescriptor> tables = new ArrayList<>();
+
+  /** Using a closed database would crash the process, so every use holds the read lock. */
+  private final ReadWriteLock lock = new ReentrantReadWriteLock();
+
+  private final List<ColumnFamilyHandle> handles = new ArrayList<>();
+  private final FileScrubber scrubber = new FileScrubber(this::tableFiles, this::checkLiveFile);
+  private final CompletableFuture<IOException> failed = new CompletableFuture<>();
+  private @Nullable RocksDB db;
+
+  /** Opens the store in a folder of its own, with what it held before or empty. */
+  public RocksDbStore(Path folder, boolean keepContents) throws IOException {
+    this.folder = Files.createDirectories(folder);
+    this.live = folder.resolve("live");
+    // By default each start would leave a copy of the library in the system's temporary folder.
+    NativeLibraryLoader.getInstance().loadLibrary(folder.toString());
+    RocksDB.loadLibrary();
+    options =
+        own(new DBOptions())
+            .setCreateIfMissing(true)
+            .setCreateMissingColumnFamilies(true)
+            .setAtomicFlush(true)
+            .setMaxBackgroundJobs(3)
+            .setMaxFileOpeningThreads(2)
+            // Large writes that are synced at once would hold up the syncs of the replicated log.
+            .setBytesPerSync(1 << 20)
+            .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+            .setKeepLogFileNum(2)
+            .setStatsDumpPeriodSec(0);
+    writeOptions = own(new WriteOptions()).setDisableWAL(true);
+    LRUCache cache = own(new LRUCache(CACHE_BYTES));
+    for (Table table : Table.values()) {
+      tables.add(describe(table, cache));
+    }
+    if (!keepContents || !reopen()) {
+      Folders.delete(live);
+      open();
+    }
+  }
+
+  private ColumnFamilyDescriptor describe(Table table, LRUCache cache) {
+    BlockBasedTableConfig format = new BlockBasedTableConfig().setBlockCache(cache);
+    if (table == Table.ALERTED_ENDS || table == Table.UNREVISED || table == Table.MARKS) {
+      format.setFilterPolicy(own(new BloomFilter(BLOOM_BITS_PER_KEY)));
+    } else {
+      format.setBlockSize(16 << 10);
+    }
+    return new ColumnFamilyDescriptor(
+        table == Table.STATE
+            ? RocksDB.DEFAULT_COLUMN_FAMILY
+            : table.name().toLowerCase(Locale.ROOT).getBytes(UTF_8),
+        own(new ColumnFamilyOptions())
+            .setTableFormatConfig(format)
+            .setCompressionType(CompressionType.LZ4_COMPRESSION)
+            .setWriteBufferSize(MEMTABLE_BYTES)
+            .setMaxWriteBufferNumber(4));
+  }
+
+  private <T extends RocksObject> T own(T resource) {
+    resources.add(resource);
+    return resource;
+  }
+
+  /** A damaged store is no loss, since another coordinator has the same. */
+  private boolean reopen() {
+    try {
+      open();
+      Objects.requireNonNull(db).verifyChecksum();
+      return true;
+    } catch (IOException | RocksDBException damaged) {
+      LOG.warn("The alert store is damaged, and will be fetched anew: {}", damaged.getMessage());
+      closeDatabase();
+      return false;
+    }
+  }
+
+  private void open() throws IOException {
+    try {
+      db = RocksDB.open(options, live.toString(), tables, handles);
+    } catch (RocksDBException failure) {
+      throw explain(failure);
+    }
+  }
+
+  @Override
+  public byte @Nullable [] get(Table table, byte[] key) {
+    return use(db -> db.get(handle(table), key));
+  }
+
+  @Override
+  public void scan(Table table, byte[] from, byte[] until, BiPredicate<byte[], byte[]> visitor) {
+    use(
+        db -> {
+          try (Slice bound = new Slice(until);
+              ReadOptions bounded = new ReadOptions().setIterateUpperBound(bound);
+              RocksIterator rows = db.newIterator(handle(table), bounded)) {
+            rows.seek(from);
+            while (rows.isValid() && visitor.test(rows.key(), rows.value())) {
+              rows.next();
+            }
+            rows.status();
+            return true;
+          }
+        });
+  }
+
+  @Override
+  public void write(Batch batch) {
+    use(
+        db -> {
+          try (WriteBatch atomic = new WriteBatch()) {
+            for (Write write : batch.writes()) {
+              if (write instanceof Put put) {
+                atomic.put(handle(put.table()), put.key(), put.value());
+              } else if (write instanceof Delete delete) {
+                atomic.delete(handle(delete.table()), delete.key());
+              } else if (write instanceof DeleteRange range) {
+                atomic.deleteRange(handle(range.table()), range.from(), range.until());
+              }
+            }
+            db.write(writeOptions, atomic);
+            return true;
+          }
+        });
+  }
+
+  /**
+   * Fills an empty folder with a snapshot, mostly of hard links. Writes go on meanwhile, and it has
+   * at least those that came before the call.
+   *
+   * @return the index of the last entry that it holds, wholly or in part, or -1
+   */
+  public synchronized long saveSnapshot(Path target) {
+    return use(
+        db -> {
+          Path fresh = folder.resolve("checkpoint");
+          Folders.delete(fresh);
+          long lastWrite = db.getLatestSequenceNumber();
+          try (Checkpoint checkpoint = Checkpoint.create(db)) {
+            checkpoint.createCheckpoint(fresh.toString());
+          }
+          long lastEntry = checkAndFindLastEntry(fresh, lastWrite);
+          for (Path file : Folders.list(fresh)) {
+            Files.move(file, target.resolve(file.getFileName()));
+          }
+          return lastEntry;
+        });
+  }
+
+  /** A checkpoint copies the list of table files, which a running database never reads again. */
+  private long checkAndFindLastEntry(Path checkpoint, long lastWrite) throws RocksDBException {
+    List<ColumnFamilyHandle> opened = new ArrayList<>();
+    try (DBOptions frugal = new DBOptions(options).setMaxOpenFiles(CHECK_OPEN_FILES);
+        RocksDB copy = RocksDB.openReadOnly(frugal, checkpoint.toString(), tables, opened)) {
+      try (RocksIterator entries = copy.newIterator(opened.get(Table.ENTRIES.ordinal()))) {
+        if (copy.getLatestSequenceNumber() < lastWrite) {
+          throw new RocksDBException("the list of its files has lost its end");
+        }
+        entries.seekToLast();
+        entries.status();
+        return entries.isValid() ? Rows.number(entries.key(), 1) : -1;
+      } finally {
+        opened.forEach(ColumnFamilyHandle::close);
+      }
+    }
+  }
+
+  /** Checks a table file by its blocks' checksums. The other files are checked by opening them. */
+  void checkFile(Path file) throws IOException {
+    if (!isTable(file)) {
+      return;
+    }
+    try (Options defaults = new Options();
+        SstFileReader reader = new SstFileReader(defaults)) {
+      reader.open(file.toString());
+      reader.verifyChecksum();
+    } catch (RocksDBException damage) {
+      throw new DamagedFileException(file, String.valueOf(damage.getMessage()));
+    }
+  }
+
+  /** Rereads the next few table files. Call it once a second, always on the same thread. */
+  void scrub() {
+    try {
+      scrubber.step();
+    } catch (IOException damage) {
+      fail(damage);
+    }
+  }
+
+  /** The folder also has files that are still being written. */
+  private List<Path> tableFiles() {
+    return use(
+        db ->
+            db.getLiveFilesMetaData().stream()
+                .map(table -> Path.of(live + "/" + table.fileName()))
+                .toList());
+  }
+
+  /** A snapshot that was loaded since the file was listed may be writing another of that name. */
+  private void checkLiveFile(Path file) throws IOException {
+    try {
+      checkFile(file);
+    } catch (DamagedFileException suspected) {
+      if (tableFiles().contains(file)) {
+        checkFile(file);
+      }
+    }
+  }
+
+  private static boolean isTable(Path file) {
+    return file.toString().endsWith(".sst");
+  }
+
+  /** Completes once the store is damaged or its disk has failed, and it must be made anew. */
+  CompletableFuture<IOException> failure() {
+    return failed.copy();
+  }
+
+  void fail(IOException cause) {
+    failed.complete(cause);
+  }
+
+  /** Replaces the contents with a snapshot, whose folder may be deleted afterwards. */
+  public synchronized void loadSnapshot(Path source) {
+    lock.writeLock().lock();
+    try {
+      closeDatabase();
+      Path incoming = folder.resolve("incoming");
+      Folders.delete(incoming);
+      Files.createDirectory(incoming);
+      for (Path file : Folders.list(source)) {
+        linkOrCopy(file, incoming.resolve(file.getFileName()));
+      }
+      Folders.delete(live);
+      Files.move(incoming, live);
+      open();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    } finally {
+      lock.writeLock().unlock();
+    }
+  }
+
+  /** RocksDB never changes a table file, so it can share those with the snapshot. */
+  private static void linkOrCopy(Path file, Path target) throws IOException {
+    if (isTable(file)
+        && Files.getAttribute(file, "unix:dev")
+            .equals(Files.getAttribute(target.resolveSibling("."), "unix:dev"))) {
+      Files.createLink(target, file);
+    } else {
+      Files.copy(file, target);
+    }
+  }
+
+  private ColumnFamilyHandle handle(Table table) {
+    return handles.get(table.ordinal());
+  }
+
+  private <T> T use(Call<T> call) {
+    Lock shared = lock.readLock();
+    shared.lock();
+    try {
+      if (db == null) {
+        throw new IOException("the alert store is closed");
+      }
+      return call.on(db);
+    } catch (RocksDBException failure) {
+      IOException explained = explain(failure);
+      fail(explained);
+      throw new UncheckedIOException(explained);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    } finally {
+      shared.unlock();
+    }
+  }
+
+  private IOException explain(RocksDBException failure) {
+    return new IOException(
+        "the alert store in %s failed: %s. If the disk is full, make room"
+            .formatted(folder, failure.getMessage()),
+        failure);
+  }
+
+  private void closeDatabase() {
+    handles.forEach(ColumnFamilyHandle::close);
+    handles.clear();
+    if (db != null) {
+      db.close();
+      db = null;
+    }
+  }
+
+  @Override
+  public void close() {
+    lock.writeLock().lock();
+    try {
+      closeDatabase();
+      resources.forEach(RocksObject::close);
+    } finally {
+      lock.writeLock().unlock();
+    }
+  }
+}

@@ -1,0 +1,334 @@
+package dev.insitu.server.coordinator;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.insitu.api.http.Problem;
+import dev.insitu.api.routes.CoordinatorApi.Asked;
+import dev.insitu.api.routes.CoordinatorApi.Deletion;
+import dev.insitu.coordinator.catalog.NamedRule;
+import dev.insitu.coordinator.catalog.PreparationLimit;
+import dev.insitu.coordinator.catalog.RuleSet;
+import dev.insitu.coordinator.catalog.RuleVersion;
+import dev.insitu.coordinator.catalog.StreamLimit;
+import dev.insitu.coordinator.log.AlertLogStateMachine;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.codec.CommandCodec;
+import dev.insitu.protocol.message.Command;
+import dev.insitu.rules.Rule;
+import dev.insitu.rules.Schema;
+import dev.insitu.rules.SchemaEvolution;
+import dev.insitu.server.runtime.NodeRuntime;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * Puts clients' changes of streams and rules into the coordinators' log. Safe for concurrent use.
+ */
+final class RuleChanges {
+  /** Lets reachable sites hear of a change before it takes effect. */
+  private static final long NOTICE_MS = 2000;
+
+  /** A put waits so long for other versions to end their preparation. */
+  private static final long LONGEST_WAIT_MS = 4_000;
+
+  private static final long RETRY_MS = 250;
+
+  private static final String TOO_MANY_PREPARING =
+      "the sites are still preparing many other rules, which takes at most a minute; send it again";
+
+  private static final String UNCONFIRMED =
+      "the coordinators did not confirm the change in time; it is safe to send it again";
+
+  private static final String CROSSED =
+      "another change of this rule crossed this one, which has no effect; send it again";
+
+  private static final String HELD_UP =
+      "this rule was changed while the request may have been held up, so it has no effect; it is safe to send it again";
+
+  private final NodeRuntime runtime;
+  private final Supplier<AlertLogStateMachine> alertLog;
+  private final PutPacer pacer = new PutPacer();
+
+  /** The alert log is fetched on the core thread, and may be refused with a {@link Problem}. */
+  RuleChanges(NodeRuntime runtime, Supplier<AlertLogStateMachine> alertLog) {
+    this.runtime = runtime;
+    this.alertLog = alertLog;
+  }
+
+  private static NamedRule find(AlertLogStateMachine alertLog, String name) {
+    return Optional.ofNullable(alertLog.ruleSet().named().get(name))
+        .orElseThrow(() -> Problem.notFound("there is no rule named " + name));
+  }
+
+  /** The version that answers for this instant. */
+  static Rule requireLive(AlertLogStateMachine alertLog, String name, long nowMs) {
+    NamedRule rule = find(alertLog, name);
+    RuleVersion current = rule.current();
+    RuleVersion replaced = rule.replaced();
+    if (current == null) {
+      throw rule.refusal() == null
+          ? Problem.unavailable(name + " is still preparing")
+          : Problem.conflict(name + " was refused: " + rule.refusal());
+    }
+    return (replaced != null && nowMs < current.fromMs() ? replaced : current).rule();
+  }
+
+  /** Refuses a rule that names a site which the cluster lacks. */
+  void checkSites(Rule rule) {
+    List<String> sites = runtime.topology().siteList().names();
+    for (String site : rule.sites()) {
+      if (!sites.contains(site)) {
+        throw Problem.badRequest(
+            "AT SITES names " + site + ", which is not a site of this cluster");
+      }
+    }
+  }
+
+  /** Answers with the version that has this text. Putting the same text again changes nothing. */
+  CompletableFuture<Integer> put(Rule rule, Asked asked) {
+    checkSites(rule);
+    long waitMs = pacer.reserve(rule, runtime.monotonicMs());
+    return new CompletableFuture<Rule>()
+        .completeOnTimeout(rule, waitMs, MILLISECONDS)
+        .thenCompose(paced -> putWhenThereIsRoom(paced, asked));
+  }
+
+  /** Where sites hold few events, a version is prepared so soon that no client need try again. */
+  private CompletableFuture<Integer> putWhenThereIsRoom(Rule rule, Asked asked) {
+    return putNow(rule, asked)
+        .exceptionallyCompose(
+            failure ->
+                Objects.requireNonNullElse(failure.getCause(), failure) instanceof Problem problem
+                        && problem.status() == 429
+                        && runtime.monotonicMs() - asked.arrival().monotonicMs() < LONGEST_WAIT_MS
+                    ? new CompletableFuture<Rule>()
+                        .completeOnTimeout(rule, RETRY_MS, MILLISECONDS)
+                        .thenCompose(again -> putWhenThereIsRoom(again, asked))
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  /** Call it whenever the rules may have changed. */
+  void note(RuleSet rules) {
+    pacer.note(rules.held(), runtime.monotonicMs());
+  }
+
+  private CompletableFuture<Integer> putNow(Rule rule, Asked asked) {
+    return readLatest(
+            before -> {
+              if (runningVersion(rule, before.ruleSet()).isEmpty()) {
+                requireRoom(before.ruleSet(), rule, runtime.nowMs());
+                if (!PreparationLimit.hasRoom(
+                    before.ruleSet().named().values(), rule.name(), runtime.nowMs())) {
+                  throw Problem.overloaded(TOO_MANY_PREPARING);
+                }
+              }
+              long askedMs = askedMs(before, rule.name(), asked);
+              return new Command.PutRule(
+                  rule.text(), runtime.nowMs(), askedMs, seenMs(askedMs, asked));
+            })
+        .thenCompose(
+            put ->
+                append(put)
+                    .thenCompose(
+                        appended -> readLatest(after -> outcome(rule, put, after.ruleSet()))));
+  }
+
+  /** A put that has left no trace found too many versions preparing, even if there is room now. */
+  static int outcome(Rule rule, Command.PutRule put, RuleSet after) {
+    if (runningVersion(rule, after).isEmpty() && after.lastAskedMs(rule.name()) < put.askedMs()) {
+      requireRoom(after, rule, put.atMs());
+      throw Problem.overloaded(TOO_MANY_PREPARING);
+    }
+    return outcome(rule, put.atMs(), after);
+  }
+
+  /**
+   * The log checks a change again in its turn, and ignores it if others have taken its room. A
+   * version that is preparing may also be overtaken at once.
+   */
+  static int outcome(Rule rule, long putMs, RuleSet after) {
+    Optional<RuleVersion> version =
+        runningVersion(rule, after).or(() -> refusedVersion(rule, putMs, after));
+    if (version.isEmpty()) {
+      requireRoom(after, rule, putMs);
+    }
+    return version.orElseThrow(() -> Problem.conflict(CROSSED)).version();
+  }
+
+  private static Optional<RuleVersion> runningVersion(Rule rule, RuleSet rules) {
+    return Stream.ofNullable(rules.named().get(rule.name()))
+        .flatMap(named -> named.running().stream())
+        .filter(known -> known.rule().text().equals(rule.text()))
+        .findFirst();
+  }
+
+  /** The version that this very put has made, if it was refused before the answer. */
+  private static Optional<RuleVersion> refusedVersion(Rule rule, long putMs, RuleSet rules) {
+    return Optional.ofNullable(rules.named().get(rule.name()))
+        .map(NamedRule::candidate)
+        .filter(known -> known.fromMs() == putMs && known.rule().text().equals(rule.text()));
+  }
+
+  private static void requireRoom(RuleSet rules, Rule rule, long fromMs) {
+    rules
+        .held()
+        .overtaking(rule.name())
+        .refusal(rule, fromMs)
+        .ifPresent(
+            reason -> {
+              throw new Problem(422, reason);
+            });
+  }
+
+  /**
+   * Answers once reachable sites have had time to hear, so that a sender can use the change at
+   * once.
+   */
+  CompletableFuture<Schema> put(Schema wanted) {
+    return readLatest(
+            before -> {
+              Optional<Schema> old = Schema.named(wanted.name(), before.catalog().streams());
+              old.ifPresent(stream -> requireEvolution(stream, wanted));
+              requireRoom(before.catalog().streams(), wanted);
+              return new Command.PutStream(wanted, runtime.nowMs());
+            })
+        .thenCompose(this::append)
+        .thenCompose(
+            appended ->
+                readLatest(
+                    after -> {
+                      requireRoom(after.catalog().streams(), wanted);
+                      Schema stream =
+                          Schema.named(wanted.name(), after.catalog().streams()).orElseThrow();
+                      // Another change may have reached the log first, and the log has then ignored
+                      // this one.
+                      if (SchemaEvolution.refusal(wanted, stream).isPresent()) {
+                        requireEvolution(stream, wanted);
+                      }
+                      return stream;
+                    }))
+        .thenApplyAsync(
+            Function.identity(), CompletableFuture.delayedExecutor(NOTICE_MS, MILLISECONDS));
+  }
+
+  private static void requireRoom(List<Schema> streams, Schema wanted) {
+    if (!StreamLimit.hasRoom(streams, wanted)) {
+      throw Problem.tooLarge(
+          "all CREATE STREAM statements together may have at most "
+              + StreamLimit.MAX_CHARACTERS
+              + " characters");
+    }
+  }
+
+  private static void requireEvolution(Schema stream, Schema wanted) {
+    SchemaEvolution.refusal(stream, wanted)
+        .ifPresent(
+            reason -> {
+              throw new Problem(
+                      409,
+                      reason + "; a stream can only gain columns that are NULL or have a DEFAULT")
+                  .with("reason", reason)
+                  .with("current", stream.text());
+            });
+  }
+
+  CompletableFuture<Deletion> delete(String name, Asked asked) {
+    return readLatest(
+            before ->
+                earlierTry(before.ruleSet(), name, asked)
+                    .map(CompletableFuture::completedFuture)
+                    .orElseGet(() -> delete(before, name, asked)))
+        .thenCompose(Function.identity());
+  }
+
+  private CompletableFuture<Deletion> delete(
+      AlertLogStateMachine before, String name, Asked asked) {
+    int version = deletedVersion(find(before, name));
+    long askedMs = askedMs(before, name, asked);
+    Command.DeleteRule delete =
+        new Command.DeleteRule(name, runtime.nowMs() + NOTICE_MS, askedMs, seenMs(askedMs, asked));
+    return append(delete)
+        .thenCompose(appended -> readLatest(after -> outcome(version, delete, after.ruleSet())));
+  }
+
+  /** The deletion that has happened since the client first asked, whose answer it may have lost. */
+  private static Optional<Deletion> earlierTry(RuleSet rules, String name, Asked asked) {
+    long firstTryMs = Math.max(1, asked.firstTryMs().orElse(Long.MAX_VALUE));
+    if (rules.named().containsKey(name) || rules.lastAskedMs(name) < firstTryMs) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        rules
+            .lastRetired(name)
+            .filter(member -> member.untilMs() >= firstTryMs)
+            .map(member -> new Deletion(member.version(), member.untilMs()))
+            .orElseGet(() -> new Deletion(rules.lastVersion(name), firstTryMs + NOTICE_MS)));
+  }
+
+  static Deletion outcome(int version, Command.DeleteRule delete, RuleSet after) {
+    if (after.named().containsKey(delete.name())
+        && after.isOvertaken(delete.name(), delete.askedMs())) {
+      throw Problem.conflict(CROSSED);
+    }
+    // The log may have put the deletion off, or have taken another one first.
+    return after
+        .lastDeleted(delete.name())
+        .filter(deleted -> deleted.version() >= version)
+        .map(deleted -> new Deletion(deleted.version(), deleted.fromMs()))
+        .orElseGet(() -> new Deletion(version, delete.fromMs()));
+  }
+
+  /** A request that is read after a pause may also have come only just then. */
+  private long seenMs(long askedMs, Asked asked) {
+    long readMs = runtime.nowMs() - (runtime.monotonicMs() - asked.arrival().monotonicMs());
+    return asked.firstTryMs().isPresent() ? askedMs : Math.max(askedMs, readMs);
+  }
+
+  private long askedMs(AlertLogStateMachine before, String name, Asked asked) {
+    long nowMs = runtime.nowMs();
+    if (asked.firstTryMs().isEmpty()) {
+      return askedMs(
+          before.ruleSet(), name, nowMs, runtime.monotonicMs() - asked.arrival().earliestMs());
+    }
+    // Another coordinator has told the client the time, and its clock may be a little ahead.
+    long firstTryMs = Math.min(asked.firstTryMs().getAsLong(), nowMs + Time.CLOCK_TOLERANCE_MS);
+    return askedMs(
+        before.ruleSet(), name, nowMs, nowMs - firstTryMs, () -> Problem.conflict(CROSSED));
+  }
+
+  static long askedMs(RuleSet rules, String name, long nowMs, long waitedMs) {
+    return askedMs(rules, name, nowMs, waitedMs, () -> Problem.unavailable(HELD_UP));
+  }
+
+  /**
+   * Dates a change by its request. One that has waited in the network or in a paused process may
+   * have been given up by its client, which has then gone on to make other changes elsewhere.
+   */
+  private static long askedMs(
+      RuleSet rules, String name, long nowMs, long waitedMs, Supplier<Problem> overtaken) {
+    // A date that lies ahead is from before cluster time was set back, and must not block the rule.
+    long askedMs = rules.isOvertaken(name, nowMs) ? rules.lastAskedMs(name) : nowMs - waitedMs;
+    if (rules.isOvertaken(name, askedMs)) {
+      throw overtaken.get();
+    }
+    return askedMs;
+  }
+
+  private static int deletedVersion(NamedRule rule) {
+    return Objects.requireNonNullElse(rule.current(), rule.candidate()).version();
+  }
+
+  private CompletableFuture<byte[]> append(Command command) {
+    return runtime.forClient(
+        runtime.log().append(CommandCodec.encode(List.of(command))), UNCONFIRMED);
+  }
+
+  private <T> CompletableFuture<T> readLatest(Function<AlertLogStateMachine, T> question) {
+    return runtime.askUpToDate(() -> question.apply(alertLog.get()));
+  }
+}

@@ -1,0 +1,178 @@
+package dev.insitu.server.coordinator;
+
+import dev.insitu.coordinator.liveness.Timeouts;
+import dev.insitu.coordinator.shard.Workers;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The threads of a coordinator's shards: one for each core, and some more for each level of costly
+ * work. The operating system shares the cores among the levels, so a short task never waits for a
+ * long one to end. Tasks with large tables also wait until there is memory for them.
+ */
+final class WorkerPool implements Workers, AutoCloseable {
+  private static final int BYTES_PER_PERMIT = 1 << 20;
+
+  /** Tasks under this share of the memory are not counted: the number of threads bounds them. */
+  private static final int SMALL_SHARE = 32;
+
+  private final int cores;
+  private final int allPermits;
+  private final Semaphore memory;
+  private final Consumer<Throwable> onBug;
+  private final ExecutorService turns;
+  private final Queue<Runnable> dueTurns = new ConcurrentLinkedQueue<>();
+  private final Queue<Runnable> idleTurns = new ConcurrentLinkedQueue<>();
+  private final ExecutorService background =
+      Executors.newCachedThreadPool(new DefaultThreadFactory("costly", true));
+  private final BlockedThreads blocked = new BlockedThreads();
+  private final Map<Integer, Level> levels = new ConcurrentHashMap<>();
+
+  /** The tasks of one level. Each rule has a queue, and the queues take turns. */
+  private final class Level {
+    private final int mostThreads;
+    private final Map<String, ArrayDeque<CostlyTask>> queues = new LinkedHashMap<>();
+    private int threads;
+
+    Level(int level) {
+      // Each further level may hold several times the memory, so it gets fewer threads.
+      this.mostThreads = Math.max(1, cores >> Math.min(level, Integer.SIZE - 1));
+    }
+
+    synchronized void add(String rule, CostlyTask task) {
+      queues.computeIfAbsent(rule, unused -> new ArrayDeque<>()).add(task);
+      wake();
+    }
+
+    synchronized void wake() {
+      if (threads < mostThreads && !queues.isEmpty()) {
+        threads++;
+        submit(background, this::work);
+      }
+    }
+
+    private void work() {
+      for (CostlyTask task; (task = next()) != null; ) {
+        task.run();
+        if (permitsFor(task) > 0) {
+          memory.release(permitsFor(task));
+          levels.values().forEach(Level::wake);
+        }
+        task.finish();
+      }
+    }
+
+    private synchronized @Nullable CostlyTask next() {
+      for (String rule : queues.keySet()) {
+        ArrayDeque<CostlyTask> queue = Objects.requireNonNull(queues.get(rule));
+        if (memory.tryAcquire(permitsFor(queue.element()))) {
+          CostlyTask task = queue.remove();
+          queues.remove(rule);
+          if (!queue.isEmpty()) {
+            queues.put(rule, queue);
+          }
+          return task;
+        }
+      }
+      threads--;
+      return null;
+    }
+  }
+
+  /** The tables of all costly tasks together stay within {@code tableBytes}, or one runs alone. */
+  WorkerPool(int cores, long tableBytes, Consumer<Throwable> onBug) {
+    this.cores = cores;
+    this.allPermits = (int) (tableBytes / BYTES_PER_PERMIT);
+    this.memory = new Semaphore(allPermits);
+    this.onBug = onBug;
+    this.turns = Executors.newFixedThreadPool(cores, new DefaultThreadFactory("shard", true));
+  }
+
+  @Override
+  public void execute(Runnable turn) {
+    dueTurns.add(turn);
+    submit(turns, this::takeTurn);
+  }
+
+  @Override
+  public void executeWhenIdle(Runnable turn) {
+    idleTurns.add(turn);
+    submit(turns, this::takeTurn);
+  }
+
+  /** Call it often, and from one thread. */
+  void watch(long monotonicMs) {
+    blocked.poll(monotonicMs);
+  }
+
+  /** Any thread may ask. */
+  Optional<String> hindrance() {
+    return blocked.any()
+        ? Optional.of(
+            "the work on its keys has been blocked for over a second, most likely by a disk that hangs")
+        : Optional.empty();
+  }
+
+  private void takeTurn() {
+    Runnable next;
+    synchronized (dueTurns) {
+      next = dueTurns.isEmpty() ? idleTurns.remove() : dueTurns.remove();
+    }
+    next.run();
+  }
+
+  @Override
+  public void executeCostly(int level, String rule, CostlyTask task) {
+    levels.computeIfAbsent(level, Level::new).add(rule, task);
+  }
+
+  @Override
+  public void close() {
+    turns.shutdownNow();
+    background.shutdownNow();
+    try {
+      // A turn reads the alert store, which is closed next.
+      turns.awaitTermination(Timeouts.ALERT_DEADLINE_MS, TimeUnit.MILLISECONDS);
+    } catch (InterruptedException interruption) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** The largest task leaves a quarter, so that it doesn't hold up all that are shorter. */
+  private int permitsFor(CostlyTask task) {
+    long permits = Math.min(task.mostBytes() / BYTES_PER_PERMIT, allPermits * 3L / 4);
+    return permits < allPermits / SMALL_SHARE ? 0 : (int) permits;
+  }
+
+  private void submit(ExecutorService threads, Runnable task) {
+    try {
+      threads.execute(
+          () -> {
+            blocked.beginTask();
+            try {
+              task.run();
+            } catch (RuntimeException | Error bug) {
+              onBug.accept(bug);
+            } finally {
+              blocked.endTask();
+            }
+          });
+    } catch (RejectedExecutionException closed) {
+      // The node has stopped.
+    }
+  }
+}

@@ -1,0 +1,427 @@
+package dev.insitu.server.site;
+
+import static java.util.stream.Collectors.toUnmodifiableMap;
+
+import dev.insitu.api.console.SiteStatsReporter;
+import dev.insitu.api.http.HttpServer;
+import dev.insitu.api.http.Problem;
+import dev.insitu.api.routes.Api;
+import dev.insitu.api.routes.SiteApi;
+import dev.insitu.connectors.Connector;
+import dev.insitu.connectors.KafkaSource;
+import dev.insitu.host.config.KafkaSettings;
+import dev.insitu.host.config.NodeConfig;
+import dev.insitu.ingest.Intake;
+import dev.insitu.protocol.clock.ClusterClock;
+import dev.insitu.protocol.cluster.Topology;
+import dev.insitu.protocol.message.Message;
+import dev.insitu.replication.RaftLog;
+import dev.insitu.replication.ReplicatedLog;
+import dev.insitu.rules.Rule;
+import dev.insitu.rules.Schema;
+import dev.insitu.rules.probability.NegativeSums;
+import dev.insitu.server.alertlog.WitnessFile;
+import dev.insitu.server.runtime.CoreThread;
+import dev.insitu.server.runtime.NodeMetrics;
+import dev.insitu.server.runtime.NodeRuntime;
+import dev.insitu.server.runtime.Role;
+import dev.insitu.site.Site;
+import dev.insitu.site.log.Batch;
+import dev.insitu.site.log.BatchCodec;
+import dev.insitu.site.log.Receipt;
+import dev.insitu.site.store.EventPage;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Joins a {@link Site} to its log, its links and its clients. */
+@SuppressWarnings("NullAway.Init") // No client is served before the first poll.
+public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
+  private static final Logger LOG = LoggerFactory.getLogger(SiteNode.class);
+  private static final long WITNESS_SAVE_MS = 100;
+
+  /** Leaves room in an entry for its header. */
+  private static final int MAX_BATCH_BYTES = RaftLog.MAX_ENTRY_BYTES - 1024;
+
+  /**
+   * What the cache may take. The rest of the heap is for the log's buffers, the collector, a new
+   * rule's index, and what the other members accept meanwhile.
+   */
+  private static final long CACHE_BUDGET_BYTES = Runtime.getRuntime().maxMemory() / 2;
+
+  /**
+   * How much of that is for the newest pages. At 5,000 events a second, 32 MB hold five minutes.
+   */
+  private static final long NEWEST_PAGES_BYTES = CACHE_BUDGET_BYTES / 8;
+
+  /** And how much for the indexes. What they need beyond that is read from the disk. */
+  private static final long INDEX_BYTES = CACHE_BUDGET_BYTES / 2;
+
+  /** How long one poll may spend on indexing after a replay, when no client is waiting. */
+  private static final long CATCH_UP_MS = 200;
+
+  private static final String LOST_DISKS =
+      "this site's disks lack events that it had acknowledged, as the coordinators know. Put back"
+          + " the disks that it last ran on, or accept the loss with 'insitu force-vote %s'";
+
+  private static final String SAVED_SINCE_LOSS =
+      "this site's disks lack events that it had acknowledged, as the coordinators know, and hold"
+          + " later ones that its earlier disks lack. To keep the later ones, accept the loss with"
+          + " 'insitu force-vote %s', and send the earlier ones again";
+
+  private static final String CHECKING_DISKS =
+      "this site is asking the coordinators whether its disks are current";
+
+  private final NodeRuntime runtime;
+  private final WitnessFile witness;
+  private final CoreThread witnessThread;
+  private final ScratchPages pages;
+
+  private final SiteStatsReporter statsReporter;
+  private final Site site;
+  private final SaveQueue saves;
+  private final IngestGate gate;
+  private boolean leading;
+
+  // What the HTTP thread needs to know of the core, as of its last poll.
+  private volatile boolean begun;
+  private volatile Optional<byte[]> entryToAcceptLoss = Optional.empty();
+  private volatile Optional<Message.Incarnation> incarnation = Optional.empty();
+  private volatile String lossAdvice = LOST_DISKS;
+  private volatile boolean awaitsRollbackCheck;
+  private volatile boolean startedWithEvents;
+  private volatile Message.Catalog catalog = Message.Catalog.NONE;
+  private volatile Map<Schema, NegativeSums> negativeSums = Map.of();
+  private List<Rule> checkedRules = List.of();
+
+  public SiteNode(NodeRuntime runtime) {
+    this.runtime = runtime;
+    witness = new WitnessFile(runtime.config().data().resolve("witness"));
+    witnessThread = runtime.newThread("witness");
+    witnessThread.repeat(WITNESS_SAVE_MS, witness::save);
+    NodeConfig config = runtime.config();
+    statsReporter = new SiteStatsReporter(runtime.links(), runtime.links().distant());
+    pages = new ScratchPages(config.data().resolve("scratch"), NEWEST_PAGES_BYTES);
+    site =
+        new Site(
+            config.name(),
+            config.topology(),
+            pages,
+            statsReporter,
+            entry -> runtime.appends().watch(runtime.log().appendAsLeader(entry)));
+    site.limitIndexes(INDEX_BYTES);
+    saves = new SaveQueue(this::append, runtime::monotonicMs);
+    NodeMetrics metrics = runtime.metrics();
+    metrics.coreGauge("insitu_site_leading", "1 if this member leads", () -> leading ? 1 : 0);
+    metrics.coreGauge("insitu_site_held_events", "Events that have not expired", site::heldEvents);
+    metrics.coreGauge("insitu_site_held_bytes", "Their estimated memory", site::heldBytes);
+    gate = new IngestGate(site, CACHE_BUDGET_BYTES, metrics);
+    metrics.coreGauge(
+        "insitu_site_unsaved_bytes", "Batches on their way to the log", saves::heldBytes);
+  }
+
+  @Override
+  public ReplicatedLog openLog() throws IOException {
+    return runtime.joinGroup(this, runtime.core());
+  }
+
+  @Override
+  public HttpServer serve(HttpServer.Settings settings) throws IOException {
+    JitWarmup.ofSite(runtime.config(), runtime.script());
+    return Api.forSite(settings, this);
+  }
+
+  @Override
+  public List<Connector> connectors() {
+    List<Connector> connectors = new ArrayList<>();
+    for (KafkaSettings kafka : runtime.config().connections().kafka().stream().toList()) {
+      for (KafkaSettings.Source source : kafka.sources()) {
+        connectors.add(
+            new KafkaSource(kafka, source, this, () -> runtime.askUpToDate(site::bookmarks)));
+      }
+    }
+    return connectors;
+  }
+
+  @Override
+  public byte[] apply(long index, byte[] entry) {
+    return site.apply(index, entry);
+  }
+
+  @Override
+  public void reset() {
+    begun = false;
+    entryToAcceptLoss = Optional.empty();
+    incarnation = Optional.empty();
+    site.reset();
+  }
+
+  @Override
+  public long steps() {
+    return site.admission().reportingSteps();
+  }
+
+  @Override
+  public Optional<Message.Incarnation> incarnation() {
+    return incarnation;
+  }
+
+  @Override
+  public void onGeneration(long generation) {
+    LOG.warn(
+        "The site's log was forced to go on after event {}. Acknowledged events may be missing there",
+        site.nextSeq() - 1);
+    site.onEntriesLost();
+  }
+
+  @Override
+  public void onLeadership(boolean leading) {
+    if (leading != this.leading) {
+      LOG.info(leading ? "This member now leads its site" : "This member no longer leads its site");
+    }
+    this.leading = leading;
+
+    site.onLeadership(leading);
+  }
+
+  @Override
+  public boolean intercept(String from, Message message) {
+    if (message instanceof Message.Probe) {
+      runtime.links().send(from, site.probeAck(runtime.savingMs()));
+    }
+    return message instanceof Message.Probe;
+  }
+
+  @Override
+  public void receive(String from, Message message) {
+    if (!(message instanceof Message.KeepMark keep)) {
+      site.receive(from, message);
+      site.takeSuccessor().ifPresent(this::handOver);
+    } else if (runtime.topology().coordinators().contains(from)) {
+      runtime.links().send(from, witness.receive(keep));
+    }
+  }
+
+  private void handOver(String successor) {
+    LOG.warn(
+        "This member reaches no coordinator or has no memory left, and asks {} to lead", successor);
+    runtime.log().handOver(successor);
+  }
+
+  @Override
+  public void reconfigure(Topology topology) {
+    site.reconfigure(topology);
+  }
+
+  @Override
+  public void poll() {
+    if (runtime.clock().isSet() && runtime.log().isCaughtUp()) {
+      site.poll(runtime.clock(), monotonicMs());
+      if (!site.isReady()) {
+        catchUp();
+      }
+      statsReporter.poll(
+          site, leading, monotonicMs(), System.currentTimeMillis() - runtime.nowMs());
+      runtime.log().trimBefore(site.trimIndex());
+      compileSumChecks();
+      incarnation = site.incarnation();
+      catalog = site.catalog();
+      runtime.rulesFileCheck().compareWith(catalog);
+      startedWithEvents |= !begun && site.savedEvents() > 0;
+      lossAdvice = site.hasSavedSinceLoss() ? SAVED_SINCE_LOSS : LOST_DISKS;
+      entryToAcceptLoss = site.entryToAcceptLoss();
+      awaitsRollbackCheck = site.awaitsRollbackCheck();
+      begun = site.isReady();
+      gate.poll();
+    }
+    saves.poll();
+  }
+
+  @Override
+  public void close() {
+    witnessThread.close();
+    pages.close();
+  }
+
+  private void catchUp() {
+    long untilMs = runtime.monotonicMs() + CATCH_UP_MS;
+    for (boolean behind = true; behind && runtime.monotonicMs() < untilMs; ) {
+      behind = site.catchUp();
+    }
+  }
+
+  private CompletableFuture<List<Receipt>> append(List<byte[]> batches) {
+    return runtime
+        .log()
+        .append(site.entryFor(batches, runtime.savingMs()))
+        .whenCompleteAsync((result, failure) -> {}, runtime.core())
+        .thenApply(BatchCodec::receipts);
+  }
+
+  @Override
+  public Optional<String> whyNotReady() {
+    return runtime.whyNotReady();
+  }
+
+  @Override
+  public void forceVote(String node) {
+    boolean leavesOtherLog = runtime.log().knowsOfOtherLog() && runtime.log().leader().isPresent();
+    Optional<byte[]> entry =
+        entryToAcceptLoss.or(
+            () -> incarnation.filter(own -> leavesOtherLog).map(Site::entryToAcceptLoss));
+    if (entry.isEmpty() || !node.equals(runtime.config().name())) {
+      runtime.forceVote(node);
+      return;
+    }
+    LOG.warn("The operator accepts the loss of all that this site had saved and its log lacks");
+    runtime
+        .log()
+        .append(entry.get())
+        .whenComplete(
+            (result, failure) -> {
+              if (failure != null) {
+                LOG.error(
+                    "That may not have reached the log. If so, run the command again", failure);
+              }
+            });
+  }
+
+  @Override
+  public Optional<String> warning() {
+    return gate.warning();
+  }
+
+  @Override
+  public Optional<String> hindrance() {
+    if (!runtime.knowsTime()) {
+      return Optional.of("this member is asking the coordinators for the time");
+    }
+    return runtime
+        .hindrance()
+        .or(() -> entryToAcceptLoss.map(entry -> lossAdvice.formatted(runtime.config().name())))
+        .or(() -> begun ? Optional.empty() : Optional.of("this site is starting its log"))
+        .or(() -> awaitsRollbackCheck ? Optional.of(CHECKING_DISKS) : Optional.empty())
+        .or(
+            () ->
+                catalog.version() > 0
+                    ? Optional.empty()
+                    : Optional.of(
+                        "this site is new, and waits for the coordinators to send the streams"));
+  }
+
+  @Override
+  public CompletableFuture<Receipt> save(Batch batch, String source) {
+    byte[] encoded = BatchCodec.encode(batch);
+    if (encoded.length > MAX_BATCH_BYTES) {
+      throw Problem.tooLarge("the batch is too large to save at once: send it in parts")
+          .with("max_events", batch.events().size() / 2);
+    }
+    CompletableFuture<Receipt> receipt =
+        runtime.core().ask(() -> enqueue(batch, encoded, source)).thenCompose(Function.identity());
+    return runtime.forClient(receipt, SaveQueue.UNCONFIRMED);
+  }
+
+  private CompletableFuture<Receipt> enqueue(Batch batch, byte[] encoded, String source) {
+    if (batch.identity() == null || site.receiptFor(batch.identity()).isEmpty()) {
+      Optional<String> removal = runtime.removal();
+      if (removal.isPresent()) {
+        throw Problem.unavailable(removal.get());
+      }
+      gate.admit(batch, encoded.length, source);
+    }
+    return saves.save(encoded, batch.identity() != null);
+  }
+
+  @Override
+  public CompletableFuture<Optional<Receipt>> receiptFor(Batch.Identity identity) {
+    return runtime.askUpToDate(() -> site.receiptFor(identity));
+  }
+
+  @Override
+  public CompletableFuture<EventPage> read(String stream, long fromSeq, int limit) {
+    return runtime.askUpToDate(() -> site.read(stream, fromSeq, limit));
+  }
+
+  @Override
+  public long catalogVersion() {
+    return catalog.version();
+  }
+
+  @Override
+  public CompletableFuture<Boolean> isLatest(long catalogVersion) {
+    return runtime.askUpToDate(() -> site.catalog().version() == catalogVersion);
+  }
+
+  @Override
+  public NegativeSums negativeSums(Schema stream) {
+    return negativeSums.getOrDefault(stream, NegativeSums.NONE);
+  }
+
+  /** A rule holds its stream's columns, so a new column makes a new rule too. */
+  private void compileSumChecks() {
+    List<Rule> rules = site.rules();
+    if (!rules.equals(checkedRules)) {
+      checkedRules = rules;
+      negativeSums =
+          rules.stream()
+              .map(Rule::stream)
+              .distinct()
+              .collect(
+                  toUnmodifiableMap(stream -> stream, stream -> NegativeSums.of(stream, rules)));
+    }
+  }
+
+  @Override
+  public boolean startedWithEvents() {
+    return startedWithEvents;
+  }
+
+  @Override
+  public String site() {
+    return runtime.config().group().name();
+  }
+
+  @Override
+  public List<Schema> streams() {
+    return catalog.streams();
+  }
+
+  @Override
+  public long monotonicMs() {
+    return runtime.monotonicMs();
+  }
+
+  @Override
+  public long clusterMs(long monotonicMs) {
+    return runtime.clock().now(monotonicMs);
+  }
+
+  @Override
+  public OptionalLong lastShiftMs(Batch.Sender sender) {
+    return site.senderShifts().of(sender);
+  }
+
+  @Override
+  public Intake.Times acceptedTimes(long monotonicMs) {
+    ClusterClock clock = runtime.clock();
+    return Intake.Times.between(clock.notAhead(monotonicMs), clock.notBehind(monotonicMs));
+  }
+
+  @Override
+  public Message.Catalog catalog() {
+    return catalog;
+  }
+
+  @Override
+  public PrometheusRegistry metrics() {
+    return runtime.metrics().registry();
+  }
+}

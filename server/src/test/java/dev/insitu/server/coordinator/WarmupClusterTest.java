@@ -1,0 +1,12 @@
+package dev.insitu.server.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class WarmupClusterTest {
+  @Test
+  void itReachesTheCodeThatRaisesAlerts() {
+    assertThat(WarmupCluster.run()).isGreaterThan(1_000);
+  }
+}

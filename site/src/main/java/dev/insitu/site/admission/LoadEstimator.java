@@ -1,0 +1,156 @@
+package dev.insitu.site.admission;
+
+import dev.insitu.protocol.bounds.WeightLevel;
+import dev.insitu.protocol.catalog.Lane;
+import dev.insitu.protocol.catalog.LaneRule;
+import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.WorkBudget;
+import dev.insitu.site.WorkSlice;
+import dev.insitu.site.lane.FloodingKeys;
+import dev.insitu.site.lane.KeyHistory;
+import dev.insitu.site.lane.LaneCache;
+import dev.insitu.site.lane.RuleState;
+import dev.insitu.site.log.Batch;
+import dev.insitu.site.log.SiteState;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Estimates a batch's {@link Load} from a random sample of its events, before it is saved. */
+public final class LoadEstimator {
+  private static final int LARGEST_SAMPLE = 32;
+  private static final int EVENTS_PER_SAMPLE = 8;
+
+  /** What storing and indexing an event costs, besides the rules' tests. */
+  private static final int EVENT_UNITS = 300;
+
+  /**
+   * An event that is claimed or pushed is tested about so many times. That is lost in the cost of
+   * an ordinary event, but not in that of one whose test takes more than {@link
+   * RuleState#COSTLY_UNITS}.
+   */
+  private static final int TESTS_PER_EVENT = 4;
+
+  /** A longer event counts as several pushes. */
+  private static final double BYTES_PER_PUSH = 32;
+
+  /** Each lane hashes, logs and keeps its key, so the characters beyond these are charged for. */
+  private static final int SHORT_KEY_CHARS = 64;
+
+  /** This lets a beat bring a few megabytes of keys, which is little beside any cache's budget. */
+  private static final int KEY_CHAR_UNITS = 64;
+
+  private record LaneKey(int lane, String key) {}
+
+  private final SplittableRandom random = new SplittableRandom(0);
+
+  public LoadEstimate estimate(SiteState state, Batch batch, int encodedBytes) {
+    List<Event> events = batch.events();
+    List<LaneCache> lanes =
+        state.lanes().stream().filter(cache -> reads(cache.lane(), batch)).toList();
+    int wanted =
+        Math.min(LARGEST_SAMPLE, (events.size() + EVENTS_PER_SAMPLE - 1) / EVENTS_PER_SAMPLE);
+    Map<String, Long> unitsByRule = new TreeMap<>();
+    Map<LaneKey, Integer> pushesByKey = new HashMap<>();
+    int eventsPerSample = events.size() / Math.max(1, wanted);
+    long units = 0;
+    int sampled = 0;
+    int pushed = 0;
+    for (; sampled < wanted && units < WorkBudget.UNITS_PER_MILLISECOND; sampled++) {
+      Event event = events.get(random.nextInt(events.size()));
+      units += EVENT_UNITS + WorkSlice.widthUnits(event);
+      for (LaneCache cache : lanes) {
+        units += addUnits(cache, event, unitsByRule) + keyUnits(cache.lane(), event);
+      }
+      pushed +=
+          lanes.stream()
+                  .anyMatch(
+                      cache ->
+                          isLikelyPushed(cache, event, state.closedMs())
+                              && hasRoom(cache, event, eventsPerSample, pushesByKey))
+              ? 1
+              : 0;
+    }
+    double scale = (double) events.size() / Math.max(1, sampled);
+    double pushesEach =
+        Math.max(1, encodedBytes / BYTES_PER_PUSH / Math.max(EVENTS_PER_SAMPLE, events.size()));
+    unitsByRule.replaceAll((rule, part) -> Math.round(scale * part));
+    return new LoadEstimate(
+        new Load(Math.round(scale * units), Math.round(scale * pushed * pushesEach)), unitsByRule);
+  }
+
+  /** A batch that was decoded just before its stream gained a column lacks that column. */
+  private static boolean reads(Lane lane, Batch batch) {
+    return lane.stream().name().equals(batch.stream().name())
+        && lane.stream().columns().size() <= batch.stream().columns().size();
+  }
+
+  private static long keyUnits(Lane lane, Event event) {
+    return lane.hasKey(event)
+        ? (long) KEY_CHAR_UNITS * Math.max(0, lane.keyOf(event).length() - SHORT_KEY_CHARS)
+        : 0;
+  }
+
+  private static long addUnits(LaneCache cache, Event event, Map<String, Long> unitsByRule) {
+    long units = 0;
+    for (RuleState state : cache.rules()) {
+      long part = unitsOf(state, event);
+      if (part > 0) {
+        unitsByRule.merge(state.rule.rule().name(), part, Long::sum);
+        units += part;
+      }
+    }
+    return units;
+  }
+
+  /** The filter's work that the event's source is charged for under one rule. */
+  static long unitsOf(RuleState state, Event event) {
+    if (event.time() >= state.rule.untilMs() || state.postpones(event)) {
+      return 0;
+    }
+    long units = state.rule.units(event);
+    return units > RuleState.COSTLY_UNITS ? TESTS_PER_EVENT * units : units;
+  }
+
+  /**
+   * Whether the key has room for the events that this sample stands for. What it brings beyond that
+   * stays at the site, and delays only the key's own verdicts.
+   */
+  private static boolean hasRoom(
+      LaneCache cache, Event event, int events, Map<LaneKey, Integer> pushesByKey) {
+    String key = cache.lane().keyOf(event);
+    int before =
+        pushesByKey.merge(new LaneKey(cache.lane().id(), key), events, Integer::sum) - events;
+    return before < cache.floods().room(key);
+  }
+
+  private static boolean isLikelyPushed(LaneCache cache, Event event, long nowMs) {
+    if (!cache.lane().hasKey(event)) {
+      return false;
+    }
+    KeyHistory history = cache.find(cache.lane().keyOf(event));
+    return cache.rules().stream()
+        .anyMatch(rule -> isLikelyPushed(cache.lane(), rule, history, event, nowMs));
+  }
+
+  /**
+   * Whether the event is too heavy for a claim, or its key is watched. A rule that lags or may lag
+   * is not counted, as it gives way before a source does.
+   */
+  static boolean isLikelyPushed(
+      Lane lane, RuleState state, @Nullable KeyHistory history, Event event, long nowMs) {
+    LaneRule rule = state.rule;
+    return !rule.mayLag(nowMs)
+        && !state.watermark().lags()
+        && rule.isRelevant(event)
+        && (history == null || !FloodingKeys.isFree(history.terms, rule, event.time()))
+        && (lane.plan() == Plan.CENTRAL
+            || !rule.countsSites() && rule.weight(event) > WeightLevel.weight(Lane.STANDARD_CLAIM)
+            || history != null
+                && history.terms.of(rule.id()).limit().at(event.time()) == WeightLevel.NONE);
+  }
+}

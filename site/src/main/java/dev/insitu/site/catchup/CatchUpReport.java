@@ -1,0 +1,109 @@
+package dev.insitu.site.catchup;
+
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.message.Request;
+import dev.insitu.protocol.message.Statement;
+import dev.insitu.site.WorkSlice;
+import dev.insitu.site.filter.GiantKey;
+import dev.insitu.site.filter.KeyFilter;
+import dev.insitu.site.filter.RuleFilter;
+import dev.insitu.site.lane.LaneCache;
+import dev.insitu.site.lane.RuleState;
+import dev.insitu.site.log.Note;
+import dev.insitu.site.log.SiteState;
+import dev.insitu.site.pull.Responder;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes a report that holds only the work of a lane's lagging rules. Such reports go between the
+ * beats and the answers, and are short, so that nothing which is due waits long behind one.
+ */
+public final class CatchUpReport implements Rescanner.Report {
+  /** A 1 Mbit/s line carries so many statements in about 50 ms. */
+  private static final int MOST_NOTES = 512;
+
+  private final SiteState state;
+  private final LaneCache cache;
+  private final List<RuleFilter> enforced;
+  private final WorkSlice slice;
+  private final List<Note> notes = new ArrayList<>();
+
+  /** What is said of a key takes effect only with the report, so it can't be opened twice. */
+  private final Set<String> opened = new HashSet<>();
+
+  /** The rules that may say something. The others only benefit from the keys that are read. */
+  private final Set<RuleFilter> started = new LinkedHashSet<>();
+
+  public CatchUpReport(SiteState state, LaneCache cache, List<RuleFilter> enforced) {
+    this.state = state;
+    this.cache = cache;
+    this.enforced = enforced;
+    this.slice = state.limits().slice(WorkSlice.UNITS / 3);
+  }
+
+  /** Pulls come first, since coordinators hold their keys open. */
+  public List<Note> write(List<RuleFilter> lagging) {
+    lagging.stream().filter(RuleFilter::mayStartCatchingUp).forEach(started::add);
+    started.forEach(this::answerPulls);
+    Rescanner.advance(
+        state, cache, lagging.stream().map(rule -> rule.backlog().rescan).toList(), this, slice);
+    for (RuleFilter rule : started) {
+      Statement.Allowance said = rule.endCatchUpReport();
+      // Even a report with no news is needed, since the next one follows it.
+      if (notes.isEmpty() || !said.watermark().equals(rule.state().watermark())) {
+        notes.add(new Note.Said(said));
+      }
+    }
+    return notes;
+  }
+
+  public long spentUnits() {
+    return slice.spent();
+  }
+
+  private void answerPulls(RuleFilter rule) {
+    for (Iterator<RuleBacklog.WaitingPull> pulls = rule.backlog().pulls();
+        pulls.hasNext() && hasRoomFor(rule) && !slice.isOver(); ) {
+      Request.Pull pull = pulls.next().pull();
+      if (GiantKey.is(cache, rule.state(), pull.key(), pull.fromMs())) {
+        // The key has grown while the pull waited. Its repeat will be answered in slices.
+        pulls.remove();
+        continue;
+      }
+      KeyFilter filter = open(pull.key());
+      if (filter != null) {
+        pulls.remove();
+        new Responder(cache, enforced, filter, state.closedMs()).pull(rule, pull);
+        close(filter);
+        List<RuleState> charged = List.of(rule.state());
+        filter.events().from(Time.MAX_TIME).forEach(saved -> slice.charge(saved.event(), charged));
+      }
+    }
+  }
+
+  @Override
+  public @Nullable KeyFilter open(String key) {
+    return opened.add(key) ? new KeyFilter(cache, enforced, key, state.closedMs()) : null;
+  }
+
+  @Override
+  public void close(KeyFilter filter) {
+    filter.finish(notes);
+  }
+
+  @Override
+  public boolean mayLead(RuleFilter rule) {
+    return started.contains(rule);
+  }
+
+  @Override
+  public boolean hasRoomFor(RuleFilter rule) {
+    return notes.size() < state.limits().items(MOST_NOTES) && rule.mayGoOnCatchingUp();
+  }
+}

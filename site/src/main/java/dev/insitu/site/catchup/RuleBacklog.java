@@ -1,0 +1,89 @@
+package dev.insitu.site.catchup;
+
+import dev.insitu.protocol.message.Request;
+import dev.insitu.protocol.message.RuleWatermark;
+import dev.insitu.site.filter.RuleFilter;
+import dev.insitu.site.log.SiteState;
+import dev.insitu.site.store.SavedEvent;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** The work that a site owes for a rule that lags: events to check, and pulls to answer. */
+public final class RuleBacklog {
+  /** A coordinator repeats a pull that gets no answer, so any beyond these can be dropped. */
+  private static final int MOST_PULLS = 1 << 15;
+
+  /** The site's rate of events is measured over so many seconds. */
+  private static final int RATE_SECONDS = 4;
+
+  public final Rescan rescan;
+
+  /** When the rule began to lag, or this member to lead. */
+  public final long sinceMs;
+
+  private final SiteState site;
+
+  /** A pull, and the beat since which it or one that it repeats has been waiting. */
+  record WaitingPull(Request.Pull pull, long sinceBeat) {}
+
+  /** Verdicts, revisions and clients pull different windows of a key, and each needs its answer. */
+  private record Question(String key, long fromMs, int level) {}
+
+  private final Map<Question, WaitingPull> pulls = new LinkedHashMap<>();
+
+  private long pushes;
+
+  public RuleBacklog(SiteState site, RuleFilter rule, long fromSeq) {
+    this.site = site;
+    this.sinceMs = site.closedMs();
+    this.rescan =
+        new Rescan(rule, rule.rule().fromMs() - rule.rule().withinMs(), fromSeq, Long.MAX_VALUE);
+  }
+
+  public void add(Request.Pull pull) {
+    if (pulls.size() < MOST_PULLS) {
+      pulls.merge(
+          new Question(pull.key(), pull.fromMs(), pull.level()),
+          new WaitingPull(pull, site.closedBeat()),
+          (first, next) ->
+              pull.untilMs() < first.pull().untilMs()
+                  ? first
+                  : new WaitingPull(pull, first.sinceBeat()));
+    }
+  }
+
+  /** The pulls that wait, the oldest first. Whoever answers one removes it. */
+  Iterator<WaitingPull> pulls() {
+    return pulls.values().iterator();
+  }
+
+  public void countPush() {
+    pushes++;
+  }
+
+  public boolean isEmpty() {
+    return pulls.isEmpty() && rescan.isDone(site.closedSeq());
+  }
+
+  /**
+   * It passes no pull that waits, so that it tells how late the rule is. Events that expire are
+   * passed over, which moves the watermark even of a rule that stands still.
+   */
+  public RuleWatermark watermark() {
+    rescan.advanceTo(site.store().firstSeq());
+    SavedEvent next = rescan.isDone(site.closedSeq()) ? null : site.store().get(rescan.nextSeq());
+    long beat = next == null ? site.closedBeat() : site.topology().beatOf(next.savedAtMs()) - 1;
+    return new RuleWatermark(
+        pulls.isEmpty() ? beat : Math.min(beat, pulls().next().sinceBeat()),
+        rescan.percent(site.closedSeq()),
+        pushRate());
+  }
+
+  public int pushRate() {
+    long recent =
+        site.closedSeq() - site.store().firstSavedAfter(site.closedMs() - 1000L * RATE_SECONDS);
+    double share = Math.min(1, (double) pushes / Math.max(1, rescan.covered()));
+    return (int) (share * recent / RATE_SECONDS);
+  }
+}

@@ -1,0 +1,400 @@
+package dev.insitu.site.filter;
+
+import dev.insitu.protocol.bounds.Steps;
+import dev.insitu.protocol.bounds.Terms;
+import dev.insitu.protocol.bounds.WeightLevel;
+import dev.insitu.protocol.catalog.Lane;
+import dev.insitu.protocol.catalog.LaneRule;
+import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.message.Request;
+import dev.insitu.protocol.message.Statement;
+import dev.insitu.site.index.KeyEvents;
+import dev.insitu.site.index.KeyIndex;
+import dev.insitu.site.lane.KeyHistory;
+import dev.insitu.site.lane.LaneCache;
+import dev.insitu.site.log.Note;
+import dev.insitu.site.restate.Restater;
+import dev.insitu.site.store.SavedEvent;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The local filter, for one key and one report. It works out what the site must say so that the
+ * invariant of {@link Terms} holds again, for every rule, after new events and requests. What it
+ * says takes effect when the report is applied.
+ */
+public final class KeyFilter {
+  /** A key that had this many events pushed in one window is cheaper to claim generously. */
+  private static final int MANY_PUSHES = 6;
+
+  private static final int MANY_RULES = 16;
+
+  private final LaneCache cache;
+  private final Lane lane;
+  private final List<RuleFilter> rules;
+  private final long nowMs;
+  private final KeyHistory history;
+  private final KeyEvents events;
+  private final Pushes pushes;
+  private final List<Statement> said = new ArrayList<>(0);
+  private final Map<RuleFilter, Long> recheckFromMs = new HashMap<>(0);
+
+  /**
+   * The rules that had no claim and needed one, and whether an allowance would have spared them
+   * all.
+   */
+  private final List<RuleFilter> claimants = new ArrayList<>(0);
+
+  /** For each rule, unlimited over the window ends that hold an event which was deferred. */
+  private final Map<RuleFilter, Steps> deferred = new HashMap<>(0);
+
+  /** How many more events this report may push unasked. */
+  private int room;
+
+  private boolean light = true;
+
+  private Terms terms;
+  private Request.@Nullable Fetch takenBack;
+  private KeyIndex.@Nullable Weight around;
+
+  public KeyFilter(LaneCache cache, List<RuleFilter> rules, String key, long nowMs) {
+    this.cache = cache;
+    this.lane = cache.lane();
+    this.rules = rules;
+    this.nowMs = nowMs;
+    KeyHistory found = cache.find(key);
+    this.history = found == null ? new KeyHistory(key, Time.MIN_TIME) : found;
+    this.events = new KeyEvents(cache, key, nowMs);
+    this.pushes = new Pushes(lane, history, events);
+    this.terms = history.terms;
+    this.room = cache.floods().room(key);
+  }
+
+  public KeyHistory history() {
+    return history;
+  }
+
+  public KeyEvents events() {
+    return events;
+  }
+
+  public Pushes pushes() {
+    return pushes;
+  }
+
+  public Terms terms() {
+    return terms;
+  }
+
+  /**
+   * What the rule lacks of the windows that end from this instant on, after this report's pushes.
+   */
+  public UnsentEvents unsent(LaneRule rule, long firstEndMs) {
+    return events.unsent(rule, firstEndMs, seq -> pushes.isKnownTo(rule, seq));
+  }
+
+  /** Has the events from this instant on checked again, as their ceiling is now lower. */
+  public void recheckFrom(RuleFilter rule, long timeMs) {
+    recheckFromMs.merge(rule, timeMs, Math::min);
+  }
+
+  /** Leaves an event unweighed and unsent, and lifts the ceilings of all windows that hold it. */
+  public void defer(RuleFilter rule, long timeMs) {
+    long untilMs =
+        Time.ceil(Math.min(timeMs + rule.rule().withinMs(), cache.index().newestMs() + 1));
+    deferred.put(
+        rule, deferred.getOrDefault(rule, Steps.NONE).set(timeMs, untilMs, WeightLevel.UNLIMITED));
+  }
+
+  /**
+   * Answers a fetch that no message could: the pushed events of its span count as unsent again,
+   * under lifted ceilings. Whoever needs them pulls them, and those answers come in parts.
+   */
+  void takeBack(Request.Fetch span) {
+    takenBack = takenBack == null ? span : Restater.merge(takenBack, span);
+  }
+
+  public void say(Statement.OfKey statement) {
+    terms = terms.after(statement);
+    said.add(statement);
+  }
+
+  /** Whether a claim was made that allowances would have spared. */
+  boolean claimedLightly() {
+    return light && !claimants.isEmpty();
+  }
+
+  /** Mends every violation, and adds the outcome to a report: the events first, then the terms. */
+  public void finish(List<Note> notes) {
+    LongList unchecked = cache.unchecked().get(history.key);
+    List<SavedEvent> fresh = unchecked == null ? List.of() : cache.read(unchecked);
+    for (RuleFilter rule : rules) {
+      long fromMs =
+          recheckFromMs.isEmpty() ? Time.MAX_TIME : recheckFromMs.getOrDefault(rule, Time.MAX_TIME);
+      if (!fresh.isEmpty() && rule.keepUp()) {
+        fromMs = Math.min(fromMs, admit(rule, fresh));
+      }
+      if (fromMs < Time.MAX_TIME && isFree(rule, fromMs, cache.index().newestMs())) {
+        fromMs = Time.MAX_TIME;
+      }
+      if (fromMs < Time.MAX_TIME
+          && !recheckFromMs.containsKey(rule)
+          && events.isGiant(rule.state(), fromMs)) {
+        fresh.stream()
+            .filter(
+                saved ->
+                    saved.countsFor(rule.rule()) && !pushes.isKnownTo(rule.rule(), saved.seq()))
+            .forEach(saved -> push(rule, saved));
+      } else if (fromMs < Time.MAX_TIME) {
+        enforce(rule, Math.max(fromMs, nowMs - Time.KEPT_MS - rule.rule().withinMs()));
+      }
+      liftDeferred(rule);
+    }
+
+    if (takenBack != null) {
+      sayTakenBack(takenBack.fromMs(), takenBack.untilMs());
+    }
+    claimants.forEach(rule -> rule.chargeClaim(1.0 / claimants.size(), light));
+    pushes.addTo(notes, rules);
+    said.forEach(statement -> notes.add(new Note.Said(statement)));
+  }
+
+  /** It must come last, since all else that is said takes those events to be known. */
+  private void sayTakenBack(long fromMs, long untilMs) {
+    Terms lifted = terms;
+    for (RuleFilter rule : rules) {
+      long endMs =
+          Time.ceil(Math.min(untilMs + rule.rule().withinMs(), cache.index().newestMs() + 1));
+      lifted = lifted.after(new Statement.Lift(lane.id(), history.key, rule.id(), fromMs, endMs));
+    }
+    say(new Statement.Resend(lane.id(), history.key, fromMs, untilMs, false, Time.MAX_TIME));
+    say(new Statement.Restate(lane.id(), history.key, lifted));
+  }
+
+  /** Whether the ceiling is unlimited from one instant to another, both included. */
+  private boolean isFree(RuleFilter rule, long firstMs, long lastMs) {
+    return terms.of(rule.id()).unlimitedSince(lastMs) <= firstMs;
+  }
+
+  private void liftDeferred(RuleFilter rule) {
+    Steps spans = deferred.getOrDefault(rule, Steps.NONE);
+    for (int step = 0; step < spans.size(); step++) {
+      if (spans.level(step) > WeightLevel.NONE
+          && !isFree(rule, spans.start(step), spans.end(step) - 1)) {
+        long eventMs = spans.start(step);
+        say(
+            new Statement.Lift(
+                lane.id(), history.key, rule.id(), eventMs, spans.end(step), eventMs));
+      }
+    }
+  }
+
+  /**
+   * Pushes the new events for which nothing else will do, and returns the time of the earliest
+   * other one that may not fit.
+   */
+  private long admit(RuleFilter rule, List<SavedEvent> fresh) {
+    long fromMs = Time.MAX_TIME;
+    Steps limit = terms.of(rule.id()).limit();
+    boolean watched = rule.rule().isNearHit(terms);
+    // A busy key at its limit would be read in full for every beat.
+    boolean hurried = history.load != null && history.load.wasJustRead();
+    for (SavedEvent saved : fresh) {
+      long timeMs = saved.event().time();
+      boolean mayStay = !watched && !rule.pushesAll() && limit.at(timeMs) > WeightLevel.NONE;
+      if (mayStay && (timeMs >= fromMs || isSurelyUnder(rule, timeMs))
+          || !saved.countsFor(rule.rule())
+          || pushes.isKnownTo(rule.rule(), saved.seq())) {
+        continue;
+      }
+      if (rule.pushesAll()
+          || limit.at(timeMs) == WeightLevel.NONE
+          || watched && rule.rule().isHeavy(saved.event())) {
+        push(rule, saved);
+      } else if (mayStay || !isSurelyUnder(rule, timeMs)) {
+        if (hurried && ceilingAt(rule, timeMs) == limit.at(timeMs)) {
+          push(rule, saved);
+        } else {
+          fromMs = Math.min(fromMs, timeMs);
+        }
+      }
+    }
+    return fromMs;
+  }
+
+  /** As the cache would tell, but without a search of the index for each rule. */
+  private boolean isSurelyUnder(RuleFilter rule, long timeMs) {
+    if (history.load != null) {
+      return LaneCache.isUnderClaim(rule.state(), rule.allowance(), history, timeMs);
+    }
+    // After a claim, the rule must still bear its part of that.
+    if (claimants.isEmpty()
+        && events.isUnder(
+            rule.state(),
+            timeMs,
+            LaneCache.lowestCeiling(rule.state(), rule.allowance(), history, timeMs))) {
+      return true;
+    }
+    if (around == null || around.timeMs() != timeMs) {
+      around = cache.index().weightAround(history.key, timeMs);
+    }
+    return LaneCache.isUnder(rule.state(), rule.allowance(), history, around);
+  }
+
+  /** Visits every unsent event from this instant on, and claims or pushes until it fits. */
+  private void enforce(RuleFilter rule, long fromMs) {
+    int lowest = terms.of(rule.id()).lowestCeiling(rule.allowance(), fromMs);
+    // After a pull the events are in hand, and the load would have to reach back to its start.
+    if (lowest > WeightLevel.NONE && !recheckFromMs.containsKey(rule)) {
+
+      double bound = events.bound(rule.state(), fromMs, WeightLevel.weight(lowest));
+      if (bound <= WeightLevel.weight(lowest)) {
+        shareClaim(rule, fromMs, bound);
+        claimEarly(rule, fromMs, bound);
+        return;
+      }
+    }
+    UnsentEvents unsent = unsent(rule.rule(), fromMs);
+    int first = unsent.indexOf(fromMs);
+    UnsentEvents.Window window = unsent.new Window(fromMs);
+    for (int i = first; i < unsent.size(); i++) {
+      window.moveTo(i);
+      if (!fits(rule, window, unsent.timeMs(i)) && lane.plan() == Plan.ADAPTIVE) {
+        claim(rule, unsent, window, i);
+      }
+      while (!unsent.isRemoved(i) && !fits(rule, window, unsent.timeMs(i))) {
+        int cure = cheapestCure(rule, unsent, window, i);
+        window.remove(cure);
+        push(rule, unsent.get(cure));
+      }
+    }
+  }
+
+  /**
+   * A key that stays just under its ceiling would be read again every few events, and among many
+   * rules most keys are just under some claim. That is worth a claim, unless coordinators have had
+   * to cut this one.
+   */
+  private void claimEarly(RuleFilter rule, long timeMs, double weight) {
+    if (!events.isReadOften() || lane.plan() != Plan.ADAPTIVE || rules.size() <= MANY_RULES) {
+      return;
+    }
+    Terms.OfRule own = terms.of(rule.id());
+    int claimed = own.claimed().at(timeMs);
+    int ceiling = ceilingAt(rule, timeMs);
+    int level = rule.roomFor(weight);
+    if (!rule.rule().countsSites()
+        && weight > 0.75 * WeightLevel.weight(ceiling)
+        && level > ceiling
+        && level < WeightLevel.WHOLE
+        && own.limit().equals(Steps.UNLIMITED)
+        && own.claimed().highest(Time.MIN_TIME, Time.MAX_TIME) == claimed) {
+      say(new Statement.Claim(lane.id(), history.key, rule.id(), Time.floor(timeMs), level));
+    }
+  }
+
+  /**
+   * Has a rule bear its part of a claim that another has just made, if it would have made it too.
+   */
+  private void shareClaim(RuleFilter rule, long timeMs, double weight) {
+    if (!claimants.isEmpty()
+        && history.terms.of(rule.id()).claimed().at(timeMs) == WeightLevel.NONE
+        && weight > WeightLevel.weight(rule.allowance().at(timeMs))) {
+      addClaimant(rule, weight);
+    }
+  }
+
+  private void addClaimant(RuleFilter rule, double weight) {
+    if (claimants.isEmpty() || claimants.get(claimants.size() - 1) != rule) {
+      claimants.add(rule);
+    }
+    light &= weight <= WeightLevel.weight(rule.share());
+  }
+
+  private int ceilingAt(RuleFilter rule, long timeMs) {
+    Terms.OfRule own = terms.of(rule.id());
+    return Math.min(
+        own.limit().at(timeMs), Math.max(own.claimed().at(timeMs), rule.allowance().at(timeMs)));
+  }
+
+  private boolean fits(RuleFilter rule, UnsentEvents.Window window, long timeMs) {
+    int ceiling = ceilingAt(rule, timeMs);
+    return ceiling > WeightLevel.NONE && window.weight() <= WeightLevel.weight(ceiling);
+  }
+
+  /**
+   * Many light events are cheaper to claim than to push. One heavy event is pushed instead, since a
+   * claim that held it would crowd out the key's other sites for hours.
+   */
+  private void claim(RuleFilter rule, UnsentEvents unsent, UnsentEvents.Window window, int index) {
+    long timeMs = unsent.timeMs(index);
+    Terms.OfRule own = terms.of(rule.id());
+    int ceiling = ceilingAt(rule, timeMs);
+    int limit = own.limit().at(timeMs);
+    if (ceiling == limit) {
+      return;
+    }
+    int first = rule.firstClaim(timeMs);
+    int level =
+        own.claimed().at(timeMs) == WeightLevel.NONE
+                && unsent.weight(index) <= WeightLevel.weight(first)
+            ? first
+            : WeightLevel.NONE;
+    if (window.weight() > WeightLevel.weight(Math.max(level, ceiling))
+        && (unsent.weight(window.heaviest()) < window.weight() / 4
+            || rule.rule().countsSites()
+            || unsent.sentBefore(timeMs) >= MANY_PUSHES && !rule.rule().isNearHit(terms))) {
+      level = rule.roomFor(window.weight());
+    }
+    level = Math.min(level, limit);
+    if (level <= ceiling) {
+      return;
+    }
+    // Where one event is late, others are: reach back as far again, rather than claim for each.
+    long fromMs = Time.floor(timeMs - Math.max(0, nowMs - timeMs - Time.GRAIN_MS));
+    int shared = Math.min(level, Lane.STANDARD_CLAIM);
+    // A rule whose claim was cut apart from the others must not raise theirs, nor they its.
+    if (terms.shared().at(timeMs) < shared
+        && own.claimed().at(timeMs) == terms.shared().at(timeMs)
+        && limit == WeightLevel.UNLIMITED) {
+      say(new Statement.Claim(lane.id(), history.key, Statement.ALL_RULES, fromMs, shared));
+    }
+    if (terms.of(rule.id()).claimed().at(timeMs) < level) {
+      say(new Statement.Claim(lane.id(), history.key, rule.id(), fromMs, level, timeMs));
+    }
+    addClaimant(rule, window.weight());
+  }
+
+  /**
+   * The heaviest event, unless it would take many such; pushing the last always ends its violation.
+   */
+  private int cheapestCure(
+      RuleFilter rule, UnsentEvents unsent, UnsentEvents.Window window, int last) {
+    int ceiling = ceilingAt(rule, unsent.timeMs(last));
+    if (ceiling == WeightLevel.NONE || unsent.weight(last) >= rule.rule().heaviest() / 2) {
+      return last;
+    }
+    int heaviest = window.heaviest();
+    return window.weight() - WeightLevel.weight(ceiling) > 16 * unsent.weight(heaviest)
+        ? last
+        : heaviest;
+  }
+
+  /** A key that floods has the event deferred instead, unless a request calls for it. */
+  private void push(RuleFilter rule, SavedEvent saved) {
+    if (!recheckFromMs.containsKey(rule) && !pushes.has(saved.seq())) {
+      if (room == 0) {
+        defer(rule, saved.event().time());
+        return;
+      }
+      room--;
+    }
+    pushes.add(
+        rule, saved, terms.of(rule.id()).limit().at(saved.event().time()) == WeightLevel.NONE);
+  }
+}

@@ -1,0 +1,447 @@
+package dev.insitu.site.filter;
+
+import dev.insitu.protocol.bounds.WeightLevel;
+import dev.insitu.protocol.catalog.Lane;
+import dev.insitu.protocol.catalog.LaneRule;
+import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.message.Request;
+import dev.insitu.protocol.message.Statement;
+import dev.insitu.rules.Event;
+import dev.insitu.site.WorkSlice;
+import dev.insitu.site.admission.AdmissionControl;
+import dev.insitu.site.catchup.CatchUpReport;
+import dev.insitu.site.catchup.Rescanner;
+import dev.insitu.site.catchup.RuleThrottle;
+import dev.insitu.site.index.KeyEvents;
+import dev.insitu.site.lane.KeyHistory;
+import dev.insitu.site.lane.LaneCache;
+import dev.insitu.site.lane.RuleState;
+import dev.insitu.site.log.Note;
+import dev.insitu.site.log.SiteState;
+import dev.insitu.site.pull.PacedAnswers;
+import dev.insitu.site.pull.Responder;
+import dev.insitu.site.store.SavedEvent;
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the filter of one lane for the site's leader, and writes that lane's part of each report.
+ */
+public final class LaneFilter {
+  /** The events of one instant among which a pattern's steps are looked for. */
+  private static final int MOST_STEP_CANDIDATES = 1024;
+
+  /** A claim on a key that has not been seen for this long is given up. */
+  private static final long IDLE_MS = 6 * Time.LATEST_MS;
+
+  /** With more keys than this, a claim is given up as soon as its events have expired. */
+  private static final int MANY_KEYS = 1 << 20;
+
+  private static final int SAMPLED_EVENTS = 256;
+
+  /** A report holds at most so many keys of a withdrawal, as each may have events to push. */
+  private static final int WITHDRAWN_KEYS = 512;
+
+  /** A sampled key's events are counted up to this many. */
+  private static final int MOST_COUNTED = 4_096;
+
+  /** The events that are read for pulls are held until their report is written. */
+  private static final int MOST_PULLED_BYTES = 8 << 20;
+
+  private final SiteState state;
+  private final LaneCache cache;
+  private final AdmissionControl admission;
+  private final RuleThrottle throttle;
+  private final Map<Integer, RuleFilter> rules = new TreeMap<>();
+  private final Map<String, KeyFilter> keys = new LinkedHashMap<>();
+  private final List<PacedAnswers.Slice> slices = new ArrayList<>();
+
+  /** Rules that each cost less than pushing all their events may together cost more. */
+  private FilterStrategy together;
+
+  private List<RuleState> known = List.of();
+  private List<RuleFilter> enforced = List.of();
+  private long accounted;
+  private boolean oldestsTurn;
+
+  public LaneFilter(
+      SiteState state, LaneCache cache, AdmissionControl admission, RuleThrottle throttle) {
+    this.throttle = throttle;
+    this.admission = admission;
+    this.state = state;
+    this.cache = cache;
+    this.together = new FilterStrategy(FilterStrategy.Mode.CLAIMING, state.closedMs());
+    this.accounted = cache.indexed();
+  }
+
+  /** Has the next report give this answer. */
+  public void answer(PacedAnswers.Slice slice) {
+    slices.add(slice);
+  }
+
+  /**
+   * What the site must say of this lane now.
+   *
+   * @param visited keys whose turn it is to be looked at for idle claims
+   */
+  public List<Note> report(
+      List<Request> requests, boolean urgent, List<KeyHistory> visited, WorkSlice rescans) {
+    long nowMs = state.closedMs();
+    prepare();
+    doubtNewEvents();
+    cache.unchecked().keySet().forEach(this::filterOf);
+    serve(requests, urgent);
+    for (PacedAnswers.Slice slice : slices) {
+      RuleFilter rule = Objects.requireNonNull(rules.get(slice.pull().rule()));
+      GiantKey.answer(cache, rule, filterOf(slice.pull().key()), slice);
+    }
+    for (KeyHistory history : visited) {
+      if (isIdle(history) && !enforced.isEmpty() && responder(history.key).isCheapToRead()) {
+        responder(history.key).release();
+      }
+    }
+    int notRescanned = keys.size();
+    withdraw(rescans);
+    List<Note> notes = new ArrayList<>();
+    // Each key is let go at once, as it holds all the events that were read for it.
+    for (Iterator<KeyFilter> each = keys.values().iterator(); each.hasNext(); each.remove()) {
+      KeyFilter key = each.next();
+      int before = notes.size();
+      key.finish(notes);
+      admission.noteReportingStep();
+      if (notRescanned-- <= 0) {
+        admission.chargeRescan(notes.size() - before);
+      }
+      if (key.claimedLightly()) {
+        together.recordLightClaim();
+      }
+    }
+    cache.markFiltered();
+    account(requests.size(), notes);
+
+    Lane lane = cache.lane();
+    for (RuleFilter rule : enforced) {
+      rule.endReport().ifPresent(allowance -> notes.add(new Note.Said(allowance)));
+      if (lane.plan() == Plan.ADAPTIVE && rule.rule().untilMs() > nowMs) {
+        rule.surveyor()
+            .poll(lane, rule.rule(), state)
+            .ifPresent(survey -> notes.add(new Note.Said(survey)));
+      }
+    }
+    return notes;
+  }
+
+  public boolean lags() {
+    return enforced.stream().anyMatch(RuleFilter::lags);
+  }
+
+  public List<RuleFilter> rules() {
+    return enforced;
+  }
+
+  /**
+   * The next report for the rules that lag, if any of them may go on. Every closed event must have
+   * been reported. The rule that has lagged longest takes turns with the one that has least left,
+   * so that a rule which is a beat behind does not wait for one that is a window behind.
+   */
+  public List<Note> catchUp() {
+    List<RuleFilter> ready = new ArrayList<>(enforced);
+    ready.removeIf(rule -> !rule.lags() || rule.isPaused() || !admission.hasRoomFor(rule.rule()));
+    if (ready.stream().noneMatch(RuleFilter::mayStartCatchingUp)) {
+      return List.of();
+    }
+    oldestsTurn = !oldestsTurn;
+    ready.sort(
+        Comparator.comparingLong(
+            rule ->
+                oldestsTurn
+                    ? rule.backlog().sinceMs
+                    : rule.backlog().rescan.left(state.closedSeq())));
+    CatchUpReport report = new CatchUpReport(state, cache, enforced);
+    List<Note> notes = report.write(ready);
+    admission.noteCatchUp(report.spentUnits());
+    return notes;
+  }
+
+  private void withdraw(WorkSlice slice) {
+    int mostKeys = keys.size() + state.limits().items(WITHDRAWN_KEYS);
+    Rescanner.advance(
+        state,
+        cache,
+        enforced.stream().map(RuleFilter::withdrawal).filter(Objects::nonNull).toList(),
+        new Rescanner.Report() {
+          @Override
+          public KeyFilter open(String key) {
+            return filterOf(key);
+          }
+
+          @Override
+          public void close(KeyFilter filter) {}
+
+          @Override
+          public boolean mayLead(RuleFilter rule) {
+            return true;
+          }
+
+          @Override
+          public boolean hasRoomFor(RuleFilter rule) {
+            return keys.size() < mostKeys;
+          }
+        },
+        slice);
+  }
+
+  /** Follows the lane's rules and their strategies, and begins the rescans that they call for. */
+  @SuppressWarnings("ReferenceEquality") // The cache makes a new list whenever its rules change.
+  private void prepare() {
+    boolean changed = known != cache.rules();
+    if (changed) {
+      known = cache.rules();
+      // What the last rules overspent says nothing of these.
+      together = new FilterStrategy(FilterStrategy.Mode.CLAIMING, state.closedMs());
+      rules.keySet().removeIf(id -> cache.rule(id) == null);
+      known.forEach(
+          rule ->
+              rules.computeIfAbsent(
+                  rule.id(), id -> new RuleFilter(state, cache.lane(), rule, throttle)));
+    }
+    boolean pushing = rules.size() > 1 && together.mode() == FilterStrategy.Mode.PUSHING;
+    // What a new rule overspends must not make the older or the cheaper ones push their events.
+    boolean anyNew = pushing && rules.values().stream().anyMatch(this::isNew);
+    double meanSaid =
+        anyNew
+            ? rules.values().stream()
+                .mapToDouble(rule -> rule.strategy().recentSaid())
+                .average()
+                .orElse(0)
+            : 0;
+    for (RuleFilter rule : rules.values()) {
+      changed |= !rule.isEnforced();
+      rule.prepare(
+          pushing && (!anyNew || isNew(rule) && rule.strategy().recentSaid() >= meanSaid), cache);
+    }
+    if (changed) {
+      enforced = rules.values().stream().filter(RuleFilter::isEnforced).toList();
+    }
+  }
+
+  private boolean isNew(RuleFilter rule) {
+    return (rule.lags() || rule.rule().mayLag(state.closedMs()))
+        && rule.rule().untilMs() > state.closedMs();
+  }
+
+  private KeyFilter filterOf(String key) {
+    admission.noteReportingStep();
+    return keys.computeIfAbsent(
+        key, unused -> new KeyFilter(cache, enforced, key, state.closedMs()));
+  }
+
+  private Responder responder(String key) {
+    return new Responder(cache, enforced, filterOf(key), state.closedMs());
+  }
+
+  /**
+   * The cache lets events pass by what the log says. It can't know that this leader is about to
+   * announce another allowance, or means to push them all.
+   */
+  private void doubtNewEvents() {
+    if (state.reportedSeq() >= state.closedSeq()) {
+      return;
+    }
+    List<RuleFilter> doubting = new ArrayList<>(enforced);
+    doubting.removeIf(rule -> !rule.doubtsCache());
+    if (doubting.isEmpty()) {
+      return;
+    }
+
+    LongSet marked = new LongOpenHashSet();
+    cache.unchecked().values().forEach(marked::addAll);
+    state
+        .store()
+        .scan(
+            cache.lane().stream(),
+            state.reportedSeq(),
+            state.closedSeq(),
+            doubting.stream().mapToLong(rule -> rule.rule().untilMs()).max().orElseThrow(),
+            saved -> {
+              Event event = saved.event();
+              if (!cache.lane().hasKey(event)) {
+                return true;
+              }
+              String key = cache.lane().keyOf(event);
+              if (!marked.contains(saved.seq())
+                  && doubting.stream()
+                      .anyMatch(
+                          rule ->
+                              rule.rule().isRelevant(event)
+                                  && (rule.pushesAll()
+                                      || !cache.isSurelyUnder(
+                                          rule.state(), rule.allowance(), key, event.time())))) {
+                cache.markUnchecked(key, saved.seq());
+              }
+              return true;
+            });
+  }
+
+  /**
+   * A request for a rule that is not enforced yet is dropped, and so is a pull once many large
+   * events have been read. Its sender will repeat it.
+   */
+  private void serve(List<Request> requests, boolean urgent) {
+    Map<RuleFilter, Integer> strays = new LinkedHashMap<>(0);
+    boolean onlyStrays = urgent;
+    long pulledBytes = 0;
+    for (Request request : requests) {
+      if (request instanceof Request.Pull pull && enforcedRule(pull.rule()) != null) {
+        RuleFilter rule = Objects.requireNonNull(enforcedRule(pull.rule()));
+        if (!rule.keepUp()) {
+          rule.backlog().add(pull);
+          continue;
+        }
+        if (pulledBytes > MOST_PULLED_BYTES) {
+          continue;
+        }
+        rule.chargeRequest();
+        KeyEvents events = filterOf(pull.key()).events();
+        long bytesBefore = events.excessBytes();
+        boolean stray = responder(pull.key()).pull(rule, pull);
+        pulledBytes += events.excessBytes() - bytesBefore;
+        strays.merge(rule, stray ? 1 : 0, Integer::sum);
+        onlyStrays &= stray;
+      } else if (request instanceof Request.Fetch oversized) {
+        filterOf(oversized.key()).takeBack(oversized);
+      } else if (request instanceof Request.Shrink shrink && !enforced.isEmpty()) {
+        responder(shrink.key()).shrink(shrink.level());
+      } else if (request instanceof Request.Rest rest && enforcedRule(rest.rule()) != null) {
+        filterOf(rest.key())
+            .say(
+                new Statement.Lift(
+                    rest.lane(), rest.key(), rest.rule(), rest.fromMs(), rest.untilMs()));
+      } else if (request instanceof Request.Exhibit wanted && enforcedRule(wanted.rule()) != null) {
+        exhibit(Objects.requireNonNull(enforcedRule(wanted.rule())).rule(), wanted);
+      } else if (request instanceof Request.Tally tally && enforcedRule(tally.rule()) != null) {
+        Objects.requireNonNull(enforcedRule(tally.rule()))
+            .recordTally(tally.pulls(), state.closedBeat(), state.closedMs());
+      } else if (request instanceof Request.Pause pause && enforcedRule(pause.rule()) != null) {
+        Objects.requireNonNull(enforcedRule(pause.rule())).pause(pause.onlyIfLagging());
+      }
+    }
+    for (Map.Entry<RuleFilter, Integer> stray : strays.entrySet()) {
+      RuleFilter rule = stray.getKey();
+      if (stray.getValue() > 0 && rule.strategy().mode() == FilterStrategy.Mode.SILENT) {
+        rule.strategy()
+            .recordStrays(
+                stray.getValue(),
+                onlyStrays,
+                () -> estimateUnclaimed(rule.rule()),
+                state.closedMs());
+      }
+    }
+  }
+
+  /** The event that was saved first is sure to count in the alert. A pattern may need others. */
+  private void exhibit(LaneRule rule, Request.Exhibit wanted) {
+    KeyFilter filter = filterOf(wanted.key());
+    List<SavedEvent> candidates =
+        Arrays.stream(filter.history().sentSeqsAround(wanted.timeMs()))
+            .filter(seq -> filter.history().isKnownTo(rule, seq))
+            .mapToObj(cache::read)
+            .filter(
+                saved ->
+                    saved != null
+                        && saved.event().time() == wanted.timeMs()
+                        && rule.isRelevant(saved.event()))
+            .limit(rule.patternEvidence() == null ? 1 : MOST_STEP_CANDIDATES)
+            .toList();
+    candidates.stream().limit(1).forEach(saved -> filter.pushes().exhibit(rule, saved));
+    filter.pushes().exhibitSteps(rule, candidates);
+  }
+
+  private @Nullable RuleFilter enforcedRule(int id) {
+    RuleFilter rule = rules.get(id);
+    return rule != null && rule.isEnforced() ? rule : null;
+  }
+
+  private void account(int requests, List<Note> notes) {
+    int pushes = 0;
+    int claims = 0;
+    for (Note note : notes) {
+      pushes += note instanceof Note.Pushed ? 1 : 0;
+      claims +=
+          note instanceof Note.Said said
+                  && said.statement() instanceof Statement.Claim claim
+                  && claim.rule() == Statement.ALL_RULES
+              ? 1
+              : 0;
+    }
+
+    int paced = slices.stream().mapToInt(slice -> slice.events().size()).sum();
+    slices.clear();
+    together.record(
+        cache.indexed() - accounted,
+        requests,
+        Math.max(0, pushes - paced),
+        claims,
+        notes.size() - pushes - claims,
+        state.closedMs());
+    accounted = cache.indexed();
+    boolean tryAllowances = together.mode() == FilterStrategy.Mode.SILENT;
+    if (tryAllowances) {
+      together.change(FilterStrategy.Mode.CLAIMING, state.closedMs());
+    }
+    for (RuleFilter rule : enforced) {
+      if (tryAllowances && rule.strategy().mode() == FilterStrategy.Mode.CLAIMING) {
+        rule.strategy().tryAllowance(state.closedMs());
+      }
+      rule.account();
+    }
+  }
+
+  /**
+   * About how many keys rely on the allowance. In a sample of events, each stands for its share of
+   * its key.
+   */
+  private FilterStrategy.Unclaimed estimateUnclaimed(LaneRule rule) {
+    Lane lane = cache.lane();
+    long fromMs = state.closedMs() - FilterStrategy.HORIZON_MS;
+    long fromSeq = Math.min(state.store().firstSavedAfter(fromMs), state.closedSeq());
+    long stride = 1 + (state.closedSeq() - fromSeq) / SAMPLED_EVENTS;
+    double unclaimed = 0;
+    double novel = 0;
+    for (long seq = fromSeq; seq < state.closedSeq(); seq += stride) {
+      Event event = state.store().eventOf(lane.stream(), seq);
+      if (event == null || !rule.isRelevant(event)) {
+        continue;
+      }
+      String key = lane.keyOf(event);
+      KeyHistory history = cache.find(key);
+      if (history == null || history.terms.shared().last() == WeightLevel.NONE) {
+        LongList seqs = cache.index().newest(key, fromMs - FilterStrategy.HORIZON_MS, MOST_COUNTED);
+        long recent = seqs.longStream().filter(other -> other >= fromSeq).count();
+        double keysLikeIt = (double) stride / Math.max(1, recent);
+        unclaimed += keysLikeIt;
+        novel += recent == seqs.size() ? keysLikeIt : 0;
+      }
+    }
+    return new FilterStrategy.Unclaimed(unclaimed, novel);
+  }
+
+  private boolean isIdle(KeyHistory history) {
+    return history.lastSeenMs < cache.floorMs(state.closedMs())
+        && history.terms.claimsOn()
+        && (history.lastSeenMs < state.closedMs() - IDLE_MS
+            || cache.histories().size() > MANY_KEYS);
+  }
+}

@@ -1,0 +1,345 @@
+package dev.insitu.site.filter;
+
+import dev.insitu.protocol.bounds.Steps;
+import dev.insitu.protocol.bounds.WeightLevel;
+import dev.insitu.protocol.catalog.Lane;
+import dev.insitu.protocol.catalog.LaneRule;
+import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.message.RuleWatermark;
+import dev.insitu.protocol.message.Statement;
+import dev.insitu.site.catchup.Rescan;
+import dev.insitu.site.catchup.RuleBacklog;
+import dev.insitu.site.catchup.RuleThrottle;
+import dev.insitu.site.lane.LaneCache;
+import dev.insitu.site.lane.RuleState;
+import dev.insitu.site.log.SiteState;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the site's leader keeps for one rule of a lane: its strategy, the allowance that follows,
+ * and its backlog while it lags.
+ */
+public final class RuleFilter {
+  private final SiteState site;
+  private final RuleState state;
+  private final int lane;
+  private final RuleThrottle throttle;
+  private final RuleThrottle.Account account = new RuleThrottle.Account();
+  private final Plan plan;
+  private final int share;
+  private final FilterStrategy strategy;
+  private final Surveyor surveyor;
+
+  /** What this report's keys are held against. While a rescan runs, it is yet to be announced. */
+  private Steps allowance;
+
+  private @Nullable RuleBacklog backlog;
+
+  /** Null unless the allowance is being lowered. */
+  private @Nullable Rescan withdrawal;
+
+  private boolean enforced;
+  private boolean lanePushes;
+  private long keptFromMs;
+  private long accounted;
+  private long talliedBeat;
+  private long changedBeat;
+  private int requests;
+  private int pushes;
+  private double claims;
+  private int replies;
+
+  RuleFilter(SiteState site, Lane lane, RuleState state, RuleThrottle throttle) {
+    this.site = site;
+    this.state = state;
+    this.lane = lane.id();
+    this.throttle = throttle;
+    this.plan = lane.plan();
+    this.share = lane.allowance(state.rule, site.topology().roster(), site.site());
+    this.allowance = state.allowance();
+    this.keptFromMs = state.keptFromMs();
+    // An allowance that holds only a sliver of a heavy event spares few claims, yet makes every
+    // pull
+    // a broadcast. It is taken up later if the traffic shows that it pays.
+    boolean silent =
+        state.isOpen()
+            ? allowance.last() > WeightLevel.NONE
+            : plan != Plan.ADAPTIVE || WeightLevel.weight(share) >= state.rule.heaviest() / 128;
+    this.strategy =
+        new FilterStrategy(
+            silent ? FilterStrategy.Mode.SILENT : FilterStrategy.Mode.CLAIMING, site.closedMs());
+    this.surveyor = new Surveyor(site.closedMs());
+    this.accounted = state.indexed;
+    this.talliedBeat = site.closedBeat();
+    this.changedBeat = site.closedBeat();
+    this.enforced = state.isOpen();
+    // An old rule is opened anew when its filter changes, and after a loss.
+    account.established = !state.rule.mayLag(Math.min(state.openedMs(), site.closedMs()));
+    if (state.watermark().lags()) {
+      backlog =
+          new RuleBacklog(
+              site,
+              this,
+              site.store().firstSavedAfter(site.topology().timeOf(state.watermark().beat())));
+    }
+  }
+
+  public RuleState state() {
+    return state;
+  }
+
+  public LaneRule rule() {
+    return state.rule;
+  }
+
+  public int id() {
+    return state.id();
+  }
+
+  FilterStrategy strategy() {
+    return strategy;
+  }
+
+  Surveyor surveyor() {
+    return surveyor;
+  }
+
+  /** The level of the allowance, whether or not the site has it now. */
+  int share() {
+    return share;
+  }
+
+  public Steps allowance() {
+    return allowance;
+  }
+
+  /** Whether new events are pushed even if they fit under the ceiling. */
+  public boolean pushesAll() {
+    return plan == Plan.CENTRAL
+        || plan == Plan.ADAPTIVE && (lanePushes || strategy.mode() == FilterStrategy.Mode.PUSHING);
+  }
+
+  /**
+   * Whether the cache, which goes by what the log says, may have let new events pass that it should
+   * not.
+   */
+  boolean doubtsCache() {
+    return !lags() && (withdrawal != null || plan == Plan.ADAPTIVE && pushesAll());
+  }
+
+  /** Whether the rule is open, or this report opens it. */
+  boolean isEnforced() {
+    return enforced;
+  }
+
+  /** Begins a report. A higher allowance needs no rescan, and is taken at once. */
+  void prepare(boolean laneHasGivenUp, LaneCache cache) {
+    lanePushes = laneHasGivenUp;
+    long nowMs = site.closedMs();
+    if (!enforced && cache.index().serves(rule())) {
+      enforced = true;
+      keptFromMs = cache.keptFromMs(rule(), nowMs);
+      allowance =
+          Steps.NONE.set(Time.MIN_TIME, Time.MAX_TIME, wantsAllowance() ? share : WeightLevel.NONE);
+      long fromSeq = firstSeqFrom(rule().fromMs() - rule().withinMs(), cache);
+      backlog = fromSeq < site.closedSeq() ? new RuleBacklog(site, this, fromSeq) : null;
+    } else if (!enforced || withdrawal != null || lags()) {
+      return;
+    } else if (wantsAllowance() && allowance.last() < share) {
+      allowance = allowance.raise(Time.floor(nowMs), Time.MAX_TIME, share);
+    } else if (!wantsAllowance() && allowance.last() > WeightLevel.NONE) {
+      long fromMs = Time.floor(nowMs - rule().withinMs() - Time.GRAIN_MS);
+      allowance =
+          allowance
+              .forgetBefore(cache.floorMs(nowMs))
+              .lower(fromMs, Time.MAX_TIME, WeightLevel.NONE);
+      withdrawal = new Rescan(this, fromMs, firstSeqFrom(fromMs, cache), site.closedSeq());
+    }
+  }
+
+  private long firstSeqFrom(long fromMs, LaneCache cache) {
+    return Math.min(
+        site.closedSeq(), Math.max(site.store().firstSeq(), cache.index().firstSeqFrom(fromMs)));
+  }
+
+  /** A new leader starts a withdrawal afresh, which is safe as nothing has been promised. */
+  @Nullable Rescan withdrawal() {
+    return withdrawal;
+  }
+
+  /** What the report must say of the rule itself, if anything has changed. */
+  Optional<Statement> endReport() {
+    if (withdrawal != null && withdrawal.isDone(site.closedSeq())) {
+      withdrawal = null;
+    }
+    Statement.Allowance now =
+        announcement(backlog == null ? state.watermark() : backlog.watermark());
+    boolean known =
+        state.isOpen()
+            && now.level().equals(state.allowance())
+            && now.watermark().beat() == state.watermark().beat();
+    return known ? Optional.empty() : Optional.of(now);
+  }
+
+  private Statement.Allowance announcement(RuleWatermark watermark) {
+    return new Statement.Allowance(
+        lane, id(), withdrawal == null ? allowance : state.allowance(), watermark, keptFromMs);
+  }
+
+  // Lagging.
+
+  public boolean lags() {
+    return backlog != null;
+  }
+
+  /** Only while it {@link #lags}. */
+  public RuleBacklog backlog() {
+    return Objects.requireNonNull(backlog);
+  }
+
+  public RuleThrottle.Account throttleAccount() {
+    return account;
+  }
+
+  /**
+   * Whether this report is to do new work for the rule. Ask before each piece: if the rule has cost
+   * too much, it falls behind here, and all that the report has yet to check joins its backlog.
+   */
+  boolean keepUp() {
+    if (backlog == null && rule().mayLag(site.closedMs()) && throttle.overflows(account)) {
+      fallBehind();
+    }
+    return backlog == null;
+  }
+
+  void pause(boolean onlyIfLagging) {
+    if (backlog != null || !onlyIfLagging) {
+      throttle.pause(account);
+      fallBehind();
+    }
+  }
+
+  public void fallBehind() {
+    backlog = backlog != null ? backlog : new RuleBacklog(site, this, site.reportedSeq());
+  }
+
+  public boolean mayStartCatchingUp() {
+    return backlog != null && throttle.mayStart(account);
+  }
+
+  boolean isPaused() {
+    return throttle.isPaused(account);
+  }
+
+  public boolean mayGoOnCatchingUp() {
+    return throttle.mayGoOn(account);
+  }
+
+  /** The rule keeps up again once its backlog is empty. */
+  public Statement.Allowance endCatchUpReport() {
+    RuleBacklog rest = backlog();
+    account();
+    backlog = rest.isEmpty() ? null : rest;
+    return announcement(rest.isEmpty() ? RuleWatermark.current(rest.pushRate()) : rest.watermark());
+  }
+
+  private void charge(double statements) {
+    if (lags()) {
+      throttle.chargeLagging(account, statements);
+    } else if (rule().mayLag(site.closedMs())) {
+      throttle.chargeLive(account, statements);
+    }
+  }
+
+  // Costs.
+
+  private boolean wantsAllowance() {
+    return plan != Plan.ADAPTIVE || !lanePushes && strategy.mode() == FilterStrategy.Mode.SILENT;
+  }
+
+  /**
+   * The first claim on a key. One that has outgrown an allowance of a rule that counts a crowd is
+   * likely to have done so at many sites, and gets room for a few events only.
+   */
+  int firstClaim(long timeMs) {
+    return allowance.at(timeMs) == WeightLevel.NONE ? Lane.STANDARD_CLAIM : rule().roomForAFew();
+  }
+
+  /**
+   * A level for this weight to grow in: twice as much, but short of a hit for as long as it can be.
+   */
+  int roomFor(double weight) {
+    return levelFor(
+        weight >= 1 ? 2 * weight : Math.max(weight, Math.min(2 * weight, (weight + 0.8) / 2)));
+  }
+
+  /** The lowest level that admits this weight, or all that one site's events can weigh. */
+  public int levelFor(double weight) {
+    return WeightLevel.atLeast(Math.min(weight, state.mostOfAnyFilter * (1 + 1e-7)));
+  }
+
+  /** Whose bytes this rule's pushes are: its own, unless the whole lane pushes everything. */
+  int cause() {
+    boolean ownChoice = plan == Plan.ADAPTIVE && strategy.mode() == FilterStrategy.Mode.PUSHING;
+    return pushesAll() && !ownChoice ? Statement.ALL_RULES : id();
+  }
+
+  void chargeRequest() {
+    requests++;
+  }
+
+  void chargePush() {
+    pushes++;
+    charge(1);
+    if (backlog != null) {
+      backlog.countPush();
+    }
+  }
+
+  public void chargeReply() {
+    replies++;
+    charge(1);
+  }
+
+  /** Takes the rule's part of a claim, which is light if allowances would have spared it. */
+  void chargeClaim(double part, boolean light) {
+    claims += part;
+    charge(part);
+    if (light) {
+      strategy.recordLightClaim();
+    }
+  }
+
+  void recordTally(int pulls, long beat, long nowMs) {
+    strategy.recordTally(pulls, beat - talliedBeat, nowMs);
+    talliedBeat = beat;
+  }
+
+  /** Ends a report, and tells the strategy what it cost. A backlog says nothing of the strategy. */
+  void account() {
+    if (!lags()) {
+      strategy.record(
+          state.indexed - accounted, requests, pushes, claims, replies, site.closedMs());
+    }
+    changeStrategyIfDue();
+    accounted = state.indexed;
+    requests = 0;
+    pushes = 0;
+    claims = 0;
+    replies = 0;
+  }
+
+  /** See {@code WorkLimits#strategyBeats}. The beat picks the next mode, so all changes occur. */
+  private void changeStrategyIfDue() {
+    if (site.closedBeat() - changedBeat >= site.limits().strategyBeats()) {
+      changedBeat = site.closedBeat();
+      FilterStrategy.Mode[] modes = FilterStrategy.Mode.values();
+      long mixed = HashCommon.mix(changedBeat + id() + site.site().hashCode());
+      strategy.change(modes[Math.floorMod(mixed, modes.length)], site.closedMs());
+    }
+  }
+}

@@ -1,0 +1,70 @@
+package dev.insitu.site.filter;
+
+import dev.insitu.protocol.bounds.WeightLevel;
+import dev.insitu.protocol.catalog.Lane;
+import dev.insitu.protocol.catalog.LaneRule;
+import dev.insitu.protocol.message.Statement;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Filter;
+import dev.insitu.site.WorkSlice;
+import dev.insitu.site.log.SiteState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Weighs a sample of the traffic under every filter, so that coordinators can pick the best. */
+final class Surveyor {
+  private static final int SAMPLE = 1024;
+  private static final long FIRST_MS = 30_000;
+  private static final long LONGEST_MS = 1_800_000;
+
+  private long periodMs = FIRST_MS;
+  private long dueMs;
+  private long surveyedSeq;
+
+  Surveyor(long nowMs) {
+    this.dueMs = nowMs + periodMs;
+  }
+
+  Optional<Statement> poll(Lane lane, LaneRule rule, SiteState state) {
+    if (state.closedMs() < dueMs) {
+      return Optional.empty();
+    }
+    periodMs = Math.min(4 * periodMs, LONGEST_MS);
+    dueMs = state.closedMs() + periodMs;
+
+    List<Event> sample = new ArrayList<>();
+    if (rule.filters().size() > 1) {
+      state
+          .store()
+          .scan(
+              lane.stream(),
+              Math.max(surveyedSeq, state.closedSeq() - SAMPLE),
+              state.closedSeq(),
+              saved -> sample.add(saved.event()));
+    }
+    surveyedSeq = state.closedSeq();
+    if (sample.isEmpty()) {
+      return Optional.empty();
+    }
+    sample.subList(affordable(sample, rule), sample.size()).clear();
+    List<Integer> levels = new ArrayList<>();
+    List<Event> relevant = sample.stream().filter(rule.evaluator()::isRelevant).toList();
+    for (Filter filter : rule.filters()) {
+      double weight = relevant.stream().mapToDouble(filter::weight).sum() / sample.size();
+      levels.add(
+          Math.min(
+              WeightLevel.atLeast(Statement.Survey.EVENTS * weight), WeightLevel.UNLIMITED - 1));
+    }
+    return Optional.of(new Statement.Survey(lane.id(), rule.id(), levels));
+  }
+
+  /** How many of the events can be weighed without holding up the site's thread. */
+  private static int affordable(List<Event> sample, LaneRule rule) {
+    int count = 0;
+    for (long units = 0; count < sample.size() && units < WorkSlice.UNITS; count++) {
+      units += rule.units(sample.get(count));
+    }
+    return count;
+  }
+}

@@ -1,0 +1,231 @@
+package dev.insitu.site.index;
+
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.rules.KeyedHash;
+import dev.insitu.site.store.PagedLog;
+import dev.insitu.site.store.SavedEvent;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Finds a lane's events by key, in five bytes an event and nothing for a key. It holds no keys, so
+ * its answers err toward too much: some events of other keys, and some of their weight.
+ *
+ * <p>It is a row of hash tables, each for one stretch of event numbers. A table is never resized,
+ * and expires as a whole, so there is no pause to rehash and nothing for the collector to trace.
+ * Tables that only late events and pulls will look at are moved to the tape.
+ */
+public final class KeyIndex {
+  private static final int FEWEST_EVENTS = 64;
+  private static final int MOST_GROWTH = 16;
+  private static final int MOST_UNLINKED = 64;
+
+  private final List<KeyTable> tables = new ArrayList<>();
+  private final PagedLog tape;
+  private long spanMs;
+  private long mostTableBytes = Long.MAX_VALUE;
+  private boolean tableEnded;
+
+  // The last table's newest events wait here until it is read. Nearly every bucket is a cache miss,
+  // and only in a short loop can the processor wait for many of them at once.
+  private final long[] hashes = new long[MOST_UNLINKED];
+  private final long[] seqs = new long[MOST_UNLINKED];
+  private final double[] weights = new double[MOST_UNLINKED];
+  private int unlinked;
+
+  /** Each table is sized to fill in about {@code spanMs}, going by the one before. */
+  KeyIndex(PagedLog tape, long spanMs) {
+    this.tape = tape;
+    this.spanMs = spanMs;
+  }
+
+  void setSpan(long laterSpanMs) {
+    spanMs = laterSpanMs;
+  }
+
+  /** No table that is begun from now on grows much larger. */
+  void limitTables(long bytes) {
+    mostTableBytes = bytes;
+  }
+
+  /** Makes the next event begin a table. */
+  void endTable() {
+    tableEnded = true;
+  }
+
+  /** The first number of the table that covers this one, or the number itself if none does. */
+  long tableStartAt(long seq) {
+    return tables.stream()
+        .filter(table -> table.firstSeq <= seq && seq <= table.lastSeq)
+        .mapToLong(table -> table.firstSeq)
+        .findFirst()
+        .orElse(seq);
+  }
+
+  /** Takes another index's tables for a range of numbers. No table may reach across its bounds. */
+  void replace(long fromSeq, long untilSeq, KeyIndex stretch) {
+    link();
+    stretch.link();
+    tables.removeIf(table -> table.firstSeq >= fromSeq && table.firstSeq < untilSeq);
+    tables.addAll(stretch.tables);
+    tables.sort(Comparator.comparingLong(table -> table.firstSeq));
+    for (int i = 1; i < tables.size(); i++) {
+      tables.get(i).newestMs = Math.max(tables.get(i).newestMs, tables.get(i - 1).newestMs);
+    }
+    // The last table may now be one that lies on the tape, or one whose events were not weighed.
+    tableEnded |= tables.isEmpty() || tables.get(tables.size() - 1).firstSeq < untilSeq;
+  }
+
+  long heldBytes() {
+    return tables.stream().mapToLong(KeyTable::heldBytes).sum();
+  }
+
+  /** Events must come in the order of their numbers. */
+  void add(String key, SavedEvent saved, double weight) {
+    tableFor(saved).cover(saved.seq(), saved.event().time());
+    hashes[unlinked] = KeyedHash.of(key);
+    seqs[unlinked] = saved.seq();
+    weights[unlinked] = weight;
+    if (++unlinked == MOST_UNLINKED) {
+      link();
+    }
+  }
+
+  /**
+   * No less than a key's events weigh in any window that holds an instant.
+   *
+   * @param firstSeq none of those events has a lower number
+   */
+  public record Weight(long timeMs, double total, long firstSeq) {
+    public static Weight unknown(long timeMs) {
+      return new Weight(timeMs, Double.POSITIVE_INFINITY, 0);
+    }
+  }
+
+  Weight weightAround(String key, long timeMs, long withinMs) {
+    link();
+    long hash = KeyedHash.of(key);
+    double total = 0;
+    long firstSeq = Long.MAX_VALUE;
+    for (int i = tables.size() - 1; i >= 0 && tables.get(i).newestMs >= timeMs - withinMs; i--) {
+      total += tables.get(i).weightOf(hash);
+      firstSeq = tables.get(i).firstSeq;
+    }
+    return new Weight(timeMs, total, firstSeq);
+  }
+
+  /** The numbers of the key's events from an instant on, among others: so many of the highest. */
+  LongList newest(String key, long fromMs, int most) {
+    link();
+    long hash = KeyedHash.of(key);
+    LongList found = new LongArrayList();
+    for (int i = tables.size() - 1; i >= 0 && tables.get(i).newestMs >= fromMs; i--) {
+      tables.get(i).collect(hash, 0, most, found);
+    }
+    return found;
+  }
+
+  /** The numbers of all the key's events in a range, among others, the highest first. */
+  LongList numbered(String key, long fromSeq, long untilSeq) {
+    link();
+    long hash = KeyedHash.of(key);
+    LongList found = new LongArrayList();
+    for (int i = tables.size() - 1; i >= 0 && tables.get(i).lastSeq >= fromSeq; i--) {
+      if (tables.get(i).firstSeq < untilSeq) {
+        tables.get(i).collect(hash, fromSeq, Integer.MAX_VALUE, found);
+      }
+    }
+    found.removeIf((long seq) -> seq >= untilSeq);
+    return found;
+  }
+
+  /** The first number of the last table that begins before this one, or 0. */
+  long tableStartBefore(long seq) {
+    return tables.stream()
+        .mapToLong(table -> table.firstSeq)
+        .filter(first -> first < seq)
+        .max()
+        .orElse(0);
+  }
+
+  /** No event of any key is later. */
+  long newestMs() {
+    return tables.isEmpty() ? Time.MIN_TIME : tables.get(tables.size() - 1).newestMs;
+  }
+
+  /** No event from this instant on has a lower number than the one returned. */
+  long firstSeqFrom(long fromMs) {
+    for (KeyTable table : tables) {
+      if (table.newestMs >= fromMs) {
+        return table.firstSeq;
+      }
+    }
+    return Long.MAX_VALUE;
+  }
+
+  /** Forgets the events before this number. Must follow any discarding of the tape. */
+  void forgetBefore(long seq) {
+    link();
+    while (!tables.isEmpty() && tables.get(0).lastSeq < seq) {
+      tables.remove(0);
+    }
+  }
+
+  /** Moves a table with nothing from this instant on to the tape, if there is a full one. */
+  void shelveBefore(long timeMs) {
+    for (int i = 0; i < tables.size() - 1 && tables.get(i).newestMs < timeMs; i++) {
+      if (!tables.get(i).isShelved()) {
+        tables.get(i).shelve();
+        return;
+      }
+    }
+  }
+
+  /** Moves the oldest table that is in memory to the tape, even if it is not full. */
+  void shelveOldest() {
+    link();
+    for (int i = 0; i < tables.size(); i++) {
+      if (!tables.get(i).isShelved()) {
+        tables.get(i).shelve();
+        tableEnded |= i == tables.size() - 1;
+        return;
+      }
+    }
+  }
+
+  private void link() {
+    if (unlinked > 0) {
+      KeyTable last = tables.get(tables.size() - 1);
+      for (int i = 0; i < unlinked; i++) {
+        last.link(hashes[i], seqs[i], weights[i]);
+      }
+      unlinked = 0;
+    }
+  }
+
+  private KeyTable tableFor(SavedEvent saved) {
+    if (tables.isEmpty()) {
+      return open(saved, FEWEST_EVENTS, Time.MIN_TIME);
+    }
+    KeyTable last = tables.get(tables.size() - 1);
+    long events = saved.seq() - last.firstSeq;
+    long ageMs = saved.savedAtMs() - last.openedMs;
+    if (!tableEnded && events < last.capacity && ageMs < 2 * spanMs) {
+      return last;
+    }
+    long expected = Math.min(events * spanMs / Math.max(1, ageMs), MOST_GROWTH * events);
+    long most = Math.min(KeyTable.MOST_EVENTS, mostTableBytes / KeyTable.BYTES_PER_EVENT);
+    return open(saved, (int) Math.max(FEWEST_EVENTS, Math.min(expected, most)), last.newestMs);
+  }
+
+  private KeyTable open(SavedEvent first, int events, long newestMs) {
+    link();
+    KeyTable table = new KeyTable(tape, first, events, newestMs);
+    tables.add(table);
+    tableEnded = false;
+    return table;
+  }
+}

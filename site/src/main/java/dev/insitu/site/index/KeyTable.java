@@ -1,0 +1,139 @@
+package dev.insitu.site.index;
+
+import dev.insitu.site.store.PagedLog;
+import dev.insitu.site.store.SavedEvent;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One stretch of a {@link KeyIndex}: a hash table whose buckets are chains of events.
+ *
+ * <p>It is one array of words. First comes a word for each event, with the place of the one before
+ * it in its bucket and its key's fingerprint. Then come two for each bucket: the place of its last
+ * event, and the weight of all of them as a float. Places count from 1, since 0 ends a chain.
+ *
+ * <p>The array is cut into pages, and each is made when it is first written to. The places are the
+ * numbers of all the site's events, so a quiet stream's table has few pages.
+ */
+final class KeyTable {
+  private static final int FINGERPRINT_BITS = 9;
+  private static final int FINGERPRINT_MASK = (1 << FINGERPRINT_BITS) - 1;
+  private static final int EVENTS_PER_BUCKET = 8;
+
+  private static final int WORDS_PER_PAGE = 4096;
+
+  /** What each place takes once all pages are made. */
+  static final int BYTES_PER_EVENT = Integer.BYTES + 2 * Integer.BYTES / EVENTS_PER_BUCKET;
+
+  private static final long BLANK = -1;
+
+  static final int MOST_EVENTS = (1 << Integer.SIZE - FINGERPRINT_BITS) - 1;
+
+  final long firstSeq;
+  final long openedMs;
+  final int capacity;
+  long lastSeq;
+
+  /** Covers the earlier tables too, so that a search backward knows when to stop. */
+  long newestMs;
+
+  private final PagedLog tape;
+  private final int buckets;
+
+  /** A page is null while it is blank, and once it lies on the tape. */
+  private final @Nullable ByteBuffer[] pages;
+
+  /** Where the pages lie on the tape, once they do. */
+  private long @Nullable [] positions;
+
+  private long heldBytes;
+
+  KeyTable(PagedLog tape, SavedEvent first, int capacity, long newestMs) {
+    this.tape = tape;
+    this.firstSeq = first.seq();
+    this.openedMs = first.savedAtMs();
+    this.capacity = capacity;
+    this.newestMs = newestMs;
+    this.buckets = capacity / EVENTS_PER_BUCKET;
+    this.pages = new ByteBuffer[(capacity + 2 * buckets) / WORDS_PER_PAGE + 1];
+  }
+
+  long heldBytes() {
+    return heldBytes;
+  }
+
+  boolean isShelved() {
+    return positions != null;
+  }
+
+  /** Makes an event part of this stretch. It can be found once it has been linked. */
+  void cover(long seq, long timeMs) {
+    lastSeq = seq;
+
+    newestMs = Math.max(newestMs, timeMs);
+  }
+
+  void link(long hash, long seq, double weight) {
+    int bucket = bucketOf(hash);
+    int place = (int) (seq - firstSeq) + 1;
+    set(place - 1, word(bucket) << FINGERPRINT_BITS | ((int) hash & FINGERPRINT_MASK));
+    set(bucket, place);
+    set(bucket + 1, Float.floatToRawIntBits(Math.nextUp((float) (weightOf(hash) + weight))));
+  }
+
+  double weightOf(long hash) {
+    return Float.intBitsToFloat(word(bucketOf(hash) + 1));
+  }
+
+  /** Adds the numbers from {@code fromSeq} on, the highest first, until the list has so many. */
+  void collect(long hash, long fromSeq, int most, LongList found) {
+    for (int place = word(bucketOf(hash));
+        place != 0 && firstSeq + place > fromSeq && found.size() < most; ) {
+      int link = word(place - 1);
+      if (((link ^ (int) hash) & FINGERPRINT_MASK) == 0) {
+        found.add(firstSeq + place - 1);
+      }
+      place = link >>> FINGERPRINT_BITS;
+    }
+  }
+
+  /** Nothing can be added afterward. */
+  void shelve() {
+    positions =
+        Arrays.stream(pages)
+            .mapToLong(page -> page == null ? BLANK : tape.append(page.array()))
+            .toArray();
+    Arrays.fill(pages, null);
+    heldBytes = 0;
+  }
+
+  private int bucketOf(long hash) {
+    return capacity + 2 * (int) ((hash >>> 32) * buckets >>> 32);
+  }
+
+  private int word(int index) {
+    int offset = Integer.BYTES * (index % WORDS_PER_PAGE);
+    ByteBuffer page = pages[index / WORDS_PER_PAGE];
+    if (page != null) {
+      return page.getInt(offset);
+    }
+    long position = positions == null ? BLANK : positions[index / WORDS_PER_PAGE];
+    return position == BLANK
+        ? 0
+        : ByteBuffer.wrap(tape.read(position + offset, Integer.BYTES)).getInt();
+  }
+
+  private void set(int index, int word) {
+    int number = index / WORDS_PER_PAGE;
+    ByteBuffer page = pages[number];
+    if (page == null) {
+      int words = Math.min(WORDS_PER_PAGE, capacity + 2 * buckets - number * WORDS_PER_PAGE);
+      page = ByteBuffer.allocate(Integer.BYTES * words);
+      pages[number] = page;
+      heldBytes += page.capacity();
+    }
+    page.putInt(Integer.BYTES * (index % WORDS_PER_PAGE), word);
+  }
+}

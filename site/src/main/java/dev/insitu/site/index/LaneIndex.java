@@ -1,0 +1,224 @@
+package dev.insitu.site.index;
+
+import dev.insitu.protocol.catalog.Lane;
+import dev.insitu.protocol.catalog.LaneRule;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.site.store.EventStore;
+import dev.insitu.site.store.PagedLog;
+import dev.insitu.site.store.SavedEvent;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A lane's {@link KeyIndex}, and how far it has got. It grows forward with the closed events, and
+ * backward when a rule joins whose window reaches before its start.
+ *
+ * <p>Once all rules of the lane are retired, it takes only the events that are late enough for
+ * them. If a rule joins after that, the stretch that its windows reach into is indexed anew.
+ */
+public final class LaneIndex {
+  private final EventStore store;
+  private final PagedLog tape;
+  private final KeyIndex index;
+  private Lane lane;
+  private long resumeSeq;
+  private long mostTableBytes = Long.MAX_VALUE;
+  private boolean built;
+
+  /** From this number on the index has every event, unless it {@link #isSparse}. */
+  private long firstSeq;
+
+  /** Whether events that no rule reads have been left out since the last rule joined. */
+  private boolean isSparse;
+
+  /** The ids of the rules that read events from before {@link #firstSeq}, which may be missing. */
+  private final Set<Integer> unserved = new HashSet<>();
+
+  /** The stretch before {@link #firstSeq}, while it is being indexed. */
+  private @Nullable KeyIndex earlier;
+
+  private long earlierFromSeq;
+  private long earlierResumeSeq;
+
+  public LaneIndex(EventStore store, PagedLog tape, Lane lane, long closedSeq) {
+    this.store = store;
+    this.tape = tape;
+    this.lane = lane;
+    this.index = new KeyIndex(tape, tableSpanMs());
+    this.firstSeq = Math.min(closedSeq, firstNeededSeq(lane.members().stream()));
+    this.resumeSeq = firstSeq;
+  }
+
+  public void update(Lane later) {
+    for (LaneRule rule : later.members()) {
+      if (lane.member(rule.id()) == null) {
+        join(rule);
+      }
+    }
+    lane = later;
+    unserved.removeIf(id -> later.member(id) == null);
+    index.setSpan(tableSpanMs());
+  }
+
+  private void join(LaneRule rule) {
+    if (isSparse) {
+      isSparse = false;
+      firstSeq = resumeSeq;
+      index.endTable();
+    }
+    if (firstNeededSeq(rule) < firstSeq) {
+      unserved.add(rule.id());
+    }
+  }
+
+  /** Whether the index has ever caught up with the closed events. */
+  public boolean isBuilt() {
+    return built;
+  }
+
+  /** Whether it is built, and reaches back far enough for this rule. */
+  public boolean serves(LaneRule rule) {
+    return built && !unserved.contains(rule.id());
+  }
+
+  /** Earlier events may be indexed anew, without their weights. */
+  public long firstSeq() {
+    return firstSeq;
+  }
+
+  /** The number of the first event that is not indexed. */
+  public long resumeSeq() {
+    return resumeSeq;
+  }
+
+  /** Whether this event must be added. Ask about each event in turn. */
+  boolean wants(SavedEvent saved) {
+    if (saved.seq() < resumeSeq) {
+      return false;
+    }
+    boolean unread = !saved.precedes(lane.untilMs()) && unserved.isEmpty() && earlier == null;
+    isSparse |= unread;
+    return !unread;
+  }
+
+  public void add(String key, SavedEvent saved, double weight) {
+    index.add(key, saved, weight);
+  }
+
+  void markIndexed(long untilSeq, long closedSeq) {
+    resumeSeq = Math.max(resumeSeq, untilSeq);
+    built |= resumeSeq >= closedSeq;
+  }
+
+  /**
+   * Indexes up to so many of the events that a rule needs before the start. Returns whether any
+   * did.
+   */
+  boolean extendBack(int events) {
+    if (earlier == null) {
+      if (unserved.isEmpty()) {
+        return false;
+      }
+      long neededSeq =
+          firstNeededSeq(lane.members().stream().filter(rule -> unserved.contains(rule.id())));
+      earlierFromSeq = Math.min(firstSeq, index.tableStartAt(neededSeq));
+      earlier = new KeyIndex(tape, tableSpanMs());
+      earlierResumeSeq = earlierFromSeq;
+    }
+    KeyIndex stretch = earlier;
+    stretch.limitTables(mostTableBytes);
+    long untilSeq = Math.min(firstSeq, earlierResumeSeq + events);
+    store.scan(
+        lane.stream(),
+        earlierResumeSeq,
+        untilSeq,
+        saved -> {
+          if (lane.hasKey(saved.event())) {
+            stretch.add(lane.keyOf(saved.event()), saved, 0);
+          }
+          return true;
+        });
+    earlierResumeSeq = untilSeq;
+    if (untilSeq == firstSeq) {
+      index.replace(earlierFromSeq, firstSeq, stretch);
+      index.forgetBefore(store.firstSeq());
+      firstSeq = earlierFromSeq;
+      earlier = null;
+      lane.members().stream()
+          .filter(rule -> firstNeededSeq(rule) >= firstSeq)
+          .forEach(rule -> unserved.remove(rule.id()));
+    }
+    return true;
+  }
+
+  /** It holds for every rule that the events were weighed for. */
+  public KeyIndex.Weight weightAround(String key, long timeMs) {
+    return index.weightAround(key, timeMs, lane.withinMs());
+  }
+
+  /**
+   * The numbers of so many of the key's events from an instant on, among others, the highest first.
+   * It takes no longer for a key that has more.
+   */
+  public LongList newest(String key, long fromMs, int most) {
+    return index.newest(key, fromMs, most);
+  }
+
+  /** The numbers of all the key's events in a range, among others, the highest first. */
+  public LongList numbered(String key, long fromSeq, long untilSeq) {
+    return index.numbered(key, fromSeq, untilSeq);
+  }
+
+  /** Where a range that ends before this number can begin, so that it is quick to search. */
+  public long tableStartBefore(long seq) {
+    return index.tableStartBefore(seq);
+  }
+
+  /** No indexed event of any key is later. */
+  public long newestMs() {
+    return index.newestMs();
+  }
+
+  /** No event from this instant on has a lower number than the one returned. */
+  public long firstSeqFrom(long fromMs) {
+    return index.firstSeqFrom(fromMs);
+  }
+
+  /**
+   * Forgets the expired events, and moves to the tape what only late events and pulls will look at.
+   */
+  public void sweep(long nowMs) {
+    index.forgetBefore(store.firstSeq());
+    index.shelveBefore(nowMs - lane.withinMs() - Time.EARLIEST_MS);
+  }
+
+  /** No table that is begun from now on grows much larger. */
+  void limitTables(long bytes) {
+    mostTableBytes = bytes;
+    index.limitTables(bytes);
+  }
+
+  /** Frees the memory of one table, which is then read from the tape. */
+  void shelveOldest() {
+    (earlier != null && earlier.heldBytes() > 0 ? earlier : index).shelveOldest();
+  }
+
+  public long heldBytes() {
+    return index.heldBytes() + (earlier == null ? 0 : earlier.heldBytes());
+  }
+
+  private long firstNeededSeq(Stream<LaneRule> rules) {
+    return rules.mapToLong(this::firstNeededSeq).min().orElseThrow();
+  }
+
+  private long firstNeededSeq(LaneRule rule) {
+    return store.firstDatedFrom(rule.fromMs() - rule.withinMs());
+  }
+
+  private long tableSpanMs() {
+    return Math.max(Time.EARLIEST_MS, lane.withinMs() / 4);
+  }
+}

@@ -1,0 +1,358 @@
+package dev.insitu.site.lane;
+
+import dev.insitu.protocol.bounds.Terms;
+import dev.insitu.protocol.catalog.Lane;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.Slots;
+import dev.insitu.protocol.message.Statement;
+import dev.insitu.rules.KeyedHash;
+import dev.insitu.site.index.SeqsByTime;
+import dev.insitu.site.log.Note;
+import dev.insitu.site.store.EventStore;
+import dev.insitu.site.store.PagedLog;
+import dev.insitu.site.store.SavedEvent;
+import it.unimi.dsi.fastutil.Hash;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2ObjectOpenCustomHashMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The histories of one lane's keys. A sweep visits each in turn, and drops what has expired.
+ *
+ * <p>Between two moves of the log they may be moved to a {@link HistoryShelf}, and come back as new
+ * objects when they are asked for. So nobody may keep a history from one move to the next.
+ */
+public final class KeyHistories {
+  /** Every history sheds what has expired once in so many beats. */
+  private static final int SWEEP_BEATS = 256;
+
+  /** In each beat, so many buckets come back from the shelf to be swept. */
+  private static final int UNSHELVED_A_BEAT = 2;
+
+  /** A history's objects, its key's header, its places in the collections, and typical terms. */
+  private static final int HISTORY_BYTES = 232;
+
+  private static final int SENT_BYTES = 24;
+
+  /** The table of a key's pushed events, which its first one brings. */
+  private static final int SENT_TABLE_BYTES = 160;
+
+  /** For each rule with terms of its own, beyond those that a typical key has. */
+  private static final int RULE_TERMS_BYTES = 96;
+
+  private static final int TYPICAL_RULES = 2;
+
+  /** The order within a bucket. */
+  private static final Comparator<KeyHistory> BY_SLOT =
+      Comparator.<KeyHistory>comparingInt(history -> history.slot)
+          .thenComparing(history -> history.key);
+
+  /** A key with more pushed events than this has them sorted by time too. */
+  private static final int MOST_UNSORTED = 4096;
+
+  /** The histories are also kept in buckets of so many neighbouring {@link Slots}, for scans. */
+  public static final int SLOTS_PER_BUCKET = 4096;
+
+  private static final Hash.Strategy<String> KEYED =
+      new Hash.Strategy<>() {
+        @Override
+        public int hashCode(String key) {
+          return (int) KeyedHash.of(key);
+        }
+
+        @Override
+        public boolean equals(@Nullable String one, @Nullable String other) {
+          return Objects.equals(one, other);
+        }
+      };
+
+  /** Knowing when its keys were last mentioned lets a scan for mentions pass over most buckets. */
+  private static final class Bucket {
+    final List<KeyHistory> histories = new ArrayList<>(2);
+    long mentionedMs = Time.MIN_TIME;
+  }
+
+  private final EventStore store;
+  private final PagedLog tape;
+  private final Map<String, KeyHistory> histories = new Object2ObjectOpenCustomHashMap<>(KEYED);
+  private final Int2ObjectMap<Bucket> buckets = new Int2ObjectOpenHashMap<>();
+  private final ArrayDeque<KeyHistory> sweep = new ArrayDeque<>();
+  private final Map<KeyHistory.Sent, KeyHistory.Sent> waysSent = new HashMap<>();
+  private long historyBytes;
+  private int sweepCredit;
+
+  private @Nullable HistoryShelf shelf;
+  private int nextUnshelved;
+  private int shelvedKeys;
+  private long shelvedBytes;
+
+  KeyHistories(EventStore store, PagedLog tape) {
+    this.store = store;
+    this.tape = tape;
+  }
+
+  @Nullable KeyHistory get(String key) {
+    KeyHistory history = histories.get(key);
+    if (history != null || shelf == null) {
+      return history;
+    }
+    int slot = Slots.of(key);
+    shelved(slot / SLOTS_PER_BUCKET, other -> other == slot).forEach(this::takeBack);
+    return histories.get(key);
+  }
+
+  public int size() {
+    return histories.size() + shelvedKeys;
+  }
+
+  /** Every key that has a history now, and keeps it until its turn. Later ones may come too. */
+  public Iterator<String> keys() {
+    return shelf == null
+        ? sweep.stream().map(history -> history.key).toList().iterator()
+        : IntStream.range(0, HistoryShelf.BUCKETS)
+            .boxed()
+            .flatMap(bucket -> bucketOf(bucket * SLOTS_PER_BUCKET, Time.MIN_TIME).stream())
+            .map(history -> history.key)
+            .iterator();
+  }
+
+  void forgetLoads() {
+    sweep.forEach(history -> history.load = null);
+  }
+
+  /**
+   * The histories in this slot's bucket, by slot and key, if any was mentioned since an instant.
+   * They are only to be read.
+   */
+  List<KeyHistory> bucketOf(int slot, long sinceMs) {
+    int number = slot / SLOTS_PER_BUCKET;
+    Bucket bucket = buckets.get(number);
+    List<KeyHistory> inHeap =
+        bucket == null || bucket.mentionedMs < sinceMs ? List.of() : bucket.histories;
+    if (shelf == null || !shelf.has(number) || shelf.mentionedMs(number) < sinceMs) {
+      return inHeap;
+    }
+    return Stream.concat(inHeap.stream(), shelved(number, any -> true).stream())
+        .sorted(BY_SLOT)
+        .toList();
+  }
+
+  /** Notes that a report bears on the key's windows that end from {@code fromMs} on. */
+  void mention(KeyHistory history, long nowMs, long fromMs) {
+    history.mention(nowMs, fromMs);
+    Bucket bucket = bucketOf(history);
+    bucket.mentionedMs = Math.max(bucket.mentionedMs, nowMs);
+    recount(history);
+  }
+
+  /** Must follow any change that makes a history larger. A character may take two bytes. */
+  void recount(KeyHistory history) {
+    long bytes =
+        HISTORY_BYTES
+            + (long) Character.BYTES * history.key.length()
+            + (history.sentCount() > 0 ? SENT_TABLE_BYTES : 0)
+            + (long) SENT_BYTES * history.sentCount()
+            + (long) RULE_TERMS_BYTES * Math.max(0, history.terms.own().size() - TYPICAL_RULES)
+            + (history.load == null ? 0 : history.load.heldBytes());
+    historyBytes -= history.countedBytes;
+    history.countedBytes = (int) Math.min(Integer.MAX_VALUE, bytes);
+    historyBytes += history.countedBytes;
+  }
+
+  private Bucket bucketOf(KeyHistory history) {
+    return buckets.computeIfAbsent(history.slot / SLOTS_PER_BUCKET, unused -> new Bucket());
+  }
+
+  public long heldBytes() {
+    return historyBytes + (shelf == null ? 0 : shelf.heldBytes());
+  }
+
+  /** What the histories on the shelf would take in the heap. */
+  public long shelvedBytes() {
+    return shelvedBytes;
+  }
+
+  /** What the tape must keep. */
+  public long firstShelvedPosition() {
+    return shelf == null ? Long.MAX_VALUE : shelf.firstPosition();
+  }
+
+  /** Moves all histories out of the heap. */
+  public void shelve() {
+    if (histories.isEmpty()) {
+      return;
+    }
+    HistoryShelf target = shelf != null ? shelf : new HistoryShelf(tape, this::canonical);
+    shelf = target;
+    for (int number : buckets.keySet().toIntArray()) {
+      if (target.isFull(number)) {
+        unshelve(number);
+      }
+      List<KeyHistory> all = Objects.requireNonNull(buckets.remove(number)).histories;
+      for (KeyHistory history : all) {
+        history.load = null;
+        recount(history);
+        historyBytes -= history.countedBytes;
+        shelvedBytes += history.countedBytes;
+        shelvedKeys++;
+        histories.remove(history.key);
+      }
+      if (!all.isEmpty()) {
+        target.add(number, all);
+      }
+    }
+    sweep.clear();
+  }
+
+  /** Those of a bucket's histories that are only on the shelf. */
+  private List<KeyHistory> shelved(int bucket, IntPredicate slots) {
+    return shelf == null
+        ? List.of()
+        : shelf.read(bucket, slots).stream().filter(it -> !histories.containsKey(it.key)).toList();
+  }
+
+  private void unshelve(int bucket) {
+    shelved(bucket, any -> true).forEach(this::takeBack);
+    Objects.requireNonNull(shelf).clear(bucket);
+  }
+
+  private void takeBack(KeyHistory history) {
+    shelvedKeys--;
+    shelvedBytes -= history.countedBytes;
+    history.countedBytes = 0;
+    add(history);
+    Bucket bucket = bucketOf(history);
+    bucket.mentionedMs = Math.max(bucket.mentionedMs, history.mentionedMs());
+  }
+
+  private KeyHistory.Sent canonical(KeyHistory.Sent how) {
+    return waysSent.computeIfAbsent(how, Function.identity());
+  }
+
+  KeyHistory markPushed(String key, SavedEvent saved, Note.Pushed pushed, long nowMs) {
+    KeyHistory.Sent how = new KeyHistory.Sent(pushed.columns(), pushed.exhibit());
+    KeyHistory history = open(key, saved.event().time());
+    history.markSent(saved.seq(), saved.event().time(), canonical(how));
+    if (history.sentByTime == null && history.sentCount() > MOST_UNSORTED) {
+      SeqsByTime byTime = new SeqsByTime();
+      for (long seq : history.sentSeqs()) {
+        if (seq >= store.firstSeq()) {
+          byTime.add(seq, store.timeOf(seq));
+        }
+      }
+      history.sentByTime = byTime;
+    }
+    if (history.load != null) {
+      history.load.forgetRecurring();
+    }
+    mention(history, nowMs, saved.event().time());
+    return history;
+  }
+
+  /** Takes back the pushes of the events from one instant until just before another. */
+  void markUnsent(KeyHistory history, long fromMs, long untilMs) {
+    history.markUnsent(
+        seq -> {
+          long timeMs = store.timeOf(seq);
+          return timeMs >= fromMs && timeMs < untilMs;
+        });
+  }
+
+  List<Note> restate(Lane lane, String key, long[] seqs) {
+    KeyHistory history = get(key);
+    List<Note> notes = new ArrayList<>();
+    if (history == null) {
+      return notes;
+    }
+    for (long seq : seqs) {
+      KeyHistory.Sent how = Objects.requireNonNull(history.sent(seq));
+      notes.add(
+          new Note.Pushed(lane.id(), seq, how.exhibit(), how.columns(), null, Statement.ALL_RULES));
+    }
+    if (!history.terms.equals(Terms.SILENT)) {
+      Statement claim = history.terms.asClaim(lane.id(), key);
+      notes.add(
+          new Note.Said(
+              claim != null ? claim : new Statement.Restate(lane.id(), key, history.terms)));
+    }
+    return notes;
+  }
+
+  void sweep(Lane lane, long floorMs, long nowMs) {
+    sweepShelf(lane, floorMs, nowMs);
+    sweepCredit += sweep.size();
+    for (; sweepCredit >= SWEEP_BEATS && !sweep.isEmpty(); sweepCredit -= SWEEP_BEATS) {
+      KeyHistory history = sweep.remove();
+      if (!shed(history, lane, floorMs, nowMs)) {
+        sweep.add(history);
+      }
+    }
+  }
+
+  /** What comes back is swept at once, as it may be shelved again before its turn. */
+  private void sweepShelf(Lane lane, long floorMs, long nowMs) {
+    if (shelf == null) {
+      return;
+    }
+    boolean anyGone = false;
+    for (int i = 0; i < UNSHELVED_A_BEAT; i++) {
+      nextUnshelved = (nextUnshelved + 1) % HistoryShelf.BUCKETS;
+      unshelve(nextUnshelved);
+      for (KeyHistory history :
+          List.copyOf(bucketOf(nextUnshelved * SLOTS_PER_BUCKET, Time.MIN_TIME))) {
+        anyGone |= shed(history, lane, floorMs, nowMs);
+      }
+    }
+    if (anyGone) {
+      sweep.removeIf(history -> history.isBlank() && !histories.containsKey(history.key));
+    }
+    shelf = shelf.firstPosition() == Long.MAX_VALUE ? null : shelf;
+  }
+
+  /** Returns whether the history is gone. A blank one stays while it may hide an older copy. */
+  private boolean shed(KeyHistory history, Lane lane, long floorMs, long nowMs) {
+    history.forgetBefore(store.firstSeq(), floorMs, lane);
+    history.load = history.lastSeenMs < nowMs - lane.withinMs() ? null : history.load;
+    if (!history.isBlank() || shelf != null && shelf.has(history.slot / SLOTS_PER_BUCKET)) {
+      recount(history);
+      return false;
+    }
+    histories.remove(history.key);
+    List<KeyHistory> sorted = bucketOf(history).histories;
+    sorted.remove(Collections.binarySearch(sorted, history, BY_SLOT));
+    historyBytes -= history.countedBytes;
+    return true;
+  }
+
+  /** The key's history, which is begun if it has none. */
+  KeyHistory open(String key, long seenMs) {
+    KeyHistory history = get(key);
+    if (history == null) {
+      history = new KeyHistory(key, seenMs);
+      add(history);
+    }
+    return history;
+  }
+
+  private void add(KeyHistory history) {
+    histories.put(history.key, history);
+    List<KeyHistory> sorted = bucketOf(history).histories;
+    sorted.add(-Collections.binarySearch(sorted, history, BY_SLOT) - 1, history);
+    recount(history);
+    sweep.add(history);
+  }
+}

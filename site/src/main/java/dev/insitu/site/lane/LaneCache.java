@@ -1,0 +1,461 @@
+package dev.insitu.site.lane;
+
+import dev.insitu.protocol.bounds.Steps;
+import dev.insitu.protocol.bounds.WeightLevel;
+import dev.insitu.protocol.catalog.Lane;
+import dev.insitu.protocol.catalog.LaneRule;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.message.Projection;
+import dev.insitu.protocol.message.Statement;
+import dev.insitu.rules.Event;
+import dev.insitu.site.filter.EventWeigher;
+import dev.insitu.site.filter.KeyLoad;
+import dev.insitu.site.index.KeyEvents;
+import dev.insitu.site.index.KeyIndex;
+import dev.insitu.site.index.LaneIndex;
+import dev.insitu.site.log.Note;
+import dev.insitu.site.store.EventStore;
+import dev.insitu.site.store.PagedLog;
+import dev.insitu.site.store.SavedEvent;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One lane at this site: the index of its events by key, and all that the site has promised.
+ *
+ * <p>While a rule is in force, every event of the stream is in the {@link KeyIndex}, so a rule that
+ * joins needs no index of its own. Most keys need no more, since the index shows that they are
+ * under the allowances. A key gets a {@link KeyHistory} once anything is said of it, or once it is
+ * dear to read.
+ */
+public final class LaneCache {
+
+  /** How many events a follower reads for each report, to keep the loads of busy keys fresh. */
+  private static final int READ_PER_REPORT = 16_384;
+
+  /** Events with more columns are held without those that no rule of the lane reads. */
+  private static final int FEW_COLUMNS = 32;
+
+  private final EventStore store;
+  private final LaneIndex index;
+  private final Map<Integer, RuleState> rules = new TreeMap<>();
+  private final KeyHistories histories;
+  private final FloodingKeys floods;
+  private final Map<String, LongList> unchecked = new LinkedHashMap<>();
+  private List<RuleState> ruleList = List.of();
+  private EventWeigher weigher = new EventWeigher(List.of(), 0, null);
+  private final List<RuleState> doubted = new ArrayList<>();
+  private Lane lane;
+  private Projection readColumns = new Projection(new BitSet());
+  private boolean filtered;
+  private long indexed;
+  private int slots;
+
+  /** What was said of earlier events may have been forgotten. */
+  private long sweptBeforeMs = Time.MIN_TIME;
+
+  private long reservedFromMs = Time.MAX_TIME;
+
+  public LaneCache(Lane lane, EventStore store, PagedLog tape, long closedSeq, FloodLimits limits) {
+    this.lane = lane;
+    this.store = store;
+    this.index = new LaneIndex(store, tape, lane, closedSeq);
+    this.histories = new KeyHistories(store, tape);
+    this.floods = new FloodingKeys(limits, lane.plan());
+    update(lane);
+    // After a replay, this is the only way for the rules to have any bound from the index.
+    ruleList.forEach(state -> state.weighedFromSeq = index.resumeSeq());
+  }
+
+  public Lane lane() {
+    return lane;
+  }
+
+  /** Takes a later form of the same lane, which rules have joined or left. */
+  public void update(Lane later) {
+    lane = later;
+    rules.keySet().removeIf(id -> later.member(id) == null);
+
+    for (LaneRule rule : later.members()) {
+      RuleState state = rules.get(rule.id());
+      if (state == null) {
+
+        state = new RuleState(rule);
+        assignSlots(state);
+        rules.put(rule.id(), state);
+      }
+      state.rule = rule;
+    }
+    ruleList = List.copyOf(rules.values());
+    BitSet read = new BitSet();
+    for (LaneRule rule : later.members()) {
+      read.or(rule.columns().columns());
+      read.or(rule.rule().key().columns());
+    }
+    readColumns = new Projection(read);
+    if (slots > 16 + 2 * later.members().stream().mapToInt(rule -> rule.filters().size()).sum()) {
+      slots = 0;
+      ruleList.forEach(this::assignSlots);
+      histories.forgetLoads();
+    }
+    weigher = new EventWeigher(ruleList, slots, weigher);
+    index.update(later);
+    ruleList.forEach(
+        state -> state.weighedFromSeq = Math.max(state.weighedFromSeq, index.firstSeq()));
+  }
+
+  private void assignSlots(RuleState state) {
+    state.firstSlot = slots;
+    slots += state.rule.filters().size();
+  }
+
+  /** How many bounds a {@link KeyLoad} may have. */
+  public int slots() {
+    return slots;
+  }
+
+  public EventWeigher weigher() {
+    return weigher;
+  }
+
+  public List<RuleState> rules() {
+    return ruleList;
+  }
+
+  public @Nullable RuleState rule(int id) {
+    return rules.get(id);
+  }
+
+  public EventStore store() {
+    return store;
+  }
+
+  public FloodingKeys floods() {
+    return floods;
+  }
+
+  public LaneIndex index() {
+    return index;
+  }
+
+  /** Whether some rule has yet to be opened, and its events are all indexed. */
+  public boolean canOpen() {
+    for (RuleState state : ruleList) {
+      if (!state.isOpen() && index.serves(state.rule)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Whether verdicts wait for this site to open some rule. */
+  public boolean hasUnopenedRuleInForce() {
+    return ruleList.stream().anyMatch(state -> !state.isOpen() && !state.rule.isPreparing());
+  }
+
+  /** Whether some rule is open whose events are not all indexed, as happens after a replay. */
+  public boolean owesIndex() {
+    return ruleList.stream().anyMatch(state -> state.isOpen() && !index.serves(state.rule));
+  }
+
+  /** How many events that are relevant to some rule have ever been indexed. */
+  public long indexed() {
+    return indexed;
+  }
+
+  public long heldBytes() {
+    return index.heldBytes() + histories.heldBytes();
+  }
+
+  public KeyHistories histories() {
+    return histories;
+  }
+
+  /** By key, the numbers of the new events that the filter has yet to see. */
+  public Map<String, LongList> unchecked() {
+    return unchecked;
+  }
+
+  /** The histories whose slots lie in the same bucket as this one. */
+  public List<KeyHistory> bucketOf(int slot, long mentionedSinceMs) {
+    return histories.bucketOf(slot, mentionedSinceMs);
+  }
+
+  public @Nullable KeyHistory find(String key) {
+    return histories.get(key);
+  }
+
+  /** Takes the next event. The filter has seen those before {@code reportedSeq}. */
+  public void index(SavedEvent saved, long reportedSeq) {
+    Event event = saved.event();
+    if (!lane.hasKey(event)) {
+      return;
+    }
+    String key = lane.keyOf(event);
+    boolean isNew = saved.seq() >= reportedSeq;
+    KeyHistory history = index.isBuilt() || isNew ? histories.get(key) : null;
+    KeyLoad load = history == null ? null : history.load;
+    doubted.clear();
+    weigher.take(event);
+    double heaviest = -1;
+    boolean needsFilter = false;
+    for (int position = 0; position < ruleList.size(); position++) {
+      RuleState state = ruleList.get(position);
+      LaneRule rule = state.rule;
+      if (!saved.precedes(rule.untilMs())) {
+        continue;
+      }
+      if (state.postpones(event)) {
+        state.markUnweighed(event.time());
+        heaviest = Math.max(heaviest, 0);
+        if (load != null) {
+          load.forget(state);
+        }
+      } else if (weigher.isRelevant(position, rule)) {
+        state.indexed++;
+        heaviest = heaviest < 0 ? 0 : heaviest;
+        for (int slot = state.firstSlot;
+            slot < state.endSlot() && saved.seq() >= state.weighedFromSeq;
+            slot++) {
+          double weight = weigher.weight(slot);
+          heaviest = weight > heaviest ? weight : heaviest;
+        }
+        if (load != null) {
+          load.add(state, event, weigher);
+        }
+        if (isNew && !needsFilter && state.keepsUp()) {
+          needsFilter = history != null && rule.isNearHit(history.terms) && rule.isHeavy(event);
+          if (!isUnderClaim(state, state.allowance(), history, event.time())) {
+            doubted.add(state);
+          }
+        }
+      }
+    }
+    index.add(key, saved, Math.max(0, heaviest));
+    indexed += heaviest < 0 ? 0 : 1;
+    if (history != null && heaviest >= 0) {
+      history.lastSeenMs = Math.max(history.lastSeenMs, event.time());
+      if (load != null) {
+        load.countEvent();
+      }
+      if (isNew) {
+        floods.onNewEvent(history, event, ruleList);
+      }
+    }
+    // A key that has a load is too busy for its bucket to show more.
+    needsFilter |= load != null && !doubted.isEmpty();
+    if (!needsFilter && !doubted.isEmpty()) {
+      KeyIndex.Weight around = index.weightAround(key, event.time());
+      for (int i = 0; i < doubted.size() && !needsFilter; i++) {
+        needsFilter = !isUnder(doubted.get(i), doubted.get(i).allowance(), history, around);
+      }
+    }
+    if (needsFilter) {
+      markUnchecked(key, saved.seq());
+    }
+  }
+
+  /**
+   * Whether it is plain, without reading any event, that every window which holds this instant
+   * fits.
+   */
+  public boolean isSurelyUnder(RuleState state, Steps allowance, String key, long timeMs) {
+    KeyHistory history = histories.get(key);
+    return history != null && history.load != null
+        ? isUnderClaim(state, allowance, history, timeMs)
+        : isUnder(
+            state,
+            allowance,
+            history,
+            state.weighedFromSeq == Long.MAX_VALUE
+                ? KeyIndex.Weight.unknown(timeMs)
+                : index.weightAround(key, timeMs));
+  }
+
+  public static boolean isUnderClaim(
+      RuleState state, Steps allowance, @Nullable KeyHistory history, long timeMs) {
+    if (history == null || history.load == null) {
+      return false;
+    }
+    int ceiling = lowestCeiling(state, allowance, history, timeMs);
+    return ceiling > WeightLevel.NONE
+        && history.load.bound(state, timeMs) <= WeightLevel.weight(ceiling);
+  }
+
+  public static boolean isUnder(
+      RuleState state, Steps allowance, @Nullable KeyHistory history, KeyIndex.Weight around) {
+    int ceiling = lowestCeiling(state, allowance, history, around.timeMs());
+    return ceiling == WeightLevel.UNLIMITED
+        || ceiling > WeightLevel.NONE
+            && around.firstSeq() >= state.weighedFromSeq
+            && state.isWeighedAround(around.timeMs())
+            && around.total() <= WeightLevel.weight(ceiling);
+  }
+
+  public static int lowestCeiling(
+      RuleState state, Steps allowance, @Nullable KeyHistory history, long timeMs) {
+    return history == null
+        ? allowance.lowestFrom(timeMs)
+        : history.terms.of(state.id()).lowestCeiling(allowance, timeMs);
+  }
+
+  /** No event from this instant on has a lower number. */
+  public long firstSeqFrom(long fromMs) {
+    return Math.max(index.firstSeqFrom(fromMs), store.firstDatedFrom(fromMs));
+  }
+
+  /** The key's events in a range of numbers, in that order, in a list of the caller's own. */
+  public List<SavedEvent> read(String key, long fromSeq, long untilSeq) {
+    List<SavedEvent> events = new ArrayList<>();
+    LongList candidates = index.numbered(key, fromSeq, untilSeq);
+    for (int i = candidates.size() - 1; i >= 0; i--) {
+      SavedEvent saved = read(candidates.getLong(i));
+      if (saved != null && key.equals(lane.keyOf(saved.event()))) {
+        events.add(saved);
+      }
+    }
+    return events;
+  }
+
+  /** The event as the lane's rules need it. Columns that none of them reads may be missing. */
+  public @Nullable SavedEvent read(long seq) {
+    SavedEvent saved = store.get(seq);
+    if (saved == null || saved.event().values().size() <= FEW_COLUMNS) {
+      return saved;
+    }
+    Event whole = saved.event();
+    return new SavedEvent(
+        seq,
+        saved.savedAtMs(),
+        new Event(whole.time(), whole.site(), readColumns.apply(whole.values())));
+  }
+
+  /** Those of these events that have not expired. */
+  public List<SavedEvent> read(LongList seqs) {
+    return seqs.longStream().mapToObj(this::read).filter(Objects::nonNull).toList();
+  }
+
+  public void keepLoad(String key, KeyLoad load, long nowMs) {
+    KeyHistory history = histories.open(key, nowMs);
+    history.load = load;
+    histories.recount(history);
+  }
+
+  /** Notes that this member has itself read the keys that are in doubt, as their leader. */
+  public void markFiltered() {
+    filtered = !unchecked.isEmpty();
+  }
+
+  public void markUnchecked(String key, long seq) {
+    unchecked.computeIfAbsent(key, unused -> new LongArrayList(2)).add(seq);
+  }
+
+  /**
+   * Notes that a report has accounted for all events. A follower then measures the keys that were
+   * in doubt, as its leader did, so that it has few to read if it takes over.
+   */
+  public void markChecked(long nowMs) {
+    if (unchecked.isEmpty()) {
+      return;
+    }
+    long budget = filtered || owesIndex() ? 0 : READ_PER_REPORT;
+    for (Iterator<String> keys = unchecked.keySet().iterator(); budget > 0 && keys.hasNext(); ) {
+      String key = keys.next();
+      KeyHistory history = histories.get(key);
+      if (history == null || history.load == null || !history.load.wasJustRead()) {
+        KeyEvents events = new KeyEvents(this, key, nowMs);
+        for (RuleState state : ruleList) {
+          int ceiling = lowestCeiling(state, state.allowance(), history, nowMs);
+          if (state.keepsUp()
+              && ceiling > WeightLevel.NONE
+              && !isUnderClaim(state, state.allowance(), history, nowMs)
+              && !events.isGiant(state, nowMs)) {
+            events.bound(state, nowMs, WeightLevel.weight(ceiling));
+          }
+        }
+        budget -= (1 + events.size()) * (1L + slots / 256);
+      }
+    }
+    unchecked.clear();
+    filtered = false;
+  }
+
+  public void apply(Statement statement, long nowMs) {
+    if (statement instanceof Statement.OfKey ofKey) {
+      KeyHistory history = histories.open(ofKey.key(), nowMs);
+      history.terms = history.terms.after(ofKey);
+      if (ofKey instanceof Statement.Resend takenBack) {
+        histories.markUnsent(history, takenBack.fromMs(), takenBack.untilMs());
+      }
+      histories.mention(history, nowMs, ofKey.raisesFromMs());
+    } else if (statement instanceof Statement.Allowance given) {
+      RuleState state = Objects.requireNonNull(rules.get(given.rule()));
+      state.apply(given, nowMs);
+      if (state.keepsUp()) {
+        state.weighedFromSeq = Math.min(state.weighedFromSeq, index.resumeSeq());
+      }
+    }
+  }
+
+  /**
+   * Takes terms that were written again so that the log can be trimmed. They are no news, but a
+   * member that has not seen the log before {@code startMs} must take them to have been said then.
+   */
+  public void carry(Statement.Restate carried, long startMs, long nowMs) {
+    KeyHistory history = histories.open(carried.key(), nowMs);
+    history.terms = carried.terms();
+    histories.mention(history, startMs, Time.MAX_TIME);
+  }
+
+  /** The event is new if no earlier report has accounted for it. */
+  public void markPushed(SavedEvent saved, Note.Pushed pushed, boolean isNew, long nowMs) {
+    KeyHistory history = histories.markPushed(lane.keyOf(saved.event()), saved, pushed, nowMs);
+    if (isNew) {
+      floods.onPushed(history);
+    }
+  }
+
+  /** All that the site has said of a key: its pushed events from an instant on, then its terms. */
+  public List<Note> restate(String key, long[] seqs) {
+    return histories.restate(lane, key, seqs);
+  }
+
+  /** Does one beat's share of forgetting what has expired. */
+  public void sweep(long nowMs) {
+    index.sweep(nowMs);
+    floods.advanceTo(nowMs);
+    histories.sweep(lane, floorMs(nowMs), nowMs);
+    sweptBeforeMs = Math.max(sweptBeforeMs, floorMs(nowMs));
+  }
+
+  /**
+   * As in {@link Statement.Allowance}. Only a window longer than the lane's last can reach so far.
+   */
+  public long keptFromMs(LaneRule rule, long nowMs) {
+    long neededMs = Math.max(rule.fromMs(), nowMs - Time.KEPT_MS) - rule.withinMs();
+    boolean swept =
+        neededMs < sweptBeforeMs
+            && store.oldestSavedIn(neededMs - 2 * Time.EARLIEST_MS, Time.MAX_TIME) < sweptBeforeMs;
+    long fromMs = Math.max(store.keptFromMs(lane.stream()), swept ? sweptBeforeMs : Time.MIN_TIME);
+    return neededMs < fromMs ? fromMs : Time.MIN_TIME;
+  }
+
+  /** Keeps all from this instant on, for the rules that the site may not have heard of. */
+  public void reserveFrom(long fromMs) {
+    reservedFromMs = fromMs;
+  }
+
+  /** Events before this instant no longer matter. */
+  public long floorMs(long nowMs) {
+    return Math.min(reservedFromMs, nowMs - Time.KEPT_MS - lane.withinMs());
+  }
+}

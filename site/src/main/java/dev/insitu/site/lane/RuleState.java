@@ -1,0 +1,131 @@
+package dev.insitu.site.lane;
+
+import dev.insitu.protocol.bounds.Steps;
+import dev.insitu.protocol.catalog.LaneRule;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.message.RuleWatermark;
+import dev.insitu.protocol.message.Statement;
+import dev.insitu.rules.Event;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** One rule of a lane at this site. */
+public final class RuleState {
+  /** A test that takes more than this outweighs all else that is done for an event. */
+  public static final int COSTLY_UNITS = 10_000;
+
+  /** Replaced when the rule is given an end, or its stream another column. */
+  public LaneRule rule;
+
+  /** Where its filters begin in a {@code KeyLoad}. */
+  public int firstSlot;
+
+  /** How many relevant events have ever been indexed. */
+  public long indexed;
+
+  /** For each filter, the most that all events of this site can weigh. */
+  public final double[] mostWeight;
+
+  public final double mostOfAnyFilter;
+  public final long withinMs;
+
+  /**
+   * From this number on, the weights in the lane's index hold for the rule. It is left out of them
+   * until it first keeps up. By then the keys that it would make look heavy have loads.
+   */
+  long weighedFromSeq = Long.MAX_VALUE;
+
+  private @Nullable Steps allowance;
+  private RuleWatermark watermark = RuleWatermark.CURRENT;
+  private long openedMs = Time.MAX_TIME;
+  private long allowedMs = Time.MIN_TIME;
+  private long keptFromMs = Time.MIN_TIME;
+  private long newestUnweighedMs = Time.MIN_TIME;
+
+  RuleState(LaneRule rule) {
+    this.rule = rule;
+    this.withinMs = rule.withinMs();
+    this.mostWeight =
+        IntStream.range(0, rule.filters().size())
+            .mapToDouble(filter -> rule.filters().get(filter).mostAtOneSite() * rule.share(filter))
+            .toArray();
+    this.mostOfAnyFilter = Arrays.stream(mostWeight).max().orElseThrow();
+  }
+
+  /** The slot after its last. */
+  public int endSlot() {
+    return firstSlot + mostWeight.length;
+  }
+
+  /** What events weigh to the rule, given their sums by slot. */
+  public double weightOf(double[] sums) {
+    double weight = 0;
+    for (int filter = 0; filter < mostWeight.length; filter++) {
+      weight = Math.max(weight, Math.min(sums[firstSlot + filter], mostWeight[filter]));
+    }
+    return weight;
+  }
+
+  public int id() {
+    return rule.id();
+  }
+
+  /** Whether the coordinators have been told that the site keeps its invariant for this rule. */
+  public boolean isOpen() {
+    return allowance != null;
+  }
+
+  public Steps allowance() {
+    return allowance == null ? Steps.NONE : allowance;
+  }
+
+  /** Whether new events are checked for the rule as they come. */
+  public boolean keepsUp() {
+    return isOpen() && !watermark.lags();
+  }
+
+  /** Whether even testing the event is left to the rule's backlog. */
+  public boolean postpones(Event event) {
+    return !keepsUp() && rule.units(event) > COSTLY_UNITS;
+  }
+
+  void markUnweighed(long timeMs) {
+    newestUnweighedMs = Math.max(newestUnweighedMs, timeMs);
+  }
+
+  /** Whether the index has this rule's weights for all windows that hold this instant. */
+  boolean isWeighedAround(long timeMs) {
+    return newestUnweighedMs <= timeMs - withinMs;
+  }
+
+  public RuleWatermark watermark() {
+    return watermark;
+  }
+
+  /** No earlier than the rule was opened, and {@link Time#MAX_TIME} until it is. */
+  public long openedMs() {
+    return openedMs;
+  }
+
+  /** As in {@link Statement.Allowance}. */
+  public long keptFromMs() {
+    return keptFromMs;
+  }
+
+  void apply(Statement.Allowance given, long nowMs) {
+    openedMs = isOpen() ? openedMs : nowMs;
+    allowedMs = isOpen() && !given.level().equals(allowance()) ? nowMs : allowedMs;
+    allowance = given.level();
+    watermark = given.watermark();
+    keptFromMs = given.keptFromMs();
+  }
+
+  /** The first window end that the allowances announced since this instant bear on, if any. */
+  public long allowanceChangedFromMs(long sinceMs) {
+    if (isOpen() && openedMs >= sinceMs && rule.joinsRunningLane()) {
+      return rule.fromMs();
+    }
+    return allowedMs >= sinceMs ? Time.floor(sinceMs) : Time.MAX_TIME;
+  }
+}

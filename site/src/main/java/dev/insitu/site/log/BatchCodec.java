@@ -1,0 +1,138 @@
+package dev.insitu.site.log;
+
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.codec.ByteReader;
+import dev.insitu.protocol.codec.ByteWriter;
+import dev.insitu.protocol.codec.RowLayout;
+import dev.insitu.rules.Event;
+import dev.insitu.site.store.StreamVersions;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The encoding of batches on their way into the site's log, and of receipts on their way back. */
+public final class BatchCodec {
+  private static final int SAVED = 0;
+  private static final int KEY_REUSED = 1;
+  private static final int TOO_OLD = 2;
+  private static final int TRY_AGAIN = 3;
+  private static final int OVERTAKEN = 4;
+
+  private static final int HAS_IDENTITY = 1;
+  private static final int HAS_BOOKMARK = 2;
+  private static final int HAS_SENDER = 4;
+
+  private BatchCodec() {}
+
+  /**
+   * The start of an encoded batch. Its events follow in a {@link RowLayout}, and then its stream.
+   */
+  public record Header(
+      Batch.@Nullable Identity identity,
+      Batch.@Nullable Bookmark bookmark,
+      Batch.@Nullable Sender sender,
+      long shiftMs,
+      long oldestMs,
+      long newestMs,
+      int count) {
+    public static Header read(ByteReader in) {
+
+      int parts = in.readByte();
+      Batch.Identity identity =
+          (parts & HAS_IDENTITY) != 0
+              ? new Batch.Identity(in.readLong(), in.readLong(), in.readLong())
+              : null;
+      Batch.Bookmark bookmark =
+          (parts & HAS_BOOKMARK) != 0
+              ? new Batch.Bookmark(
+                  in.readString(), in.readVarLong(), in.readVarLong(), in.readList(in::readVarLong))
+              : null;
+      Batch.Sender sender =
+          (parts & HAS_SENDER) != 0
+              ? new Batch.Sender((int) in.readSignedLong(), in.readLong())
+              : null;
+      return new Header(
+          identity,
+          bookmark,
+          sender,
+          in.readSignedLong(),
+          in.readSignedLong(),
+          in.readSignedLong(),
+          (int) in.readVarLong());
+    }
+  }
+
+  /** Encodes a batch once and for all: the log and the cache both keep these bytes. */
+  public static byte[] encode(Batch batch) {
+    ByteWriter out = new ByteWriter();
+
+    Batch.Identity identity = batch.identity();
+    Batch.Bookmark bookmark = batch.bookmark();
+    Batch.Sender sender = batch.sender();
+    out.writeByte(
+        (identity == null ? 0 : HAS_IDENTITY)
+            | (bookmark == null ? 0 : HAS_BOOKMARK)
+            | (sender == null ? 0 : HAS_SENDER));
+    if (identity != null) {
+      out.writeLong(identity.keyHigh());
+      out.writeLong(identity.keyLow());
+      out.writeLong(identity.body());
+    }
+    if (bookmark != null) {
+      out.writeString(bookmark.name());
+      out.writeVarLong(bookmark.from());
+      out.writeVarLong(bookmark.to());
+      out.writeList(bookmark.refused(), out::writeVarLong);
+    }
+    if (sender != null) {
+      out.writeSignedLong(sender.token());
+      out.writeLong(sender.source());
+    }
+    long oldestMs = batch.events().stream().mapToLong(Event::time).min().orElse(Time.MAX_TIME);
+    out.writeSignedLong(batch.shiftMs());
+    out.writeSignedLong(oldestMs);
+    out.writeSignedLong(batch.events().stream().mapToLong(Event::time).max().orElse(Time.MIN_TIME));
+    out.writeVarLong(batch.events().size());
+    RowLayout.write(out, batch.events());
+    out.writeBytes(StreamVersions.encode(batch.stream()));
+    return out.toByteArray();
+  }
+
+  /** The receipts in the result of an entry, in the order of its batches. */
+  public static List<Receipt> receipts(byte[] result) {
+    ByteReader in = new ByteReader(result);
+    List<Receipt> receipts = new ArrayList<>();
+    while (in.hasMore()) {
+      receipts.add(readReceipt(in));
+    }
+    return receipts;
+  }
+
+  public static void writeReceipt(ByteWriter out, Receipt receipt) {
+    if (receipt instanceof Receipt.Saved saved) {
+      out.writeVarLong(SAVED);
+      out.writeVarLong(saved.firstSeq());
+      out.writeVarLong(saved.count());
+      out.writeSignedLong(saved.savedAtMs());
+      out.writeSignedLong(saved.shiftMs());
+    } else if (receipt instanceof Receipt.KeyReused) {
+      out.writeVarLong(KEY_REUSED);
+    } else if (receipt instanceof Receipt.Overtaken) {
+      out.writeVarLong(OVERTAKEN);
+    } else {
+      out.writeVarLong(receipt instanceof Receipt.TooOld ? TOO_OLD : TRY_AGAIN);
+    }
+  }
+
+  static Receipt readReceipt(ByteReader in) {
+    return switch ((int) in.readVarLong()) {
+      case SAVED ->
+          new Receipt.Saved(
+              in.readVarLong(), (int) in.readVarLong(), in.readSignedLong(), in.readSignedLong());
+      case KEY_REUSED -> new Receipt.KeyReused();
+      case OVERTAKEN -> new Receipt.Overtaken();
+      case TOO_OLD -> new Receipt.TooOld();
+      default -> new Receipt.TryAgain();
+    };
+  }
+}

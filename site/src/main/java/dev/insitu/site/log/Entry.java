@@ -1,0 +1,99 @@
+package dev.insitu.site.log;
+
+import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.message.Statement;
+import dev.insitu.site.admission.Charge;
+import java.util.List;
+import java.util.Map;
+
+/** What a site's log holds. */
+public sealed interface Entry {
+  /**
+   * Batches from clients, proposed by any member.
+   *
+   * @param epoch the step of the last checkpoint that the proposer had applied when it looked for
+   *     earlier tries of these batches
+   * @param proposer its position among the site's members
+   * @param charges the load that it has admitted since its last entry
+   */
+  record Save(long stampMs, long epoch, List<Offer> offers, int proposer, List<Charge> charges)
+      implements Entry {}
+
+  /** An operator lets this incarnation go on, although the coordinators know an earlier one. */
+  record AcceptLoss(long incarnationSinceMs) implements Entry {}
+
+  sealed interface Offer {}
+
+  record Fresh(byte[] batch) implements Offer {}
+
+  /** A retry that the proposer could answer already. */
+  record Answered(Receipt receipt) implements Offer {}
+
+  /**
+   * A move of the leader. Moves are numbered, and one that is out of turn is ignored: it was worked
+   * out from a state that has since changed.
+   */
+  sealed interface Move extends Entry {
+    long step();
+  }
+
+  /**
+   * Nothing more will be saved at or before this beat.
+   *
+   * @param leapMs how much of the way to it only wall clocks vouch for. That ages no batch.
+   */
+  record Close(long step, long beat, long leapMs) implements Move {}
+
+  /**
+   * What the site tells the coordinators next.
+   *
+   * @param complete whether, with this, the filter holds for every closed event
+   * @param answers whether it answers urgent requests
+   * @param carried old terms, written again so that the log before them can be trimmed
+   * @param carriedAll whether all terms have now been carried past the last checkpoint
+   */
+  record Report(
+      long step,
+      boolean complete,
+      boolean answers,
+      List<Note> notes,
+      List<Statement> carried,
+      boolean carriedAll)
+      implements Move {}
+
+  /** It compiles a portion of the new rules, and is repeated until none is left. */
+  record Adopt(long step, Message.Catalog catalog) implements Move {}
+
+  /**
+   * At this instant there was no rule that the site's catalog lacks. With {@code Time.MAX_TIME},
+   * the site keeps events only for the rules that it has, until the next of these.
+   */
+  record Confirm(long step, long atMs) implements Move {}
+
+  /** Begins or ends a {@link RollbackCheck}. */
+  record Resume(long step, RollbackCheck.Doubt doubt) implements Move {}
+
+  /** Holds off batches, so that the checkpoint that follows can state the next event number. */
+  record Seal(long step) implements Move {}
+
+  /**
+   * A place from which a member can start to replay the log.
+   *
+   * @param seqOffset see {@code EventStore#skipPublicSeqs}
+   * @param confirmedMs the instant of the last {@link Confirm}, or {@code Time.MAX_TIME}
+   */
+  record Checkpoint(
+      long step,
+      Message.Incarnation incarnation,
+      RollbackCheck.Doubt doubt,
+      long nextSeq,
+      long seqOffset,
+      long savedAtMs,
+      long closedBeat,
+      long nextReport,
+      Message.Catalog catalog,
+      long confirmedMs,
+      List<Statement> allowances,
+      Map<String, Long> bookmarks)
+      implements Move {}
+}

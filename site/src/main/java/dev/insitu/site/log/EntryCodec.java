@@ -1,0 +1,224 @@
+package dev.insitu.site.log;
+
+import dev.insitu.protocol.codec.ByteReader;
+import dev.insitu.protocol.codec.ByteWriter;
+import dev.insitu.protocol.codec.Plain;
+import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.message.Statement;
+import dev.insitu.site.admission.Charge;
+import dev.insitu.site.admission.Load;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The encoding of the site's log. It never leaves the site, so it is made for speed. */
+public final class EntryCodec {
+  private static final int SAVE = 0;
+  private static final int CLOSE = 1;
+  private static final int REPORT = 2;
+  private static final int ADOPT = 3;
+  private static final int SEAL = 4;
+  private static final int CHECKPOINT = 5;
+  private static final int ACCEPT_LOSS = 6;
+  private static final int CONFIRM = 7;
+  private static final int RESUME = 8;
+
+  private EntryCodec() {}
+
+  public static byte[] encode(Entry entry) {
+    ByteWriter out = new ByteWriter();
+    if (entry instanceof Entry.Save save) {
+      begin(out, SAVE, save.epoch());
+      out.writeSignedLong(save.stampMs());
+      out.writeList(save.offers(), item -> writeOffer(out, item));
+      out.writeVarLong(save.proposer());
+      out.writeList(save.charges(), item -> writeCharge(out, item));
+    } else if (entry instanceof Entry.AcceptLoss accept) {
+      begin(out, ACCEPT_LOSS, accept.incarnationSinceMs());
+    } else if (entry instanceof Entry.Close close) {
+      begin(out, CLOSE, close.step());
+      out.writeSignedLong(close.beat());
+      out.writeVarLong(close.leapMs());
+    } else if (entry instanceof Entry.Report report) {
+      begin(out, REPORT, report.step());
+      out.writeBoolean(report.complete());
+      out.writeBoolean(report.answers());
+      writeNotes(out, report.notes());
+      out.writeList(report.carried(), item -> Plain.writeStatement(out, item));
+      out.writeBoolean(report.carriedAll());
+    } else if (entry instanceof Entry.Adopt adopt) {
+      begin(out, ADOPT, adopt.step());
+      Plain.writeCatalog(out, adopt.catalog());
+    } else if (entry instanceof Entry.Confirm confirm) {
+      begin(out, CONFIRM, confirm.step());
+      out.writeSignedLong(confirm.atMs());
+    } else if (entry instanceof Entry.Resume resume) {
+      begin(out, RESUME, resume.step());
+      writeDoubt(out, resume.doubt());
+    } else if (entry instanceof Entry.Seal seal) {
+      begin(out, SEAL, seal.step());
+    } else if (entry instanceof Entry.Checkpoint checkpoint) {
+      begin(out, CHECKPOINT, checkpoint.step());
+      out.writeSignedLong(checkpoint.incarnation().sinceMs());
+      out.writeSignedLong(checkpoint.incarnation().lostFromMs());
+      writeDoubt(out, checkpoint.doubt());
+      out.writeVarLong(checkpoint.nextSeq());
+      out.writeVarLong(checkpoint.seqOffset());
+      out.writeSignedLong(checkpoint.savedAtMs());
+      out.writeSignedLong(checkpoint.closedBeat());
+      out.writeVarLong(checkpoint.nextReport());
+      Plain.writeCatalog(out, checkpoint.catalog());
+      out.writeSignedLong(checkpoint.confirmedMs());
+      out.writeList(checkpoint.allowances(), item -> Plain.writeStatement(out, item));
+      checkpoint
+          .bookmarks()
+          .forEach(
+              (name, position) -> {
+                out.writeString(name);
+                out.writeVarLong(position);
+              });
+    }
+    return out.toByteArray();
+  }
+
+  public static Entry decode(byte[] bytes) {
+    ByteReader in = new ByteReader(bytes);
+    int type = (int) in.readVarLong();
+    long step = in.readSignedLong();
+    return switch (type) {
+      case SAVE ->
+          new Entry.Save(
+              in.readSignedLong(),
+              step,
+              in.readList(() -> readOffer(in)),
+              (int) in.readVarLong(),
+              in.readList(() -> readCharge(in)));
+      case ACCEPT_LOSS -> new Entry.AcceptLoss(step);
+      case CLOSE -> new Entry.Close(step, in.readSignedLong(), in.readVarLong());
+      case REPORT ->
+          new Entry.Report(
+              step,
+              in.readBoolean(),
+              in.readBoolean(),
+              readNotes(in),
+              in.readList(() -> Plain.readStatement(in)),
+              in.readBoolean());
+      case ADOPT -> new Entry.Adopt(step, Plain.readCatalog(in));
+      case CONFIRM -> new Entry.Confirm(step, in.readSignedLong());
+      case RESUME -> new Entry.Resume(step, readDoubt(in));
+      case SEAL -> new Entry.Seal(step);
+      case CHECKPOINT ->
+          new Entry.Checkpoint(
+              step,
+              new Message.Incarnation(in.readSignedLong(), in.readSignedLong()),
+              readDoubt(in),
+              in.readVarLong(),
+              in.readVarLong(),
+              in.readSignedLong(),
+              in.readSignedLong(),
+              in.readVarLong(),
+              Plain.readCatalog(in),
+              in.readSignedLong(),
+              in.readList(() -> Plain.readStatement(in)),
+              readBookmarks(in));
+      default -> throw new IllegalStateException("the site's log was written by a newer version");
+    };
+  }
+
+  /** They take up the rest of the entry. */
+  private static Map<String, Long> readBookmarks(ByteReader in) {
+    Map<String, Long> bookmarks = new TreeMap<>();
+    while (in.hasMore()) {
+      bookmarks.put(in.readString(), in.readVarLong());
+    }
+    return bookmarks;
+  }
+
+  private static void begin(ByteWriter out, int type, long step) {
+    out.writeVarLong(type);
+    out.writeSignedLong(step);
+  }
+
+  private static void writeDoubt(ByteWriter out, RollbackCheck.Doubt doubt) {
+    out.writeSignedLong(doubt.lastBeat());
+    out.writeBoolean(doubt.failed());
+  }
+
+  private static RollbackCheck.Doubt readDoubt(ByteReader in) {
+    return new RollbackCheck.Doubt(in.readSignedLong(), in.readBoolean());
+  }
+
+  private static void writeOffer(ByteWriter out, Entry.Offer offer) {
+    out.writeBoolean(offer instanceof Entry.Fresh);
+    if (offer instanceof Entry.Fresh fresh) {
+      out.writeBytes(fresh.batch());
+    } else {
+      BatchCodec.writeReceipt(out, ((Entry.Answered) offer).receipt());
+    }
+  }
+
+  private static Entry.Offer readOffer(ByteReader in) {
+    return in.readBoolean()
+        ? new Entry.Fresh(in.readBytes())
+        : new Entry.Answered(BatchCodec.readReceipt(in));
+  }
+
+  private static void writeCharge(ByteWriter out, Charge charge) {
+    out.writeSignedLong(charge.source());
+    out.writeVarLong(charge.load().filterUnits());
+    out.writeVarLong(charge.load().pushes());
+  }
+
+  private static Charge readCharge(ByteReader in) {
+    return new Charge(in.readSignedLong(), new Load(in.readVarLong(), in.readVarLong()));
+  }
+
+  private static void writeNotes(ByteWriter out, List<Note> notes) {
+    out.writeVarLong(notes.size());
+    for (int i = 0; i < notes.size(); i++) {
+      writeNote(out, notes.get(i), statementBefore(notes, i));
+    }
+  }
+
+  private static List<Note> readNotes(ByteReader in) {
+    List<Note> notes = new ArrayList<>();
+    for (int count = in.readCount(); notes.size() < count; ) {
+      notes.add(readNote(in, statementBefore(notes, notes.size())));
+    }
+    return notes;
+  }
+
+  private static @Nullable Statement statementBefore(List<Note> notes, int position) {
+    return position > 0 && notes.get(position - 1) instanceof Note.Said said
+        ? said.statement()
+        : null;
+  }
+
+  private static void writeNote(ByteWriter out, Note note, @Nullable Statement before) {
+    if (note instanceof Note.Pushed pushed) {
+      out.writeVarLong(2L * pushed.lane() + (pushed.exhibit() ? 2 : 1));
+      out.writeVarLong(pushed.seq());
+      Plain.writeProjection(out, pushed.columns());
+      Plain.writeReplaced(out, pushed.replaces());
+      out.writeSignedLong(pushed.cause());
+    } else {
+      out.writeVarLong(0);
+      Plain.writeStatement(out, ((Note.Said) note).statement(), before);
+    }
+  }
+
+  private static Note readNote(ByteReader in, @Nullable Statement before) {
+    int tag = (int) in.readVarLong();
+    return tag == 0
+        ? new Note.Said(Plain.readStatement(in, before))
+        : new Note.Pushed(
+            (tag - 1) / 2,
+            in.readVarLong(),
+            tag % 2 == 0,
+            Plain.readProjection(in),
+            Plain.readReplaced(in),
+            (int) in.readSignedLong());
+  }
+}

@@ -1,0 +1,19 @@
+package dev.insitu.site.log;
+
+/** The site's answer to a {@link Batch}. */
+public sealed interface Receipt {
+  /** The batch is saved, now or by an earlier try. */
+  record Saved(long firstSeq, int count, long savedAtMs, long shiftMs) implements Receipt {}
+
+  /** Another body was saved under the same idempotency key. */
+  record KeyReused() implements Receipt {}
+
+  /** The batch's bookmark was not where it expected: another reader has been there first. */
+  record Overtaken() implements Receipt {}
+
+  /** The batch waited so long on its way that one of its events is now over an hour old. */
+  record TooOld() implements Receipt {}
+
+  /** The entry met a checkpoint, and the batch was not saved. It should go into a new entry. */
+  record TryAgain() implements Receipt {}
+}

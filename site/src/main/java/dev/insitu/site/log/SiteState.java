@@ -1,0 +1,462 @@
+package dev.insitu.site.log;
+
+import dev.insitu.protocol.catalog.CatalogDelta;
+import dev.insitu.protocol.catalog.Lane;
+import dev.insitu.protocol.catalog.LaneCompiler;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.Topology;
+import dev.insitu.protocol.codec.ByteReader;
+import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.message.Statement;
+import dev.insitu.site.WorkLimits;
+import dev.insitu.site.index.Indexer;
+import dev.insitu.site.lane.FloodLimits;
+import dev.insitu.site.lane.LaneCache;
+import dev.insitu.site.lane.RuleState;
+import dev.insitu.site.report.ReportBuffer;
+import dev.insitu.site.store.EventStore;
+import dev.insitu.site.store.PagedLog;
+import dev.insitu.site.store.SavedEvent;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that a site's members agree on, as of some entry of their log. It only ever follows the log:
+ * the leader reads it to work out its next move, and sees the move take effect like everyone else.
+ */
+public final class SiteState {
+  private static final int EXPIRE_EVERY_BEATS = 64;
+
+  /** Allows for a confirmation from a gateway whose copy of the alert log was a little behind. */
+  private static final long CONFIRMATION_SLACK_MS = 60_000;
+
+  /**
+   * No site saves so many events for long, so numbers from the time of day are past all lost ones.
+   */
+  private static final long SEQS_PER_MS = 1000;
+
+  private final String site;
+  private final Topology topology;
+
+  private final FloodLimits floodLimits;
+  private final PagedLog tape;
+  private final EventStore store;
+  private final Indexer indexer;
+  private final Map<Integer, LaneCache> lanes = new TreeMap<>();
+  private final LaneCompiler compiler = new LaneCompiler();
+  private final Map<String, Long> bookmarks;
+  private WorkLimits limits = WorkLimits.USUAL;
+  private ReportBuffer backlog;
+  private Message.Incarnation incarnation;
+  private RollbackCheck.Doubt doubt = RollbackCheck.Doubt.NONE;
+
+  /** The beat from which this member has replayed the log. */
+  private final long startBeat;
+
+  private Message.Catalog catalog;
+  private long step;
+  private long epoch;
+  private boolean sealed;
+  private boolean interrupted;
+  private long savedAtMs;
+  private long closedBeat;
+  private long closedSeq;
+  private long reportedBeat;
+  private long reportedSeq;
+  private long checkpointBeat;
+
+  /** See {@link Entry.Confirm}. Until there is one, nothing is kept for unknown rules. */
+  private long confirmedMs;
+
+  public SiteState(
+      String site,
+      Topology topology,
+      FloodLimits floodLimits,
+      PagedLog tape,
+      Entry.Checkpoint start) {
+    this.floodLimits = floodLimits;
+    this.tape = tape;
+    this.site = site;
+    this.topology = topology;
+
+    this.store =
+        new EventStore(site, tape, start.nextSeq(), start.savedAtMs(), start.catalog().streams());
+    this.indexer = new Indexer(this);
+    this.backlog = new ReportBuffer(start.nextReport());
+    this.incarnation = start.incarnation();
+    this.bookmarks = new TreeMap<>(start.bookmarks());
+    this.catalog = start.catalog();
+    this.confirmedMs = start.confirmedMs();
+    this.step = start.step();
+    this.savedAtMs = start.savedAtMs();
+    this.startBeat = start.closedBeat();
+    this.closedBeat = start.closedBeat();
+    this.closedSeq = start.nextSeq();
+    this.reportedBeat = start.closedBeat();
+    this.reportedSeq = start.nextSeq();
+    adopt(start.catalog(), compiler.compile(start.catalog()));
+    start.allowances().forEach(this::apply);
+    apply(start);
+  }
+
+  public String site() {
+    return site;
+  }
+
+  public Topology topology() {
+    return topology;
+  }
+
+  public FloodLimits floodLimits() {
+    return floodLimits;
+  }
+
+  public WorkLimits limits() {
+    return limits;
+  }
+
+  public void setLimits(WorkLimits lower) {
+    limits = lower;
+  }
+
+  public EventStore store() {
+    return store;
+  }
+
+  public Indexer indexer() {
+    return indexer;
+  }
+
+  public ReportBuffer backlog() {
+    return backlog;
+  }
+
+  public Collection<LaneCache> lanes() {
+    return lanes.values();
+  }
+
+  public @Nullable LaneCache lane(int id) {
+    return lanes.get(id);
+  }
+
+  public Message.Catalog catalog() {
+    return catalog;
+  }
+
+  public long catalogVersion() {
+    return catalog.version();
+  }
+
+  /**
+   * Whether the lanes have all of the catalog's rules. Each {@link Entry.Adopt} compiles only a
+   * portion of those that are new, so that saves and beats go on between.
+   */
+  public boolean hasAllRules() {
+    return compiler.isComplete();
+  }
+
+  /** The number of the next move. */
+  public long step() {
+    return step;
+  }
+
+  public long epoch() {
+    return epoch;
+  }
+
+  public boolean isSealed() {
+    return sealed;
+  }
+
+  public long closedBeat() {
+    return closedBeat;
+  }
+
+  public long closedMs() {
+    return topology.timeOf(closedBeat);
+  }
+
+  /** The number of the first event that is not closed, and so not indexed. */
+  public long closedSeq() {
+    return closedSeq;
+  }
+
+  public long reportedBeat() {
+    return reportedBeat;
+  }
+
+  /** The number of the first event that no report has accounted for. */
+  public long reportedSeq() {
+    return reportedSeq;
+  }
+
+  public long checkpointMs() {
+    return topology.timeOf(checkpointBeat);
+  }
+
+  public Message.Incarnation incarnation() {
+    return incarnation;
+  }
+
+  public RollbackCheck.Doubt doubt() {
+    return doubt;
+  }
+
+  /** Whether batches were saved after the place at which the log was found to be rolled back. */
+  public boolean hasSavedAfterRollback() {
+    return doubt.failed() && savedAtMs > topology.timeOf(doubt.lastBeat() + 1);
+  }
+
+  /** Entries may be missing here, so nothing is saved until a checkpoint begins an incarnation. */
+  public void interrupt() {
+    sealed = true;
+    interrupted = true;
+  }
+
+  /** Whether its reports would go back in time, as they would just after a loss. */
+  public boolean isResuming() {
+    return interrupted
+        || (incarnation.followsLoss() && reportedBeat < topology.beatOf(incarnation.sinceMs()) - 1);
+  }
+
+  /** After a loss, it skips all numbers of events and reports that may have been used. */
+  public Entry.Checkpoint checkpoint(long nowMs) {
+    long sinceMs = Math.max(nowMs, incarnation.sinceMs() + 1);
+    long wholeBeat = doubt.equals(RollbackCheck.Doubt.NONE) ? closedBeat : doubt.lastBeat();
+    return new Entry.Checkpoint(
+        step,
+        interrupted ? new Message.Incarnation(sinceMs, topology.timeOf(wholeBeat)) : incarnation,
+        interrupted ? RollbackCheck.Doubt.NONE : doubt,
+        store.nextSeq(),
+        interrupted
+            ? Math.max(store.seqOffset(), sinceMs * SEQS_PER_MS - store.nextSeq())
+            : store.seqOffset(),
+        savedAtMs,
+        closedBeat,
+        interrupted ? Math.max(backlog.next(), sinceMs) : backlog.next(),
+        catalog,
+        confirmedMs,
+        allowances(),
+        bookmarks());
+  }
+
+  public Map<String, Long> bookmarks() {
+    return new TreeMap<>(bookmarks);
+  }
+
+  public List<Statement> allowances() {
+    return lanes().stream()
+        .<Statement>flatMap(
+            cache ->
+                cache.rules().stream()
+                    .filter(RuleState::isOpen)
+                    .map(
+                        rule ->
+                            new Statement.Allowance(
+                                cache.lane().id(),
+                                rule.id(),
+                                rule.allowance(),
+                                rule.watermark(),
+                                rule.keptFromMs())))
+        .toList();
+  }
+
+  /**
+   * Saves a batch unless it was saved before. Its proposer has looked among the batches before the
+   * last checkpoint, so a member that replays from there reaches the same answer without them.
+   */
+  public Receipt save(byte[] batch, long stampMs, long proposerEpoch) {
+    if (sealed || doubt.failed() || proposerEpoch != epoch) {
+      return new Receipt.TryAgain();
+    }
+    BatchCodec.Header header = BatchCodec.Header.read(new ByteReader(batch));
+    Optional<Receipt> earlier = Optional.ofNullable(header.identity()).flatMap(store::receiptFor);
+    if (earlier.isPresent()) {
+      return earlier.get();
+    }
+    long nowMs = Math.max(Math.max(stampMs, savedAtMs), closedMs() + 1);
+    if (header.oldestMs() < nowMs - Time.LATEST_MS - Time.IN_FLIGHT_MS) {
+      return new Receipt.TooOld();
+    }
+    Batch.Bookmark move = header.bookmark();
+    if (move != null) {
+      if (bookmarks.getOrDefault(move.name(), 0L) != move.from()) {
+        return new Receipt.Overtaken();
+      }
+      move.applyTo(bookmarks);
+      if (header.count() == 0) {
+        return new Receipt.Saved(store.publicSeq(store.nextSeq()), 0, nowMs, 0);
+      }
+    }
+    savedAtMs = nowMs;
+    return store.add(batch, nowMs);
+  }
+
+  /** Returns whether the move was in turn, and so took effect. */
+  public boolean apply(Entry.Move move) {
+    if (move.step() != step) {
+      return false;
+    }
+    step++;
+    if (move instanceof Entry.Close close) {
+      close(close.beat(), close.leapMs());
+    } else if (move instanceof Entry.Report report) {
+      file(report);
+    } else if (move instanceof Entry.Adopt adopt) {
+      Message.Catalog later = CatalogDelta.apply(adopt.catalog(), catalog).orElseThrow();
+      adopt(later, compiler.compileSome(later));
+    } else if (move instanceof Entry.Confirm confirm) {
+      confirmedMs = confirm.atMs();
+    } else if (move instanceof Entry.Resume resume) {
+      doubt = resume.doubt();
+    } else if (move instanceof Entry.Seal) {
+      sealed = true;
+    } else {
+      pass((Entry.Checkpoint) move);
+    }
+    indexer.shelveHistories();
+    return true;
+  }
+
+  private void pass(Entry.Checkpoint checkpoint) {
+    if (checkpoint.nextSeq() != store.nextSeq()) {
+      throw new IllegalStateException(
+          "this member counts %d saved events where its leader counted %d, so it must not serve"
+              .formatted(store.nextSeq(), checkpoint.nextSeq()));
+    }
+    // A member that replays from here starts with all of the rules.
+    if (!hasAllRules()) {
+      adopt(catalog, compiler.compile(catalog));
+    }
+    if (!checkpoint.incarnation().equals(incarnation)) {
+      incarnation = checkpoint.incarnation();
+      backlog = new ReportBuffer(checkpoint.nextReport());
+      interrupted = false;
+    }
+    doubt = checkpoint.doubt();
+    store.skipPublicSeqs(checkpoint.seqOffset());
+    sealed = interrupted;
+    epoch = checkpoint.step();
+    checkpointBeat = closedBeat;
+  }
+
+  private void close(long beat, long leapMs) {
+    indexer.finish();
+    // Expiry frees idempotency keys, so its moments must follow from the log alone.
+    boolean expires =
+        Math.floorDiv(beat, EXPIRE_EVERY_BEATS) > Math.floorDiv(closedBeat, EXPIRE_EVERY_BEATS);
+    closedBeat = Math.max(closedBeat, beat);
+    store.discountLeap(leapMs, closedMs());
+    closedSeq = store.firstSavedAfter(closedMs());
+    indexer.advance();
+    long reservedFromMs = reservedFromMs();
+    long wantedMs = keepsSpareEvents() ? catalog.wantedWindowMs() : 0;
+    long floorMs = Math.min(reservedFromMs, closedMs() - Time.KEPT_MS - wantedMs);
+    for (LaneCache cache : lanes()) {
+      cache.reserveFrom(reservedFromMs);
+      floorMs = Math.min(floorMs, cache.floorMs(closedMs()));
+    }
+    if (expires) {
+      tape.keepFrom(
+          lanes().stream()
+              .mapToLong(cache -> cache.histories().firstShelvedPosition())
+              .reduce(Long.MAX_VALUE, Math::min));
+      store.expireBefore(floorMs - 2 * Time.EARLIEST_MS);
+    }
+    lanes().forEach(cache -> cache.sweep(closedMs()));
+  }
+
+  /** Whether events are kept for rules that were refused, or that the site has not heard of. */
+  public boolean keepsSpareEvents() {
+    return confirmedMs < Time.MAX_TIME;
+  }
+
+  /**
+   * The first instant that a rule may need which was put since the last confirmation. While the
+   * site is in touch, that is later than what it keeps anyway. A rule that has yet to be compiled
+   * may need any event.
+   */
+  private long reservedFromMs() {
+    if (!hasAllRules()) {
+      return Time.MIN_TIME;
+    }
+    return Math.max(confirmedMs - CONFIRMATION_SLACK_MS, closedMs() - Time.KEPT_MS)
+        - Time.SURE_WINDOW_MS;
+  }
+
+  private void file(Entry.Report report) {
+    indexer.finish();
+    for (Statement carried : report.carried()) {
+      Objects.requireNonNull(lanes.get(carried.lane()))
+          .carry((Statement.Restate) carried, topology.timeOf(startBeat), closedMs());
+    }
+    long oldestMs = Time.MAX_TIME;
+    boolean mayWait = false;
+    for (Note note : report.notes()) {
+      if (note instanceof Note.Pushed pushed) {
+        SavedEvent saved = store.get(pushed.seq());
+        if (saved != null) {
+          Objects.requireNonNull(lanes.get(pushed.lane()))
+              .markPushed(saved, pushed, pushed.seq() >= reportedSeq, closedMs());
+        }
+      } else {
+        Statement statement = ((Note.Said) note).statement();
+        if (statement instanceof Statement.Allowance given) {
+          oldestMs = Math.min(oldestMs, oldestCaughtUp(given));
+          mayWait = given.watermark().lags() && !report.answers() && reportedBeat == closedBeat;
+        }
+        apply(statement);
+      }
+    }
+    if (report.complete()) {
+      oldestMs = Math.min(oldestMs, store.oldestSavedIn(topology.timeOf(reportedBeat), closedMs()));
+      reportedBeat = closedBeat;
+      reportedSeq = closedSeq;
+      lanes().forEach(cache -> cache.markChecked(closedMs()));
+    }
+    backlog.add(
+        new ReportBuffer.Filed(
+            reportedBeat, oldestMs, report.answers(), mayWait, List.copyOf(report.notes())));
+  }
+
+  /**
+   * The oldest window end that a lagging rule owes, among the events that its new watermark passes.
+   * If that is too old to evaluate, the coordinators write a gap record.
+   */
+  private long oldestCaughtUp(Statement.Allowance given) {
+    RuleState rule =
+        Objects.requireNonNull(Objects.requireNonNull(lanes.get(given.lane())).rule(given.rule()));
+    long fromBeat = rule.watermark().beat();
+    long untilBeat = Math.min(closedBeat, given.watermark().beat());
+    if (fromBeat >= untilBeat) {
+      return Time.MAX_TIME;
+    }
+    long oldestMs = store.oldestSavedIn(topology.timeOf(fromBeat), topology.timeOf(untilBeat));
+    long owedFromMs = Math.max(rule.rule.fromMs(), rule.openedMs() - Time.LATEST_MS);
+    return oldestMs < rule.rule.untilMs() ? Math.max(oldestMs, owedFromMs) : Time.MAX_TIME;
+  }
+
+  private void apply(Statement statement) {
+    Objects.requireNonNull(lanes.get(statement.lane())).apply(statement, closedMs());
+  }
+
+  private void adopt(Message.Catalog later, Map<Integer, Lane> compiled) {
+    catalog = later;
+    store.adopt(later.streams());
+    indexer.onNewRules();
+    lanes.keySet().retainAll(compiled.keySet());
+    for (Lane lane : compiled.values()) {
+      LaneCache known = lanes.get(lane.id());
+      if (known != null) {
+        known.update(lane);
+      } else if (lane.covers(site)) {
+        lanes.put(lane.id(), new LaneCache(lane, store, tape, closedSeq, floodLimits));
+      }
+    }
+  }
+}

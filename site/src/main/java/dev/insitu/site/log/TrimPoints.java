@@ -1,0 +1,39 @@
+package dev.insitu.site.log;
+
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The checkpoints in the site's log. Replay may start at one once all terms have been carried past
+ * it and all events before it have expired.
+ */
+public final class TrimPoints {
+  private record Point(long index, long nextSeq) {}
+
+  private final ArrayDeque<Point> carried = new ArrayDeque<>();
+  private @Nullable Point carrying;
+  private long latest;
+
+  public void note(long index, Entry.Move move) {
+    if (move instanceof Entry.Checkpoint checkpoint) {
+      carrying = new Point(index, checkpoint.nextSeq());
+    } else if (move instanceof Entry.Report report && report.carriedAll() && carrying != null) {
+      carried.add(carrying);
+      carrying = null;
+    }
+  }
+
+  /** The last index at which replay may start, given the oldest event that is still kept. */
+  public long latest(long firstSeq) {
+    while (!carried.isEmpty() && carried.peek().nextSeq() <= firstSeq) {
+      latest = carried.remove().index();
+    }
+    return latest;
+  }
+
+  public void clear() {
+    carried.clear();
+    carrying = null;
+    latest = 0;
+  }
+}

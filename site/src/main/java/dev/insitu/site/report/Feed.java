@@ -1,0 +1,199 @@
+package dev.insitu.site.report;
+
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.Shards;
+import dev.insitu.protocol.message.LineBytes;
+import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.message.Statement;
+import dev.insitu.site.log.Notes;
+import dev.insitu.site.log.SiteState;
+import dev.insitu.site.restate.Restater;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/** Sends the site's committed reports to one gateway by one path, and then any restatements. */
+final class Feed {
+  /** A message holds at most about so many notes, unless one report or one key has more. */
+  private static final int NOTES_PER_MESSAGE = 512;
+
+  /** The first answer to a subscription is short, as the subscriber waits for a sign of life. */
+  private static final int NOTES_PER_GREETING = 128;
+
+  /** Reports are merged only up to this size, so that a busy line keeps bringing signs of life. */
+  private static final int MERGED_BYTES = 64 << 10;
+
+  /** Merged reports share one time, so that time is only so rough. */
+  private static final int MOST_MERGED = 64;
+
+  /** About as many messages as may be on their way. */
+  private static final int REMEMBERED_ENDS = 32;
+
+  /** A subscriber that has missed the reports of so long a time is owed a backlog. */
+  private static final long BACKLOG_MS = 4_000;
+
+  /** A gateway lets more than this pass between its tries, unless they have waited in a cut. */
+  private static final long SAME_TRY_MS = 200;
+
+  final long epoch;
+  final Restater restater;
+
+  private final SiteState state;
+  private final Consumer<Message> send;
+  private final BooleanSupplier congested;
+
+  /**
+   * Where the latest messages of reports ended. Reports that are asked for again are not merged
+   * across these. The first copies may yet arrive, and a gateway can't use half of a message.
+   */
+  private final TreeSet<Long> ends = new TreeSet<>();
+
+  private long next;
+  private boolean greeted;
+
+  /** The report at which the last try for a backlog began, and when. */
+  private long tried;
+
+  private long triedMs = Time.MIN_TIME;
+
+  /** Whether large reports have been sent since the last restatement. */
+  private boolean restatersTurn;
+
+  Feed(SiteState state, long epoch, Consumer<Message> send, BooleanSupplier congested) {
+    this.state = state;
+    this.epoch = epoch;
+    this.send = send;
+    this.congested = congested;
+    this.restater = new Restater(state);
+  }
+
+  /**
+   * Begins again at this report. The tries that have waited in a cut arrive together, and only the
+   * first is answered, or each would put the whole backlog on the line.
+   */
+  void onTry(long report, long nowMs) {
+    if (report != tried || Math.abs(nowMs - triedMs) >= SAME_TRY_MS) {
+      tried = report;
+      triedMs = isInBacklog(report) ? nowMs : Time.MIN_TIME;
+      seek(report);
+    }
+  }
+
+  /** The gateway has chosen this path, and has had the reports before this one by another. */
+  void onKept(long report) {
+    if (greeted && next < report && isInBacklog(next) && state.backlog().reaches(report)) {
+      next = report;
+    }
+  }
+
+  private void seek(long report) {
+    next = report;
+    greeted = false;
+  }
+
+  private boolean isInBacklog(long report) {
+    ReportBuffer backlog = state.backlog();
+    return backlog.reaches(report)
+        && report < backlog.next()
+        && (state.reportedBeat() - backlog.get(report).closedBeat()) * state.topology().beatMs()
+            >= BACKLOG_MS;
+  }
+
+  /** Sends what is due, for as long as the link takes it. */
+  void pump(long beat) {
+    while ((hasDueReports() || restater.isDue(beat)) && !congested.getAsBoolean()) {
+      // A restatement shows the state after the latest report, so it must not pass any.
+      if (isBehind()) {
+        Message.Reports reports = nextStretch();
+        restatersTurn |= send(reports, reports.statements()) >= LineBytes.LARGE;
+      } else {
+        Message.Restatements restated = restater.next(beat);
+        send(restated, restated.statements());
+        restatersTurn = false;
+      }
+    }
+  }
+
+  /** Whether an urgent restatement waits behind large reports, and would wait behind more. */
+  boolean holdsUpRestatement() {
+    return restatersTurn && restater.hasUrgent();
+  }
+
+  /** Returns about how many bytes the message takes. */
+  private int send(Message message, List<Statement> statements) {
+    int bytes = Notes.guessBytes(statements);
+    if (bytes >= LineBytes.LARGE) {
+      send.accept(new Message.Announcement(bytes));
+    }
+    send.accept(message);
+    return bytes;
+  }
+
+  /** The small steps of a catch-up are gathered, as each message has its headers. */
+  boolean hasDueReports() {
+    ReportBuffer backlog = state.backlog();
+    if (!greeted || !backlog.reaches(next) || backlog.next() - next >= MOST_MERGED) {
+      return true;
+    }
+    int notes = 0;
+    for (long number = next; number < backlog.next(); number++) {
+      notes += backlog.get(number).notes().size();
+      if (!backlog.get(number).mayWait() || notes >= NOTES_PER_GREETING) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean isBehind() {
+    return !greeted || next != state.backlog().next();
+  }
+
+  private Message.Reports nextStretch() {
+    if (!state.backlog().reaches(next)) {
+      seek(state.backlog().next());
+    }
+    long first = next;
+    boolean greeting = !greeted;
+    greeted = true;
+    List<Statement> statements = new ArrayList<>();
+    int bytes = 0;
+    long closedBeat = state.reportedBeat();
+    long oldestMs = Time.MAX_TIME;
+    boolean answers = greeting;
+    for (;
+        next < state.backlog().next()
+            && next - first < state.limits().items(MOST_MERGED)
+            && bytes < MERGED_BYTES
+            && (next == first || !ends.contains(next));
+        next++) {
+      ReportBuffer.Filed report = state.backlog().get(next);
+      if (next > first
+          && statements.size() + report.notes().size()
+              > state.limits().items(greeting ? NOTES_PER_GREETING : NOTES_PER_MESSAGE)) {
+        break;
+      }
+      List<Statement> more = Notes.toStatements(state, report.notes());
+      statements.addAll(more);
+      bytes += Notes.guessBytes(more);
+      closedBeat = report.closedBeat();
+      oldestMs = Math.min(oldestMs, report.oldestMs());
+      answers |= report.answers();
+    }
+    if (ends.add(next) && ends.size() > REMEMBERED_ENDS) {
+      ends.pollFirst();
+    }
+    return new Message.Reports(
+        Shards.ALL,
+        greeting,
+        first,
+        next,
+        closedBeat,
+        Notes.lateMinutes(state, closedBeat, oldestMs),
+        state.catalogVersion(),
+        answers,
+        statements);
+  }
+}

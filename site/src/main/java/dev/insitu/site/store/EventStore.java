@@ -1,0 +1,477 @@
+package dev.insitu.site.store;
+
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.codec.ByteReader;
+import dev.insitu.protocol.codec.RowLayout;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.KeyedHash;
+import dev.insitu.rules.Schema;
+import dev.insitu.site.log.Batch;
+import dev.insitu.site.log.BatchCodec;
+import dev.insitu.site.log.Receipt;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The saved events, by number. Their rows lie on the tape, and the heads of batches here.
+ *
+ * <p>Inside a site, numbers have no gaps. Clients and coordinators see <em>public</em> numbers,
+ * which are the same until a loss makes them skip ahead.
+ */
+public final class EventStore {
+  private static final int ROWS_PER_READ = 256;
+
+  /** By {@link #bytesOf}, a call record takes less. */
+  public static final int ORDINARY_BYTES = 128;
+
+  // By bytesOf. Decoded events take up to twenty times as much.
+  private static final int BYTES_PER_READ = 128 << 10;
+  private static final int BYTES_PER_PAGE = 1 << 20;
+
+  /** If no event of a batch has more bytes of texts and choices, each is taken to have the most. */
+  private static final int SHORT_REST_BYTES = 128;
+
+  /** A batch's record, array headers and idempotency key. */
+  private static final int BATCH_OVERHEAD_BYTES = 176;
+
+  /** A batch with so many rows keeps its layout parsed, which halves what reading one row costs. */
+  private static final int MANY_ROWS = 128;
+
+  // What a parsed layout takes.
+  private static final int LAYOUT_BYTES = 240;
+  private static final int LAYOUT_BYTES_PER_COLUMN = 72;
+
+  private final String site;
+  private final PagedLog tape;
+  private final StreamVersions versions = new StreamVersions();
+  private final ArrayList<Stored> batches = new ArrayList<>();
+
+  /**
+   * Each batch's first number. A search of the batches themselves would miss the cache at each
+   * step.
+   */
+  private final LongArrayList firstSeqs = new LongArrayList();
+
+  /** The instant from which each batch's age counts: its saving, plus the leaps of time since. */
+  private final LongArrayList agedFromMs = new LongArrayList();
+
+  private final Map<IdempotencyKey, Stored> byKey = new HashMap<>();
+
+  /** For each stream, its last batch that has expired. */
+  private final Map<String, Expired> lastExpired = new HashMap<>();
+
+  private long nextSeq;
+  private long seqOffset;
+  private long expiredThroughMs;
+  private long heldBytes;
+
+  private record IdempotencyKey(long high, long low) {
+    IdempotencyKey(Batch.Identity identity) {
+      this(identity.keyHigh(), identity.keyLow());
+    }
+
+    @Override
+    public int hashCode() {
+      return (int) KeyedHash.of(high ^ low);
+    }
+  }
+
+  private record Expired(long agedFromMs, long datedBeforeMs) {}
+
+  /** All events of this batch and of the earlier ones are dated before {@code datedBeforeMs}. */
+  private record Stored(
+      long firstSeq,
+      long firstPublicSeq,
+      long savedAtMs,
+      long oldestMs,
+      long datedBeforeMs,
+      int count,
+      StreamVersions.Version version,
+      byte[] head,
+      int layoutOffset,
+      @Nullable RowLayout parsed,
+      int mostRestBytes,
+      long position) {
+    boolean isOf(String stream) {
+      return version.schema.name().equals(stream);
+    }
+
+    long heldBytes() {
+      return BATCH_OVERHEAD_BYTES
+          + head.length
+          + (parsed == null ? 0 : LAYOUT_BYTES + (long) LAYOUT_BYTES_PER_COLUMN * parsed.columns());
+    }
+
+    /** No event of the batch has more by {@link EventStore#bytesOf}. */
+    int mostEventBytes() {
+      return Math.max(1, version.fixedBytes() + mostRestBytes);
+    }
+
+    /** So many events, at least one, surely fit in these bytes. */
+    long rowsIn(long bytes) {
+      return Math.max(1, bytes / mostEventBytes());
+    }
+
+    BatchCodec.Header header() {
+      return BatchCodec.Header.read(new ByteReader(head));
+    }
+
+    RowLayout layout() {
+      return parsed != null ? parsed : RowLayout.read(new ByteReader(head, layoutOffset));
+    }
+  }
+
+  /**
+   * A store whose earlier events, the last saved at {@code savedAtMs}, have all expired. They may
+   * have been of any of these streams.
+   */
+  public EventStore(
+      String site, PagedLog tape, long nextSeq, long savedAtMs, List<Schema> streams) {
+    this.tape = tape;
+    this.site = site;
+
+    this.nextSeq = nextSeq;
+    this.expiredThroughMs = savedAtMs;
+    Expired last = new Expired(savedAtMs, savedAtMs + 2 * Time.EARLIEST_MS);
+    streams.forEach(stream -> lastExpired.put(stream.name(), last));
+  }
+
+  /** From now on, events are given with the columns of these streams. */
+  public void adopt(List<Schema> streams) {
+    versions.adopt(streams);
+  }
+
+  public long firstSeq() {
+    return batches.isEmpty() ? nextSeq : batches.get(0).firstSeq();
+  }
+
+  public long nextSeq() {
+    return nextSeq;
+  }
+
+  public long seqOffset() {
+    return seqOffset;
+  }
+
+  /** The public numbers of events that are saved from now on are higher by so much. */
+  public void skipPublicSeqs(long offset) {
+    seqOffset = offset;
+  }
+
+  /** The public number of an event that is held, or of the next one. */
+  public long publicSeq(long seq) {
+    if (seq >= nextSeq || batches.isEmpty()) {
+      return seq + seqOffset;
+    }
+    Stored stored = batches.get(batchOf(seq));
+    return stored.firstPublicSeq() + seq - stored.firstSeq();
+  }
+
+  public long heldBytes() {
+    return heldBytes;
+  }
+
+  public Receipt.Saved add(byte[] batch, long savedAtMs) {
+    ByteReader in = new ByteReader(batch);
+    BatchCodec.Header header = BatchCodec.Header.read(in);
+
+    int layoutOffset = in.position();
+    RowLayout layout = RowLayout.read(in);
+    byte[] head = Arrays.copyOf(batch, in.position());
+    long position = tape.append(in.readBytes());
+    Stored stored =
+        new Stored(
+            nextSeq,
+            nextSeq + seqOffset,
+            savedAtMs,
+            header.oldestMs(),
+            datedBeforeMs(header, savedAtMs),
+            header.count(),
+            versions.of(in.readBytes()),
+            head,
+            layoutOffset,
+            header.count() >= MANY_ROWS ? layout : null,
+            layout.mostRestBytes(),
+            position);
+    batches.add(stored);
+    firstSeqs.add(nextSeq);
+    agedFromMs.add(savedAtMs);
+    if (header.identity() != null) {
+      byKey.put(new IdempotencyKey(header.identity()), stored);
+    }
+    nextSeq += header.count();
+    heldBytes += stored.heldBytes();
+    return new Receipt.Saved(stored.firstPublicSeq(), stored.count(), savedAtMs, header.shiftMs());
+  }
+
+  /** An event is dated far ahead of its saving only if its site had to guess the time. */
+  private long datedBeforeMs(BatchCodec.Header header, long savedAtMs) {
+    long ownMs = Math.max(savedAtMs + 2 * Time.EARLIEST_MS, header.newestMs() + 1);
+    return batches.isEmpty()
+        ? ownMs
+        : Math.max(ownMs, batches.get(batches.size() - 1).datedBeforeMs());
+  }
+
+  /** The answer that an earlier batch with this idempotency key settles. */
+  public Optional<Receipt> receiptFor(Batch.Identity identity) {
+    Stored stored = byKey.get(new IdempotencyKey(identity));
+    if (stored == null) {
+      return Optional.empty();
+    }
+    BatchCodec.Header header = stored.header();
+    return Optional.of(
+        identity.equals(header.identity())
+            ? new Receipt.Saved(
+                stored.firstPublicSeq(), stored.count(), stored.savedAtMs(), header.shiftMs())
+            : new Receipt.KeyReused());
+  }
+
+  /** The event with this number, unless it has expired. */
+  public @Nullable SavedEvent get(long seq) {
+    if (seq < firstSeq()) {
+      return null;
+    }
+    Stored stored = batches.get(batchOf(seq));
+    int row = (int) (seq - stored.firstSeq());
+    return new SavedEvent(seq, stored.savedAtMs(), read(stored, row, row + 1)[0]);
+  }
+
+  /** The event's time, without decoding it. It is {@link Time#MAX_TIME} once it has expired. */
+  public long timeOf(long seq) {
+    if (seq < firstSeq()) {
+      return Time.MAX_TIME;
+    }
+    Stored stored = batches.get(batchOf(seq));
+    return stored.layout().timeMs(bodyOf(stored), (int) (seq - stored.firstSeq()));
+  }
+
+  /**
+   * About what the event takes with all its columns, without decoding it. The time to decode it and
+   * its size on a link both grow with that.
+   */
+  public int bytesOf(long seq) {
+    if (seq < firstSeq()) {
+      return 0;
+    }
+    Stored stored = batches.get(batchOf(seq));
+    return stored.mostRestBytes() <= SHORT_REST_BYTES
+        ? stored.mostEventBytes()
+        : stored.version().fixedBytes()
+            + stored.layout().restBytes(bodyOf(stored), (int) (seq - stored.firstSeq()));
+  }
+
+  /** How much more than a call record the event takes. */
+  public int excessBytesOf(long seq) {
+    return Math.max(0, bytesOf(seq) - ORDINARY_BYTES);
+  }
+
+  /** Whether these events together take more than so many bytes, by {@link #bytesOf}. */
+  public boolean exceed(LongList seqs, long bytes) {
+    long most = 0;
+    for (int i = 0; i < seqs.size() && !batches.isEmpty(); i++) {
+      most += batches.get(batchOf(seqs.getLong(i))).mostEventBytes();
+    }
+    long sum = 0;
+    for (int i = 0; most > bytes && sum <= bytes && i < seqs.size(); i++) {
+      sum += bytesOf(seqs.getLong(i));
+    }
+    return sum > bytes;
+  }
+
+  /** As {@link #get}, for an event that may be of another stream. */
+  public @Nullable Event eventOf(Schema stream, long seq) {
+    SavedEvent saved = get(seq);
+    return saved != null && batches.get(batchOf(seq)).isOf(stream.name()) ? saved.event() : null;
+  }
+
+  /** Visits a stream's events in a range of numbers, for as long as the visitor returns true. */
+  public void scan(Schema stream, long fromSeq, long untilSeq, Predicate<SavedEvent> visitor) {
+    scan(stream, fromSeq, untilSeq, Time.MAX_TIME, visitor);
+  }
+
+  /** The same, but passes over the batches of which no event precedes {@code untilMs}. */
+  public void scan(
+      Schema stream, long fromSeq, long untilSeq, long untilMs, Predicate<SavedEvent> visitor) {
+    for (int i = batchOf(fromSeq);
+        i < batches.size() && batches.get(i).firstSeq() < untilSeq;
+        i++) {
+      Stored stored = batches.get(i);
+      if (!stored.isOf(stream.name())
+          || Math.min(stored.oldestMs(), stored.savedAtMs()) >= untilMs) {
+        continue;
+      }
+      long seq = Math.max(fromSeq, stored.firstSeq());
+      long endSeq = Math.min(untilSeq, stored.firstSeq() + stored.count());
+      while (seq < endSeq) {
+        int row = (int) (seq - stored.firstSeq());
+        long rows = Math.min(ROWS_PER_READ, stored.rowsIn(BYTES_PER_READ));
+        for (Event event : read(stored, row, row + (int) Math.min(rows, endSeq - seq))) {
+          if (!visitor.test(new SavedEvent(seq++, stored.savedAtMs(), event))) {
+            return;
+          }
+        }
+      }
+    }
+  }
+
+  /**
+   * A stream's first events from a public number on, under their public numbers. The page ends
+   * where their columns change, or when it has grown large.
+   */
+  public EventPage page(String stream, long fromSeq, int limit) {
+    List<SavedEvent> events = new ArrayList<>();
+    Schema columns = new Schema(stream, List.of());
+    int first = Math.max(0, countWhile(stored -> stored.firstPublicSeq() <= fromSeq) - 1);
+    long bytesLeft = BYTES_PER_PAGE;
+    for (int i = first; i < batches.size() && events.size() < limit && bytesLeft > 0; i++) {
+      Stored stored = batches.get(i);
+      long seq = Math.max(fromSeq, stored.firstPublicSeq());
+      int count =
+          (int)
+              Math.max(
+                  0,
+                  Math.min(limit - events.size(), stored.firstPublicSeq() + stored.count() - seq));
+      if (!stored.isOf(stream) || count == 0) {
+        continue;
+      }
+      if (!events.isEmpty() && !columns.equals(stored.version().schema)) {
+        break;
+      }
+      columns = stored.version().schema;
+      int row = (int) (seq - stored.firstPublicSeq());
+      int taken = 0;
+      for (; taken < count && bytesLeft > 0; taken++) {
+        bytesLeft -= bytesOf(stored.firstSeq() + row + taken);
+      }
+      for (Event event : readAsSaved(stored, row, row + taken)) {
+        events.add(new SavedEvent(seq++, stored.savedAtMs(), event));
+      }
+    }
+    return new EventPage(columns, events);
+  }
+
+  /** The number of the first event that was saved after this instant. */
+  public long firstSavedAfter(long timeMs) {
+    int index = countWhile(stored -> stored.savedAtMs() <= timeMs);
+    return index < batches.size() ? batches.get(index).firstSeq() : nextSeq;
+  }
+
+  /** No event that is dated from this instant on has a lower number than the one returned. */
+  public long firstDatedFrom(long timeMs) {
+    int index = countWhile(stored -> stored.datedBeforeMs() <= timeMs);
+    return index < batches.size() ? batches.get(index).firstSeq() : nextSeq;
+  }
+
+  /** No event that was saved in this span is older than the instant returned. */
+  public long oldestSavedIn(long afterMs, long untilMs) {
+    long oldestMs = afterMs < expiredThroughMs ? afterMs - Time.EVALUATED_MS : Time.MAX_TIME;
+    for (int i = batches.size() - 1; i >= 0 && batches.get(i).savedAtMs() > afterMs; i--) {
+      if (batches.get(i).savedAtMs() <= untilMs) {
+        oldestMs = Math.min(oldestMs, batches.get(i).oldestMs());
+      }
+    }
+    return oldestMs;
+  }
+
+  /**
+   * No event of the stream from this instant on has expired, unless it was dated wrongly: further
+   * ahead of its saving than the time has leapt since.
+   */
+  public long keptFromMs(Schema stream) {
+    Expired last = lastExpired.get(stream.name());
+    return last == null
+        ? Time.MIN_TIME
+        : Math.min(last.datedBeforeMs(), last.agedFromMs() + 2 * Time.EARLIEST_MS);
+  }
+
+  /** Time has leapt to this instant, perhaps wrongly. The batches grow no older by that. */
+  public void discountLeap(long leapMs, long toMs) {
+    lastExpired.replaceAll(
+        (stream, last) -> new Expired(last.agedFromMs() + leapMs, last.datedBeforeMs()));
+    for (int i = 0; leapMs > 0 && i < agedFromMs.size() && agedFromMs.getLong(i) < toMs; i++) {
+      agedFromMs.set(i, Math.min(toMs, agedFromMs.getLong(i) + leapMs));
+    }
+  }
+
+  public void expireBefore(long savedAtMs) {
+    int count = 0;
+    while (count < batches.size() && agedFromMs.getLong(count) < savedAtMs) {
+      count++;
+    }
+    List<Stored> expired = batches.subList(0, count);
+    for (int i = 0; i < count; i++) {
+      Stored stored = expired.get(i);
+      Batch.Identity identity = stored.header().identity();
+      if (identity != null) {
+        byKey.remove(new IdempotencyKey(identity), stored);
+      }
+      heldBytes -= stored.heldBytes();
+      expiredThroughMs = stored.savedAtMs();
+      lastExpired.put(
+          stored.version().schema.name(),
+          new Expired(agedFromMs.getLong(i), stored.datedBeforeMs()));
+    }
+    firstSeqs.removeElements(0, expired.size());
+    agedFromMs.removeElements(0, expired.size());
+    expired.clear();
+    tape.discardBefore(batches.isEmpty() ? tape.end() : batches.get(0).position());
+  }
+
+  private Event[] read(Stored stored, int fromRow, int untilRow) {
+    Event[] events = readAsSaved(stored, fromRow, untilRow);
+    for (int i = 0; i < events.length; i++) {
+      events[i] = stored.version().toCurrent(events[i]);
+    }
+    return events;
+  }
+
+  private Event[] readAsSaved(Stored stored, int fromRow, int untilRow) {
+    return stored.layout().events(bodyOf(stored), fromRow, untilRow, site);
+  }
+
+  private RowLayout.Body bodyOf(Stored stored) {
+    return (offset, length) -> tape.read(stored.position() + offset, length);
+  }
+
+  private int batchOf(long seq) {
+    long[] firsts = firstSeqs.elements();
+    int low = 0;
+    for (int high = firstSeqs.size() - 1; low < high; ) {
+      int middle = (low + high + 1) >>> 1;
+      if (firsts[middle] <= seq) {
+        low = middle;
+      } else {
+        high = middle - 1;
+      }
+    }
+    return low;
+  }
+
+  /** The length of the prefix of batches that pass a test which only a prefix passes. */
+  private int countWhile(Predicate<Stored> test) {
+    int high = batches.size();
+    int low = high;
+    // Most searches end among the newest batches, so this one gallops back from there.
+    for (int step = 1; low > 0 && !test.test(batches.get(low - 1)); step *= 2) {
+      high = low - 1;
+      low = Math.max(0, low - step);
+    }
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (test.test(batches.get(middle))) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+}

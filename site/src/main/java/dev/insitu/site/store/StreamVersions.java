@@ -1,0 +1,98 @@
+package dev.insitu.site.store;
+
+import dev.insitu.protocol.codec.ByteReader;
+import dev.insitu.protocol.codec.ByteWriter;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Schema;
+import dev.insitu.rules.SchemaEvolution;
+import dev.insitu.rules.Value;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+
+/**
+ * The versions of streams that saved batches follow. Each batch names its own columns, so it can be
+ * read whatever becomes of the catalog. Rules see it with the columns of the current catalog.
+ */
+public final class StreamVersions {
+  /** About what a value takes besides its text. */
+  private static final int VALUE_BYTES = 4;
+
+  private final Map<ByteBuffer, Version> byEncoding = new HashMap<>();
+  private List<Schema> current = List.of();
+
+  /** One version, which all of its batches share. */
+  static final class Version {
+    final Schema schema;
+    private UnaryOperator<Event> toCurrent = UnaryOperator.identity();
+    private int fixedBytes;
+
+    private Version(Schema schema) {
+      this.schema = schema;
+    }
+
+    /** A saved event as rules see it. */
+    Event toCurrent(Event saved) {
+      return toCurrent.apply(saved);
+    }
+
+    /** About what each event takes for its columns, and for the defaults of those added since. */
+    int fixedBytes() {
+      return fixedBytes;
+    }
+
+    private Version aimAt(List<Schema> streams) {
+      Schema wanted = Schema.named(schema.name(), streams).orElse(schema);
+      toCurrent = SchemaEvolution.projection(schema, wanted);
+      fixedBytes = VALUE_BYTES * Math.max(schema.columns().size(), wanted.columns().size());
+      for (Schema.Column column : wanted.columns()) {
+        if (column.whenMissing() instanceof Value.Text text && schema.indexOf(column.name()) < 0) {
+          fixedBytes += text.text().length();
+        }
+      }
+      return this;
+    }
+  }
+
+  /** Defaults are left out, because the events already have them. */
+  public static byte[] encode(Schema stream) {
+    ByteWriter out = new ByteWriter();
+    out.writeString(stream.name());
+    out.writeList(
+        stream.columns(),
+        column -> {
+          out.writeString(column.name());
+          out.writeByte(column.type().ordinal());
+          if (column.type() == Schema.Type.DECIMAL) {
+            out.writeByte(column.precision());
+            out.writeByte(column.scale());
+          }
+        });
+    return out.toByteArray();
+  }
+
+  Version of(byte[] encoded) {
+    return byEncoding.computeIfAbsent(
+        ByteBuffer.wrap(encoded), unseen -> new Version(decode(encoded)).aimAt(current));
+  }
+
+  void adopt(List<Schema> streams) {
+    current = streams;
+    byEncoding.values().forEach(version -> version.aimAt(streams));
+  }
+
+  private static Schema decode(byte[] encoded) {
+    ByteReader in = new ByteReader(encoded);
+    return new Schema(in.readString(), in.readList(() -> decodeColumn(in)));
+  }
+
+  private static Schema.Column decodeColumn(ByteReader in) {
+    String name = in.readString();
+    Schema.Type type = Schema.Type.values()[in.readByte()];
+    return type == Schema.Type.DECIMAL
+        ? new Schema.Column(name, type, null, in.readByte(), in.readByte())
+        : new Schema.Column(name, type);
+  }
+}

@@ -1,0 +1,46 @@
+package dev.insitu.site.filter;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A busy site sees forty new light keys a second, and hears every two minutes of the pulls. */
+class FilterStrategyTest {
+  private static final int TALLY_BEATS = 240;
+
+  private final FilterStrategy strategy = new FilterStrategy(FilterStrategy.Mode.CLAIMING, 0);
+  private long nowMs;
+
+  @BeforeEach
+  void claimWhileThereAreManyPulls() {
+    for (int tally = 0; tally < 10; tally++) {
+      passUntilTallyOf(1_000);
+    }
+  }
+
+  @Test
+  void oneCalmTallyDoesNotBringTheAllowanceBack() {
+    passUntilTallyOf(0);
+    assertThat(strategy.mode()).isEqualTo(FilterStrategy.Mode.CLAIMING);
+  }
+
+  @Test
+  void aLastingCalmDoes() {
+    for (int tally = 0; tally < 3; tally++) {
+      passUntilTallyOf(0);
+    }
+    assertThat(strategy.mode()).isEqualTo(FilterStrategy.Mode.SILENT);
+  }
+
+  private void passUntilTallyOf(int pulls) {
+    for (int beat = 0; beat < TALLY_BEATS; beat++) {
+      nowMs += 500;
+      for (int claim = 0; claim < 20; claim++) {
+        strategy.recordLightClaim();
+      }
+      strategy.record(2_500, 0, 0, 0, 0, nowMs);
+    }
+    strategy.recordTally(pulls, TALLY_BEATS, nowMs);
+  }
+}

@@ -1,0 +1,74 @@
+package dev.insitu.transport;
+
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+
+/**
+ * Asks for a connection's lost datagrams. A loss shows as a hole before later messages, or, if
+ * datagrams stop getting through altogether, only as silence.
+ */
+public final class DatagramLossDetector {
+  /** A datagram and the stream may pass each other by this much before one counts as lost. */
+  private static final long REORDERING_MS = 25;
+
+  /** Runs a task later, on the thread that makes all other calls. */
+  public interface Timer {
+    void after(long delayMs, Runnable task);
+  }
+
+  private final ReorderBuffer reorderBuffer;
+  private final LongSupplier clockMs;
+  private final Timer timer;
+  private final Consumer<Signal> otherEnd;
+  private boolean watchingHole;
+  private boolean watchingSilence;
+  private long heardMs;
+
+  public DatagramLossDetector(
+      ReorderBuffer reorderBuffer, LongSupplier clockMs, Timer timer, Consumer<Signal> otherEnd) {
+    this.reorderBuffer = reorderBuffer;
+    this.clockMs = clockMs;
+    this.timer = timer;
+    this.otherEnd = otherEnd;
+  }
+
+  /** A message has arrived, by either way. */
+  public void onMessage() {
+    heardMs = clockMs.getAsLong();
+    watchForHole();
+  }
+
+  /** A message has arrived as a datagram, so more of them are expected. */
+  public void onDatagram() {
+    onMessage();
+    if (!watchingSilence) {
+      watchForSilence();
+    }
+  }
+
+  private void watchForSilence() {
+    long leftMs = heardMs + LinkTimeouts.SILENCE_MS - clockMs.getAsLong();
+    watchingSilence = leftMs > 0;
+    if (watchingSilence) {
+      timer.after(leftMs, this::watchForSilence);
+    } else {
+      otherEnd.accept(new Signal.Missing(reorderBuffer.next()));
+    }
+  }
+
+  private void watchForHole() {
+    if (reorderBuffer.hasNewHole() && !watchingHole) {
+      watchingHole = true;
+      long hole = reorderBuffer.next();
+      timer.after(REORDERING_MS, () -> askIfStillMissing(hole));
+    }
+  }
+
+  private void askIfStillMissing(long hole) {
+    watchingHole = false;
+    if (reorderBuffer.next() == hole) {
+      otherEnd.accept(reorderBuffer.askForHole());
+    }
+    watchForHole();
+  }
+}

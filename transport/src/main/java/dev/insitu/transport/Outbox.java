@@ -1,0 +1,117 @@
+package dev.insitu.transport;
+
+import dev.insitu.protocol.message.Message;
+import dev.insitu.transport.LinkCounters.Count;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.LongSupplier;
+
+/**
+ * All that waits to go to one peer: messages, whose size can only be guessed until a connection
+ * encodes them, and bytes that the kernel has yet to take. Safe for concurrent use.
+ */
+public final class Outbox {
+  /** An eighth of a second of a 1 Mbit/s link. */
+  static final int CONGESTED_BYTES = 16 * 1024;
+
+  /**
+   * A mirror of the alert log may need all of it, and a sender that looks every few milliseconds
+   * must keep its link busy.
+   */
+  private static final int NEAR_CONGESTED_BYTES = 10 * CONGESTED_BYTES;
+
+  static final int FULL_BYTES = 4 * 1024 * 1024;
+
+  private static final int BATCH_BYTES = 64 * 1024;
+  private static final int MESSAGE_GUESS_BYTES = 32;
+  private static final int RECORD_GUESS_BYTES = 10;
+
+  private record Waiting(Message message, long sinceMs) {}
+
+  private final Deque<Waiting> waiting = new ArrayDeque<>();
+  private final LinkCounters counters;
+  private final int congestedBytes;
+  private final LongSupplier clockMs;
+  private long backlogBytes;
+
+  public Outbox(boolean distant, LinkCounters counters, LongSupplier clockMs) {
+    this.clockMs = clockMs;
+    this.congestedBytes = distant ? CONGESTED_BYTES : NEAR_CONGESTED_BYTES;
+    this.counters = counters;
+  }
+
+  public synchronized void offer(Message message) {
+    if (backlogBytes >= FULL_BYTES) {
+      counters.add(Count.DROPPED_MESSAGES, 1);
+    } else {
+      waiting.add(new Waiting(message, clockMs.getAsLong()));
+      backlogBytes += guessBytes(message);
+    }
+  }
+
+  /** Takes the first messages. They count as backlog until {@link #adjust} says otherwise. */
+  public synchronized List<Message> take() {
+    List<Message> messages = new ArrayList<>();
+    for (int bytes = 0; bytes < BATCH_BYTES && !waiting.isEmpty(); ) {
+      Message message = waiting.remove().message();
+      messages.add(message);
+      bytes += guessBytes(message);
+    }
+    return messages;
+  }
+
+  /** Drops the messages that have waited too long to be of use, and tells whether any are left. */
+  public synchronized boolean hasMessages() {
+    long nowMs = clockMs.getAsLong();
+    while (!waiting.isEmpty() && nowMs - waiting.element().sinceMs() > LinkTimeouts.DELIVERY_MS) {
+      backlogBytes -= guessBytes(waiting.remove().message());
+      counters.add(Count.DROPPED_MESSAGES, 1);
+    }
+    return !waiting.isEmpty();
+  }
+
+  public synchronized void adjust(long bytes) {
+    backlogBytes += bytes;
+  }
+
+  public synchronized boolean isCongested() {
+    return backlogBytes >= congestedBytes;
+  }
+
+  public static int guessBytes(Message message) {
+    if (message instanceof Message.Relay relay) {
+      return guessBytes(relay.message());
+    }
+    if (message instanceof Message.Entries stretch) {
+      return MESSAGE_GUESS_BYTES
+          + stretch.entries().stream().mapToInt(entry -> entry.bytes().limit()).sum();
+    }
+    if (message instanceof Message.SnapshotPart part) {
+      return MESSAGE_GUESS_BYTES + part.bytes().limit();
+    }
+    if (message instanceof Message.Catalog catalog) {
+      return MESSAGE_GUESS_BYTES
+          + catalog.lanes().stream()
+              .flatMap(lane -> lane.members().stream())
+              .mapToInt(member -> member.text().length())
+              .sum();
+    }
+    if (message instanceof Message.Append append) {
+      return MESSAGE_GUESS_BYTES + append.entry().limit();
+    }
+    if (message instanceof Message.Scan scan) {
+      return MESSAGE_GUESS_BYTES + scan.listBytes();
+    }
+    int records = 0;
+    if (message instanceof Message.Reports reports) {
+      records = reports.statements().size();
+    } else if (message instanceof Message.Restatements restated) {
+      records = restated.statements().size();
+    } else if (message instanceof Message.Requests requests) {
+      records = requests.requests().size();
+    }
+    return MESSAGE_GUESS_BYTES + records * RECORD_GUESS_BYTES;
+  }
+}

@@ -1,0 +1,103 @@
+package dev.insitu.transport;
+
+import dev.insitu.protocol.clock.Time;
+import java.util.ArrayDeque;
+
+/**
+ * Numbers the messages of one connection, and sends each in its stream or as a datagram.
+ *
+ * <p>A datagram needs no acknowledgement of its own, which makes it a third of the price. It is
+ * used only while the other end keeps confirming that they get through, and is kept until then, to
+ * be sent again in the stream. After a loss the stream carries everything for a while.
+ */
+public final class RetransmitSender {
+  /** With its headers this fits any path's packets. */
+  private static final int LONGEST_DATAGRAM_PAYLOAD = 1_184;
+
+  static final int MOST_UNCONFIRMED = 2 * ReorderBuffer.CONFIRM_EVERY;
+
+  /** The two ways to the other end. */
+  public interface Ways {
+    void stream(byte[] payload);
+
+    void signal(Signal signal);
+
+    void datagram(long number, byte[] payload);
+  }
+
+  private record Sent(long number, byte[] payload) {}
+
+  private final Ways ways;
+  private final SteadyFlowDetector flow = new SteadyFlowDetector();
+  private final ArrayDeque<Sent> unconfirmed = new ArrayDeque<>();
+  private long next;
+
+  /** The number that the other end would give the next message in the stream. */
+  private long nextInStream;
+
+  private long leasedUntilMs = Time.MIN_TIME;
+  private long pausedUntilMs = Time.MIN_TIME;
+  private long nextTrialMs = Time.MIN_TIME;
+
+  public RetransmitSender(Ways ways) {
+    this.ways = ways;
+  }
+
+  public void send(byte[] payload, boolean mayBeDatagram, long nowMs) {
+    long number = next++;
+    boolean fits =
+        mayBeDatagram && flow.admits(nowMs) && payload.length <= LONGEST_DATAGRAM_PAYLOAD;
+    if (fits && nowMs < leasedUntilMs && unconfirmed.size() < MOST_UNCONFIRMED) {
+      unconfirmed.add(new Sent(number, payload));
+      ways.datagram(number, payload);
+      return;
+    }
+    if (fits && nowMs >= Math.max(nextTrialMs, pausedUntilMs)) {
+      // Only a copy, so that a path without datagrams costs no time.
+      nextTrialMs = nowMs + LinkTimeouts.PROBE_MS;
+      ways.datagram(number, payload);
+    }
+    stream(number, payload);
+  }
+
+  public void confirm(long number, long nowMs) {
+    forgetBefore(number);
+    // The sender relies on datagrams until the next confirmation is well overdue.
+    leasedUntilMs = nowMs < pausedUntilMs ? Time.MIN_TIME : nowMs + 3L * LinkTimeouts.PROBE_MS / 2;
+  }
+
+  /** Returns whether the missing message was a datagram. If not, it is in the stream or unsent. */
+  boolean repeatFrom(long missing, long nowMs) {
+    if (unconfirmed.stream().noneMatch(sent -> sent.number() == missing)) {
+      return false;
+    }
+    forgetBefore(missing);
+    keepToStream(nowMs);
+    return true;
+  }
+
+  /** Sends all that may not have arrived again, and no datagram for a while. */
+  void keepToStream(long nowMs) {
+    repeatAll();
+    leasedUntilMs = Time.MIN_TIME;
+    pausedUntilMs = nowMs + LinkTimeouts.PROBE_MS;
+  }
+
+  /** Sends in the stream all that may not have arrived. */
+  void repeatAll() {
+    unconfirmed.forEach(sent -> stream(sent.number(), sent.payload()));
+    unconfirmed.clear();
+  }
+
+  private void forgetBefore(long number) {
+    unconfirmed.removeIf(sent -> sent.number() < number);
+  }
+
+  private void stream(long number, byte[] payload) {
+    if (number != nextInStream) {
+      ways.signal(new Signal.Jump(number));
+    }
+    nextInStream = number + 1;
+    ways.stream(payload);
+  }
+}

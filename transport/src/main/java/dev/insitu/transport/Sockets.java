@@ -1,0 +1,81 @@
+package dev.insitu.transport;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollDatagramChannel;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannelConfig;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioDatagramChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+
+/**
+ * Sockets as links need them: on epoll where there is one, since only it can notice a black hole.
+ */
+public final class Sockets {
+  private static final boolean NATIVE = Epoll.isAvailable();
+
+  private static final int KEEPALIVE_SECONDS = 300;
+
+  /** Linux doubles this. It is then half a second of a 1 Mbit/s link. */
+  public static final int SEND_BUFFER_BYTES = 32 * 1024;
+
+  public static final int UNSENT_LIMIT_BYTES = 8 * 1024;
+
+  private Sockets() {}
+
+  /** A group of one daemon thread. */
+  public static EventLoopGroup newThread(String name) {
+    return new MultiThreadIoEventLoopGroup(
+        1,
+        new DefaultThreadFactory(name, true),
+        NATIVE ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+  }
+
+  public static ServerBootstrap listener(EventLoop loop) {
+    return new ServerBootstrap()
+        .group(loop)
+        .channel(NATIVE ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+        .option(ChannelOption.SO_REUSEADDR, true)
+        .childOption(ChannelOption.TCP_NODELAY, true);
+  }
+
+  public static Bootstrap dialer(EventLoop loop) {
+    return new Bootstrap()
+        .group(loop)
+        .channel(NATIVE ? EpollSocketChannel.class : NioSocketChannel.class)
+        .option(ChannelOption.TCP_NODELAY, true);
+  }
+
+  public static Bootstrap datagrams(EventLoop loop) {
+    return new Bootstrap()
+        .group(loop)
+        .channel(NATIVE ? EpollDatagramChannel.class : NioDatagramChannel.class);
+  }
+
+  /** Has the kernel end a connection that leads nowhere. One end's probes serve both. */
+  static void watch(Channel channel, boolean probing) {
+    if (channel.config() instanceof EpollSocketChannelConfig config) {
+      config.setTcpUserTimeout(LinkTimeouts.DELIVERY_MS).setTcpKeepIdle(KEEPALIVE_SECONDS);
+    }
+    channel.config().setOption(ChannelOption.SO_KEEPALIVE, probing);
+  }
+
+  /** Keeps a backlog out of the kernel, where it would be invisible and delay urgent messages. */
+  static void narrow(Channel channel) {
+    if (channel.config() instanceof EpollSocketChannelConfig config) {
+      config.setTcpNotSentLowAt(UNSENT_LIMIT_BYTES);
+    }
+    channel.config().setOption(ChannelOption.SO_SNDBUF, SEND_BUFFER_BYTES);
+  }
+}

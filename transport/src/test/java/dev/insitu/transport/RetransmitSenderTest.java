@@ -1,0 +1,149 @@
+package dev.insitu.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Both ends of a connection, over a stream that lags and datagrams that stray. */
+class RetransmitSenderTest implements RetransmitSender.Ways {
+  private record Datagram(long number, byte[] payload) {}
+
+  private final RetransmitSender sender = new RetransmitSender(this);
+  private final List<Integer> received = new ArrayList<>();
+  private final ReorderBuffer reorderBuffer =
+      new ReorderBuffer(payload -> received.add(ByteBuffer.wrap(payload).getInt()));
+  private final ArrayDeque<Object> stream = new ArrayDeque<>();
+  private final ArrayDeque<Signal> replies = new ArrayDeque<>();
+  private final List<Datagram> inFlight = new ArrayList<>();
+  private int streamed;
+  private long nowMs;
+
+  static LongStream seeds() {
+    return LongStream.range(0, 200);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void everyMessageArrivesOnceAndInOrder(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    double loss = List.of(0.0, 0.002, 0.05, 1.0).get(random.nextInt(4));
+    int sent = 0;
+    for (; sent < 2_000; nowMs += random.nextInt(400)) {
+      switch (random.nextInt(6)) {
+        case 0 -> send(sent++, random.nextInt(5) > 0);
+        case 1, 2 -> readStream();
+        case 3 -> readReply();
+        case 4 -> askForHole();
+        default -> {}
+      }
+      if (!inFlight.isEmpty() && random.nextBoolean()) {
+        int any = random.nextInt(inFlight.size());
+        Datagram datagram = random.nextInt(10) == 0 ? inFlight.get(any) : inFlight.remove(any);
+        if (random.nextDouble() >= loss) {
+          land(datagram);
+        }
+      }
+    }
+    // Only a later message shows the loss of the last.
+    send(sent++, false);
+    inFlight.clear();
+    settle();
+    assertThat(received).containsExactlyElementsOf(IntStream.range(0, sent).boxed().toList());
+  }
+
+  @Test
+  void onASoundPathOnlyTheFirstBeatsNeedTheStream() {
+    for (int beat = 0; beat < 1_000; beat++, nowMs += 500) {
+      send(beat, true);
+      settle();
+    }
+    assertThat(received).hasSize(1_000);
+    assertThat(streamed).isEqualTo(SteadyFlowDetector.STEADY_AFTER + 1);
+  }
+
+  @Test
+  void messagesThatComeNowAndThenKeepToTheStream() {
+    for (int message = 0; message < 100; message++, nowMs += 2_000) {
+      send(message, true);
+    }
+    assertThat(inFlight).isEmpty();
+  }
+
+  @Test
+  void withoutDatagramsNoBeatWaits() {
+    for (int beat = 0; beat < 1_000; beat++, nowMs += 500) {
+      send(beat, true);
+      readStream();
+      assertThat(received).hasSize(beat + 1);
+    }
+    assertThat(inFlight).hasSizeLessThan(10);
+  }
+
+  private void send(int number, boolean routine) {
+    sender.send(ByteBuffer.allocate(Integer.BYTES).putInt(number).array(), routine, nowMs);
+  }
+
+  private void settle() {
+    inFlight.forEach(this::land);
+    inFlight.clear();
+    while (!stream.isEmpty() || !replies.isEmpty() || reorderBuffer.hasNewHole()) {
+      readStream();
+      askForHole();
+      readReply();
+    }
+  }
+
+  private void land(Datagram datagram) {
+    reorderBuffer.fromDatagram(datagram.number(), datagram.payload());
+    reorderBuffer.confirmation(nowMs).ifPresent(replies::add);
+  }
+
+  private void askForHole() {
+    if (reorderBuffer.hasNewHole()) {
+      replies.add(reorderBuffer.askForHole());
+    }
+  }
+
+  private void readStream() {
+    Object frame = stream.poll();
+    if (frame instanceof Signal.Jump jump) {
+      reorderBuffer.jump(jump.number());
+    } else if (frame instanceof byte[] payload) {
+      reorderBuffer.fromStream(payload);
+    }
+  }
+
+  private void readReply() {
+    Signal reply = replies.poll();
+    if (reply instanceof Signal.Confirmation confirmation) {
+      sender.confirm(confirmation.number(), nowMs);
+    } else if (reply instanceof Signal.Missing missing) {
+      sender.repeatFrom(missing.number(), nowMs);
+    }
+  }
+
+  @Override
+  public void stream(byte[] payload) {
+    streamed++;
+    stream.add(payload);
+  }
+
+  @Override
+  public void signal(Signal signal) {
+    stream.add(Signal.decode(Signal.encode(signal)));
+  }
+
+  @Override
+  public void datagram(long number, byte[] payload) {
+    inFlight.add(new Datagram(number, payload));
+  }
+}
