@@ -2,6 +2,7 @@ package dev.insitu.rules;
 
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.math.MathContext;
 
 /**
  * Exact arithmetic on {@link Value.Int} and {@link Value.Fraction}. Nothing overflows, and equal
@@ -45,6 +46,15 @@ public final class Numbers {
 
   public static BigInteger denominator(Value number) {
     return number instanceof Value.Fraction fraction ? fraction.denominator() : BigInteger.ONE;
+  }
+
+  /** The nearest double, for showing to people. */
+  public static double toDouble(Value number) {
+    return number instanceof Value.Int whole
+        ? (double) whole.number()
+        : new BigDecimal(numerator(number))
+            .divide(new BigDecimal(denominator(number)), MathContext.DECIMAL128)
+            .doubleValue();
   }
 
   public static int signum(Value number) {

@@ -22,6 +22,7 @@ import java.util.stream.Stream;
  *     was not measured. See journal/review-of-the-cores.md and journal/held-windows-are-pulled.md
  *     for how held matches are listed.
  * @param text the CREATE RULE statement, which parses to an equal rule
+ * @param totals the aggregates of its HAVING, as alerts show them
  */
 public record Rule(
     String name,
@@ -33,7 +34,34 @@ public record Rule(
     double threshold,
     long quietMs,
     boolean waitsForAllSites,
-    String text) {
+    String text,
+    List<Total> totals) {
+
+  /** A rule that is only evaluated, and never shown. */
+  public Rule(
+      String name,
+      Schema stream,
+      List<String> sites,
+      PartitionKey key,
+      long withinMs,
+      Body body,
+      double threshold,
+      long quietMs,
+      boolean waitsForAllSites,
+      String text) {
+    this(
+        name,
+        stream,
+        sites,
+        key,
+        withinMs,
+        body,
+        threshold,
+        quietMs,
+        waitsForAllSites,
+        text,
+        List.of());
+  }
 
   /** A window is a hit if its probability falls short of the threshold by no more than this. */
   public static final double TOLERANCE = 1e-12;
@@ -154,7 +182,8 @@ public record Rule(
                     threshold,
                     quietMs,
                     waitsForAllSites,
-                    text));
+                    text,
+                    totals));
   }
 
   /** A short name for the text, for the parts of a rule that would each keep a copy of it. */

@@ -33,6 +33,8 @@ class ScriptTest {
             new Demand(Aggregate.COUNT, 0, 2),
             new Demand(Aggregate.SUM, 2, 60),
             new Demand(Aggregate.COUNT_DISTINCT, Predicate.SITE, 0));
+    Predicate.Operand site = new Predicate.ColumnRef(Predicate.SITE);
+    Predicate.Operand duration = new Predicate.ColumnRef(2);
     assertThat(Script.parseRule("-- 🙂\n" + text, Calls.EXAMPLES.streams()))
         .isEqualTo(
             new Rule(
@@ -45,7 +47,17 @@ class ScriptTest {
                 0.5,
                 60_000,
                 true,
-                text.replace("create", "CREATE") + ";"));
+                text.replace("create", "CREATE") + ";",
+                List.of(
+                    new Total("COUNT(*)", Total.Kind.COUNT, PREMIUM, site, ">", 1),
+                    new Total("SUM(duration)", Total.Kind.SUM, PREMIUM, duration, ">=", 60),
+                    new Total(
+                        "COUNT(distinct SITE)",
+                        Total.Kind.COUNT_DISTINCT,
+                        PREMIUM,
+                        site,
+                        ">",
+                        -5))));
   }
 
   @Test

@@ -11,6 +11,7 @@ import dev.insitu.rules.Rule.Bound;
 import dev.insitu.rules.Rule.Demand;
 import dev.insitu.rules.Rule.Goal;
 import dev.insitu.rules.SummedColumns;
+import dev.insitu.rules.Total;
 import dev.insitu.rules.Value;
 import dev.insitu.rules.probability.Cost;
 import dev.insitu.rules.syntax.Typed.Kind;
@@ -27,11 +28,13 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Checks a WHERE and a HAVING, and refuses what could not be evaluated in bounded time. */
 final class HavingReader {
   private static final int MOST_DEMANDS = 100;
+  private static final int LONGEST_SHOWN = 120;
   private static final Demand ONE_EVENT = new Demand(Aggregate.COUNT, 0, 1);
 
   private final Scope scope;
@@ -39,17 +42,20 @@ final class HavingReader {
   private final PredicateReader predicates;
   private final Predicate where;
   private final Set<Predicate.Operand> uncertainlyCounted = new HashSet<>();
+  private final Consumer<Total> totals;
   private int demands;
 
-  private HavingReader(Scope scope, @Nullable PredicateContext where) {
+  private HavingReader(Scope scope, @Nullable PredicateContext where, Consumer<Total> totals) {
+    this.totals = totals;
     this.scope = scope;
     this.expressions = new ExpressionReader(scope);
     this.predicates = new PredicateReader(scope, expressions);
     this.where = predicates.read(where);
   }
 
-  static Rule.Body read(HavingContext having, Scope scope) {
-    HavingReader reader = new HavingReader(scope, having.where);
+  /** Hands on each aggregate as it is written, too. */
+  static Rule.Body read(HavingContext having, Scope scope, Consumer<Total> totals) {
+    HavingReader reader = new HavingReader(scope, having.where, totals);
     Goal goal = reader.goal(having.goal, false);
     CostLimits.checkSize(having, new Rule.Compound(reader.where, goal));
     Rule.Body body = reader.body(goal);
@@ -128,7 +134,45 @@ final class HavingReader {
     }
     Operator operator = operator(test, name.equals("MIN"), mirrored, negated);
     String text = (negated ? "NOT " : "") + Mistakes.source(test);
-    return bound(call, operator, limit, text);
+    Bound bound = bound(call, operator, limit, text);
+    totals.accept(total(call, operator, limit, bound));
+    return bound;
+  }
+
+  /** The greatest or least of texts has no mean, so the events beyond the limit are counted. */
+  private Total total(PrimaryContext call, Operator operator, Typed limit, Bound bound) {
+    Predicate filter = Predicate.both(where, bound.filter());
+    if (limit.kind() != Kind.NUMBER) {
+      return new Total(shown(bound.text()), Total.Kind.COUNT, filter, ONE_EVENT.value(), ">=", 1);
+    }
+    String name = ExpressionReader.function(call);
+    Total.Kind kind =
+        Total.Kind.valueOf(name.equals("COUNT") ? bound.demand().aggregate().name() : name);
+    if (name.startsWith("M")) {
+      filter = Predicate.both(where, predicates.read(call.arguments().predicate()));
+    }
+    return new Total(
+        shown(name + Mistakes.source(call).substring(name.length()).stripLeading()),
+        kind,
+        filter,
+        name.equals("COUNT")
+            ? bound.demand().value()
+            : expressions.read(call.arguments().sum(0)).operand(),
+        switch (operator) {
+          case GREATER -> ">";
+          case LESS -> "<";
+          case LESS_OR_EQUAL -> "<=";
+          default -> ">=";
+        },
+        Numbers.toDouble(((Literal) limit.operand()).value()));
+  }
+
+  /** Every alert carries it, so it is one short line. */
+  private static String shown(String source) {
+    String line = source.replaceAll("\\s+", " ");
+    return line.codePointCount(0, line.length()) <= LONGEST_SHOWN
+        ? line
+        : line.substring(0, line.offsetByCodePoints(0, LONGEST_SHOWN)) + "...";
   }
 
   private static @Nullable PrimaryContext aggregateOf(SumContext sum) {

@@ -5,6 +5,7 @@ import dev.insitu.rules.Expressions;
 import dev.insitu.rules.PartitionKey;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
+import dev.insitu.rules.Total;
 import dev.insitu.rules.syntax.grammar.RulesParser.CreateRuleContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.DurationContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.NameContext;
@@ -13,6 +14,7 @@ import dev.insitu.rules.syntax.grammar.RulesParser.SiteContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.SumContext;
 import java.math.BigInteger;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Checks the clauses that every rule has. */
@@ -34,6 +36,7 @@ final class RuleReader {
       throw Mistakes.noJoins(rule.joined.get(0));
     }
     Scope scope = new Scope(stream(rule.streamName, streams));
+    List<Total> totals = new ArrayList<>();
     Rule read =
         new Rule(
             rule.ruleName.getText(),
@@ -43,11 +46,12 @@ final class RuleReader {
             withinMs(rule.within),
             rule.having() == null
                 ? PatternReader.read(rule.pattern(), scope)
-                : HavingReader.read(rule.having(), scope),
+                : HavingReader.read(rule.having(), scope, totals::add),
             rule.threshold == null ? 1 : threshold(rule.threshold),
             rule.quiet == null ? 1 : quietMs(rule.quiet),
             rule.WAIT() != null,
-            "CREATE " + Mistakes.source(rule) + ";");
+            "CREATE " + Mistakes.source(rule) + ";",
+            List.copyOf(totals));
     if (rule.SETTLE() != null) {
       throw Mistakes.at(
           rule.SETTLE().getSymbol(),
