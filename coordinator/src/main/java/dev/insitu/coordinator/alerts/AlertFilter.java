@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.alerts;
 
+import dev.insitu.rules.Rule;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.Command;
 import java.util.Set;
@@ -18,13 +19,15 @@ public record AlertFilter(
     long sinceMs,
     long untilMs,
     boolean withGaps,
-    Set<String> spellings) {
+    Set<String> spellings,
+    double leastProbability,
+    double mostProbability) {
   public static final AlertFilter ALL =
       new AlertFilter(null, null, Time.MIN_TIME, Time.MAX_TIME, true);
 
   public AlertFilter(
       @Nullable String rule, @Nullable String key, long sinceMs, long untilMs, boolean withGaps) {
-    this(rule, key, sinceMs, untilMs, withGaps, Set.of());
+    this(rule, key, sinceMs, untilMs, withGaps, Set.of(), 0, 1);
   }
 
   /** Selects only alerts and revisions. */
@@ -32,16 +35,36 @@ public record AlertFilter(
     this(rule, key, sinceMs, untilMs, false);
   }
 
+  public AlertFilter withSpellings(Set<String> others) {
+    return new AlertFilter(
+        rule, key, sinceMs, untilMs, withGaps, others, leastProbability, mostProbability);
+  }
+
+  public AlertFilter withProbabilities(double least, double most) {
+    return new AlertFilter(rule, key, sinceMs, untilMs, withGaps, spellings, least, most);
+  }
+
   public boolean matches(Command.Published record) {
     if (record instanceof Command.Alert alert) {
       return (rule == null || rule.equals(alert.rule()))
           && (key == null || key.equals(alert.key()) || spellings.contains(alert.key()))
-          && overlaps(alert.endMs(), alert.endMs());
+          && overlaps(alert.endMs(), alert.endMs())
+ && admits(alert.probability());
     }
     Command.Gap gap = (Command.Gap) record;
     return withGaps
         && (rule == null || gap.concerns(rule))
         && overlaps(gap.fromMs(), gap.untilMs());
+  }
+
+  boolean isByProbability() {
+    return leastProbability > 0 || mostProbability < 1;
+  }
+
+  /** It allows for rounding as a rule's threshold does, so a bound equal to that misses no alert. */
+  boolean admits(double probability) {
+    return probability >= leastProbability - Rule.TOLERANCE
+        && probability <= mostProbability + Rule.TOLERANCE;
   }
 
   boolean overlaps(long firstMs, long lastMs) {

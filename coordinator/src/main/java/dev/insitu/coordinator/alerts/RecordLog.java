@@ -22,7 +22,8 @@ import java.util.zip.CRC32C;
  *
  * <p>Every table is ordered by offset first, so writes go to its end and retention is one range
  * deletion. The term index is cut into segments of offsets for that purpose, and a search seeks
- * once in each. The time index has only the range of window ends in each block of records.
+ * once in each. The time index has only the range of window ends in each block of records. Each
+ * full block also gets its {@link RecordColumns}.
  *
  * <p>Offsets are consecutive, except for a jump wherever the log may have lost records.
  */
@@ -53,6 +54,9 @@ public final class RecordLog {
   private final KeyValueStore store;
   private Bounds written = Bounds.EMPTY;
   private volatile Bounds visible = written;
+
+  /** The blocks before this offset are known to have their columns. */
+  private long columnsUntil;
 
   public RecordLog(KeyValueStore store) {
     this.store = store;
@@ -89,6 +93,37 @@ public final class RecordLog {
     long from = bounds.skipped.firstUsedFrom(Math.max(offset, bounds.first));
     return new RecordSearch(store, filter, limit, mostBytes)
         .run(from, Math.min(bounds.next, bounds.skipped.firstSkippedAfter(from)));
+  }
+
+  /** The last matching records before an offset. It may go through the whole log. */
+  public OlderPage newest(AlertFilter filter, long before, int limit) {
+    Bounds bounds = visible;
+    return new ColumnSearch(store, bounds.skipped, bounds.first, filter)
+        .newest(Math.min(before, bounds.next), limit);
+  }
+
+  /** Counts the matching alerts of the whole log. */
+  public AlertCounts count(AlertFilter filter) {
+    Bounds bounds = visible;
+    return new ColumnSearch(store, bounds.skipped, bounds.first, filter).count(bounds.next);
+  }
+
+  /**
+   * Writes the columns of the next full block, unless it has them, and returns whether there was
+   * one. They only make searches faster, so each coordinator does this at its own pace. Call it on
+   * the thread that writes, between entries.
+   */
+  public boolean writeNextColumns() {
+    Bounds bounds = visible;
+    long block = bounds.skipped.firstUsedFrom(Math.max(bounds.first, columnsUntil)) / BLOCK_RECORDS;
+    if ((block + 1) * BLOCK_RECORDS > bounds.next) {
+      return false;
+    }
+    if (RecordColumns.stored(store, block) == null) {
+      RecordColumns.write(store, block);
+    }
+    columnsUntil = (block + 1) * BLOCK_RECORDS;
+    return true;
   }
 
   /** It covers the record and the size of all before it. There is none for an unused offset. */
@@ -148,6 +183,7 @@ public final class RecordLog {
   }
 
   public void load() {
+    columnsUntil = 0;
     byte[] row = store.get(STATE, BOUNDS_ROW);
     written =
         row == null

@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.alerts;
 
+import java.util.BitSet;
 import static dev.insitu.coordinator.alerts.RecordLog.BLOCK_RECORDS;
 import static dev.insitu.coordinator.alerts.RecordLog.SEGMENT_RECORDS;
 import static dev.insitu.coordinator.log.KeyValueStore.Table.RECORDS;
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 final class RecordSearch {
   /** What one row or seek counts for, so that a search of the indexes alone is bounded too. */
   private static final int ROW_BYTES = 32;
+
+  /** A block's columns take about as long to go through as so many bytes of records. */
+  private static final int COLUMNS_BYTES = 2048;
 
   private final KeyValueStore store;
   private final AlertFilter filter;
@@ -43,7 +47,9 @@ final class RecordSearch {
         continue;
       }
       long stop = byTime ? Math.min(until, skipBlocks(until)) : until;
-      if (filter.rule() != null) {
+      if (filter.isByProbability()) {
+        scanColumns(Math.min(stop, (next / BLOCK_RECORDS + 1) * BLOCK_RECORDS));
+      } else if (filter.rule() != null) {
         scanTerm(RecordLog.ruleTerm(filter.rule()), stop);
       } else {
         scanRecords(stop);
@@ -103,6 +109,26 @@ final class RecordSearch {
           return false;
         });
     return found[0];
+  }
+
+  /** Reads on within one block. */
+  private void scanColumns(long stop) {
+    long start = next / BLOCK_RECORDS * BLOCK_RECORDS;
+    RecordColumns columns = RecordColumns.stored(store, next / BLOCK_RECORDS);
+    if (columns == null) {
+      scanRecords(stop);
+      return;
+    }
+    BitSet places = columns.select(filter);
+    for (int place = places.nextSetBit((int) (next - start));
+        place >= 0 && start + place < stop;
+        place = places.nextSetBit(place + 1)) {
+      if (!take(start + place, store.get(RECORDS, Rows.of(start + place)))) {
+        return;
+      }
+    }
+    reach(stop);
+    bytesRead += COLUMNS_BYTES;
   }
 
   private void scanRecords(long stop) {

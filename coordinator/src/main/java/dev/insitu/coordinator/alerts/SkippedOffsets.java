@@ -49,6 +49,14 @@ final class SkippedOffsets {
     return range == null ? offset : Math.max(offset, range.getValue());
   }
 
+  /** The last offset before this one that is not left out. It may be negative. */
+  long lastUsedBefore(long offset) {
+    Map.Entry<Long, Long> range = ranges.lowerEntry(offset);
+    return range != null && offset <= range.getValue()
+        ? lastUsedBefore(range.getKey())
+        : offset - 1;
+  }
+
   /** Where the next range after this offset begins, or {@link Long#MAX_VALUE}. */
   long firstSkippedAfter(long offset) {
     return Objects.requireNonNullElse(ranges.higherKey(offset), Long.MAX_VALUE);

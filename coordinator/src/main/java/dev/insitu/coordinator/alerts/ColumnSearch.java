@@ -1,0 +1,92 @@
+package dev.insitu.coordinator.alerts;
+
+import static dev.insitu.coordinator.alerts.RecordLog.BLOCK_RECORDS;
+import static dev.insitu.coordinator.log.KeyValueStore.Table.RECORDS;
+import static dev.insitu.coordinator.log.KeyValueStore.Table.TIME_INDEX;
+
+import dev.insitu.coordinator.log.KeyValueStore;
+import dev.insitu.coordinator.log.Rows;
+import dev.insitu.protocol.message.Command;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * Goes back through the {@link RecordLog} from its end, by the {@link RecordColumns} of each block
+ * whose times may match. Its effort is not bounded, and is about the same for every filter.
+ */
+final class ColumnSearch {
+  private static final int PAGE_BYTES = 1 << 20;
+
+  private final KeyValueStore store;
+  private final SkippedOffsets skipped;
+  private final AlertFilter filter;
+  private final long first;
+
+  /** It reads no offset before {@code first}. */
+  ColumnSearch(KeyValueStore store, SkippedOffsets skipped, long first, AlertFilter filter) {
+    this.store = store;
+    this.skipped = skipped;
+    this.first = first;
+    this.filter = filter;
+  }
+
+  private interface Visitor {
+    /** Takes a block, and the range of its places to look at. Returns whether to go on. */
+    boolean visit(long block, int fromPlace, int untilPlace);
+  }
+
+  /** The last matching records before an offset, newest first. */
+  OlderPage newest(long before, int limit) {
+    List<AlertPage.Item> items = new ArrayList<>();
+    long[] bytes = {0};
+    boolean exhausted =
+        visitBackward(
+            before,
+            (block, fromPlace, untilPlace) -> {
+              BitSet places = RecordColumns.of(store, block).select(filter);
+              for (int place = places.previousSetBit(untilPlace - 1);
+                  place >= fromPlace;
+                  place = places.previousSetBit(place - 1)) {
+                long offset = block * BLOCK_RECORDS + place;
+                byte[] row = store.get(RECORDS, Rows.of(offset));
+                Command.Published record = row == null ? null : RecordLog.decode(row);
+                if (row != null && record != null && filter.matches(record)) {
+                  if (items.size() == limit || bytes[0] >= PAGE_BYTES) {
+                    return false;
+                  }
+                  items.add(new AlertPage.Item(offset, record));
+                  bytes[0] += row.length;
+                }
+              }
+              return true;
+            });
+    return new OlderPage(items, !exhausted);
+  }
+
+  AlertCounts count(long before) {
+    AlertCounts counts = new AlertCounts();
+    visitBackward(
+        before,
+        (block, fromPlace, untilPlace) -> {
+          RecordColumns.of(store, block).count(filter, fromPlace, untilPlace, counts);
+          return true;
+        });
+    return counts;
+  }
+
+  /** Returns whether it has reached the start of the log. */
+  private boolean visitBackward(long before, Visitor visitor) {
+    for (long last = skipped.lastUsedBefore(before); last >= first; ) {
+      long block = last / BLOCK_RECORDS;
+      long start = block * BLOCK_RECORDS;
+      byte[] times = store.get(TIME_INDEX, Rows.of(block));
+      if ((times == null || filter.overlaps(Rows.number(times, 2), Rows.number(times, 1)))
+          && !visitor.visit(block, (int) Math.max(0, first - start), (int) (last - start + 1))) {
+        return false;
+      }
+      last = skipped.lastUsedBefore(start);
+    }
+    return true;
+  }
+}
