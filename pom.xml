@@ -29,6 +29,7 @@
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <tests.forks>2</tests.forks>
     <kafka.version>4.4.0</kafka.version>
     <netty.version>4.2.21.Final</netty.version>
     <slf4j.version>2.0.20</slf4j.version>
@@ -86,6 +87,10 @@
         <version>3.16.0</version>
       </plugin>
       <plugin>
+        <artifactId>maven-resources-plugin</artifactId>
+        <version>3.3.1</version>
+      </plugin>
+      <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.5.6</version>
       </plugin>
@@ -116,7 +121,7 @@
   </build>
 
   <profiles>
-    <!-- Error Prone and NullAway check the main code, in every build but that of ./insitu. -->
+    <!-- Error Prone checks all code and NullAway the main code, in every build but that of ./insitu. -->
     <profile>
       <id>lint</id>
       <activation>
@@ -129,27 +134,34 @@
         <plugins>
           <plugin>
             <artifactId>maven-compiler-plugin</artifactId>
+            <configuration>
+              <compilerArgs>
+                <arg>-XDcompilePolicy=simple</arg>
+                <arg>--should-stop=ifError=FLOW</arg>
+                <arg>${lint.plugin} ${lint.checks} ${lint.scope} ${lint.nullness}</arg>
+              </compilerArgs>
+              <annotationProcessorPaths>
+                <path>
+                  <groupId>com.google.errorprone</groupId>
+                  <artifactId>error_prone_core</artifactId>
+                  <version>2.42.0</version>
+                </path>
+                <path>
+                  <groupId>com.uber.nullaway</groupId>
+                  <artifactId>nullaway</artifactId>
+                  <version>0.14.4</version>
+                </path>
+              </annotationProcessorPaths>
+            </configuration>
             <executions>
               <execution>
-                <id>default-compile</id>
+                <id>default-testCompile</id>
                 <configuration>
-                  <compilerArgs>
+                  <compilerArgs combine.self="override">
                     <arg>-XDcompilePolicy=simple</arg>
                     <arg>--should-stop=ifError=FLOW</arg>
-                    <arg>${lint.plugin} ${lint.checks} ${lint.scope} ${lint.nullness}</arg>
+                    <arg>${lint.plugin} -Xep:NullAway:OFF -XepExcludedPaths:.*/EventSeriesTest.java</arg>
                   </compilerArgs>
-                  <annotationProcessorPaths>
-                    <path>
-                      <groupId>com.google.errorprone</groupId>
-                      <artifactId>error_prone_core</artifactId>
-                      <version>2.42.0</version>
-                    </path>
-                    <path>
-                      <groupId>com.uber.nullaway</groupId>
-                      <artifactId>nullaway</artifactId>
-                      <version>0.14.4</version>
-                    </path>
-                  </annotationProcessorPaths>
                 </configuration>
               </execution>
             </executions>
@@ -163,6 +175,28 @@
         <!-- picocli fills these fields in. -->
         <lint.nullness>-XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.*</lint.nullness>
       </properties>
+    </profile>
+    <!-- Runs tests on the classes of an earlier build, so that tools/test can run several Mavens in
+         one tree at once. See journal/tests-side-by-side.md. -->
+    <profile>
+      <id>built</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-compiler-plugin</artifactId>
+            <configuration>
+              <skipMain>true</skipMain>
+              <skip>true</skip>
+            </configuration>
+          </plugin>
+          <plugin>
+            <artifactId>maven-resources-plugin</artifactId>
+            <configuration>
+              <skip>true</skip>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
     </profile>
     <!-- Builds the comparison with Flink. It is off because Flink is large, and only a comparison
          needs it, so benchmarks/run turns it on. The time that this saves was not measured. See

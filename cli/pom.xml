@@ -10,6 +10,11 @@
   <artifactId>insitu-cli</artifactId>
   <description>The insitu command</description>
 
+  <properties>
+    <!-- Each class starts a cluster. tools/test runs more at once if there are cores for them. -->
+    <tests.forks>1</tests.forks>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.insitu</groupId>
@@ -52,6 +57,8 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
+          <forkCount>${tests.forks}</forkCount>
+          <reuseForks>false</reuseForks>
           <!-- A dozen nodes on two cores start in two thirds of the time with the plainest collector. -->
           <environmentVariables>
             <INSITU_NODE_JAVA_OPTIONS>-XX:-UseG1GC -XX:+UseSerialGC</INSITU_NODE_JAVA_OPTIONS>

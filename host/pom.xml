@@ -52,7 +52,7 @@
           <!-- Jazzer instruments every class in its JVM, and lists them all. -->
           <reuseForks>false</reuseForks>
           <!-- These tests mostly wait, and end before an optimizing compiler would pay. -->
-          <forkCount>2</forkCount>
+          <forkCount>${tests.forks}</forkCount>
           <argLine>-XX:TieredStopAtLevel=1</argLine>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
         </configuration>

@@ -26,6 +26,9 @@
       <includes>
         <include>LICENSE</include>
         <include>README.md</include>
+        <include>CHANGELOG.md</include>
+        <include>journal/**</include>
+        <include>benchmarks/README.md</include>
         <include>docs/**</include>
         <include>examples/**</include>
       </includes>

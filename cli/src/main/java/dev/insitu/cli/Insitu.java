@@ -29,6 +29,7 @@ import dev.insitu.cli.rules.StreamsCommand;
 import java.io.PrintWriter;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.ScopeType;
 
 /** The {@code insitu} command. Results go to standard output, and progress to standard error. */
@@ -76,7 +77,7 @@ public final class Insitu {
     }
     PrintWriter out = new PrintWriter(System.out, true, UTF_8);
     try {
-      int exitCode = commandLine().setOut(out).execute(arguments);
+      int exitCode = commandLineFor(arguments).setOut(out).execute(arguments);
       out.flush();
       System.exit(exitCode);
     } catch (OutOfMemoryError full) {
@@ -85,8 +86,22 @@ public final class Insitu {
     }
   }
 
+  /** A node runs without the lab on its class path, so it must not load the other commands. */
+  private static CommandLine commandLineFor(String[] arguments) {
+    if (arguments.length == 0 || !arguments[0].equals("node")) {
+      return commandLine();
+    }
+    CommandSpec root = CommandSpec.create().name("insitu").scopeType(ScopeType.INHERIT);
+    return configure(
+        new CommandLine(root.mixinStandardHelpOptions(true)).addSubcommand(new NodeCommand()));
+  }
+
   static CommandLine commandLine() {
-    return new CommandLine(new Insitu())
+    return configure(new CommandLine(new Insitu()));
+  }
+
+  private static CommandLine configure(CommandLine commands) {
+    return commands
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setParameterExceptionHandler(Failures::reportMisuse)
         .setExecutionExceptionHandler(Failures::report);

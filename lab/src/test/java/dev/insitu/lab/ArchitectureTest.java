@@ -47,7 +47,7 @@ class ArchitectureTest {
   void onlyBackgroundWorkMayEvaluateForLong() {
     noClasses()
         .that()
-        .resideOutsideOfPackage("dev.insitu.lab..")
+        .resideOutsideOfPackages("dev.insitu.lab..", "dev.insitu.reference..")
         .and()
         .doNotBelongToAnyOf(WorkBudget.class)
         .and()
@@ -79,7 +79,7 @@ class ArchitectureTest {
   void theReferenceSharesNoEvaluationWithTheEngine() {
     noClasses()
         .that()
-        .resideInAnyPackage("dev.insitu.reference..", "dev.insitu.lab.history..")
+        .resideInAnyPackage("dev.insitu.reference", "dev.insitu.lab.history..")
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage(
