@@ -44,11 +44,7 @@ public final class HeapUse {
     long[] bySeat = new long[sites.seats()];
     for (LaneState lane : lanes) {
       lane.addHeldBytes(bySeat);
-      for (OpenKey key : lane.openKeys()) {
-        if (!key.state.parties().isEmpty()) {
-          bySeat[key.state.chargedSite().seat()] += OPEN_KEY_BYTES;
-        }
-      }
+      lane.open().addOpenBytes(bySeat);
     }
     // All lanes of a shard share their lookups, which are laid on the site that holds the most.
     int lookups =

@@ -3,6 +3,7 @@ package dev.insitu.coordinator.memory;
 import dev.insitu.coordinator.shard.KeyScan;
 import dev.insitu.coordinator.shard.LaneState;
 import dev.insitu.coordinator.shard.OpenKey;
+import dev.insitu.coordinator.shard.ParkedKeys.Tier;
 import dev.insitu.coordinator.shard.ShardEnvironment;
 import dev.insitu.coordinator.state.KeyStateStore;
 import dev.insitu.coordinator.state.PackedKeys;
@@ -11,7 +12,6 @@ import dev.insitu.protocol.cluster.Shards;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BiPredicate;
 
 /**
  * Moves one shard's idle keys from the heap to the disk, where they count as before.
@@ -81,14 +81,10 @@ public final class KeySpiller {
       parkBacklogs();
       spillAny();
       MemoryBudget memory = environment.memory();
-      park(
-          (lane, key) -> key.isOnlyPending() && lane.mayPark(key, memory),
-          excessOver(SHARE_FOR_ANY));
-      park((lane, key) -> lane.mayParkPostponed(key, memory), excessOver(SHARE_FOR_RESUMED));
-      park((lane, key) -> lane.mayPark(key, memory), excessOver(SHARE_FOR_WAITING));
-      park(
-          (lane, key) -> lane.mayParkAsLastResort(key, memory),
-          excessOver(0) - (long) (SHARE_FOR_LOOKUPS * memory.quotaBytes()));
+      park(Tier.PENDING, excessOver(SHARE_FOR_ANY));
+      park(Tier.POSTPONED, excessOver(SHARE_FOR_RESUMED));
+      park(Tier.WAITING, excessOver(SHARE_FOR_WAITING));
+      park(Tier.LOOKUP, excessOver(0) - (long) (SHARE_FOR_LOOKUPS * memory.quotaBytes()));
       spillAny();
     }
     long keys = openKeys();
@@ -109,7 +105,7 @@ public final class KeySpiller {
   private long openKeys() {
     long keys = 0;
     for (LaneState lane : lanes.values()) {
-      keys += lane.openKeys().size();
+      keys += lane.open().size();
     }
     return keys;
   }
@@ -141,7 +137,7 @@ public final class KeySpiller {
   }
 
   private void parkOne(LaneState lane, OpenKey key) {
-    lane.park(key);
+    lane.parked().park(key);
     isCounted = false;
   }
 
@@ -151,13 +147,7 @@ public final class KeySpiller {
    */
   private void parkReplayed() {
     for (LaneState lane : lanes.values()) {
-      List<OpenKey> keys =
-          lane.openKeys().stream()
-              .filter(
-                  key ->
-                      key.awaitsLookup && !key.urgent && !key.isOnlyListed && key.loaded.isEmpty())
-              .filter(key -> lane.mayParkAsLastResort(key, environment.memory()))
-              .toList();
+      List<OpenKey> keys = lane.parked().candidates(Tier.REPLAYED, environment.memory()).toList();
       keys.stream().skip(LEAST_SPARED).forEach(key -> parkOne(lane, key));
     }
   }
@@ -166,12 +156,13 @@ public final class KeySpiller {
   private void parkBacklogs() {
     long bytes = excessOver(SHARE_FOR_BACKLOGS);
     for (LaneState lane : lanes.values()) {
-      for (OpenKey key : bytes > 0 ? List.copyOf(lane.openKeys()) : List.<OpenKey>of()) {
-        if (bytes > 0
-            && lane.mayPark(key, environment.memory())
-            && key.onlyWaitsForBacklogs(lane.context())) {
+      for (OpenKey key :
+          bytes > 0
+              ? lane.parked().candidates(Tier.BACKLOG, environment.memory()).toList()
+              : List.<OpenKey>of()) {
+        if (bytes > 0) {
           bytes -= HeapUse.OPEN_KEY_BYTES + key.state.heapBytes();
-          resumedPerTick = key.urgent ? resumedPerTick : 0;
+          resumedPerTick = key.isUrgent() ? resumedPerTick : 0;
           parkOne(lane, key);
         }
       }
@@ -182,7 +173,7 @@ public final class KeySpiller {
    * Only the sites that hold the most give way, and their keys that were opened first. A few stay,
    * so that no verdict is put off for memory that something else has taken.
    */
-  private void park(BiPredicate<LaneState, OpenKey> chosen, long bytes) {
+  private void park(Tier tier, long bytes) {
     if (bytes <= 0 || lanes.isEmpty()) {
       return;
     }
@@ -192,8 +183,8 @@ public final class KeySpiller {
         Math.max(LEAST_SPARED, keysIn((long) (SHARE_SPARED * budgetBytes())) / lanes.size());
     for (LaneState lane : lanes.values()) {
       List<OpenKey> keys =
-          lane.openKeys().stream()
-              .filter(key -> chosen.test(lane, key))
+          lane.parked()
+              .candidates(tier, memory)
               .filter(key -> heaviest.contains(key.state.chargedSite()))
               .toList();
       long freed = 0;
@@ -213,10 +204,10 @@ public final class KeySpiller {
 
   /** Keys that still can't be decided are parked again, and the pace then begins anew. */
   private void resumeSome() {
-    if (lanes.values().stream().anyMatch(LaneState::hasParkedKeys)) {
+    if (lanes.values().stream().anyMatch(lane -> !lane.parked().isEmpty())) {
       long room = keysIn(-excessOver(SHARE_FOR_RESUMED));
       resumedPerTick = Math.max(1, Math.min(Math.min(room, MOST_RESUMED), 4 * resumedPerTick));
-      if (resuming.advance(lanes, resumedPerTick, LaneState::resumeIfDue)) {
+      if (resuming.advance(lanes, resumedPerTick, (lane, key) -> lane.parked().resumeIfDue(key))) {
         resuming = new KeyScan(KeyStateStore.Selection.PARKED);
       }
     }

@@ -124,7 +124,7 @@ public final class PendingLister {
     if (key == null ? isParked(name) : key.background.containsKey(rule.id())) {
       // It will be evaluated again. One that was parked before its turn here must not wait for
       // room.
-      lane.resume(name);
+      lane.parked().resume(name);
       if (!before.isEmpty()) {
         awaitEvaluation(rule, name, ends);
       }
@@ -157,7 +157,7 @@ public final class PendingLister {
   }
 
   private boolean isParked(String key) {
-    return lane.hasParkedKeys() && lane.peek(key).parked != null;
+    return !lane.parked().isEmpty() && lane.peek(key).parked != null;
   }
 
   private List<PendingWindow> find(LaneRule rule, OpenKey key, Span ends) {

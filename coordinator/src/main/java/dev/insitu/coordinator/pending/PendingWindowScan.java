@@ -99,7 +99,7 @@ public final class PendingWindowScan {
       return false;
     } else if (isLate()) {
       return true;
-    } else if (lanes.stream().anyMatch(lane -> lane.state.dueKeys() > 0)) {
+    } else if (lanes.stream().anyMatch(lane -> lane.state.open().due().size() > 0)) {
       return false;
     }
     if (fetching == null) {
@@ -166,7 +166,7 @@ public final class PendingWindowScan {
 
   private Collection<OpenKey> keysIn(LaneEvaluator lane) {
     return page.key().isEmpty()
-        ? lane.state.openKeys()
+        ? lane.state.open().all()
         : Stream.ofNullable(lane.state.openKey(page.key())).toList();
   }
 
@@ -248,15 +248,15 @@ public final class PendingWindowScan {
     Set<String> keys = new HashSet<>(unlisted);
     keys.removeIf(key -> !page.key().isEmpty() && !key.equals(page.key()));
     for (OpenKey key : open) {
-      if (!key.isOnlyPending() || key.backlog.hasDelays() || lane.due().isDue(key)) {
+      if (!key.isOnlyPending() || key.backlog.hasDelays() || lane.open().due().isDue(key)) {
         keys.add(key.state.key);
       }
     }
-    if (page.key().isEmpty() && lane.parkedCounts().overdue() > 0) {
+    if (page.key().isEmpty() && lane.parked().counts().overdue() > 0) {
       for (int part = 0; part < PackedKeys.PARTS; part++) {
-        lane.keysOf(part, lane.parkedCounts().overdueSelection()).forEach(keys::add);
+        lane.keysOf(part, lane.parked().counts().overdueSelection()).forEach(keys::add);
       }
-    } else if (!page.key().isEmpty() && open.isEmpty() && lane.hasParkedKeys()) {
+    } else if (!page.key().isEmpty() && open.isEmpty() && !lane.parked().isEmpty()) {
       keys.add(page.key());
     }
     return keys.stream().sorted().toList();
@@ -273,7 +273,7 @@ public final class PendingWindowScan {
     KeyState.Parked parked = lane.state.peek(key).parked;
     return parked != null
             && (isUnlisted
-                || lane.state.parkedCounts().isOverdue(parked)
+                || lane.state.parked().counts().isOverdue(parked)
                 || !page.key().isEmpty() && parked.awaited() == KeyState.Parked.Awaited.REPLAY)
             && !hasListedWindow(lane, rule, key)
         ? firstEndMs(lane.state, rule, key, parked.ends())
@@ -308,7 +308,7 @@ public final class PendingWindowScan {
           ? lastKnownEndMs(key, own(rule, costly.ends))
           : Time.MAX_TIME;
     }
-    if (isUnlisted || lane.due().isDue(key) && !key.isOnlyListed) {
+    if (isUnlisted || lane.open().due().isDue(key) && !key.isOnlyListed) {
       // The page can't wait for its turn.
       Span open = Span.hull(Span.hull(key.fresh, key.waiting), key.pending);
       return open == null || !key.hasNews() && !key.rules.ids().contains(rule.id())
@@ -348,7 +348,7 @@ public final class PendingWindowScan {
       return overdue;
     }
     // The events of a key that was restated or postponed are older than its wait.
-    boolean inherited = !key.loaded.isEmpty() || lane.state.due().isPostponed(key);
+    boolean inherited = !key.loaded.isEmpty() || lane.state.open().due().isPostponed(key);
     return nowMs - ends.firstMs() > PATIENCE_MS
         && (overdue || inherited && mayBeHeld.getAsBoolean());
   }

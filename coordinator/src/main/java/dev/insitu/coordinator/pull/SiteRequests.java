@@ -41,7 +41,7 @@ public final class SiteRequests {
     LaneRule rule = input.key().rule();
     PullPlan plan = decision.pull();
     if (plan != null && key.backlog.beginFetching(plan, context)) {
-      state.wake(key);
+      state.open().wake(key);
     }
     PullRound pull = key.pulls.get(rule.id());
     if (plan != null && (pull == null || !pull.serves(plan, context))) {

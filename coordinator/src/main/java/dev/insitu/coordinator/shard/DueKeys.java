@@ -35,7 +35,7 @@ public final class DueKeys {
   /** By the id of the rule. A key may be due as well. */
   private final KeyQueues postponed = new KeyQueues();
 
-  int size() {
+  public int size() {
     return due.size();
   }
 

@@ -105,16 +105,16 @@ public final class LaneEvaluator {
     state.update(later);
     if (before.lane() != later.lane()) {
       // Work for a rule whose span has changed could answer for windows that are no longer its own.
-      state.openKeys().forEach(key -> key.cancelBackground(rule -> !isUnchanged(rule)));
+      state.open().all().forEach(key -> key.cancelBackground(rule -> !isUnchanged(rule)));
     }
     if (before.lane() != later.lane()
         || !before.unheard().equals(later.unheard())
         || !later.allowances().leavesOutSameSites(before.allowances())) {
-      state.openKeys().forEach(key -> key.hasStalePending = true);
-      state.openKeys().forEach(state::wake);
+      state.open().all().forEach(key -> key.hasStalePending = true);
+      state.open().all().forEach(state.open()::wake);
     }
     if (endsSuspension(before, later)) {
-      state.openKeys().stream().filter(OpenKey::resume).forEach(state::wake);
+      state.open().all().stream().filter(OpenKey::resume).forEach(state.open()::wake);
     }
     proposals.wakeAnswered();
   }
@@ -142,12 +142,12 @@ public final class LaneEvaluator {
    */
   void wakeWaiting() {
     EvaluationContext context = state.context();
-    for (OpenKey key : state.openKeys()) {
+    for (OpenKey key : state.open().all()) {
       if (key.abandonBackground(costly -> deletedRules.mayGiveUp(key, costly))) {
-        state.wake(key);
+        state.open().wake(key);
       }
       if (key.waiting != null && !key.awaitsLookup && key.mayGoOn(context)) {
-        state.wake(key);
+        state.open().wake(key);
       }
     }
   }
@@ -157,7 +157,7 @@ public final class LaneEvaluator {
   }
 
   void cancelBackground() {
-    state.openKeys().forEach(key -> key.cancelBackground(rule -> true));
+    state.open().all().forEach(key -> key.cancelBackground(rule -> true));
   }
 
   /**
@@ -165,17 +165,17 @@ public final class LaneEvaluator {
    * rules that lag or are preparing are postponed.
    */
   long evaluateNext() {
-    return evaluate(state.due().take(), false);
+    return evaluate(state.open().due().take(), false);
   }
 
   /** The same for a postponed key, with all its rules. It takes no work if there is none. */
   long evaluatePostponed() {
-    OpenKey key = state.due().takePostponed(this::hasRoomForAlerts);
+    OpenKey key = state.open().due().takePostponed(this::hasRoomForAlerts);
     return key == null ? 0 : evaluate(key, true);
   }
 
   boolean hasPostponed() {
-    return state.due().hasPostponed(this::hasRoomForAlerts);
+    return state.open().due().hasPostponed(this::hasRoomForAlerts);
   }
 
   /** A backlog rests while its alerts wait for the log, since it could raise no more. */
@@ -189,7 +189,7 @@ public final class LaneEvaluator {
     takeRecheckIfDue(key);
     if (key.backlog.keepWithin(
         environment.memory(), key.openFromMs(), state.evictBeforeMs(), context)) {
-      state.wake(key);
+      state.open().wake(key);
       return UNITS_PER_WRITING;
     }
     floods.watch(key, environment.memory(), context.nowMs());
@@ -290,7 +290,7 @@ public final class LaneEvaluator {
     OpenKey key = state.openKey(name);
     if (key != null && key.awaitsOtherLane && key.waiting != null) {
       key.awaitsOtherLane = false;
-      state.wake(key);
+      state.open().wake(key);
     }
   }
 
@@ -307,7 +307,7 @@ public final class LaneEvaluator {
     OpenKey key = state.openKey(name);
     if (key != null && key.awaitsLookup) {
       key.awaitsLookup = false;
-      state.wake(key);
+      state.open().wake(key);
     }
   }
 
@@ -315,7 +315,8 @@ public final class LaneEvaluator {
   private long evaluate(
       OpenKey key, Span ends, @Nullable Span fresh, List<LaneRule> doubted, boolean idle) {
     long budget =
-        BackgroundWork.INLINE_UNITS / Math.min(LEAST_SHARE, doubted.size() + state.dueKeys() / 4);
+        BackgroundWork.INLINE_UNITS
+            / Math.min(LEAST_SHARE, doubted.size() + state.open().due().size() / 4);
     long units = 0;
     Set<String> undecided = new HashSet<>();
     for (LaneRule member : doubted) {
@@ -339,7 +340,7 @@ public final class LaneEvaluator {
       } else if (!idle && key.rules.isPostponed(member, state.context())) {
         key.waiting = own.hull(key.waiting);
         key.awaitedBeats.put(member.id(), OpenKey.NO_BEAT);
-        state.due().postpone(key, member.id(), state.context().nowMs());
+        state.open().due().postpone(key, member.id(), state.context().nowMs());
         ahead.add(rule);
       } else {
         KeyEvaluation.Input input =
@@ -464,7 +465,7 @@ public final class LaneEvaluator {
       // ever.
       key.waiting = again.hull(key.waiting);
       key.rules.add(costly.member);
-      state.wake(key);
+      state.open().wake(key);
     } else if (key.fresh == null) {
       closeIfDecided(key);
     }
@@ -490,7 +491,7 @@ public final class LaneEvaluator {
       key.awaitedBeats.put(rule.id(), awaitedBeat);
     }
     if (decision.cutShort()) {
-      state.wake(key);
+      state.open().wake(key);
     }
     for (OpenKey.Proposed alert : key.proposed) {
       key.waiting =
@@ -546,10 +547,12 @@ public final class LaneEvaluator {
 
   private void closeIfDecided(OpenKey key) {
     if (takeRecheckIfDue(key)) {
-      state.wake(key);
+      state.open().wake(key);
     } else if (key.openFromMs() == Time.MAX_TIME) {
       requests.onDecided(key);
-      state.close(key);
+      state.open().close(key);
+    } else {
+      state.open().charge(key);
     }
     if (key.waiting == null && key.fresh == null && key.background.isEmpty()) {
       key.wasPutOff = false;
@@ -593,8 +596,8 @@ public final class LaneEvaluator {
    * Windows that wait for an unheard site do not count, or two lanes could wait for each other.
    */
   private boolean holdsUp(String key, LaneRule later) {
-    if (state.hasParkedKeys() && replacedBy(later).findAny().isPresent()) {
-      state.resume(key);
+    if (!state.parked().isEmpty() && replacedBy(later).findAny().isPresent()) {
+      state.parked().resume(key);
     }
     OpenKey open = state.openKey(key);
     return open != null

@@ -7,7 +7,6 @@ import dev.insitu.coordinator.marks.RecoveredEvents;
 import dev.insitu.coordinator.memory.LeftoverEvictor;
 import dev.insitu.coordinator.memory.MemoryBudget;
 import dev.insitu.coordinator.pull.ClaimRebalancer;
-import dev.insitu.coordinator.pull.PullRound;
 import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.coordinator.state.KeyStateStore;
 import dev.insitu.coordinator.state.PushedEvent;
@@ -18,33 +17,18 @@ import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.Statement;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Objects;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** One lane in one shard: what is known of each key, which keys are open, and which are due. */
+/** One lane in one shard: what is known of each key, and how statements change that. */
 public final class LaneState {
 
   private final KeyStateStore store;
   private final RecoveredEvents recovered;
   private final KeyCoverage coverage;
-  private final Map<String, OpenKey> open = new LinkedHashMap<>();
-
-  /** How many keys are {@linkplain #park parked}, by their {@link OpenKey#sinceBeat}. */
-  private final NavigableMap<Long, Integer> parked = new TreeMap<>();
-
-  /** By the id of the rule, the least {@link OpenRules#behindSinceMs} of the parked keys. */
-  private final Map<Integer, Long> parkedBehindMs = new HashMap<>();
-
-  private final ParkedCounts parkedCounts = new ParkedCounts();
-  private final DueKeys due = new DueKeys();
+  private final OpenKeys open;
+  private final ParkedKeys parked = new ParkedKeys(this);
   private final LeftoverEvictor leftovers;
   private final EventMarker marker;
 
@@ -64,6 +48,7 @@ public final class LaneState {
     this.store = store;
     this.recovered = recovered;
     this.coverage = coverage;
+    this.open = new OpenKeys(this, store);
     this.leftovers = new LeftoverEvictor(this, store);
     this.marker = recovered.newMarker(this);
     recovered.onLaneChanged();
@@ -84,7 +69,7 @@ public final class LaneState {
   void update(EvaluationContext later) {
     Lane before = lane();
     if (!context.unheard().equals(later.unheard())) {
-      parkedCounts.onUnheardChanged(!context.unheard().containsAll(later.unheard()));
+      parked.counts().onUnheardChanged(!context.unheard().containsAll(later.unheard()));
     }
     context = later;
     if (before != later.lane()) {
@@ -110,8 +95,12 @@ public final class LaneState {
     return store.size();
   }
 
-  public Collection<OpenKey> openKeys() {
-    return open.values();
+  public OpenKeys open() {
+    return open;
+  }
+
+  public ParkedKeys parked() {
+    return parked;
   }
 
   public @Nullable OpenKey openKey(String key) {
@@ -133,124 +122,7 @@ public final class LaneState {
 
   /** Moves idle keys to the disk, and returns how much heap that has freed. Large ones stay. */
   public long spill(KeyStateStore.Spill wanted, MemoryBudget memory) {
-    return store.spill(wanted, state -> open.containsKey(state.key) || memory.isLarge(state));
-  }
-
-  /** Whether an open key only waits for the sites, and only its ends need be kept meanwhile. */
-  public boolean mayPark(OpenKey key, MemoryBudget memory) {
-    return key.onlyWaitsForSites() && mayParkAsLastResort(key, memory);
-  }
-
-  /** The same, but it may wait for its lookup, before which its pending windows are not known. */
-  public boolean mayParkAsLastResort(OpenKey key, MemoryBudget memory) {
-    return key.onlyWaitsForSitesOrLookup() && !due.contains(key) && isParkable(key, memory);
-  }
-
-  /**
-   * Whether a key only waits for an idle worker, in a backlog that is the coordinator's own. No
-   * site holds such keys back, and a busy coordinator may have no idle worker for a long time.
-   */
-  public boolean mayParkPostponed(OpenKey key, MemoryBudget memory) {
-    return due.isPostponed(key)
-        && !due.isDue(key)
-        && key.waiting != null
-        && key.onlyWaitsForSites()
-        && key.rules.areAllPostponed(context)
-        && lane().members().stream()
-            .filter(rule -> key.rules.ids().contains(rule.id()))
-            .allMatch(rule -> !rule.isPreparing() && context.keepsUp(rule))
-        && isParkable(key, memory);
-  }
-
-  private static boolean isParkable(OpenKey key, MemoryBudget memory) {
-    return !key.state.parties().isEmpty() && !memory.isLarge(key.state);
-  }
-
-  /** Closes a key that {@link #mayPark}. Whatever opens it next has its ends evaluated again. */
-  public void park(OpenKey key) {
-    if (key.awaitsLookup) {
-      coverage.onParked(key.state.key);
-    }
-    KeyState.Parked.Awaited awaited = awaitedBy(key);
-    int rule = due.isPostponed(key) ? KeyState.Parked.ANY_RULE : key.soleAwaitedRule();
-    long awaitedBeat = key.awaitedBeats.getOrDefault(rule, 0L);
-    Span ends = Objects.requireNonNull(key.takeUndecided());
-    key.state.parked =
-        new KeyState.Parked(
-            ends,
-            key.sinceBeat,
-            owedFromMs(key.state, ends),
-            rule,
-            awaitedBeat,
-            List.copyOf(key.listedRules),
-            awaited,
-            parkedCounts.epoch());
-    parkedCounts.add(key.state.parked, 1);
-    parked.merge(key.sinceBeat, 1, Integer::sum);
-    key.rules.ids().forEach(id -> parkedBehindMs.merge(id, key.rules.behindSinceMs(id), Math::min));
-    close(key);
-  }
-
-  private KeyState.Parked.Awaited awaitedBy(OpenKey key) {
-    if (key.isOnlyPending() || key.isOnlyListed) {
-      return KeyState.Parked.Awaited.SITES;
-    }
-    Span ends = Objects.requireNonNull(Span.hull(key.waiting, key.pending));
-    return key.awaitsLookup
-            && !key.urgent
-            && lane().members().stream()
-                .noneMatch(rule -> mayWaitForASite(key.state.key, rule, ends))
-        ? KeyState.Parked.Awaited.REPLAY
-        : KeyState.Parked.Awaited.VERDICT;
-  }
-
-  /** Opens a key, if it is still parked. */
-  public void resume(String key) {
-    if (store.peek(key).parked != null) {
-      open(key);
-    }
-  }
-
-  /** The same, unless it would only go on waiting for its lookup or a rule's watermark. */
-  public void resumeIfDue(String key) {
-    KeyState.Parked was = store.peek(key).parked;
-    LaneRule rule = was == null ? null : lane().member(was.rule());
-    if (was != null
-        && (!coverage.isUnderWay(key) || was.owedFromMs() < context.horizonMs())
-        && (rule == null
-            || context.forRule(rule).asOfBeat() >= was.awaitedBeat()
-            || context.keepsUp(rule)
-            || context.withoutLeftOut(rule) != null
-            || was.owedFromMs() < context.horizonMs())) {
-      open(key);
-    }
-  }
-
-  int parkedKeys() {
-    return parked.values().stream().mapToInt(Integer::intValue).sum();
-  }
-
-  public ParkedCounts parkedCounts() {
-    return parkedCounts;
-  }
-
-  public boolean hasParkedKeys() {
-    return !parked.isEmpty();
-  }
-
-  /** Whether a key may be parked that was weighed, and that this rule was then in doubt about. */
-  boolean hasParkedKeysOf(LaneRule rule) {
-    return parkedBehindMs.containsKey(rule.id());
-  }
-
-  /** No parked key has been part of the rule's backlog for longer. */
-  long parkedBehindSinceMs(LaneRule rule) {
-    return parkedBehindMs.getOrDefault(rule.id(), Time.MAX_TIME);
-  }
-
-  /** A replay from this beat would reopen all parked keys. */
-  long parkedSinceBeat() {
-    return parked.isEmpty() ? OpenKey.NO_BEAT : parked.firstKey();
+    return store.spill(wanted, state -> open.contains(state.key) || memory.isLarge(state));
   }
 
   public void discard() {
@@ -290,11 +162,7 @@ public final class LaneState {
       state.noteNearness(lane(), context.horizonMs() - lane().withinMs());
     }
     if (key != null || head.changedFromMs() < Time.MAX_TIME) {
-      key = open(head.key());
-      if (!again) {
-        key.loaded.add(site);
-      }
-      reopen(key, Span.from(head.changedFromMs()));
+      open.onLoaded(site, head);
     } else {
       store.close(state, evictBeforeMs());
     }
@@ -310,40 +178,13 @@ public final class LaneState {
       store.close(state, evictBeforeMs());
       return;
     }
-    key = key != null ? key : open(statement.key());
-    // A short report that closes a beat also carries the answers to a flood's pulls.
-    boolean isShortNews =
-        kind == ShardBatch.Kind.NEWS && !from.inBulk() && !(statement instanceof Statement.Limit);
-    key.onlyInBulk &= kind != ShardBatch.Kind.RECENT && !isShortNews;
-    key.urgent |= kind != ShardBatch.Kind.REPLAYED;
-    key.sinceBeat = Math.min(key.sinceBeat, from.sinceBeat());
-    if (statement instanceof Statement.Resend resend) {
-      reopen(key, Span.from(resend.changedFromMs()));
-      if (key.fetch != null) {
-        key.fetch.answeredBy(site);
-      }
-    } else if (kind == ShardBatch.Kind.RESTATED) {
-      if (statement instanceof Statement.Push push) {
+    open.onStatement(from, statement);
+    if (statement instanceof Statement.Push push) {
+      if (kind == ShardBatch.Kind.RESTATED) {
         // An old event that was just fetched must not be evicted before it is used.
         noteLateness((context.nowMs() - push.timeMs()) / 2 - lane().withinMs());
-      }
-    } else if (kind == ShardBatch.Kind.ANSWERS
-        && key.waiting != null
-        && statement instanceof Statement.Push push) {
-      key.recheckSinceMs = key.recheck == null ? context.nowMs() : key.recheckSinceMs;
-      key.recheck = endsHolding(push.timeMs()).hull(key.recheck);
-      wake(key);
-    } else if (statement instanceof Statement.Push push) {
-      reopen(key, endsHolding(push.timeMs()));
-      noteLateness(push.savedBeat() * context.beatMs() - push.timeMs());
-    } else if (statement instanceof Statement.Lift lift) {
-      reopen(key, new Span(lift.fromMs(), lift.untilMs() + lane().withinMs()));
-    } else {
-      reopen(key, Span.from(statement.raisesFromMs()));
-      PullRound pull =
-          statement instanceof Statement.Limit limit ? key.pulls.get(limit.rule()) : null;
-      if (pull != null) {
-        pull.requests.answeredBy(site);
+      } else if (kind != ShardBatch.Kind.ANSWERS || key == null || !key.isWaiting()) {
+        noteLateness(push.savedBeat() * context.beatMs() - push.timeMs());
       }
     }
   }
@@ -362,10 +203,7 @@ public final class LaneState {
 
   /** Has the key's windows with these ends evaluated. A replay from the beat would do the same. */
   public OpenKey reopen(String name, Span ends, long sinceBeat) {
-    OpenKey key = open(name);
-    key.sinceBeat = Math.min(key.sinceBeat, sinceBeat);
-    reopen(key, ends);
-    return key;
+    return open.reopen(name, ends, sinceBeat);
   }
 
   /**
@@ -435,13 +273,13 @@ public final class LaneState {
     KeyState state = store.open(key);
     Span evaluated = ends.within(context.horizonMs(), Time.MAX_TIME - 1);
     boolean doubted = !evaluated.isEmpty() && !rulesInDoubt(state, evaluated, rules).isEmpty();
-    if (!open.containsKey(key)) {
+    if (!open.contains(key)) {
       store.close(state, evictBeforeMs());
     }
     return doubted;
   }
 
-  private List<LaneRule> rulesInDoubt(KeyState state, Span ends, List<LaneRule> rules) {
+  List<LaneRule> rulesInDoubt(KeyState state, Span ends, List<LaneRule> rules) {
     Span span = ends.events(lane().withinMs());
     boolean told = !recovered.of(context, state, span).isEmpty();
     state.noteSharedClaims(lane(), span.firstMs());
@@ -475,37 +313,9 @@ public final class LaneState {
     }
   }
 
-  public int dueKeys() {
-    return due.size();
-  }
-
-  long urgentSinceMs() {
-    return due.urgentSinceMs();
-  }
-
-  long delayMs() {
-    return due.delayMs(context.nowMs());
-  }
-
-  public void wake(OpenKey key) {
-    if (open.get(key.state.key) == key) {
-      due.add(key, context);
-    }
-  }
-
-  public DueKeys due() {
-    return due;
-  }
-
-  void close(OpenKey decided) {
-    open.remove(decided.state.key);
-    due.forget(decided);
-    store.close(decided.state, evictBeforeMs());
-  }
-
   /** Drops what no window that is still evaluated can hold. */
   void expire(String key) {
-    if (!open.containsKey(key)) {
+    if (!open.contains(key)) {
       store.expire(
           lane(), key, context.nowMs() - Time.KEPT_MS - lane().withinMs(), evictBeforeMs());
     }
@@ -527,36 +337,5 @@ public final class LaneState {
 
   private long latenessMs() {
     return Math.max(0, latenessMs - Math.abs(context.nowMs() - latenessAtMs));
-  }
-
-  private OpenKey open(String key) {
-    OpenKey opened = open.computeIfAbsent(key, unused -> new OpenKey(store.open(key)));
-    if (opened.state.parked != null) {
-      unpark(opened, opened.state.parked);
-    }
-    return opened;
-  }
-
-  private void unpark(OpenKey key, KeyState.Parked was) {
-    key.state.parked = null;
-    parked.merge(was.sinceBeat(), -1, (count, less) -> count == 1 ? null : count + less);
-    if (parked.isEmpty()) {
-      parkedBehindMs.clear();
-    }
-    key.wasPutOff = parkedCounts.isOverdue(was);
-    parkedCounts.add(was, -1);
-    key.sinceBeat = was.sinceBeat();
-    key.listedRules.addAll(was.listedRules());
-    if (was.owedFromMs() < context.horizonMs()) {
-      // The evaluation finds that these have expired while they waited, and has their gap written.
-      key.waiting = new Span(was.owedFromMs(), was.ends().lastMs());
-    }
-    reopen(key, was.ends());
-  }
-
-  private void reopen(OpenKey key, Span ends) {
-    key.isOnlyListed &= ends.firstMs() == Time.MAX_TIME;
-    key.fresh = ends.firstMs() == Time.MAX_TIME ? key.fresh : ends.hull(key.fresh);
-    wake(key);
   }
 }

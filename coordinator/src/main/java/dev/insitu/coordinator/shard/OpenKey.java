@@ -155,9 +155,22 @@ public final class OpenKey {
   /** The fetch that is under way. */
   public @Nullable RequestRound fetch;
 
+  /** The seat of the site that pays for its being open, or -1. */
+  int chargedSeat = -1;
+
   OpenKey(KeyState state) {
     this.state = state;
     this.backlog = new LargeKeyTransfer(state);
+  }
+
+  /** Whether a deadline may depend on it. */
+  public boolean isUrgent() {
+    return urgent;
+  }
+
+  /** Whether an evaluation has left ends in progress. */
+  boolean isWaiting() {
+    return waiting != null;
   }
 
   /** Hands over the ends that an evaluation is to decide, and forgets what they waited for. */

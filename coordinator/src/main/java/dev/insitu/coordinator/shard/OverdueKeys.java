@@ -21,7 +21,7 @@ public record OverdueKeys(long all, long parked) {
   static void collect(LaneState lane, Map<String, OverdueKeys> byRule) {
     long nowMs = lane.context().nowMs();
     long[] open = new long[lane.lane().members().size()];
-    for (OpenKey key : lane.openKeys()) {
+    for (OpenKey key : lane.open().all()) {
       if (key.waiting != null
           && key.isOverdue(nowMs)
           && nowMs - key.waiting.firstMs() > Timeouts.ALERT_DEADLINE_MS
@@ -34,14 +34,14 @@ public record OverdueKeys(long all, long parked) {
     }
     // A parked key does not tell its rules, so it is laid on one that the sites are behind with.
     boolean anyBehind = !lane.lane().members().stream().allMatch(lane.context()::keepsUp);
-    long parked = anyBehind ? 0 : lane.parkedCounts().inProgress();
+    long parked = anyBehind ? 0 : lane.parked().counts().inProgress();
     long forWantOfRoom = Math.max(0, parked - lane.coverage().lookupsForParked());
     for (int i = 0; i < open.length; i++) {
       LaneRule rule = lane.lane().members().get(i);
       if (open[i] + parked > 0 && !rule.isPreparing()) {
         byRule.merge(
             rule.rule().name(),
-            new OverdueKeys(open[i] + parked, lane.hasParkedKeysOf(rule) ? forWantOfRoom : 0),
+            new OverdueKeys(open[i] + parked, lane.parked().hasKeysOf(rule) ? forWantOfRoom : 0),
             OverdueKeys::plus);
       }
     }

@@ -45,8 +45,8 @@ final class OwedReplay {
   }
 
   private static boolean awaitsLookups(LaneState lane) {
-    return lane.parkedCounts().inProgress() > lane.parkedCounts().overdue()
-        || lane.openKeys().stream()
+    return lane.parked().counts().inProgress() > lane.parked().counts().overdue()
+        || lane.open().all().stream()
             .anyMatch(
                 key ->
                     !key.urgent && !key.isOnlyListed && !lane.coverage().isComplete(key.state.key));

@@ -28,17 +28,17 @@ public record PostponedWork(long queuedKeys, long queuedMs, long lagMs) {
   static void collect(LaneState lane, Map<String, PostponedWork> byRule) {
     long nowMs = lane.context().nowMs();
     Map<Integer, Long> lagMs = new HashMap<>();
-    for (OpenKey key : lane.openKeys()) {
+    for (OpenKey key : lane.open().all()) {
       key.rules
           .ids()
           .forEach(id -> lagMs.merge(id, nowMs - key.rules.behindSinceMs(id), Math::max));
     }
     for (LaneRule rule : lane.lane().members()) {
-      lagMs.merge(rule.id(), nowMs - lane.parkedBehindSinceMs(rule), Math::max);
+      lagMs.merge(rule.id(), nowMs - lane.parked().behindSinceMs(rule), Math::max);
       PostponedWork own =
           new PostponedWork(
-              lane.due().postponedKeys(rule.id()),
-              lane.due().postponedForMs(rule.id(), nowMs),
+              lane.open().due().postponedKeys(rule.id()),
+              lane.open().due().postponedForMs(rule.id(), nowMs),
               Math.max(0, lagMs.getOrDefault(rule.id(), 0L)));
       if (!own.equals(NONE)) {
         byRule.merge(rule.rule().name(), own, PostponedWork::plus);

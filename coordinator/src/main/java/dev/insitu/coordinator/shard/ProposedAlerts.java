@@ -72,7 +72,7 @@ final class ProposedAlerts {
           && state.openKey(alert.key()) == done.key()) {
         propose(done.key(), done.rule(), done.raised());
       } else {
-        state.wake(done.key());
+        state.open().wake(done.key());
       }
     }
     return queue.isEmpty();

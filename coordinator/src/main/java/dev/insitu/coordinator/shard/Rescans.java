@@ -167,6 +167,6 @@ final class Rescans {
 
   private boolean isInProgress(OpenKey key) {
     return key.isInProgress()
-        || lanes.values().stream().anyMatch(lane -> lane.due().isPostponed(key));
+        || lanes.values().stream().anyMatch(lane -> lane.open().due().isPostponed(key));
   }
 }

@@ -77,7 +77,12 @@ public final class Shard {
 
   /** Since when a batch or an urgent key has been waiting, or {@link Time#MAX_TIME}. */
   public long waitingSinceMs() {
-    return Math.min(dueSinceMs, Objects.requireNonNullElse(deliveredMs.peek(), Time.MAX_TIME));
+    return Math.min(dueSinceMs, mailboxSinceMs());
+  }
+
+  /** When the oldest batch was delivered that has yet to be applied, or {@link Time#MAX_TIME}. */
+  public long mailboxSinceMs() {
+    return Objects.requireNonNullElse(deliveredMs.peek(), Time.MAX_TIME);
   }
 
   /** Starts to evaluate, with no state but the checkpoint. The batch gives the lanes. */

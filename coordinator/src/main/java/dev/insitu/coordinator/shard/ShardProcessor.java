@@ -238,8 +238,8 @@ final class ShardProcessor {
     for (boolean due = true; due; ) {
       due = false;
       for (LaneEvaluator lane : evaluators.values()) {
-        units += lane.state.dueKeys() > 0 ? lane.evaluateNext() : 0;
-        due |= lane.state.dueKeys() > 0;
+        units += lane.state.open().due().size() > 0 ? lane.evaluateNext() : 0;
+        due |= lane.state.open().due().size() > 0;
       }
       if (due && units >= turnUnits()) {
         answerLatePage();
@@ -333,7 +333,7 @@ final class ShardProcessor {
       if (lane.hasProposals() || !earlier.isDone()) {
         return Shard.Interest.POLLS;
       }
-      waits |= !lane.state.openKeys().isEmpty();
+      waits |= !lane.state.open().all().isEmpty();
     }
     return waits ? Shard.Interest.BEATS : Shard.Interest.STATEMENTS;
   }
@@ -352,7 +352,7 @@ final class ShardProcessor {
     listedScan.tick(
         unheard.isEmpty()
             && !hasPostponed()
-            && lanes.values().stream().noneMatch(LaneState::hasParkedKeys));
+            && lanes.values().stream().noneMatch(lane -> !lane.parked().isEmpty()));
     earnWork();
   }
 
@@ -377,7 +377,7 @@ final class ShardProcessor {
   long urgentSinceMs() {
     long sinceMs = Time.MAX_TIME;
     for (LaneState lane : lanes.values()) {
-      sinceMs = Math.min(sinceMs, lane.urgentSinceMs());
+      sinceMs = Math.min(sinceMs, lane.open().due().urgentSinceMs());
     }
     return sinceMs;
   }
@@ -393,13 +393,13 @@ final class ShardProcessor {
     Map<String, Wait> waits = new HashMap<>();
     for (LaneEvaluator lane : evaluators.values()) {
       keys += lane.state.size();
-      openKeys += lane.state.openKeys().size() + lane.state.parkedKeys();
-      delayMs = Math.max(delayMs, lane.state.delayMs());
+      openKeys += lane.state.open().size() + lane.state.parked().size();
+      delayMs = Math.max(delayMs, lane.state.open().due().delayMs(lane.state.context().nowMs()));
       PostponedWork.collect(lane.state, postponed);
       lane.collectWaits(waits);
       lane.state.addHeldBytes(heldBytes);
       pulls.put(lane.state.id(), lane.pulls());
-      for (OpenKey key : lane.state.openKeys()) {
+      for (OpenKey key : lane.state.open().all()) {
         key.backlog.addCostly(key.background.keySet(), nowMs, costlyKeys);
         for (OpenKey.Background costly : key.background.values()) {
           String rule = costly.ruleName();
@@ -418,7 +418,7 @@ final class ShardProcessor {
     return new ShardStats(
         keys,
         openKeys,
-        lanes.values().stream().mapToLong(LaneState::parkedKeys).sum(),
+        lanes.values().stream().mapToLong(lane -> lane.parked().size()).sum(),
         heldBytes,
         pulls,
         Map.copyOf(workByRule),
@@ -458,7 +458,7 @@ final class ShardProcessor {
   }
 
   private void earnWork() {
-    lanes.values().forEach(lane -> earnedUnits += UNITS_PER_OPEN_KEY * lane.openKeys().size());
+    lanes.values().forEach(lane -> earnedUnits += UNITS_PER_OPEN_KEY * lane.open().size());
   }
 
   private void updateLanes(List<EvaluationContext> contexts) {

@@ -63,8 +63,8 @@ final class ShardProgress {
             .filter(site -> Shards.contains(sites.positions().get(site.seat()).loading(), shard))
             .toList();
     if (!before.containsAll(absent)) {
-      lanes.forEach(lane -> lane.openKeys().forEach(key -> onOpened(key.sinceBeat)));
-      lanes.forEach(lane -> onOpened(lane.parkedSinceBeat()));
+      lanes.forEach(lane -> lane.open().all().forEach(key -> onOpened(key.sinceBeat)));
+      lanes.forEach(lane -> onOpened(lane.parked().sinceBeat()));
     }
     for (var each = owedSinceBeat.entrySet().iterator(); each.hasNext(); ) {
       Map.Entry<SiteId, Long> owed = each.next();
@@ -112,7 +112,7 @@ final class ShardProgress {
   Checkpoint checkpoint(Checkpoint received, long rescanSinceBeat, Set<String> unlisted) {
     long beat =
         lanes.stream()
-            .mapToLong(LaneState::parkedSinceBeat)
+            .mapToLong(lane -> lane.parked().sinceBeat())
             .reduce(Math.min(received.beat(), rescanSinceBeat), Math::min);
     List<Checkpoint.OpenKey> listed = new ArrayList<>();
     Map<String, Long> laggards = new TreeMap<>(received.laggards());
@@ -138,14 +138,14 @@ final class ShardProgress {
   private List<Undecided> openedBefore(long beat, Set<String> unlisted) {
     List<Undecided> keys = new ArrayList<>();
     for (LaneState lane : lanes) {
-      for (OpenKey key : lane.openKeys()) {
+      for (OpenKey key : lane.open().all()) {
         if (key.sinceBeat < beat && key.openFromMs() < Time.MAX_TIME) {
           keys.add(
               new Undecided(
                   new Checkpoint.OpenKey(
                       lane.id(), key.state.key, Time.floor(key.openFromMs()), key.sinceBeat),
                   key.isOnlyPending()
-                          && !lane.due().contains(key)
+                          && !lane.open().due().contains(key)
                           && !unlisted.contains(key.state.key)
                       ? lane.context().unheard()
                       : Set.of()));

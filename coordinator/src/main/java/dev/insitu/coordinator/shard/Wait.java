@@ -34,8 +34,8 @@ public record Wait(Cause cause, long ms) {
   /** Merges the longest wait of each of a lane's rules into the map. */
   static void collect(LaneState lane, Map<String, Wait> byRule) {
     long nowMs = lane.context().nowMs();
-    Wait ofAllRules = new Wait(Cause.TURN, lane.delayMs());
-    for (OpenKey key : lane.openKeys()) {
+    Wait ofAllRules = new Wait(Cause.TURN, lane.open().due().delayMs(lane.context().nowMs()));
+    for (OpenKey key : lane.open().all()) {
       for (OpenKey.Background costly : key.background.values()) {
         if (!costly.member.isPreparing()) {
           Wait wait = new Wait(Cause.COSTLY_KEY, nowMs - costly.sinceMs);

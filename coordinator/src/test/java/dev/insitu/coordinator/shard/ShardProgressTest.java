@@ -77,7 +77,7 @@ class ShardProgressTest {
             0, TOPOLOGY, heard.lane(), SITES.all(), heard.allowances(), ABSENT.positions()));
     for (int i = 0; i < 500; i++) {
       lane.reopen("k" + i, Span.from(0), i);
-      OpenKey key = lane.due().take();
+      OpenKey key = lane.open().due().take();
       key.pending = key.fresh;
       key.fresh = null;
     }
