@@ -1,5 +1,6 @@
 package dev.insitu.cli;
 
+import dev.insitu.cli.alerts.AlertCommand;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.insitu.cli.alerts.AlertsCommand;
@@ -44,6 +45,7 @@ import picocli.CommandLine.ScopeType;
       StatusCommand.class,
       CostsCommand.class,
       AlertsCommand.class,
+      AlertCommand.class,
       SendCommand.class,
       RulesCommand.class,
       StreamsCommand.class,

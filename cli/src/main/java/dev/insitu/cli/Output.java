@@ -22,6 +22,8 @@ public final class Output {
 
   private static final DateTimeFormatter CLOCK =
       DateTimeFormatter.ofPattern("yyyy-MM-dd HH:mm:ss").withZone(ZoneId.systemDefault());
+  private static final DateTimeFormatter PRECISE_CLOCK =
+      DateTimeFormatter.ofPattern("yyyy-MM-dd HH:mm:ss.SSS z").withZone(ZoneId.systemDefault());
   private static final int TITLE_WIDTH = 13;
   private static final int TEXT_WIDTH = 84;
 
@@ -46,6 +48,15 @@ public final class Output {
   /** Events are written by strangers, so their control characters never reach a terminal. */
   public void line(String text) {
     out().println(text.replaceAll("[\\p{Cc}\\p{Cf}]", "?"));
+  }
+
+  /** Prints a part of a file as it is. */
+  public void export(String text) {
+    if (json) {
+      throw new IllegalArgumentException("give --csv or --json, but not both");
+    }
+    out().print(text);
+    out().flush();
   }
 
   public void note(String text) {
@@ -86,6 +97,10 @@ public final class Output {
 
   public static String time(long epochMs) {
     return CLOCK.format(Instant.ofEpochMilli(epochMs));
+  }
+
+  public static String preciseTime(long epochMs) {
+    return PRECISE_CLOCK.format(Instant.ofEpochMilli(epochMs));
   }
 
   /** Whether the reader has gone, as after {@code | head}. */

@@ -55,11 +55,11 @@ final class AlertRoutes {
   List<Route> routes() {
     return List.of(
         new Route("GET", "/v1/alerts", Route.Access.READ, this::read)
-            .withQuery("from", "limit", "wait", "rule", "key", "since", "until"));
+            .withQuery(AlertQuery.and("from", "limit", "wait")));
   }
 
   private CompletableFuture<Reply> read(Request request) {
-    AlertFilter filter = filterOf(request);
+    AlertFilter filter = AlertQuery.filterOf(request);
     long offset = request.number("from", coordinator.firstOffset());
     long waitMs = Math.min(request.number("wait", 0), HttpLimits.DEFAULT.timeoutMs());
     int limit = request.limit(MAX_PAGE, MAX_PAGE);
@@ -83,36 +83,19 @@ final class AlertRoutes {
     if (filter.key() == null) {
       return coordinator.records(filter, offset, limit, waitMs);
     }
-    AlertFilter spelled = spelled(filter);
+    AlertFilter spelled = AlertQuery.spelled(filter, coordinator);
     long leftMs = Math.max(0, waitMs - SPELLING_MS);
     return coordinator
         .records(spelled, offset, limit, waitMs - leftMs)
         .thenCompose(
             page -> {
-              if (!spelled.equals(spelled(filter))) {
+              if (!spelled.equals(AlertQuery.spelled(filter, coordinator))) {
                 return records(filter, offset, limit, leftMs);
               }
               return page.items().isEmpty() && leftMs > 0
                   ? records(filter, page.next(), limit, leftMs)
                   : CompletableFuture.completedFuture(page);
             });
-  }
-
-  private AlertFilter spelled(AlertFilter filter) {
-    String key = Objects.requireNonNull(filter.key());
-    Set<String> spellings = KeySpelling.all(coordinator.heldRules(), filter.rule(), key);
-    return new AlertFilter(filter.rule(), key, filter.sinceMs(), filter.untilMs(), true, spellings);
-  }
-
-  private AlertFilter filterOf(Request request) {
-    long sinceMs = request.time("since", Time.MIN_TIME);
-    long untilMs = request.time("until", Time.MAX_TIME);
-    if (sinceMs > untilMs) {
-      throw Problem.badRequest("since must not be later than until");
-    }
-    String rule = request.parameter("rule").orElse(null);
-    String key = request.parameter("key").orElse(null);
-    return new AlertFilter(rule, key, sinceMs, untilMs, true);
   }
 
   private Reply reply(AlertPage page) {

@@ -17,12 +17,14 @@ public final class Api {
   public static HttpServer forCoordinator(HttpServer.Settings settings, CoordinatorApi coordinator)
       throws IOException {
     List<Route> routes = new ArrayList<>(new AlertRoutes(coordinator).routes());
+    routes.addAll(new SearchRoutes(coordinator).routes());
+    routes.addAll(new OneAlertRoutes(coordinator).routes());
     KeyQuestionPacer pacer = new KeyQuestionPacer(coordinator);
     routes.addAll(new RuleRoutes(coordinator, pacer).routes());
     routes.add(StreamRoutes.forChanging(coordinator));
     routes.addAll(new PendingRoutes(coordinator, pacer).routes());
     routes.addAll(new ConsoleRoutes(coordinator).routes());
-    routes.add(HealthRoutes.allNodes(coordinator));
+    routes.add(new NodesRoute(coordinator).route());
     routes.add(CostRoutes.of(coordinator));
     return serve(settings, coordinator, routes);
   }

@@ -26,23 +26,8 @@ import java.util.concurrent.ThreadPoolExecutor;
 
 /** Serves the web console's files, and what it shows besides alerts and rules. */
 final class ConsoleRoutes {
-  private static final int MOST_WAITING = 16;
-
   private final CoordinatorApi coordinator;
   private final List<Asset> assets = Asset.all();
-
-  /** An exact probability can take a second, which neither HTTP nor shards may wait for. */
-  private final Executor calculator =
-      new ThreadPoolExecutor(
-          0,
-          1,
-          10,
-          SECONDS,
-          new ArrayBlockingQueue<>(MOST_WAITING),
-          new DefaultThreadFactory("rise", true),
-          (task, full) -> {
-            throw Problem.overloaded("too many alerts are being worked through");
-          });
 
   ConsoleRoutes(CoordinatorApi coordinator) {
     this.coordinator = coordinator;
@@ -52,8 +37,7 @@ final class ConsoleRoutes {
     return List.of(
         new Route("GET", "/", Route.Access.ANYONE, request -> file(Asset.PAGE)),
         new Route("GET", "/console/{file}", Route.Access.ANYONE, it -> file(it.arguments().get(0))),
-        new Route("GET", "/v1/overview", Route.Access.READ, this::overview).withQuery("since"),
-        new Route("GET", "/v1/alerts/{offset}/rise", Route.Access.READ, this::rise));
+        new Route("GET", "/v1/overview", Route.Access.READ, this::overview).withQuery("since"));
   }
 
   private CompletableFuture<Reply> file(String name) {
@@ -115,49 +99,5 @@ final class ConsoleRoutes {
     json.writeNumberField("events_per_minute", events);
     json.writeNumberField("bytes_per_minute", bytes);
     json.writeNumberField("central_bytes_per_minute", centralBytes);
-  }
-
-  private CompletableFuture<Reply> rise(Request request) {
-    long offset = Request.number("the offset", request.arguments().get(0));
-    return coordinator
-        .records(AlertFilter.ALL, offset, 1, 0)
-        .thenCompose(
-            page ->
-                // Another coordinator may have served the alert already.
-                page.items().isEmpty()
-                    ? coordinator
-                        .catchUp()
-                        .thenCompose(done -> coordinator.records(AlertFilter.ALL, offset, 1, 0))
-                    : CompletableFuture.completedFuture(page))
-        .thenCompose(
-            page -> {
-              if (page.items().isEmpty()
-                  || !(page.items().get(0).record() instanceof Command.Alert alert)) {
-                throw Problem.notFound("there is no alert at this offset");
-              }
-              return coordinator
-                  .ruleOf(alert)
-                  .thenApplyAsync(rule -> reply(ProbabilityTimeline.of(rule, alert)), calculator);
-            });
-  }
-
-  private static Reply reply(ProbabilityTimeline rise) {
-    return Reply.json(
-        json -> {
-          json.writeStringField("text", rise.rule().text());
-          json.writeStringField("stream", rise.rule().stream().name());
-          json.writeNumberField("threshold", rise.rule().threshold());
-          json.writeBooleanField("complete", rise.complete());
-          json.writeArrayFieldStart("steps");
-          for (ProbabilityTimeline.Step step : rise.steps()) {
-            json.writeStartObject();
-            json.writeStringField("site", step.exhibit().event().site());
-            json.writeNumberField("seq", step.exhibit().seq());
-            json.writeNumberField("time", step.exhibit().event().time());
-            json.writeNumberField("probability", step.probability());
-            json.writeEndObject();
-          }
-          json.writeEndArray();
-        });
   }
 }

@@ -1,5 +1,7 @@
 package dev.insitu.api.routes;
 
+import dev.insitu.coordinator.alerts.OlderPage;
+import dev.insitu.coordinator.alerts.AlertCounts;
 import dev.insitu.api.console.Explanation;
 import dev.insitu.api.console.OverviewCollector;
 import dev.insitu.api.health.HealthCollector;
@@ -38,6 +40,11 @@ public interface CoordinatorApi extends NodeApi {
    * it lies past the next to be written.
    */
   CompletableFuture<AlertPage> records(AlertFilter filter, long offset, int limit, long waitMs);
+
+  /** The last matching records before an offset. */
+  CompletableFuture<OlderPage> newestRecords(AlertFilter filter, long before, int limit);
+
+  CompletableFuture<AlertCounts> countAlerts(AlertFilter filter);
 
   /** How many coordinators the cluster has. */
   default int coordinators() {

@@ -39,36 +39,6 @@ final class HealthRoutes {
     }
   }
 
-  /** The route by which a coordinator tells about all nodes. */
-  static Route allNodes(CoordinatorApi coordinator) {
-    return new Route(
-        "GET",
-        "/v1/nodes",
-        Route.Access.READ,
-        request -> coordinator.nodes().thenApplyAsync(HealthRoutes::listing, request.thread()));
-  }
-
-  private static Reply listing(HealthCollector.Report report) {
-    return Reply.json(
-        json -> {
-          json.writeStringField("seen_by", report.seenBy());
-          json.writeArrayFieldStart("nodes");
-          for (HealthCollector.Group group : report.groups()) {
-            for (NodeStatus status : group.nodes()) {
-              json.writeStartObject();
-              json.writeStringField("name", status.node());
-              json.writeStringField("role", group.role());
-              json.writeStringField("group", group.name());
-              json.writeStringField("state", status.state().name().toLowerCase(Locale.ROOT));
-              json.writeStringField("detail", status.detail());
-              json.writeStringField("note", status.note());
-              json.writeEndObject();
-            }
-          }
-          json.writeEndArray();
-        });
-  }
-
   private CompletableFuture<Reply> ready(Request request) {
     Optional<String> reason = node.whyNotReady();
     if (reason.isPresent()) {

@@ -1,5 +1,8 @@
 package dev.insitu.api.routes;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.UncheckedIOException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -15,6 +18,7 @@ import java.util.function.Supplier;
 /** Renders the records of the alert log as users see them. Safe for concurrent use. */
 public final class RecordJson {
   private static final int ABRIDGED_KEY = 1024;
+  private static final ObjectMapper TREES = new ObjectMapper();
 
   private final Supplier<List<Schema>> streams;
 
@@ -26,6 +30,14 @@ public final class RecordJson {
   /** The record as one line of JSON, without a line break. */
   public String render(long offset, Command.Published record) {
     return new String(Json.object(json -> writeFields(json, offset, record)), UTF_8);
+  }
+
+  JsonNode tree(long offset, Command.Published record) {
+    try {
+      return TREES.readTree(Json.object(json -> writeFields(json, offset, record)));
+    } catch (IOException impossibleInMemory) {
+      throw new UncheckedIOException(impossibleInMemory);
+    }
   }
 
   /**

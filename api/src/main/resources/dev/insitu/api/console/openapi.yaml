@@ -116,10 +116,12 @@ paths:
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/limit"
         - {name: wait, in: query, schema: {type: integer}, description: Milliseconds to wait for a record.}
-        - {name: rule, in: query, schema: {type: string}, description: Only this rule's records. A name that no rule ever had gets 404.}
-        - {name: key, in: query, schema: {type: string}, description: Only this key's records.}
-        - {name: since, in: query, schema: {type: integer}, description: Only windows that end at or after this epoch millisecond.}
-        - {name: until, in: query, schema: {type: integer}, description: Only windows that end at or before this epoch millisecond.}
+        - $ref: "#/components/parameters/rule"
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/since"
+        - $ref: "#/components/parameters/until"
+        - $ref: "#/components/parameters/min_probability"
+        - $ref: "#/components/parameters/max_probability"
         - {name: Last-Event-ID, in: header, schema: {type: integer}, description: Resumes an event stream.}
       responses:
         "200":
@@ -127,6 +129,61 @@ paths:
           content:
             application/json: {schema: {$ref: "#/components/schemas/Records"}}
             text/event-stream: {}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/alerts/search:
+    get:
+      summary: Search all retained records, newest first
+      tags: [coordinator]
+      security: [{token: [read]}]
+      parameters:
+        - {name: before, in: query, schema: {type: integer}, description: The last page's next.}
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/rule"
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/since"
+        - $ref: "#/components/parameters/until"
+        - $ref: "#/components/parameters/min_probability"
+        - $ref: "#/components/parameters/max_probability"
+      responses:
+        "200":
+          description: A page. As CSV, only the first has the heading, and next is in the header Next.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [records]
+                properties:
+                  records: {type: array, items: {$ref: "#/components/schemas/Record"}}
+                  next: {type: integer, description: Left out if no older record matches.}
+            text/csv: {}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/alerts/counts:
+    get:
+      summary: Count the matching alerts by rule, and by the period in which their windows end
+      tags: [coordinator]
+      security: [{token: [read]}]
+      parameters:
+        - $ref: "#/components/parameters/rule"
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/since"
+        - $ref: "#/components/parameters/until"
+        - $ref: "#/components/parameters/min_probability"
+        - $ref: "#/components/parameters/max_probability"
+      responses:
+        "200":
+          description: At most 128 periods. Revisions and gaps are not counted.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Counts"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/alerts/{offset}:
+    get:
+      summary: One alert or revision, with the other records of its match and the span of its window
+      tags: [coordinator]
+      security: [{token: [read]}]
+      parameters: [{name: offset, in: path, required: true, schema: {type: integer}}]
+      responses:
+        "200":
+          description: The record. There is no window if its rule is no longer known.
+          content: {application/json: {schema: {$ref: "#/components/schemas/OneAlert"}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/alerts/{offset}/rise:
     get:
@@ -239,6 +296,7 @@ paths:
       summary: Asks every node of the cluster whether it is ready
       tags: [coordinator]
       security: [{token: [read]}]
+      parameters: [{name: max_age, in: query, schema: {type: integer}, description: An answer of up to so many milliseconds ago will do.}]
       responses:
         "200":
           description: What this coordinator heard within two seconds. It need not be ready itself.
@@ -267,6 +325,12 @@ components:
     from: {name: from, in: query, schema: {type: integer, minimum: 0}}
     limit: {name: limit, in: query, schema: {type: integer, minimum: 1}}
     name: {name: name, in: path, required: true, schema: {type: string}}
+    rule: {name: rule, in: query, schema: {type: string}, description: Only this rule's records. A name that no rule ever had gets 404.}
+    key: {name: key, in: query, schema: {type: string}, description: Only this key's records.}
+    since: {name: since, in: query, schema: {type: integer}, description: Only windows that end at or after this epoch millisecond.}
+    until: {name: until, in: query, schema: {type: integer}, description: Only windows that end at or before this epoch millisecond.}
+    min_probability: {name: min_probability, in: query, schema: {type: number, minimum: 0, maximum: 1}}
+    max_probability: {name: max_probability, in: query, schema: {type: number, minimum: 0, maximum: 1}}
   requestBodies:
     Rule: {description: One CREATE RULE statement., required: true, content: {text/plain: {}}}
   responses:
@@ -371,6 +435,32 @@ components:
         site: {type: string}
         from: {type: integer}
         until: {type: integer}
+    Counts:
+      type: object
+      required: [since, period_ms, rules]
+      properties:
+        since: {type: integer, description: When the first period begins.}
+        period_ms: {type: integer}
+        rules:
+          type: array
+          items:
+            type: object
+            required: [name, total, counts]
+            properties: {name: {type: string}, total: {type: integer}, counts: {type: array, items: {type: integer}}}
+    OneAlert:
+      type: object
+      required: [record, history]
+      properties:
+        record: {$ref: "#/components/schemas/Record"}
+        history:
+          type: array
+          description: The retained records with the same id, oldest first.
+          items: {$ref: "#/components/schemas/Record"}
+        window:
+          type: object
+          description: What to ask for at /v1/streams/{stream}/events, with the record's key as the value.
+          required: [stream, column, since, until]
+          properties: {stream: {type: string}, column: {type: string}, since: {type: integer}, until: {type: integer}}
     Rise:
       type: object
       required: [text, stream, threshold, complete, steps]

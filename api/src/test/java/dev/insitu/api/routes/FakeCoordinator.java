@@ -1,5 +1,8 @@
 package dev.insitu.api.routes;
 
+import dev.insitu.coordinator.alerts.OlderPage;
+import dev.insitu.coordinator.alerts.AlertCounts;
+import java.util.Collections;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -62,6 +65,26 @@ public class FakeCoordinator extends FakeNode implements CoordinatorApi {
       }
     }
     return new AlertPage(items, offset);
+  }
+
+  @Override
+  public CompletableFuture<OlderPage> newestRecords(AlertFilter filter, long before, int limit) {
+    List<AlertPage.Item> items = new ArrayList<>(page(filter, 0, log.size()).items());
+    items.removeIf(item -> item.offset() >= before);
+    Collections.reverse(items);
+    return completedFuture(
+        new OlderPage(items.subList(0, Math.min(limit, items.size())), items.size() > limit));
+  }
+
+  @Override
+  public CompletableFuture<AlertCounts> countAlerts(AlertFilter filter) {
+    AlertCounts counts = new AlertCounts();
+    for (Command.Published record : log) {
+      if (filter.matches(record) && record instanceof Command.Alert alert) {
+        counts.add(alert.rule(), alert.endMs());
+      }
+    }
+    return completedFuture(counts);
   }
 
   @Override

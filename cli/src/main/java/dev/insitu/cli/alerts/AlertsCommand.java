@@ -1,5 +1,7 @@
 package dev.insitu.cli.alerts;
 
+import dev.insitu.cli.client.Query;
+import dev.insitu.cli.TimeRangeOptions;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.insitu.cli.Output;
 import dev.insitu.cli.TimeUnitOption;
@@ -14,11 +16,8 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "alerts", description = "Prints the alert log of a cluster.")
+@Command(name = "alerts", description = "Prints or searches the alert log of a cluster.")
 public final class AlertsCommand implements Callable<Integer> {
-  /** The widths are fixed, as rows are printed before the next ones are known. */
-  private static final String ROW = "%-7s %-20s %-9s %-20s %-18s %-12s %s";
-
   private static final long EMPTY_LOG_PAUSE_MS = 1_000;
 
   @Mixin Target target;
@@ -45,27 +44,95 @@ public final class AlertsCommand implements Callable<Integer> {
   @Option(names = "--key", paramLabel = "KEY", description = "Only this key's, and all gaps.")
   @Nullable String key;
 
+  @Mixin TimeRangeOptions times;
+
+  @Option(names = "--min-probability", paramLabel = "P", description = "From 0 to 1.")
+  @Nullable String leastProbability;
+
+  @Option(names = "--max-probability", paramLabel = "P", description = "Likewise, the highest.")
+  @Nullable String mostProbability;
+
   @Option(
-      names = "--since",
-      paramLabel = "TIME",
-      description = "Only windows that end then or later: ISO 8601, or an epoch time.")
-  @Nullable String since;
+      names = "--newest",
+      paramLabel = "N",
+      description = "Only the last N that match, newest first.")
+  @Nullable Integer newest;
 
-  @Option(names = "--until", paramLabel = "TIME", description = "Likewise, the latest end.")
-  @Nullable String until;
+  @Option(
+      names = "--before",
+      paramLabel = "OFFSET",
+      description = "With --newest, goes on before this record.")
+  @Nullable Long before;
 
-  @Mixin TimeUnitOption timeUnit;
+  @Option(names = "--counts", description = "Charts each rule's alerts in place of listing them.")
+  boolean counts;
 
-  private boolean found;
-  private boolean headed;
+  @Option(names = "--csv", description = "Prints a file for a spreadsheet.")
+  boolean csv;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    checkOptions();
     Nodes coordinators = target.coordinators();
-    boolean more = read(coordinators, 0);
+    if (counts) {
+      JsonNode answer = coordinators.get(filters().on("/v1/alerts/counts"));
+      output.result(answer, () -> CountsChart.print(answer, output));
+      return 0;
+    }
+    RecordPrinter printer = new RecordPrinter(output, csv);
+    if (newest != null) {
+      readBack(coordinators, newest, printer);
+    } else {
+      readOn(coordinators, printer);
+    }
+    if (printer.printed() == 0) {
+      output.note("no records");
+    }
+    return 0;
+  }
+
+  private void checkOptions() {
+    boolean readsOn = follow || offset != null;
+    if (counts && (readsOn || newest != null || csv)) {
+      throw new IllegalArgumentException("--counts takes no --follow, --from, --newest or --csv");
+    } else if (newest != null && readsOn) {
+      throw new IllegalArgumentException("--newest takes no --follow or --from");
+    } else if (newest != null && newest < 1) {
+      throw new IllegalArgumentException("--newest must be at least 1");
+    } else if (before != null && newest == null) {
+      throw new IllegalArgumentException("--before needs --newest");
+    }
+  }
+
+  private Query filters() {
+    return times
+        .addTo(Query.NONE)
+        .with("rule", rule)
+        .with("key", key)
+        .with("min_probability", leastProbability)
+        .with("max_probability", mostProbability);
+  }
+
+  private void readBack(Nodes coordinators, int count, RecordPrinter printer)
+      throws IOException, InterruptedException {
+    Long next = before;
+    do {
+      Query query = filters().with("before", next).with("limit", count - printer.printed());
+      JsonNode page = coordinators.get(query.on("/v1/alerts/search"));
+      page.get("records").forEach(printer::print);
+      next = page.has("next") ? page.get("next").asLong() : null;
+    } while (next != null && printer.printed() < count && !output.isClosed());
+    if (next != null) {
+      output.note("there are older ones: add --before " + next);
+    }
+  }
+
+  private void readOn(Nodes coordinators, RecordPrinter printer)
+      throws IOException, InterruptedException {
+    boolean more = read(coordinators, 0, printer);
     while ((more || follow) && !output.isClosed()) {
       try {
-        more = read(coordinators, follow ? Nodes.LONG_POLL_MS : 0);
+        more = read(coordinators, follow ? Nodes.LONG_POLL_MS : 0, printer);
       } catch (IOException outage) {
         if (!follow) {
           throw outage;
@@ -80,71 +147,15 @@ public final class AlertsCommand implements Callable<Integer> {
         Thread.sleep(EMPTY_LOG_PAUSE_MS);
       }
     }
-    if (!found) {
-      output.note("no records");
-    }
-    return 0;
   }
 
   /** Prints the next page, and returns whether it had any record. */
-  private boolean read(Nodes coordinators, long waitMs) throws IOException, InterruptedException {
+  private boolean read(Nodes coordinators, long waitMs, RecordPrinter printer)
+      throws IOException, InterruptedException {
     JsonNode page =
-        coordinators.get(
-            "/v1/alerts?wait="
-                + waitMs
-                + parameter("from", offset)
-                + parameter("rule", rule)
-                + parameter("key", key)
-                + parameter("since", timeMs(since))
-                + parameter("until", timeMs(until)));
-    for (JsonNode record : page.get("records")) {
-      found = true;
-      output.result(record, () -> print(record));
-    }
+        coordinators.get(filters().with("wait", waitMs).with("from", offset).on("/v1/alerts"));
+    page.get("records").forEach(printer::print);
     offset = page.get("next").asLong();
     return !page.get("records").isEmpty();
-  }
-
-  private @Nullable Long timeMs(@Nullable String text) {
-    return text == null ? null : timeUnit.newColumn().read(text);
-  }
-
-  private static String parameter(String name, @Nullable Object value) {
-    return value == null ? "" : "&" + name + "=" + Nodes.segment(value.toString());
-  }
-
-  private void print(JsonNode record) {
-    if (!headed) {
-      headed = true;
-      output.line(ROW.formatted("OFFSET", "END", "TYPE", "RULE", "KEY", "PROBABILITY", "UNHEARD"));
-    }
-    String type = record.get("type").asText();
-    if (type.equals("gap")) {
-      output.line(
-          (record.has("rule")
-                  ? "%1$-7s %2$-20s %3$-9s matches of %6$s since %5$s may be missing"
-                  : record.get("site").asText().equals(Gap.ALL_SITES)
-                      ? "%1$-7s %2$-20s %3$-9s the log was restored or emptied; records since %5$s may be lost"
-                      : "%-7s %-20s %-9s matches at %s since %s may be missing")
-              .formatted(
-                  record.get("offset"),
-                  Output.time(record.get("until").asLong()),
-                  type,
-                  record.get("site").asText(),
-                  Output.time(record.get("from").asLong()),
-                  record.path("rule").asText()));
-      return;
-    }
-    List<String> unheard = record.get("unheard").valueStream().map(JsonNode::asText).toList();
-    output.line(
-        ROW.formatted(
-                record.get("offset"),
-                Output.time(record.get("end").asLong()),
-                type,
-                record.get("rule").asText(),
-                record.get("key").asText(),
-                "%.4f".formatted(record.get("probability").asDouble()),
-                String.join(" ", unheard))
-            .stripTrailing());
   }
 }

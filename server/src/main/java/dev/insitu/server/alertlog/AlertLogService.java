@@ -1,5 +1,8 @@
 package dev.insitu.server.alertlog;
 
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import dev.insitu.api.routes.SideThreads;
 import dev.insitu.api.http.Problem;
 import dev.insitu.connectors.Webhook;
 import dev.insitu.coordinator.alerts.AlertFilter;
@@ -49,6 +52,8 @@ public final class AlertLogService implements Webhook.Progress {
   private final AlertLogReplica replica;
   private final AlertProposer proposer;
   private final AlertReader reader;
+  private final Executor searchers =
+      SideThreads.of("alert-search", 2, 64, "too many searches of the alert log are waiting");
   private final Retention retention;
   private final LogWitnesses witnesses;
   private final CoreThread witnessThread;
@@ -137,6 +142,7 @@ public final class AlertLogService implements Webhook.Progress {
             : new MirrorFeed(context, log, applyThread, this::isCoordinator);
     mirroring = Optional.of(end);
     applyThread.repeat(NodeRuntime.POLL_MS, end::poll);
+    applyThread.repeat(NodeRuntime.POLL_MS, state.records()::writeNextColumns);
     ledMs = runtime.monotonicMs();
     applyThread.repeat(NodeRuntime.POLL_MS, () -> watchLeader(log));
     return log;
@@ -193,7 +199,7 @@ public final class AlertLogService implements Webhook.Progress {
    */
   public CompletableFuture<AlertPage> read(
       AlertFilter filter, long offset, int limit, long waitMs) {
-    return readHere(filter, offset, limit, waitMs)
+    return readHere(filter, () -> reader.read(filter, offset, limit, waitMs))
         .thenApply(
             page -> {
               Optional<String> reason = cutOff;
@@ -204,8 +210,27 @@ public final class AlertLogService implements Webhook.Progress {
             });
   }
 
-  private CompletableFuture<AlertPage> readHere(
-      AlertFilter filter, long offset, int limit, long waitMs) {
+  /** A search may take long, and must not pass an old end of the log off as the newest. */
+  public <T> CompletableFuture<T> search(AlertFilter filter, Function<RecordLog, T> search) {
+    return cutOff
+        .map(reason -> CompletableFuture.<T>failedFuture(Problem.unavailable(reason)))
+        .orElseGet(
+            () ->
+                readHere(
+                    filter,
+                    () -> CompletableFuture.supplyAsync(() -> searchHere(search), searchers)));
+  }
+
+  private <T> T searchHere(Function<RecordLog, T> search) {
+    try {
+      return search.apply(state.records());
+    } catch (UncheckedIOException storeFailure) {
+      throw Problem.unavailable("this node's alert store has failed");
+    }
+  }
+
+  private <T> CompletableFuture<T> readHere(
+      AlertFilter filter, Supplier<CompletableFuture<T>> read) {
     ReplicatedLog log = runtime.log();
     if (log.failure().isPresent() || !log.isCaughtUp()) {
       return CompletableFuture.failedFuture(
@@ -221,10 +246,10 @@ public final class AlertLogService implements Webhook.Progress {
                 if (refusal.isPresent()) {
                   throw refusal.get();
                 }
-                return reader.read(filter, offset, limit, waitMs);
+                return read.get();
               });
     }
-    return reader.read(filter, offset, limit, waitMs);
+    return read.get();
   }
 
   private Optional<Problem> refusalOfRule(String rule) {

@@ -1,5 +1,7 @@
 package dev.insitu.server.coordinator;
 
+import dev.insitu.coordinator.alerts.OlderPage;
+import dev.insitu.coordinator.alerts.AlertCounts;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.insitu.api.console.Explanation;
@@ -409,6 +411,16 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   }
 
   @Override
+  public CompletableFuture<OlderPage> newestRecords(AlertFilter filter, long before, int limit) {
+    return logService.search(filter, records -> records.newest(filter, before, limit));
+  }
+
+  @Override
+  public CompletableFuture<AlertCounts> countAlerts(AlertFilter filter) {
+    return logService.search(filter, records -> records.count(filter));
+  }
+
+  @Override
   public int coordinators() {
     return runtime.topology().coordinators().size();
   }
@@ -533,11 +545,10 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
 
   @Override
   public CompletableFuture<Rule> ruleOf(Command.Alert alert) {
-    return completedFuture(
-        logService
-            .state()
-            .ruleOf(alert)
-            .orElseThrow(() -> Problem.notFound("the alert's rule is no longer known")));
+    return completedFuture(logService.state().ruleOf(alert))
+        .thenApply(
+            rule ->
+                rule.orElseThrow(() -> Problem.notFound("the alert's rule is no longer known")));
   }
 
   @Override

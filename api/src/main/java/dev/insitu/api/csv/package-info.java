@@ -1,0 +1,2 @@
+/** Exports for spreadsheets, which the HTTP API and the command line both write. */
+package dev.insitu.api.csv;

@@ -1,0 +1,108 @@
+package dev.insitu.api.routes;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import dev.insitu.api.csv.Csv;
+import dev.insitu.api.csv.RecordCsv;
+import dev.insitu.api.http.Reply;
+import dev.insitu.api.http.Request;
+import dev.insitu.api.http.Route;
+import dev.insitu.coordinator.alerts.AlertCounts;
+import dev.insitu.coordinator.alerts.AlertFilter;
+import dev.insitu.coordinator.alerts.AlertPage;
+import dev.insitu.coordinator.alerts.OlderPage;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+
+/** Searches all retained records, newest first, and counts the alerts for charts. */
+final class SearchRoutes {
+  private static final int USUAL_PAGE = 100;
+  private static final int MAX_PAGE = 1000;
+
+  private final CoordinatorApi coordinator;
+  private final RecordJson recordJson;
+
+  SearchRoutes(CoordinatorApi coordinator) {
+    this.coordinator = coordinator;
+    this.recordJson = new RecordJson(coordinator::streams);
+  }
+
+  List<Route> routes() {
+    return List.of(
+        new Route("GET", "/v1/alerts/search", Route.Access.READ, this::search)
+            .withQuery(AlertQuery.and("before", "limit")),
+        new Route("GET", "/v1/alerts/counts", Route.Access.READ, this::count)
+            .withQuery(AlertQuery.and()));
+  }
+
+  private CompletableFuture<Reply> search(Request request) {
+    long before = request.number("before", Long.MAX_VALUE);
+    boolean csv = request.header("Accept").orElse("").contains("text/csv");
+    return coordinator
+        .newestRecords(filterOf(request), before, request.limit(USUAL_PAGE, MAX_PAGE))
+        .thenApply(page -> csv ? csv(page, before == Long.MAX_VALUE) : json(page));
+  }
+
+  private Reply json(OlderPage page) {
+    return Reply.json(
+        json -> {
+          json.writeArrayFieldStart("records");
+          for (AlertPage.Item item : page.items()) {
+            json.writeStartObject();
+            recordJson.writeFields(json, item.offset(), item.record());
+            json.writeEndObject();
+          }
+          json.writeEndArray();
+          if (next(page).isPresent()) {
+            json.writeNumberField("next", next(page).getAsLong());
+          }
+        });
+  }
+
+  /** Only the first page has the heading, so that the pages together are one file. */
+  private Reply csv(OlderPage page, boolean isFirst) {
+    StringBuilder text = new StringBuilder(isFirst ? Csv.heading(RecordCsv.COLUMNS) : "");
+    page.items()
+        .forEach(item -> text.append(RecordCsv.row(recordJson.tree(item.offset(), item.record()))));
+    Map<String, String> headers =
+        next(page).isEmpty() ? Map.of() : Map.of("Next", Long.toString(next(page).getAsLong()));
+    return new Reply.Whole(
+        200, "text/csv; charset=utf-8", text.toString().getBytes(UTF_8), headers);
+  }
+
+  private static OptionalLong next(OlderPage page) {
+    return page.hasMore()
+        ? OptionalLong.of(page.items().get(page.items().size() - 1).offset())
+        : OptionalLong.empty();
+  }
+
+  private CompletableFuture<Reply> count(Request request) {
+    return coordinator
+        .countAlerts(filterOf(request))
+        .thenApply(counts -> Reply.json(json -> write(json, counts)));
+  }
+
+  private static void write(JsonGenerator json, AlertCounts counts) throws IOException {
+    json.writeNumberField("since", counts.sinceMs());
+    json.writeNumberField("period_ms", counts.periodMs());
+    json.writeArrayFieldStart("rules");
+    for (Map.Entry<String, long[]> rule : counts.byRule().entrySet()) {
+      json.writeStartObject();
+      json.writeStringField("name", rule.getKey());
+      json.writeNumberField("total", LongStream.of(rule.getValue()).sum());
+      json.writeFieldName("counts");
+      json.writeArray(rule.getValue(), 0, rule.getValue().length);
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+  }
+
+  private AlertFilter filterOf(Request request) {
+    return AlertQuery.spelled(AlertQuery.filterOf(request), coordinator);
+  }
+}
