@@ -5,7 +5,7 @@
   <parent>
     <groupId>dev.insitu</groupId>
     <artifactId>insitu</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>insitu-host</artifactId>
   <description>What a node has from its machine: files, certificates, clocks and timers</description>
@@ -45,6 +45,13 @@
   </dependencies>
 
   <build>
+    <resources>
+      <!-- Writes the version into the jar. -->
+      <resource>
+        <directory>src/main/resources</directory>
+        <filtering>true</filtering>
+      </resource>
+    </resources>
     <plugins>
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>

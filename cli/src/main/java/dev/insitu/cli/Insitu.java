@@ -26,6 +26,7 @@ import dev.insitu.cli.rules.CostsCommand;
 import dev.insitu.cli.rules.ExplainCommand;
 import dev.insitu.cli.rules.RulesCommand;
 import dev.insitu.cli.rules.StreamsCommand;
+import dev.insitu.host.Build;
 import java.io.PrintWriter;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -35,7 +36,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "insitu",
     description = "Finds fraud that spans many sites while almost no data leaves them.",
-    version = "insitu 0.1.0",
+    versionProvider = Insitu.Version.class,
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     subcommands = {
@@ -66,6 +67,13 @@ import picocli.CommandLine.ScopeType;
       CommandLine.HelpCommand.class,
     })
 public final class Insitu {
+  static final class Version implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      return new String[] {"insitu " + Build.VERSION};
+    }
+  }
+
   private Insitu() {}
 
   public static void main(String[] arguments) {

@@ -64,7 +64,7 @@ class ArchitectureTest {
         .resideOutsideOfPackage("dev.insitu.replication.jraft")
         .should()
         .dependOnClassesThat()
-        .resideInAnyPackage("com.alipay..", "com.google.protobuf..")
+        .resideInAnyPackage("com.alipay..")
         .check(ALL);
     noClasses()
         .that()

@@ -1,5 +1,6 @@
 package dev.insitu.server;
 
+import dev.insitu.host.DataFormat;
 import dev.insitu.host.config.NodeConfig;
 import dev.insitu.replication.disk.LogFolder;
 import dev.insitu.server.coordinator.CoordinatorNode;

@@ -69,6 +69,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** The link format that the two ends have agreed on, or 0 before the greeting. */
   private int version;
 
+  private boolean toldOfOldBuild;
+
   // Made on first use, since most links are spares and these hold adaptive models.
   private final LinkContext linkContext = new LinkContext();
   private @Nullable LinkEncoder encoder;
@@ -117,6 +119,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private void write(Message message, boolean routine) {
     Peer peer = identified();
     int bytes = Outbox.guessBytes(message);
+    if (LinkEncoder.formatFor(message) > version) {
+      leaveOut(peer, bytes);
+      return;
+    }
     codec.encode(
         bytes > LARGE_BYTES,
         () -> encode(message, peer.counters),
@@ -133,6 +139,17 @@ final class Connection extends ChannelInboundHandlerAdapter {
             transport().flush();
           }
         });
+  }
+
+  /** The connection stays, since all that the other end does understand may still be of use. */
+  private void leaveOut(Peer peer, int bytes) {
+    peer.outbox.adjust(-bytes);
+    peer.counters.add(Count.DROPPED_MESSAGES, 1);
+    if (!toldOfOldBuild) {
+      toldOfOldBuild = true;
+      LOG.warn(
+          "{} runs a build that is too old for the cluster's feature level: upgrade it", peer.name);
+    }
   }
 
   /**
@@ -298,7 +315,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (encoder == null) {
       encoder =
           new LinkEncoder(
-              beatMs, identified().distant ? linkContext : new LinkContext(), counters.byRule());
+              version,
+              beatMs,
+              identified().distant ? linkContext : new LinkContext(),
+              counters.byRule());
     }
     byte[] payload;
     try {
@@ -327,7 +347,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private Message decode(byte[] payload) {
     if (decoder == null) {
-      decoder = new LinkDecoder(beatMs, identified().distant ? linkContext : new LinkContext());
+      decoder =
+          new LinkDecoder(version, beatMs, identified().distant ? linkContext : new LinkContext());
     }
     return decoder.decode(payload);
   }

@@ -96,7 +96,11 @@ public final class Outbox {
           + catalog.lanes().stream()
               .flatMap(lane -> lane.members().stream())
               .mapToInt(member -> member.text().length())
-              .sum();
+              .sum()
+          + catalog.extras().getSerializedSize();
+    }
+    if (message instanceof Message.Envelope envelope) {
+      return MESSAGE_GUESS_BYTES + envelope.body().getSerializedSize();
     }
     if (message instanceof Message.Append append) {
       return MESSAGE_GUESS_BYTES + append.entry().limit();

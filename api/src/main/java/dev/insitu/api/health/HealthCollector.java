@@ -154,7 +154,11 @@ public final class HealthCollector {
 
   private static NodeStatus shortened(NodeStatus status) {
     return new NodeStatus(
-        status.node(), status.state(), shortened(status.detail()), shortened(status.note()));
+        status.node(),
+        status.state(),
+        shortened(status.detail()),
+        shortened(status.note()),
+        status.build());
   }
 
   private static String shortened(String text) {

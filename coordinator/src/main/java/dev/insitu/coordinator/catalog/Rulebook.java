@@ -4,10 +4,12 @@ import dev.insitu.coordinator.log.KeyValueStore;
 import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.codec.ByteWriter;
 import dev.insitu.protocol.codec.Plain;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.proto.CatalogExtras;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.RuleException;
 import dev.insitu.rules.Schema;
@@ -40,6 +42,7 @@ public final class Rulebook {
 
   private Plan plan = Plan.ADAPTIVE;
   private Message.Catalog catalog = Message.Catalog.NONE;
+  private CatalogExtras extras = CatalogExtras.getDefaultInstance();
   private FoundingVotes votes = FoundingVotes.NONE;
 
   private long foundedMs;
@@ -58,6 +61,7 @@ public final class Rulebook {
 
   private void restore(StoredRulebook stored) {
     catalog = stored.catalog();
+    extras = catalog.extras();
     catalog.streams().forEach(stream -> streams.put(stream.name(), stream));
     lanes.restore(catalog.lanes(), stored.nextMembers(), stored.nextLane());
     stored.rules().forEach(rules::keep);
@@ -164,6 +168,7 @@ public final class Rulebook {
       return;
     }
     plan = found.plan();
+    setLevel(found.level());
     foundedMs = found.atMs();
     found.streams().forEach(stream -> streams.put(stream.name(), stream));
     found.rules().stream()
@@ -301,6 +306,20 @@ public final class Rulebook {
     }
   }
 
+  public void raise(FeatureLevel level) {
+    if (isFounded() && !catalog.level().allows(level)) {
+      setLevel(level);
+      publish(catalog.changedMs());
+    }
+  }
+
+  private void setLevel(FeatureLevel level) {
+    extras =
+        level == FeatureLevel.V8
+            ? CatalogExtras.getDefaultInstance()
+            : extras.toBuilder().setLevel(level.number()).build();
+  }
+
   /** Gives the catalog a new version with the same content. */
   public void publishAgain() {
     if (isFounded()) {
@@ -337,6 +356,8 @@ public final class Rulebook {
     if (onlyFiles) {
       streams.clear();
     }
+    // An emptied log was founded at the newest level, which the cluster may not have reached.
+    setLevel(onlyFiles ? lost.level() : catalog.level().max(lost.level()));
     lost.streams().forEach(stream -> streams.merge(stream.name(), stream, SchemaEvolution::widen));
     if (newest) {
       for (LaneSpec lane : lost.lanes()) {
@@ -394,7 +415,15 @@ public final class Rulebook {
     Plain.writeCatalog(
         content,
         new Message.Catalog(
-            afterVersion, changed, beganMs, recoveredThroughMs, schemas, specs, wantedMs, ""));
+            afterVersion,
+            changed,
+            beganMs,
+            recoveredThroughMs,
+            schemas,
+            specs,
+            wantedMs,
+            "",
+            extras));
     CRC32C checksum = new CRC32C();
     checksum.update(content.toByteArray());
     long count = (afterVersion >>> Integer.SIZE) + 1;
@@ -407,7 +436,8 @@ public final class Rulebook {
             schemas,
             specs,
             wantedMs,
-            "");
+            "",
+            extras);
     history.putReadableSince(catalog.version(), catalog.version());
   }
 }

@@ -82,7 +82,7 @@ public final class AlertProposer {
   private final Function<byte[], CompletableFuture<?>> log;
   private final int windowBytes;
 
-  /** The flows that have commands queued or in flight, by rule name or by class of command. */
+  /** The flows that have commands queued or in flight, by rule name or by kind of command. */
   private final Map<Object, Flow> flows = new LinkedHashMap<>();
 
   private final List<Entry> inFlight = new ArrayList<>();
@@ -128,7 +128,7 @@ public final class AlertProposer {
     if (command instanceof Command.Counted counted && counted.parts() == 1) {
       return counted.window().rule();
     }
-    return command instanceof Command.Alert alert ? alert.rule() : command.getClass();
+    return command instanceof Command.Alert alert ? alert.rule() : CommandRouter.kindOf(command);
   }
 
   /** Whether evaluators should put off this rule's alerts. That is what bounds the queues. */

@@ -4,9 +4,13 @@ import static dev.insitu.coordinator.log.TestLog.alert;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.insitu.coordinator.log.KeyValueStore.Batch;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.codec.CommandCodec;
-import dev.insitu.protocol.codec.WireException;
+import dev.insitu.protocol.codec.UnknownFormatException;
 import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.proto.CommandBody;
+import dev.insitu.protocol.proto.RaiseLevel;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -76,14 +80,26 @@ class FailingCommandTest {
 
   @Test
   void aMalformedEntryIsSkipped() {
-    assertThat(log.state.apply(1, new byte[] {CommandCodec.VERSION, 1, 99})).hasSize(1);
+    assertThat(log.state.apply(1, new byte[] {1, 1, 20})).hasSize(1);
     assertThat(new AlertLogStateMachine(TestLog.TOPOLOGY, store).appliedIndex()).isOne();
   }
 
   @Test
   void whatOtherReplicasMayWellApplyIsNeverSkipped() {
-    assertThatThrownBy(() -> log.state.apply(1, new byte[] {CommandCodec.VERSION + 1, 0}))
-        .isInstanceOf(WireException.class);
+    byte[] ofLaterLevel = {99, 0};
+    byte[] ofUnknownKind = {1, 1, 99};
+    byte[] withFurtherField = {1, 1, 20, 5, 7};
+    byte[] inUnknownEnvelope = {2, 1, 80, 3, (byte) 0xFA, 0x7F, 0};
+    RaiseLevel tooHigh = RaiseLevel.newBuilder().setLevel(FeatureLevel.NEWEST.number() + 1).build();
+    byte[] raisingTooHigh =
+        CommandCodec.encode(
+            List.of(new Command.Envelope(CommandBody.newBuilder().setRaiseLevel(tooHigh).build())));
+    for (byte[] entry :
+        List.of(ofLaterLevel, ofUnknownKind, withFurtherField, inUnknownEnvelope, raisingTooHigh)) {
+      assertThatThrownBy(() -> log.state.apply(1, entry))
+          .isInstanceOf(UnknownFormatException.class);
+      assertThat(new AlertLogStateMachine(TestLog.TOPOLOGY, store).appliedIndex()).isZero();
+    }
     store.trap = new UncheckedIOException(new IOException("a bad disk"));
     assertThatThrownBy(() -> log.apply(TestLog.settled(60_000)))
         .isInstanceOf(UncheckedIOException.class);

@@ -65,6 +65,7 @@ public final class CatalogDelta {
         catalog.streams(),
         lanes,
         catalog.wantedWindowMs(),
-        catalog.signature());
+        catalog.signature(),
+        catalog.extras());
   }
 }

@@ -4,12 +4,14 @@ import static dev.insitu.protocol.codec.WireException.require;
 
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.catalog.Relevance;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.SiteList;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.PendingWindow;
 import dev.insitu.protocol.message.Projection;
+import dev.insitu.protocol.proto.CommandBody;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Value;
 import java.util.ArrayList;
@@ -22,12 +24,14 @@ import java.util.TreeMap;
 /**
  * Encodes one entry of the coordinators' log. An entry is readable alone, but within it a name is
  * spelled once, an exhibit leaves out its alert's key, and each time is relative to the last.
+ *
+ * <p>The first byte names the lowest {@link FeatureLevel} that has all of the entry's commands. The
+ * form of a kind never changes. A new rare command is a {@link Command.Envelope}, and a new form of
+ * a frequent one gets a new kind here.
  */
 public final class CommandCodec {
-  /**
-   * Raise it with any change after a release, since a malformed entry of this version is skipped.
-   */
-  public static final int VERSION = 1;
+  /** An entry of level 8 begins with a 1. */
+  private static final int LEVEL_OFFSET = 7;
 
   private static final int ALERT = 0;
   private static final int REVISION = 1;
@@ -59,25 +63,39 @@ public final class CommandCodec {
   private static final int PENDING = 61;
   private static final int ALERT_WITH_SEATS = 70;
 
+  // Since level 9.
+  private static final int ENVELOPE = 80;
+  private static final int FOUND_AT_LEVEL = 81;
+
   private CommandCodec() {}
 
   public static byte[] encode(List<Command> commands) {
     Writer writer = new Writer();
-    writer.out.writeByte(VERSION);
+    writer.out.writeByte(0);
     writer.out.writeList(commands, writer::command);
-    return writer.out.toByteArray();
+    byte[] entry = writer.out.toByteArray();
+    entry[0] = (byte) (writer.level.number() - LEVEL_OFFSET);
+    return entry;
   }
 
-  /** Whether another release may be able to read the entry, although this one can't. */
-  public static boolean isOfAnotherVersion(byte[] entry) {
-    return entry.length > 0 && entry[0] != VERSION;
+  /** The level that a cluster must have before this entry may be appended. */
+  public static FeatureLevel levelOf(byte[] entry) {
+    return FeatureLevel.of(new ByteReader(entry).readByte() + LEVEL_OFFSET);
   }
 
+  /**
+   * Reads an entry.
+   *
+   * @throws UnknownFormatException if a later build may be able to read it
+   * @throws WireException if no build can
+   */
   public static List<Command> decode(byte[] entry) {
-    ByteReader in = new ByteReader(entry);
-    require(in.readByte() == VERSION, "the log entry is of an unknown version");
+    levelOf(entry);
+    ByteReader in = new ByteReader(entry, 1);
     List<Command> commands = in.readList(new Reader(in)::command);
-    require(!in.hasMore(), "bytes follow the last command");
+    if (in.hasMore()) {
+      throw new UnknownFormatException("the fields that follow an entry's last command");
+    }
     return commands;
   }
 
@@ -88,9 +106,20 @@ public final class CommandCodec {
     private String markedKey = "";
     private long lastMs;
     private long lastBeat;
+    private FeatureLevel level = FeatureLevel.OLDEST;
+
+    /** Call it for whatever the builds before this level can't read. */
+    private void needs(FeatureLevel since) {
+      level = level.max(since);
+    }
 
     void command(Command command) {
-      if (command instanceof Command.Alert alert && alert.seats() != Command.Alert.ANY_SEATS) {
+      if (command instanceof Command.Envelope envelope) {
+        needs(FeatureLevel.V9);
+        out.writeByte(ENVELOPE);
+        out.writeBytes(envelope.body().toByteArray());
+      } else if (command instanceof Command.Alert alert
+          && alert.seats() != Command.Alert.ANY_SEATS) {
         out.writeByte(ALERT_WITH_SEATS);
         out.writeBoolean(alert.revision());
         alert(alert);
@@ -112,7 +141,11 @@ public final class CommandCodec {
         time(gap.raisedAtMs());
         name(gap.rule());
       } else if (command instanceof Command.Found found) {
-        out.writeByte(FOUND);
+        needs(found.level());
+        out.writeByte(found.level() == FeatureLevel.V8 ? FOUND : FOUND_AT_LEVEL);
+        if (found.level() != FeatureLevel.V8) {
+          out.writeVarLong(found.level().number());
+        }
         name(found.voter());
         out.writeVarLong(found.quorum());
         out.writeByte(found.plan().ordinal());
@@ -124,6 +157,7 @@ public final class CommandCodec {
         out.writeString(put.stream().text());
         time(put.atMs());
       } else if (command instanceof Command.Recover recover) {
+        needs(recover.catalog().level());
         out.writeByte(RECOVER);
         Plain.writeCatalog(out, recover.catalog());
         time(recover.lostFromMs());
@@ -371,21 +405,17 @@ public final class CommandCodec {
     }
 
     Command command() {
-      return switch (in.readByte()) {
+      int kind = in.readByte();
+      return switch (kind) {
+        case ENVELOPE -> envelope();
         case ALERT -> alert(false);
         case REVISION -> alert(true);
         case ALERT_WITH_SEATS -> alert(in.readBoolean()).withSeats(in.readVarInt());
         case COUNTED -> counted();
         case PENDING -> new Command.Pending(in.readList(this::window));
         case GAP -> new Command.Gap(name(), time(), time(), time(), name());
-        case FOUND ->
-            new Command.Found(
-                name(),
-                in.readVarInt(),
-                in.readOneOf(Plan.values()),
-                Plain.readStreams(in),
-                in.readList(in::readString),
-                time());
+        case FOUND -> found(FeatureLevel.V8);
+        case FOUND_AT_LEVEL -> found(FeatureLevel.of(in.readVarLong()));
         case PUT_STREAM -> new Command.PutStream(Plain.parseStream(in.readString()), time());
         case RECOVER -> new Command.Recover(Plain.readCatalog(in), time(), time());
         case RESTORED -> new Command.Restored(in.readVarLong(), in.readVarLong(), time());
@@ -415,8 +445,27 @@ public final class CommandCodec {
                 new SiteList(in.readList(this::group), in.readList(this::name)), time());
         case KNOWN -> known();
         case SENT -> new Command.Sent(in.readSignedLong(), in.readList(this::mark));
-        default -> throw new WireException("unknown kind of command");
+        default -> throw new UnknownFormatException("commands of kind " + kind);
       };
+    }
+
+    private Command.Envelope envelope() {
+      CommandBody body = Protos.parse(CommandBody.parser(), in.readBytes());
+      if (body.getKindCase() == CommandBody.KindCase.KIND_NOT_SET) {
+        throw new UnknownFormatException("the command " + body.getUnknownFields().asMap().keySet());
+      }
+      return new Command.Envelope(body);
+    }
+
+    private Command.Found found(FeatureLevel level) {
+      return new Command.Found(
+          name(),
+          in.readVarInt(),
+          in.readOneOf(Plan.values()),
+          Plain.readStreams(in),
+          in.readList(in::readString),
+          time(),
+          level);
     }
 
     private Command.Alert alert(boolean revision) {

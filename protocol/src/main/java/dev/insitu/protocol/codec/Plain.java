@@ -8,10 +8,12 @@ import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Projection;
 import dev.insitu.protocol.message.RuleWatermark;
 import dev.insitu.protocol.message.Statement;
+import dev.insitu.protocol.proto.CatalogExtras;
 import dev.insitu.rules.RuleException;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
@@ -33,6 +35,9 @@ public final class Plain {
 
   /** Added to a kind, it says that the key is that of the statement before. */
   private static final int SAME_KEY = 64;
+
+  /** Stands where a catalog of level 8 has its version, and says that the extras come first. */
+  private static final long WITH_EXTRAS = -1;
 
   private Plain() {}
 
@@ -182,6 +187,10 @@ public final class Plain {
   }
 
   public static void writeCatalog(ByteWriter out, Message.Catalog catalog) {
+    if (catalog.level().allows(FeatureLevel.V9) || catalog.version() == WITH_EXTRAS) {
+      out.writeVarLong(WITH_EXTRAS);
+      out.writeBytes(catalog.extras().toByteArray());
+    }
     out.writeVarLong(catalog.version());
     out.writeSignedLong(catalog.changedMs());
     out.writeSignedLong(catalog.beganMs());
@@ -193,15 +202,28 @@ public final class Plain {
   }
 
   public static Message.Catalog readCatalog(ByteReader in) {
+    long first = in.readVarLong();
+    CatalogExtras extras =
+        first == WITH_EXTRAS ? parseExtras(in.readBytes()) : CatalogExtras.getDefaultInstance();
     return new Message.Catalog(
-        in.readVarLong(),
+        first == WITH_EXTRAS ? in.readVarLong() : first,
         in.readSignedLong(),
         in.readSignedLong(),
         in.readSignedLong(),
         readStreams(in),
         in.readList(() -> readLane(in)),
         in.readVarLong(),
-        in.readString());
+        in.readString(),
+        extras);
+  }
+
+  /** Refuses the extras of a level that this build lacks. */
+  public static CatalogExtras parseExtras(byte[] bytes) {
+    CatalogExtras extras = Protos.parse(CatalogExtras.parser(), bytes);
+    if (bytes.length > 0) {
+      require(FeatureLevel.of(extras.getLevel()).allows(FeatureLevel.V9), "level 8 has no extras");
+    }
+    return extras;
   }
 
   static void writeStreams(ByteWriter out, List<Schema> streams) {

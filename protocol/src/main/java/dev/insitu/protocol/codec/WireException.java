@@ -1,7 +1,7 @@
 package dev.insitu.protocol.codec;
 
 /** The bytes are no valid encoding, or a message is too large to have one. */
-public final class WireException extends RuntimeException {
+public class WireException extends RuntimeException {
 
   public WireException(String message) {
     super(message);

@@ -3,8 +3,10 @@ package dev.insitu.protocol.message;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.catalog.Relevance;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.cluster.SiteList;
+import dev.insitu.protocol.proto.CommandBody;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.KeyedHash;
 import dev.insitu.rules.Schema;
@@ -18,6 +20,9 @@ import java.util.stream.Stream;
 
 /** A proposed change to the coordinators' replicated log. One entry holds a list of them. */
 public sealed interface Command {
+  /** A rare command in protobuf. Its kinds are listed in {@code envelopes.proto}. */
+  record Envelope(CommandBody body) implements Command {}
+
   /** A command that, once accepted, is a record of the alert log. */
   sealed interface Published extends Command {
     long raisedAtMs();
@@ -187,10 +192,23 @@ public sealed interface Command {
   /**
    * A voter's rules file. The cluster starts with the first file that a quorum of voters has, and
    * ignores all files after that.
+   *
+   * @param level the newest that the voter's build has
    */
   record Found(
-      String voter, int quorum, Plan plan, List<Schema> streams, List<String> rules, long atMs)
-      implements Command {}
+      String voter,
+      int quorum,
+      Plan plan,
+      List<Schema> streams,
+      List<String> rules,
+      long atMs,
+      FeatureLevel level)
+      implements Command {
+    public Found(
+        String voter, int quorum, Plan plan, List<Schema> streams, List<String> rules, long atMs) {
+      this(voter, quorum, plan, streams, rules, atMs, FeatureLevel.NEWEST);
+    }
+  }
 
   /** Creates a stream, or adds columns to it. Any other change is ignored. */
   record PutStream(Schema stream, long atMs) implements Command {}

@@ -43,9 +43,12 @@ public final class LineBytes {
           .sum();
     } else if (message instanceof Message.Catalog catalog) {
       return catalog.lanes().stream()
-          .flatMap(lane -> lane.members().stream())
-          .mapToInt(member -> member.text().length())
-          .sum();
+              .flatMap(lane -> lane.members().stream())
+              .mapToInt(member -> member.text().length())
+              .sum()
+          + catalog.extras().getSerializedSize();
+    } else if (message instanceof Message.Envelope envelope) {
+      return envelope.body().getSerializedSize();
     }
     return 0;
   }

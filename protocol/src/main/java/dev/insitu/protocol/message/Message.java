@@ -2,8 +2,11 @@ package dev.insitu.protocol.message;
 
 import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.cluster.SlotSet;
+import dev.insitu.protocol.proto.CatalogExtras;
+import dev.insitu.protocol.proto.MessageBody;
 import dev.insitu.rules.Schema;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -311,6 +314,7 @@ public sealed interface Message {
    *     0. Sites keep the events for it, so that the rule can be put again later.
    * @param signature by the coordinator that sent it to a site, which only keeps it. It is empty
    *     among coordinators.
+   * @param extras the feature level, and what later levels have added
    */
   record Catalog(
       long version,
@@ -320,18 +324,36 @@ public sealed interface Message {
       List<Schema> streams,
       List<LaneSpec> lanes,
       long wantedWindowMs,
-      String signature)
+      String signature,
+      CatalogExtras extras)
       implements Message {
     /** What a node has until the cluster is founded. */
     public static final Catalog NONE = new Catalog(0, Time.MIN_TIME, List.of(), List.of());
 
     public Catalog(long version, long changedMs, List<Schema> streams, List<LaneSpec> lanes) {
-      this(version, changedMs, 0, 0, streams, lanes, 0, "");
+      this(version, changedMs, 0, 0, streams, lanes, 0, "", CatalogExtras.getDefaultInstance());
+    }
+
+    public FeatureLevel level() {
+      return extras.getLevel() == 0 ? FeatureLevel.V8 : FeatureLevel.of(extras.getLevel());
+    }
+
+    public Catalog with(CatalogExtras other) {
+      return new Catalog(
+          version,
+          changedMs,
+          beganMs,
+          recoveredMs,
+          streams,
+          lanes,
+          wantedWindowMs,
+          signature,
+          other);
     }
 
     public Catalog signed(String other) {
       return new Catalog(
-          version, changedMs, beganMs, recoveredMs, streams, lanes, wantedWindowMs, other);
+          version, changedMs, beganMs, recoveredMs, streams, lanes, wantedWindowMs, other, extras);
     }
   }
 
@@ -499,6 +521,9 @@ public sealed interface Message {
   record HealthAnswer(long id, String asker, NodeStatus status) implements ForPeople {}
 
   // Between any two nodes.
+
+  /** A control message in protobuf. Its kinds are listed in {@code envelopes.proto}. */
+  record Envelope(MessageBody body) implements Message {}
 
   /** Asks for cluster time. It carries a reading of the sender's own monotonic clock. */
   record Ping(long sentMs) implements Message {}

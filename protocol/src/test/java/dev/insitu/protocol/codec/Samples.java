@@ -22,6 +22,7 @@ import dev.insitu.protocol.message.Projection;
 import dev.insitu.protocol.message.Request;
 import dev.insitu.protocol.message.RuleWatermark;
 import dev.insitu.protocol.message.Statement;
+import dev.insitu.protocol.proto.CatalogExtras;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
@@ -195,7 +196,11 @@ final class Samples {
         few(this::stream),
         few(() -> new LaneSpec(lane(), oneOf(Plan.values()), few(member))),
         Math.abs((long) integer()),
-        text());
+        text(),
+        oneOf(
+            new CatalogExtras[] {
+              CatalogExtras.getDefaultInstance(), CatalogExtras.newBuilder().setLevel(9).build()
+            }));
   }
 
   private Schema stream() {

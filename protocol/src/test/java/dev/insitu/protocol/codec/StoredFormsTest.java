@@ -62,7 +62,7 @@ class StoredFormsTest {
 
   @Test
   void anEntryOfAnotherVersionIsRefused() {
-    assertThatThrownBy(() -> CommandCodec.decode(new byte[] {CommandCodec.VERSION + 1, 0}))
+    assertThatThrownBy(() -> CommandCodec.decode(new byte[] {99, 0}))
         .hasMessageContaining("version");
   }
 

@@ -10,6 +10,7 @@ import dev.insitu.api.http.HttpLimits;
 import dev.insitu.api.http.HttpServer;
 import dev.insitu.api.http.Problem;
 import dev.insitu.connectors.ConnectorRunner;
+import dev.insitu.host.Build;
 import dev.insitu.host.clock.ClockCheckpointer;
 import dev.insitu.host.clock.ClockFile;
 import dev.insitu.host.clock.MachineClocks;
@@ -61,6 +62,7 @@ public final class NodeRuntime implements AutoCloseable {
   private final NodeMetrics metrics = new NodeMetrics();
   private final CompletableFuture<Void> opened = new CompletableFuture<>();
   private final AppendMonitor appends = new AppendMonitor(this::monotonicMs, LOG::warn);
+  private final LevelWatcher levels;
   private final NodeHealth health;
   private final HealthCollector healthCollector;
   private final RulesFileCheck rulesFileCheck;
@@ -100,9 +102,17 @@ public final class NodeRuntime implements AutoCloseable {
             () ->
                 diskFailure().or(this::removal).or(() -> log.unavailability()).or(role::hindrance),
             this::warning);
+    this.levels = new LevelWatcher(config.data());
     this.healthCollector =
         new HealthCollector(
-            config.name(), this::topology, links, () -> health.status().withNote(role.note()));
+            config.name(),
+            this::topology,
+            links,
+            () -> health.status().withNote(role.note()).with(levels.build()));
+    metrics.gauge(
+        "insitu_feature_level",
+        "The cluster's feature level, as far as this node has learned it",
+        () -> levels.build().getLevel());
     metrics.describe(health, certificate);
     metrics.gauge(
         "insitu_longest_task_seconds",
@@ -137,9 +147,14 @@ public final class NodeRuntime implements AutoCloseable {
     core.repeat(METRICS_MS, metrics::copyFromCore);
     core.repeat(METRICS_MS, health::logChange);
     configThread.repeat(METRICS_MS, membership::poll);
+    configThread.repeat(METRICS_MS, () -> levels.follow(role.catalog().level()));
     watchdog.start();
     clockCheckpointer.start();
-    LOG.info("{} has started, with HTTP on {}", config.name(), config.listen().http());
+    LOG.info(
+        "{} has started, with HTTP on {}, as build {}",
+        config.name(),
+        config.listen().http(),
+        Build.VERSION);
   }
 
   /** Joins this node's group as a voter. The replica is called on the given thread. */

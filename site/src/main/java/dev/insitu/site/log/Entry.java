@@ -2,6 +2,7 @@ package dev.insitu.site.log;
 
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Statement;
+import dev.insitu.protocol.proto.SiteEntryBody;
 import dev.insitu.site.admission.Charge;
 import java.util.List;
 import java.util.Map;
@@ -69,6 +70,9 @@ public sealed interface Entry {
    * the site keeps events only for the rules that it has, until the next of these.
    */
   record Confirm(long step, long atMs) implements Move {}
+
+  /** A rare move in protobuf. Its kinds are listed in {@code envelopes.proto}. */
+  record Envelope(long step, SiteEntryBody body) implements Move {}
 
   /** Begins or ends a {@link RollbackCheck}. */
   record Resume(long step, RollbackCheck.Doubt doubt) implements Move {}

@@ -1,10 +1,14 @@
 package dev.insitu.site.log;
 
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.codec.ByteReader;
 import dev.insitu.protocol.codec.ByteWriter;
 import dev.insitu.protocol.codec.Plain;
+import dev.insitu.protocol.codec.Protos;
+import dev.insitu.protocol.codec.UnknownFormatException;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Statement;
+import dev.insitu.protocol.proto.SiteEntryBody;
 import dev.insitu.site.admission.Charge;
 import dev.insitu.site.admission.Load;
 import java.util.ArrayList;
@@ -24,6 +28,15 @@ public final class EntryCodec {
   private static final int ACCEPT_LOSS = 6;
   private static final int CONFIRM = 7;
   private static final int RESUME = 8;
+
+  // Since level 9.
+
+  /**
+   * Comes before an entry whose form a later level has changed, so that older builds stop at it.
+   */
+  private static final int AT_LEVEL = 9;
+
+  private static final int ENVELOPE = 10;
 
   private EntryCodec() {}
 
@@ -49,6 +62,7 @@ public final class EntryCodec {
       out.writeList(report.carried(), item -> Plain.writeStatement(out, item));
       out.writeBoolean(report.carriedAll());
     } else if (entry instanceof Entry.Adopt adopt) {
+      needs(out, adopt.catalog().level());
       begin(out, ADOPT, adopt.step());
       Plain.writeCatalog(out, adopt.catalog());
     } else if (entry instanceof Entry.Confirm confirm) {
@@ -57,9 +71,13 @@ public final class EntryCodec {
     } else if (entry instanceof Entry.Resume resume) {
       begin(out, RESUME, resume.step());
       writeDoubt(out, resume.doubt());
+    } else if (entry instanceof Entry.Envelope envelope) {
+      begin(out, ENVELOPE, envelope.step());
+      out.writeBytes(envelope.body().toByteArray());
     } else if (entry instanceof Entry.Seal seal) {
       begin(out, SEAL, seal.step());
     } else if (entry instanceof Entry.Checkpoint checkpoint) {
+      needs(out, checkpoint.catalog().level());
       begin(out, CHECKPOINT, checkpoint.step());
       out.writeSignedLong(checkpoint.incarnation().sinceMs());
       out.writeSignedLong(checkpoint.incarnation().lostFromMs());
@@ -84,7 +102,10 @@ public final class EntryCodec {
   }
 
   public static Entry decode(byte[] bytes) {
-    ByteReader in = new ByteReader(bytes);
+    return read(new ByteReader(bytes));
+  }
+
+  private static Entry read(ByteReader in) {
     int type = (int) in.readVarLong();
     long step = in.readSignedLong();
     return switch (type) {
@@ -108,6 +129,11 @@ public final class EntryCodec {
       case ADOPT -> new Entry.Adopt(step, Plain.readCatalog(in));
       case CONFIRM -> new Entry.Confirm(step, in.readSignedLong());
       case RESUME -> new Entry.Resume(step, readDoubt(in));
+      case AT_LEVEL -> {
+        FeatureLevel.of(step);
+        yield read(in);
+      }
+      case ENVELOPE -> new Entry.Envelope(step, readBody(in));
       case SEAL -> new Entry.Seal(step);
       case CHECKPOINT ->
           new Entry.Checkpoint(
@@ -123,8 +149,23 @@ public final class EntryCodec {
               in.readSignedLong(),
               in.readList(() -> Plain.readStatement(in)),
               readBookmarks(in));
-      default -> throw new IllegalStateException("the site's log was written by a newer version");
+      default -> throw new UnknownFormatException("entries of kind " + type + " in a site's log");
     };
+  }
+
+  private static SiteEntryBody readBody(ByteReader in) {
+    SiteEntryBody body = Protos.parse(SiteEntryBody.parser(), in.readBytes());
+    if (body.getKindCase() == SiteEntryBody.KindCase.KIND_NOT_SET) {
+      throw new UnknownFormatException(
+          "the entry " + body.getUnknownFields().asMap().keySet() + " in a site's log");
+    }
+    return body;
+  }
+
+  private static void needs(ByteWriter out, FeatureLevel level) {
+    if (level != FeatureLevel.V8) {
+      begin(out, AT_LEVEL, level.number());
+    }
   }
 
   /** They take up the rest of the entry. */

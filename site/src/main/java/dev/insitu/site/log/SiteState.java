@@ -316,8 +316,8 @@ public final class SiteState {
       doubt = resume.doubt();
     } else if (move instanceof Entry.Seal) {
       sealed = true;
-    } else {
-      pass((Entry.Checkpoint) move);
+    } else if (move instanceof Entry.Checkpoint checkpoint) {
+      pass(checkpoint);
     }
     indexer.shelveHistories();
     return true;

@@ -66,12 +66,22 @@ public abstract sealed class Coder permits RangeEncoder, RangeDecoder {
     }
   }
 
+  private final int format;
   long range;
   private long budgetBytes;
   private long allocatedBytes;
 
   /** How much may have been charged by the end of a message that has no bytes. */
   private long paidBytes;
+
+  Coder(int format) {
+    this.format = format;
+  }
+
+  /** The link format that both ends have agreed on. A model codes only the fields that it has. */
+  public final int format() {
+    return format;
+  }
 
   /** Codes a bit by the odds at this index, and updates them. */
   final int bit(int[] odds, int index, int temper, int bit) {

@@ -70,6 +70,7 @@ final class ControlModel {
   private final Lazy<TimeModel> bounds;
   private final Lazy<TextModel> texts;
   private final Lazy<MirrorModel> bytes;
+  private final Lazy<ProtoModel> protos;
 
   ControlModel(Coder coder) {
     this.numbers = new NumberModel(coder, last.length);
@@ -78,6 +79,7 @@ final class ControlModel {
 
     this.bounds = new Lazy<>(() -> new TimeModel(coder, 1));
     this.texts = new Lazy<>(() -> new TextModel(coder, 1));
+    this.protos = new Lazy<>(() -> new ProtoModel(coder));
     this.bytes = new Lazy<>(() -> new MirrorModel(coder));
   }
 
@@ -143,7 +145,8 @@ final class ControlModel {
             0, given.streams(), BLANK_STREAM, stream -> Plain.parseStream(text(stream.text()))),
         counts.list(0, given.lanes(), BLANK_LANE, this::lane),
         number(Field.WANTED_WINDOW, given.wantedWindowMs()),
-        text(given.signature()));
+        text(given.signature()),
+        Plain.parseExtras(protos.get().code(given.extras())));
   }
 
   CatalogConfirmation code(CatalogConfirmation given) {

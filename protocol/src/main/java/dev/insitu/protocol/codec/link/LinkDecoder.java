@@ -8,7 +8,7 @@ public final class LinkDecoder {
   /** The most statements or requests in one message. */
   public static final int MAX_BATCH = 65_536;
 
-  private final RangeDecoder coder = new RangeDecoder();
+  private final RangeDecoder coder;
   private final MessageModel model;
 
   /** A decoder for a connection on which no answer refers to a request. */
@@ -18,6 +18,12 @@ public final class LinkDecoder {
 
   /** The context is shared with the encoder at the same end, which must run on the same thread. */
   public LinkDecoder(int beatMs, LinkContext context) {
+    this(LinkEncoder.VERSION, beatMs, context);
+  }
+
+  /** For the format that the two ends have agreed on. */
+  public LinkDecoder(int format, int beatMs, LinkContext context) {
+    this.coder = new RangeDecoder(format);
     this.model =
         new MessageModel(
             coder, new RecordMeter(RecordObserver.NONE), beatMs, context.received, context.sent);

@@ -1,5 +1,7 @@
 package dev.insitu.protocol.codec.link;
 
+import dev.insitu.protocol.cluster.FeatureLevel;
+import dev.insitu.protocol.codec.WireException;
 import dev.insitu.protocol.codec.coding.RangeEncoder;
 import dev.insitu.protocol.message.Message;
 
@@ -12,12 +14,12 @@ import dev.insitu.protocol.message.Message;
  */
 public final class LinkEncoder {
   /** The newest version of the link format. It rises whenever any model changes. */
-  public static final int VERSION = 16;
+  public static final int VERSION = FeatureLevel.NEWEST.linkFormat();
 
-  /** A release that changes a model keeps the version before it, and leaves this at that one. */
-  public static final int OLDEST_VERSION = VERSION;
+  /** Models keep every format from this one on: see {@link RangeEncoder#format}. */
+  public static final int OLDEST_VERSION = FeatureLevel.OLDEST.linkFormat();
 
-  private final RangeEncoder coder = new RangeEncoder();
+  private final RangeEncoder coder;
   private final RecordMeter meter;
   private final MessageModel model;
   private int lastBytes;
@@ -27,8 +29,24 @@ public final class LinkEncoder {
   }
 
   public LinkEncoder(int beatMs, LinkContext context, RecordObserver observer) {
+    this(VERSION, beatMs, context, observer);
+  }
+
+  /** For the format that the two ends have agreed on. */
+  public LinkEncoder(int format, int beatMs, LinkContext context, RecordObserver observer) {
+    this.coder = new RangeEncoder(format);
     this.meter = new RecordMeter(observer);
     this.model = new MessageModel(coder, meter, beatMs, context.sent, context.received);
+  }
+
+  /** The oldest link format that has this message. On an older link it can't be sent. */
+  public static int formatFor(Message message) {
+    if (message instanceof Message.Relay relay) {
+      return formatFor(relay.message());
+    } else if (message instanceof Message.Catalog catalog) {
+      return catalog.level().linkFormat();
+    }
+    return message instanceof Message.Envelope ? FeatureLevel.V9.linkFormat() : OLDEST_VERSION;
   }
 
   /**
@@ -38,6 +56,7 @@ public final class LinkEncoder {
    *     closed, as the two ends no longer agree
    */
   public byte[] encode(Message message) {
+    WireException.require(formatFor(message) <= coder.format(), "the link's format is too old");
     meter.reset();
     coder.begin();
     model.code(message);

@@ -2,6 +2,7 @@ package dev.insitu.protocol.codec.link;
 
 import static dev.insitu.protocol.codec.WireException.require;
 
+import dev.insitu.protocol.codec.Protos;
 import dev.insitu.protocol.codec.coding.Coder;
 import dev.insitu.protocol.codec.coding.FlagModel;
 import dev.insitu.protocol.codec.coding.NumberModel;
@@ -12,12 +13,14 @@ import dev.insitu.protocol.message.NodeStatus;
 import dev.insitu.protocol.message.Overview;
 import dev.insitu.protocol.message.PendingWindow;
 import dev.insitu.protocol.message.Request;
+import dev.insitu.protocol.proto.MessageBody;
 import java.util.List;
 
 /** The root of the link's format: a message's kind, then its fields. */
 final class MessageModel {
   static final Message BLANK = new Message.Hello();
 
+  /** New kinds go at the end. Up to 64 of them leave the coding of the others as it is. */
   private static final List<Message> BLANKS =
       List.of(
           new Message.Reports(0, false, 0, 0, 0, 0, 0, false, List.of()),
@@ -59,7 +62,8 @@ final class MessageModel {
           new Message.Outcome(0, false, 0),
           Message.LogMark.NONE,
           Message.KeepMark.QUESTION,
-          new Message.Backpressure(0));
+          new Message.Backpressure(0),
+          new Message.Envelope(MessageBody.getDefaultInstance()));
 
   private static final int OUTER = 0;
   private static final int RELAYED = 1;
@@ -75,6 +79,7 @@ final class MessageModel {
   private final Lazy<OverviewModel> overviews;
   private final Lazy<MirrorModel> mirroring;
   private final Lazy<NumberModel> rates;
+  private final Lazy<ProtoModel> protos;
 
   /**
    * Takes the open requests that went the same way as the messages, and those that came the other
@@ -96,6 +101,7 @@ final class MessageModel {
     this.queries = new Lazy<>(() -> new QueryModel(coder, meter));
     this.overviews = new Lazy<>(() -> new OverviewModel(coder));
     this.mirroring = new Lazy<>(() -> new MirrorModel(coder));
+    this.protos = new Lazy<>(() -> new ProtoModel(coder));
     this.rates = new Lazy<>(() -> new NumberModel(coder, 1));
   }
 
@@ -153,6 +159,10 @@ final class MessageModel {
       return mirroring.get().code(keep);
     } else if (given instanceof Message.Backpressure pressure) {
       return new Message.Backpressure((int) rates.get().code(0, pressure.leastRate()));
+    } else if (given instanceof Message.Envelope envelope) {
+      require(protos.get().isInFormat(), "unknown kind of record");
+      return new Message.Envelope(
+          Protos.parse(MessageBody.parser(), protos.get().code(envelope.body())));
     } else if (given instanceof Message.Hello
         || given instanceof Message.Probe
         || given instanceof Message.IncarnationRequest

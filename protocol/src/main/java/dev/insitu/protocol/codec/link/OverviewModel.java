@@ -1,5 +1,6 @@
 package dev.insitu.protocol.codec.link;
 
+import dev.insitu.protocol.codec.Protos;
 import dev.insitu.protocol.codec.WireException;
 import dev.insitu.protocol.codec.coding.Coder;
 import dev.insitu.protocol.codec.coding.FlagModel;
@@ -11,6 +12,7 @@ import dev.insitu.protocol.message.Message.OverviewQuery;
 import dev.insitu.protocol.message.Message.Vitals;
 import dev.insitu.protocol.message.NodeStatus;
 import dev.insitu.protocol.message.Overview;
+import dev.insitu.protocol.proto.NodeBuild;
 
 /** Codes what people are shown of the sites. Each number is coded against its last value. */
 final class OverviewModel {
@@ -37,11 +39,13 @@ final class OverviewModel {
   private final NumberModel counts;
   private final FlagModel flags;
   private final Lazy<TextModel> names;
+  private final Lazy<ProtoModel> protos;
 
   OverviewModel(Coder coder) {
     this.numbers = new NumberModel(coder, last.length);
     this.counts = new NumberModel(coder, 1);
     this.flags = new FlagModel(coder, 2);
+    this.protos = new Lazy<>(() -> new ProtoModel(coder));
     this.names = new Lazy<>(() -> new TextModel(coder, 1));
   }
 
@@ -76,7 +80,11 @@ final class OverviewModel {
     long state = number(Field.STATE, given.state().ordinal());
     WireException.require(state >= 0 && state < NodeStatus.State.values().length, "unknown state");
     return new NodeStatus(
-        node, NodeStatus.State.values()[(int) state], text(given.detail()), text(given.note()));
+        node,
+        NodeStatus.State.values()[(int) state],
+        text(given.detail()),
+        text(given.note()),
+        Protos.parse(NodeBuild.parser(), protos.get().code(given.build())));
   }
 
   private String text(String given) {

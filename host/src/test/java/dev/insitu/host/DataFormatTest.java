@@ -1,4 +1,4 @@
-package dev.insitu.server;
+package dev.insitu.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

@@ -1,4 +1,4 @@
-package dev.insitu.server;
+package dev.insitu.host;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.ShardSecret;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -21,13 +22,15 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The version of everything in a node's data folder. It is checked before anything else reads or
- * writes there, so a folder of another version is left exactly as it was.
+ * writes there, so a folder of an unknown version is left exactly as it was.
+ *
+ * <p>The version is the highest {@link FeatureLevel} that the node has seen its cluster at. So an
+ * older build takes the folder until the level is raised, and refuses it afterwards.
  */
-final class DataFormat {
+public final class DataFormat {
   private static final Logger LOG = LoggerFactory.getLogger(DataFormat.class);
 
-  /** Raise this with any change to a stored form that an earlier release could misread. */
-  private static final String CURRENT = "8";
+  private static final String MARKER = "format";
 
   /** The first format had no marker. */
   private static final String UNMARKED = "1";
@@ -38,20 +41,36 @@ final class DataFormat {
   private DataFormat() {}
 
   /** Marks a new folder, and refuses one that another format has written. */
-  static void claim(Path folder) throws IOException {
-    Path marker = folder.resolve("format");
+  public static void claim(Path folder) throws IOException {
+    Path marker = folder.resolve(MARKER);
     if (Files.exists(marker)) {
-      require(folder, Files.readString(marker, StandardCharsets.ISO_8859_1).strip());
+      levelOf(folder);
     } else if (Files.exists(folder.resolve("log"))) {
       require(folder, UNMARKED);
     } else {
-      mark(folder, "format", CURRENT);
+      mark(folder, MARKER, Integer.toString(FeatureLevel.OLDEST.number()));
     }
     closeToOthers(folder);
   }
 
+  /** Notes that the folder holds data of this level. The mark never falls. */
+  public static void raise(Path folder, FeatureLevel level) throws IOException {
+    if (!levelOf(folder).allows(level)) {
+      mark(folder, MARKER, Integer.toString(level.number()));
+      LOG.info(
+          "The data is now of format {}, which needs build {} or later",
+          level.number(),
+          level.firstBuild());
+    }
+  }
+
+  private static FeatureLevel levelOf(Path folder) throws IOException {
+    return require(
+        folder, Files.readString(folder.resolve(MARKER), StandardCharsets.ISO_8859_1).strip());
+  }
+
   /** The alert log files keys by their shards, so it is of no use under another secret. */
-  static void claimSharding(Path folder, ShardSecret secret) throws IOException {
+  public static void claimSharding(Path folder, ShardSecret secret) throws IOException {
     Path marker = folder.resolve("sharding");
     String own = Long.toHexString(secret.fingerprint());
     if (!Files.exists(marker)) {
@@ -73,12 +92,12 @@ final class DataFormat {
   }
 
   /** The logs count time in beats, so under another length they would be misread. */
-  static void claimBeat(Path folder, int beatMs) throws IOException {
+  public static void claimBeat(Path folder, int beatMs) throws IOException {
     claimSetting(folder, "beat", "beatMs", beatMs);
   }
 
   /** The logs hold allowances that were cut into so many shares. */
-  static void claimShares(Path folder, int shares) throws IOException {
+  public static void claimShares(Path folder, int shares) throws IOException {
     claimSetting(folder, "shares", "roster.shares", shares);
   }
 
@@ -118,12 +137,15 @@ final class DataFormat {
     }
   }
 
-  private static void require(Path folder, String found) throws IOException {
-    if (!found.equals(CURRENT)) {
-      throw new IOException(
-          ("%s holds data of format %s, and this release reads only format %s. Nothing in it was"
-                  + " changed. Run the release that wrote it, or move it away to start empty.")
-              .formatted(folder, found, CURRENT));
+  private static FeatureLevel require(Path folder, String found) throws IOException {
+    for (FeatureLevel level : FeatureLevel.values()) {
+      if (found.equals(Integer.toString(level.number()))) {
+        return level;
+      }
     }
+    throw new IOException(
+        ("%s holds data of format %s, and this build reads formats %d to %d. Nothing in it was"
+                + " changed. Run the build that wrote it, or move it away to start empty.")
+            .formatted(folder, found, FeatureLevel.OLDEST.number(), FeatureLevel.NEWEST.number()));
   }
 }

@@ -1,0 +1,23 @@
+package dev.insitu.api.http;
+
+import dev.insitu.protocol.cluster.FeatureLevel;
+import dev.insitu.protocol.message.Message;
+
+/** Refuses a call that needs a higher feature level than the cluster has. */
+public final class FeatureGate {
+  private FeatureGate() {}
+
+  /** The feature is named in the plural, such as "lists". */
+  public static void require(Message.Catalog catalog, FeatureLevel needed, String feature) {
+    if (catalog.version() == 0) {
+      throw Problem.unavailable("this node has yet to learn the cluster's feature level");
+    } else if (!catalog.level().allows(needed)) {
+      throw Problem.conflict(
+              "%s need feature level %d, and the cluster is at %d. Upgrade every node to %s or later, and run 'insitu upgrade'"
+                  .formatted(
+                      feature, needed.number(), catalog.level().number(), needed.firstBuild()))
+          .with("level", catalog.level().number())
+          .with("needed_level", needed.number());
+    }
+  }
+}

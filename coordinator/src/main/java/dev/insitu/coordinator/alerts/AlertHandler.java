@@ -1,0 +1,196 @@
+package dev.insitu.coordinator.alerts;
+
+import dev.insitu.coordinator.catalog.CatalogState;
+import dev.insitu.coordinator.gaps.GapHandler;
+import dev.insitu.coordinator.gaps.SettledBeats;
+import dev.insitu.coordinator.log.CommandRouter;
+import dev.insitu.coordinator.log.KeyValueStore;
+import dev.insitu.coordinator.log.KeyValueStore.Batch;
+import dev.insitu.coordinator.log.StateHandler;
+import dev.insitu.coordinator.marks.SentMarks;
+import dev.insitu.coordinator.revision.CountedEvents;
+import dev.insitu.coordinator.revision.UnrevisedAlerts;
+import dev.insitu.coordinator.sites.HeardHandler;
+import dev.insitu.coordinator.sites.SiteTable;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.Topology;
+import dev.insitu.protocol.message.Command;
+import dev.insitu.rules.Rule;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Publishes alerts and their revisions. It refuses a second alert for a match, so any number of
+ * coordinators may propose the same one, any number of times.
+ */
+public final class AlertHandler implements StateHandler {
+  /** Alerts pay for the sweep of their index as they come, at two rows each. */
+  private static final int ALERTS_PER_SWEEP = 256;
+
+  /** The rows swept with each {@code Settled}, so that an idle log shrinks too. */
+  private static final int IDLE_SWEEP_ROWS = 8192;
+
+  private final Topology topology;
+  private final KeyValueStore store;
+  private final RecordLog records;
+  private final CatalogState catalog;
+  private final SiteTable sites;
+  private final SettledBeats settled;
+  private final HeardHandler heard;
+  private final GapHandler gaps;
+  private final SentMarks marks;
+  private final AlertedEndsIndex alerted;
+  private final UnrevisedAlerts unrevised;
+  private final CountedEvents counted;
+  private final RecentEvidence evidence;
+
+  public AlertHandler(
+      Topology topology,
+      KeyValueStore store,
+      RecordLog records,
+      CatalogState catalog,
+      SiteTable sites,
+      SettledBeats settled,
+      HeardHandler heard,
+      GapHandler gaps,
+      SentMarks marks) {
+    this.topology = topology;
+    this.store = store;
+    this.records = records;
+    this.catalog = catalog;
+    this.sites = sites;
+    this.settled = settled;
+    this.heard = heard;
+    this.gaps = gaps;
+    this.marks = marks;
+    alerted = new AlertedEndsIndex(store);
+    unrevised = new UnrevisedAlerts(store);
+    counted = new CountedEvents(store);
+    evidence = new RecentEvidence(records);
+  }
+
+  @Override
+  public void register(CommandRouter router) {
+    router.on(Command.Alert.class, this::add);
+    router.on(Command.Counted.class, counted::add);
+    router.on(Command.Trim.class, (batch, trim) -> records.trimBefore(batch, trim.firstOffset()));
+  }
+
+  @Override
+  public void load() {
+    records.load();
+    alerted.load();
+    unrevised.load();
+    evidence.load();
+  }
+
+  @Override
+  public void expire(Batch batch, long horizonMs) {
+    counted.expire(batch, horizonMs);
+    unrevised.expire(batch, horizonMs);
+    sweep(batch, IDLE_SWEEP_ROWS);
+  }
+
+  @Override
+  public void onCommandWritten() {
+    evidence.expire();
+  }
+
+  @Override
+  public void onEntryWritten() {
+    records.publish();
+    unrevised.publish();
+  }
+
+  public UnrevisedAlerts unrevised() {
+    return unrevised;
+  }
+
+  public CountedEvents counted() {
+    return counted;
+  }
+
+  /**
+   * The version that raised an alert, even if it has since been replaced or deleted. It is unknown
+   * if the alert was raised under a history that the log has lost.
+   */
+  public Optional<Rule> ruleOf(Command.Alert alert) {
+    return catalog.ruleSet().history().rule(alert.rule(), alert.version());
+  }
+
+  /** The ends of the key's alerts. It costs one point lookup in the store. */
+  public AlertedEnds alertedEnds(String rule, String key) {
+    return alerted.of(rule, key);
+  }
+
+  /**
+   * Whether the alert's version is known and not superseded, its window is not pending, and its
+   * match has no alert.
+   */
+  public boolean isDue(Command.Alert alert) {
+    return isDue(alert, alertedEnds(alert.rule(), alert.key()));
+  }
+
+  private boolean isDue(Command.Alert alert, AlertedEnds ends) {
+    Rule rule = ruleOf(alert).orElse(null);
+    if (rule == null
+        || catalog.ruleSet().isSuperseded(alert)
+        || evidence.contradicts(withoutRemovedSites(alert), rule.withinMs())
+        || marks.contradicts(withoutRemovedSites(alert), rule)) {
+      return false;
+    }
+    Long near = ends.higher(alert.endMs() - rule.quietMs());
+    return near == null || near - alert.endMs() >= rule.quietMs();
+  }
+
+  /** No window waits for a site that will never return. */
+  private Command.Alert withoutRemovedSites(Command.Alert alert) {
+    return alert.withUnheard(
+        alert.unheard().stream().filter(site -> gaps.removedMs(site) == Time.MAX_TIME).toList());
+  }
+
+  private void add(Batch batch, Command.Alert alert) {
+    if (sites.knowsAllSites(alert.seats())
+        && (alert.revision() ? unrevised.removeIfRevised(batch, alert) : addIfNew(batch, alert))) {
+      publish(batch, alert.withSeats(Command.Alert.ANY_SEATS));
+    }
+  }
+
+  private boolean addIfNew(Batch batch, Command.Alert alert) {
+    AlertedEnds ends = alertedEnds(alert.rule(), alert.key());
+    if (alert.endMs() < alerted.completeFromMs() || !isDue(alert, ends)) {
+      return false;
+    }
+    if (records.written() % ALERTS_PER_SWEEP == 0) {
+      sweep(batch, 2 * ALERTS_PER_SWEEP);
+    }
+    alerted.add(batch, ends, alert.endMs());
+    return true;
+  }
+
+  private void publish(Batch batch, Command.Alert alert) {
+    if (!alert.unheard().isEmpty()) {
+      unrevised.add(batch, records.written(), alert);
+    }
+    evidence.add(records.written(), alert);
+    catalog.rulebook().noteAlerted(batch, alert);
+    records.append(batch, alert);
+    // A revision may be as of a beat that only its returning site has closed.
+    for (Command.Exhibit exhibit : alert.evidence()) {
+      if (!alert.revision() && !alert.unheard().contains(exhibit.event().site())) {
+        heard.noteHeard(batch, exhibit.event().site(), topology.beatOf(alert.asOfMs()));
+      }
+    }
+  }
+
+  private void sweep(Batch batch, int rows) {
+    Map<String, Long> reachMs = new HashMap<>();
+    alerted.sweep(
+        batch,
+        rows,
+        settled.horizonMs(),
+        rule ->
+            reachMs.computeIfAbsent(rule, name -> catalog.ruleSet().history().of(name).reachMs()));
+  }
+}

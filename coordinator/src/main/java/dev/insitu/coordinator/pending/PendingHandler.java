@@ -1,0 +1,63 @@
+package dev.insitu.coordinator.pending;
+
+import dev.insitu.coordinator.catalog.CatalogState;
+import dev.insitu.coordinator.log.CommandRouter;
+import dev.insitu.coordinator.log.KeyValueStore;
+import dev.insitu.coordinator.log.KeyValueStore.Batch;
+import dev.insitu.coordinator.log.StateHandler;
+import dev.insitu.coordinator.marks.KnownEvents;
+import dev.insitu.coordinator.marks.SentMarks;
+import dev.insitu.protocol.message.Command;
+
+/** What the log keeps for the time that a site is unheard: marks, events and pending windows. */
+public final class PendingHandler implements StateHandler {
+  private final CatalogState catalog;
+  private final PendingRows pending;
+  private final KnownEvents knownEvents;
+  private final SentMarks marks;
+
+  public PendingHandler(KeyValueStore store, CatalogState catalog) {
+    this.catalog = catalog;
+    pending = new PendingRows(store);
+    knownEvents = new KnownEvents(store);
+    marks = new SentMarks(store);
+  }
+
+  @Override
+  public void register(CommandRouter router) {
+    router.on(Command.Pending.class, pending::add);
+    router.on(Command.Known.class, knownEvents::add);
+    router.on(Command.Sent.class, marks::add);
+  }
+
+  @Override
+  public void load() {
+    knownEvents.load();
+    marks.load();
+  }
+
+  @Override
+  public void expire(Batch batch, long horizonMs) {
+    marks.expire(batch, horizonMs - longestHeldWindowMs());
+  }
+
+  public PendingRows pending() {
+    return pending;
+  }
+
+  public KnownEvents knownEvents() {
+    return knownEvents;
+  }
+
+  public SentMarks marks() {
+    return marks;
+  }
+
+  /** Among the rules that still answer for some window, the retired ones included. */
+  private long longestHeldWindowMs() {
+    return catalog.ruleSet().held().all().stream()
+        .mapToLong(it -> it.rule().withinMs())
+        .max()
+        .orElse(0);
+  }
+}

@@ -1,0 +1,65 @@
+package dev.insitu.protocol.cluster;
+
+import dev.insitu.protocol.codec.UnknownFormatException;
+
+/**
+ * The formats and features that a cluster may use. A build reads the data of every level up to its
+ * newest, but writes only what the cluster's level allows. So old and new builds work together, and
+ * a node can go back, until an operator raises the level.
+ *
+ * <p>The level is a part of the catalog. So it lies in the alert log and in each site's log, and it
+ * reaches a site no later than anything that depends on it.
+ */
+public enum FeatureLevel {
+  V8(8, 16, "0.1.0"),
+  V9(9, 17, "0.2.0");
+
+  public static final FeatureLevel OLDEST = V8;
+
+  /** The highest level of this build, at which a new cluster starts. */
+  public static final FeatureLevel NEWEST = V9;
+
+  private final int number;
+  private final int linkFormat;
+  private final String firstBuild;
+
+  FeatureLevel(int number, int linkFormat, String firstBuild) {
+    this.number = number;
+    this.linkFormat = linkFormat;
+    this.firstBuild = firstBuild;
+  }
+
+  /** Throws an {@link UnknownFormatException} if this build lacks the level. */
+  public static FeatureLevel of(long number) {
+    for (FeatureLevel level : values()) {
+      if (level.number == number) {
+        return level;
+      }
+    }
+    throw new UnknownFormatException("feature level " + number);
+  }
+
+  /** Also the format of the data that is written at this level. */
+  public int number() {
+    return number;
+  }
+
+  /** The oldest link format that can carry all that is said at this level. */
+  public int linkFormat() {
+    return linkFormat;
+  }
+
+  /** The version of the first build that has this level. */
+  public String firstBuild() {
+    return firstBuild;
+  }
+
+  /** Whether a cluster at this level may use what the other level has brought. */
+  public boolean allows(FeatureLevel needed) {
+    return number >= needed.number;
+  }
+
+  public FeatureLevel max(FeatureLevel other) {
+    return allows(other) ? this : other;
+  }
+}
