@@ -526,6 +526,8 @@ public final class Coordinator {
       supervisor.onAlert(alerted, nowMs);
     } else if (output instanceof ShardOutput.LookUp lookup) {
       recovery.lookUp(lookup.slot(), lookup.urgent());
+    } else if (output instanceof ShardOutput.Deferred claim) {
+      recovery.lookUpIfRoom(claim.slot());
     } else if (output instanceof ShardOutput.HeldHit held) {
       recovery.putFirst(held.slot());
     } else if (output instanceof ShardOutput.Replay replay) {

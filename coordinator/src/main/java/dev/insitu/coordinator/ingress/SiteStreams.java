@@ -48,7 +48,8 @@ public final class SiteStreams {
   }
 
   ShardBatch.Sites forShards() {
-    return new ShardBatch.Sites(positions(), unheardSites, loading(), replaying());
+    return new ShardBatch.Sites(
+        positions(), unheardSites, loading(), loading(), loading(), replaying());
   }
 
   /** The shards for which some heard site has yet to finish its replay. */

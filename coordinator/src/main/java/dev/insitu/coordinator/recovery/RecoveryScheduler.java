@@ -253,6 +253,10 @@ public final class RecoveryScheduler {
     }
   }
 
+  public void lookUpIfRoom(int slot) {
+    lookUp(slot, true);
+  }
+
   /** Makes the heaviest of suspects of a slot that is known to hold a match. */
   public void putFirst(int slot) {
     if (Shards.contains(dispatcher.owned(), Slots.shardOf(slot))) {

@@ -33,10 +33,16 @@ public final class KeyCoverage {
   /** Those of the looked-up slots that an absent site has been left out of. */
   private IntSet lackingASite = new IntOpenHashSet();
 
+  private final DeferredClaims deferred;
   private boolean loading = true;
 
   KeyCoverage(Consumer<ShardOutput> output) {
     this.output = output;
+    this.deferred = new DeferredClaims(output);
+  }
+
+  DeferredClaims deferred() {
+    return deferred;
   }
 
   /** Whether some heard site has yet to finish its snapshot. */
@@ -124,6 +130,9 @@ public final class KeyCoverage {
 
   void setLoading(boolean stillLoading) {
     loading = stillLoading;
+    if (!loading) {
+      deferred.clear();
+    }
     if (!loading && !(lookedUp.isEmpty() && underWay.isEmpty() && forParked.isEmpty())) {
       forgetLookups();
     }

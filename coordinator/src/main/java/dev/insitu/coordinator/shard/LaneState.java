@@ -282,12 +282,17 @@ public final class LaneState {
             : Statement.Resend.ofAll(id(), own.get(0).key());
     KeyState state = store.open(head.key());
     OpenKey key = open.get(head.key());
-    boolean again = key != null && key.loaded.contains(site);
+    boolean again = !coverage.isLoading() || key != null && key.loaded.contains(site);
     // A snapshot reaches back less far than a lookup, and must not undo one or a fetch.
     if (!again || state.isMissing(site, head.fromMs())) {
       state.apply(lane(), site, head);
       own.forEach(statement -> state.apply(lane(), site, statement));
       state.noteNearness(lane(), context.horizonMs() - lane().withinMs());
+    }
+    DeferredClaims deferred = coverage.deferred();
+    if (deferred.mayContain(head.key()) && !rulesInDoubt(state, deferred.ends()).isEmpty()) {
+      key = reopen(head.key(), deferred.ends(), deferred.sinceBeat());
+      key.urgent = true;
     }
     if (key != null || head.changedFromMs() < Time.MAX_TIME) {
       key = open(head.key());
@@ -306,7 +311,9 @@ public final class LaneState {
     OpenKey key = open.get(statement.key());
     KeyState state = key != null ? key.state : store.open(statement.key());
     state.apply(lane(), site, statement);
-    if (key == null && statement instanceof Statement.Claim claim && isHarmless(state, claim)) {
+    if (key == null
+        && statement instanceof Statement.Claim claim
+        && isHarmless(state, claim, from)) {
       store.close(state, evictBeforeMs());
       return;
     }
@@ -350,14 +357,21 @@ public final class LaneState {
 
   /**
    * Whether a claim leaves nothing to evaluate. Most do, and a cold start brings one for every key
-   * at once, so they are spared the queue of due keys.
+   * at once, so they are spared the queue of due keys. While the shard loads, that is only known
+   * for now, and the claim is noted among the {@link DeferredClaims}.
    */
-  private boolean isHarmless(KeyState state, Statement.Claim claim) {
+  private boolean isHarmless(KeyState state, Statement.Claim claim, ShardBatch.Statements from) {
     Span ends = Span.from(claim.raisesFromMs()).within(context.horizonMs(), Time.MAX_TIME - 1);
-    return state.parties().size() < ClaimRebalancer.CROWD
-        && !ends.isEmpty()
-        && coverage.isComplete(state.key)
-        && rulesInDoubt(state, ends).isEmpty();
+    boolean isComplete = coverage.isComplete(state.key);
+    boolean harmless =
+        state.parties().size() < ClaimRebalancer.CROWD
+            && !ends.isEmpty()
+            && (isComplete || DeferredClaims.isLight(claim, state.parties().size(), context))
+            && rulesInDoubt(state, ends).isEmpty();
+    if (harmless && !isComplete) {
+      coverage.deferred().add(claim, from);
+    }
+    return harmless;
   }
 
   /** Has the key's windows with these ends evaluated. A replay from the beat would do the same. */

@@ -95,6 +95,8 @@ final class ShardProcessor {
   /** Whether the heard sites have named the keys that a takeover or their absence has left open. */
   private boolean replayed;
 
+  private boolean lacksEvents = true;
+
   private @Nullable KeyScan lostSiteScan;
   private KeyScan expiry = new KeyScan(KeyStateStore.Selection.EXPIRABLE);
   private long expiryKeys;
@@ -156,6 +158,7 @@ final class ShardProcessor {
       coverage.forgetPartialLookups();
       coverage.setLoading(true);
     }
+    coverage.deferred().setHasNearKeys(!Shards.contains(batch.sites().lackingNearKeys(), id));
     batch.statements().forEach(this::apply);
     mark(BackgroundWork.INLINE_UNITS);
     // Lookups that ended just before a site returned have left it out. Their keys ask again.
@@ -167,9 +170,11 @@ final class ShardProcessor {
     if (returned) {
       coverage.forgetPartialLookups();
     }
-    boolean wasLoading = coverage.isLoading();
     coverage.setLoading(Shards.contains(batch.sites().loading(), id));
-    if (wasLoading && !coverage.isLoading()) {
+
+    boolean lackedEvents = lacksEvents || returned;
+    lacksEvents = Shards.contains(batch.sites().lackingEvents(), id);
+    if (lackedEvents && !lacksEvents) {
       earlier.onLoaded();
     }
     replayed = !Shards.contains(batch.sites().replaying(), id);

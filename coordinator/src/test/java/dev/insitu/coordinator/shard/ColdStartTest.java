@@ -66,6 +66,7 @@ class ColdStartTest implements Workers {
   private final List<String> pulledKeys = new ArrayList<>();
   private final List<Integer> lookedUp = new ArrayList<>();
   private final List<Integer> urgentlyLookedUp = new ArrayList<>();
+  private long checkpointBeat;
   private final AlertLogStateMachine log = new AlertLogStateMachine(TOPOLOGY, new InMemoryStore());
   private final Shard shard =
       new Shard(
@@ -87,6 +88,10 @@ class ColdStartTest implements Workers {
                   if (lookup.urgent()) {
                     urgentlyLookedUp.add(lookup.slot());
                   }
+                } else if (output instanceof ShardOutput.Deferred claim) {
+                  lookedUp.add(claim.slot());
+                } else if (output instanceof ShardOutput.Checkpointed done) {
+                  checkpointBeat = done.part().beat();
                 }
               }));
   private Allowances allowances =
@@ -135,6 +140,43 @@ class ColdStartTest implements Workers {
     takeTurns();
 
     assertThat(lookedUp).containsExactly(Slots.of("+0"));
+  }
+
+  @Test
+  void aFirstClaimOpensItsKeyDuringALoadOnlyOnceARestatementPutsItInDoubt() {
+    allowances = allowances.with(LANE, RULE, SECOND, Steps.NONE);
+    acquire(loading(IntList.of(), news(claims(Lane.STANDARD_CLAIM))));
+    takeTurns();
+    assertThat(urgentlyLookedUp).isEmpty();
+
+    List<Statement.OfKey> restated =
+        List.of(
+            new Statement.Claim(0, "+1", Statement.ALL_RULES, 0, Lane.STANDARD_CLAIM),
+            new Statement.Claim(0, "+2", Statement.ALL_RULES, 0, WeightLevel.atMost(0.95)));
+    shard.deliver(
+        loading(
+            IntList.of(),
+            new ShardBatch.Statements(
+                SECOND, ShardBatch.Kind.LOADED, false, Long.MAX_VALUE, restated)),
+        NOW_MS);
+    takeTurns();
+
+    assertThat(urgentlyLookedUp).containsExactly(Slots.of("+2"));
+  }
+
+  @Test
+  void noCheckpointPassesAFirstClaimUntilTheLoadHasEnded() {
+    allowances = allowances.with(LANE, RULE, SECOND, Steps.NONE);
+    Command.Checkpoint received = new Command.Checkpoint(Shards.only(0), 100, Map.of(), List.of());
+    acquire(loading(IntList.of(), news(claims(Lane.STANDARD_CLAIM))));
+    shard.checkpoint(1, received);
+    takeTurns();
+    assertThat(checkpointBeat).isZero();
+
+    shard.deliver(batch(true, List.of()), NOW_MS);
+    shard.checkpoint(2, received);
+    takeTurns();
+    assertThat(checkpointBeat).isEqualTo(100);
   }
 
   @Test
