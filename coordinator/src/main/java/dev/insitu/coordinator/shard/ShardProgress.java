@@ -63,9 +63,9 @@ final class ShardProgress {
             .filter(site -> Shards.contains(sites.positions().get(site.seat()).loading(), shard))
             .toList();
     if (!before.containsAll(absent)) {
-      lanes.forEach(lane -> lane.openKeys().forEach(key -> onOpened(key.sinceBeat)));
-      lanes.forEach(lane -> onOpened(lane.parkedSinceBeat()));
-      lanes.forEach(lane -> onOpened(lane.coverage().deferred().sinceBeat()));
+      lanes.forEach(lane -> lane.open().all().forEach(key -> onOpened(key.sinceBeat)));
+      lanes.forEach(lane -> onOpened(lane.parked().sinceBeat()));
+ lanes.forEach(lane -> onOpened(lane.coverage().deferred().sinceBeat()));
     }
     for (var each = owedSinceBeat.entrySet().iterator(); each.hasNext(); ) {
       Map.Entry<SiteId, Long> owed = each.next();
@@ -113,8 +113,7 @@ final class ShardProgress {
   Checkpoint checkpoint(Checkpoint received, long rescanSinceBeat, Set<String> unlisted) {
     long beat =
         lanes.stream()
-            .mapToLong(
-                lane -> Math.min(lane.parkedSinceBeat(), lane.coverage().deferred().sinceBeat()))
+            .mapToLong(lane -> Math.min(lane.parked().sinceBeat(), lane.coverage().deferred().sinceBeat()))
             .reduce(Math.min(received.beat(), rescanSinceBeat), Math::min);
     List<Checkpoint.OpenKey> listed = new ArrayList<>();
     Map<String, Long> laggards = new TreeMap<>(received.laggards());
@@ -140,14 +139,14 @@ final class ShardProgress {
   private List<Undecided> openedBefore(long beat, Set<String> unlisted) {
     List<Undecided> keys = new ArrayList<>();
     for (LaneState lane : lanes) {
-      for (OpenKey key : lane.openKeys()) {
+      for (OpenKey key : lane.open().all()) {
         if (key.sinceBeat < beat && key.openFromMs() < Time.MAX_TIME) {
           keys.add(
               new Undecided(
                   new Checkpoint.OpenKey(
                       lane.id(), key.state.key, Time.floor(key.openFromMs()), key.sinceBeat),
                   key.isOnlyPending()
-                          && !lane.due().contains(key)
+                          && !lane.open().due().contains(key)
                           && !unlisted.contains(key.state.key)
                       ? lane.context().unheard()
                       : Set.of()));
