@@ -65,7 +65,7 @@ final class ShardProgress {
     if (!before.containsAll(absent)) {
       lanes.forEach(lane -> lane.open().all().forEach(key -> onOpened(key.sinceBeat)));
       lanes.forEach(lane -> onOpened(lane.parked().sinceBeat()));
- lanes.forEach(lane -> onOpened(lane.coverage().deferred().sinceBeat()));
+      lanes.forEach(lane -> onOpened(lane.coverage().deferred().sinceBeat()));
     }
     for (var each = owedSinceBeat.entrySet().iterator(); each.hasNext(); ) {
       Map.Entry<SiteId, Long> owed = each.next();
@@ -113,7 +113,8 @@ final class ShardProgress {
   Checkpoint checkpoint(Checkpoint received, long rescanSinceBeat, Set<String> unlisted) {
     long beat =
         lanes.stream()
-            .mapToLong(lane -> Math.min(lane.parked().sinceBeat(), lane.coverage().deferred().sinceBeat()))
+            .mapToLong(
+                lane -> Math.min(lane.parked().sinceBeat(), lane.coverage().deferred().sinceBeat()))
             .reduce(Math.min(received.beat(), rescanSinceBeat), Math::min);
     List<Checkpoint.OpenKey> listed = new ArrayList<>();
     Map<String, Long> laggards = new TreeMap<>(received.laggards());
