@@ -3,7 +3,6 @@ package dev.insitu.coordinator.catalog;
 import dev.insitu.coordinator.log.KeyValueStore;
 import dev.insitu.protocol.message.Command;
 import java.util.Collection;
-import java.util.List;
 
 /** The {@link Rulebook} that commands change, and the copy of it that readers are shown. */
 @SuppressWarnings("NullAway.Init") // The state machine loads it before any other use.
