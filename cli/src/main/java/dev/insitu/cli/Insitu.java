@@ -1,8 +1,8 @@
 package dev.insitu.cli;
 
-import dev.insitu.cli.alerts.AlertCommand;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.insitu.cli.alerts.AlertCommand;
 import dev.insitu.cli.alerts.AlertsCommand;
 import dev.insitu.cli.events.SendCommand;
 import dev.insitu.cli.lab.BenchCommand;

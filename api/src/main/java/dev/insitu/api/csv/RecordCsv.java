@@ -44,7 +44,8 @@ public final class RecordCsv {
             record.path("event_count").asText(),
             record.path("complete").asText(),
             Csv.text(isGap ? gap(record) : summary(record)),
-            Csv.text(record.path("unheard").valueStream().map(JsonNode::asText).collect(joining(" "))),
+            Csv.text(
+                record.path("unheard").valueStream().map(JsonNode::asText).collect(joining(" "))),
             Csv.time(record.get("raised_at").asLong()),
             Csv.text(record.path("id").asText())));
   }

@@ -1,13 +1,13 @@
 package dev.insitu.api.routes;
 
-import dev.insitu.coordinator.alerts.OlderPage;
-import dev.insitu.coordinator.alerts.AlertCounts;
 import dev.insitu.api.console.Explanation;
 import dev.insitu.api.console.OverviewCollector;
 import dev.insitu.api.health.HealthCollector;
 import dev.insitu.api.http.ArrivalClock;
+import dev.insitu.coordinator.alerts.AlertCounts;
 import dev.insitu.coordinator.alerts.AlertFilter;
 import dev.insitu.coordinator.alerts.AlertPage;
+import dev.insitu.coordinator.alerts.OlderPage;
 import dev.insitu.coordinator.catalog.RuleStatus;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.KeyStatus;

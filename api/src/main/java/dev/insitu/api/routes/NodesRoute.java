@@ -63,5 +63,4 @@ final class NodesRoute {
           json.writeEndArray();
         });
   }
-
 }

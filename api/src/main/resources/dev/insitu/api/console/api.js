@@ -1,6 +1,7 @@
 // Speaks to the coordinator that served the page.
 
 const RETRY_MS = 1000;
+const FAILOVER_MS = 4000;
 const CALL_LIMIT_MS = 40_000;
 const STATUS_LIMIT_MS = 4000;
 
@@ -9,16 +10,47 @@ export const token = {
   set: (text) => sessionStorage.setItem("token", text),
 };
 
-/** Resolves to the answer, or rejects with the fields of a problem document. */
-export async function call(method, path, body, limitMs = CALL_LIMIT_MS, headers = {}) {
+/** Resolves to the answer's text and headers, or rejects with the fields of a problem document. */
+export async function exchange(method, path, body, limitMs = CALL_LIMIT_MS, headers = {}) {
+  const silence = () => Promise.reject({ status: 0, detail: "this coordinator does not answer" });
   const response = await fetch(path, {
     method,
     body,
     headers: { ...headers, Authorization: `Bearer ${token.get()}` },
     signal: AbortSignal.timeout(limitMs),
-  }).catch(() => Promise.reject({ status: 0, detail: "this coordinator does not answer" }));
-  const answer = JSON.parse(await response.text(), keepLongNumbers);
-  return response.ok ? answer : Promise.reject(answer);
+  }).catch(silence);
+  const text = await response.text().catch(silence);
+  if (response.ok) return { text, headers: response.headers };
+  // A proxy in between answers with pages of its own.
+  const isProblem = response.headers.get("Content-Type")?.includes("json");
+  const status = response.status;
+  return Promise.reject({ status, detail: `the answer was ${status}`, ...(isProblem && JSON.parse(text)) });
+}
+
+export const call = async (...request) => JSON.parse((await exchange(...request)).text, keepLongNumbers);
+
+/** A path or a page with those of the parameters that have a value. */
+export function address(path, params) {
+  const query = Object.entries(params)
+    .filter(([, value]) => value !== undefined && value !== null && value !== "")
+    .map(([name, value]) => `${name}=${encodeURIComponent(value)}`);
+  return query.length > 0 ? `${path}?${query.join("&")}` : path;
+}
+
+/** Whether the same call may succeed a moment later. */
+export const isPassing = (problem) => [0, 429, 502, 503, 504].includes(problem.status);
+
+/** Repeats a call that is safe to repeat, for about as long as a failover takes. */
+export async function patiently(task) {
+  const untilMs = Date.now() + FAILOVER_MS;
+  for (;;) {
+    try {
+      return await task();
+    } catch (problem) {
+      if (!isPassing(problem) || Date.now() > untilMs) throw problem;
+      await pause(RETRY_MS);
+    }
+  }
 }
 
 export const get = (path) => call("GET", path);
@@ -36,15 +68,14 @@ function keepLongNumbers(name, value, context) {
 
 const pause = (ms) => new Promise((resume) => setTimeout(resume, ms));
 
-/** Repeats a task for ever, but only while someone can see the page. */
+/** Repeats a task for ever, but only while someone can see the page. It may return its own pause. */
 export async function whileSeen(everyMs, task, onProblem = () => {}) {
   for (;;) {
     while (document.hidden) {
       await new Promise((seen) => document.addEventListener("visibilitychange", seen, { once: true }));
     }
     try {
-      await task();
-      await pause(everyMs);
+      await pause((await task()) ?? everyMs);
     } catch (problem) {
       if (problem instanceof Error) reportError(problem);
       onProblem(problem);

@@ -1,5 +1,7 @@
 // Builds the page. Every text goes in as a text node, so nothing in an event can become markup.
 
+import { address } from "./api.js";
+
 export const byId = (id) => document.getElementById(id);
 
 function fill(node, attributes, children) {
@@ -7,7 +9,7 @@ function fill(node, attributes, children) {
     if (name.startsWith("on")) node.addEventListener(name.slice(2), value);
     else if (value !== false) node.setAttribute(name, value);
   }
-  node.append(...children.flat().filter((child) => child !== false));
+  node.append(...children.flat(Infinity).filter((child) => child !== false));
   return node;
 }
 
@@ -29,24 +31,23 @@ export function show(parent, ...children) {
   if (!same) parent.replaceChildren(...next);
 }
 
-export const clock = (ms) => new Date(ms).toLocaleTimeString([], { hourCycle: "h23" });
+export const link = (page, params, ...children) => html("a", { href: address(`#${page}`, params) }, ...children);
 
-export const preciseClock = (ms) => `${clock(ms)}.${String(ms % 1000).padStart(3, "0")}`;
+export const button = (text, onclick) => html("button", { type: "button", onclick }, text);
 
-/** Rounds down, so that a near miss never reads as its threshold. */
-export const percent = (chance) => `${(Math.floor(chance * 1000 + 1e-6) / 10).toFixed(1)}%`;
-
-export function duration(ms) {
-  const size = Math.abs(ms);
-  if (size < 1000) return `${Math.round(ms)} ms`;
-  return size < 120_000 ? `${(ms / 1000).toFixed(1)} s` : `${Math.round(ms / 60_000)} min`;
+export function table(heading, rows) {
+  const row = (tag, cells) => html("tr", {}, cells.map((cell) => html(tag, {}, cell)));
+  return html("div", { class: "scroll" }, html("table", { class: "grid" },
+    html("thead", {}, row("th", heading)),
+    html("tbody", {}, rows.map((cells) => row("td", cells)))));
 }
 
-export function byteRate(perSecond) {
-  const step = Math.min(3, Math.floor(Math.log10(Math.max(1, perSecond)) / 3));
-  return `${Number((perSecond / 1000 ** step).toPrecision(3))} ${["B", "kB", "MB", "GB"][step]}/s`;
+/** Leads to a page, and opens it anew if the address is already that. */
+export function go(page, params) {
+  const hash = address(`#${page}`, params);
+  if (new URL(hash, location).hash === location.hash) dispatchEvent(new Event("hashchange"));
+  else location.hash = hash;
 }
 
-/** A few names, and how many more there are. */
-export const some = (names) =>
-  names.slice(0, 4).join(", ") + (names.length > 4 ? ` and ${names.length - 4} more` : "");
+/** Puts what a page shows into the address, with no new step in the history. */
+export const remember = (page, params) => history.replaceState(null, "", address(`#${page}`, params));

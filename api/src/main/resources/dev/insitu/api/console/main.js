@@ -1,64 +1,49 @@
-// Signs in, switches between the two views, and keeps them current.
+// Signs in, and shows the page that the address names.
 
-import { followAlerts } from "./alerts.js";
-import { get, getStatus, token, whileSeen } from "./api.js";
-import { byId, show, span } from "./dom.js";
-import { openEditor, showPending, showPendingUnknown, showRules } from "./rules.js";
-import { showSites } from "./sites.js";
-import { addTraffic, lastSampleMs } from "./traffic.js";
+import { get, token } from "./api.js";
+import { byId, html, show } from "./dom.js";
+import { zone } from "./format.js";
+import { pages } from "./pages.js";
 
-// Any coordinator knows the rules' status. The overview and the pending windows may have to be
-// fetched from the active team, over a long link, so they are asked for less often.
-const RULES_EVERY_MS = 1000;
-const REMOTE_EVERY_MS = 3000;
+const viewOf = (page) =>
+  byId(`${page.name}-view`) ?? document.body.appendChild(html("main", { id: `${page.name}-view`, hidden: "" }));
 
-const view = () => (location.hash === "#rules" ? "rules" : "watch");
-const showHealth = (shade, text) => show(byId("health"), span(`dot ${shade}`), text);
+let shown;
 
-function switchView() {
-  for (const name of ["watch", "rules"]) {
-    byId(`${name}-view`).hidden = name !== view();
-    document.querySelector(`nav a[href="#${name}"]`).ariaCurrent = name === view() ? "page" : null;
-  }
+function route() {
+  const [, name, query] = location.hash.match(/^#?([^?]*)\??(.*)$/s);
+  const page = pages.find((known) => known.name === name) ?? pages[0];
+  for (const other of pages) viewOf(other).hidden = other !== page;
+  show(document.querySelector("nav"), pages.filter(({ title }) => title).map((other) =>
+    html("a", { href: `#${other.name}`, "aria-current": other === page && "page" }, other.title)));
+  document.title = page.title ? `${page.title} · Insitu` : "Insitu";
+  if (page !== shown) scrollTo(0, 0);
+  shown = page;
+  // As in the API, a plus that someone types into the address is part of a phone number.
+  page.open?.(new URLSearchParams(query.replaceAll("+", "%2B")));
 }
 
 function start(streams) {
-  let following = false;
   byId("sign-in").hidden = true;
-  switchView();
-  addEventListener("hashchange", switchView);
-  openEditor(streams);
-
-  whileSeen(RULES_EVERY_MS, async () => {
-    const { rules } = await getStatus("v1/rules");
-    showRules(rules);
-  }, () => showRules(null));
-
-  whileSeen(REMOTE_EVERY_MS, async () => {
-    showPending(await getStatus("v1/pending?limit=50"));
-  }, showPendingUnknown);
-
-  whileSeen(REMOTE_EVERY_MS, async () => {
-    const { active, records, sites, traffic } = await getStatus(`v1/overview?since=${lastSampleMs()}`);
-    const heard = sites.filter((site) => site.reachable).length;
-    showHealth(
-      heard === sites.length ? "good" : "fair",
-      `${heard} of ${sites.length} sites reachable · judged at ${active}`,
-    );
-    showSites(sites);
-    addTraffic(traffic);
-    if (!following) followAlerts(records);
-    following = true;
-  }, (problem) => showHealth("poor", `Out of date: ${problem.detail ?? "no answer"}`));
+  for (const label of document.querySelectorAll(".zone")) show(label, `(${zone()})`);
+  for (const page of pages) page.start?.(viewOf(page), { streams });
+  addEventListener("hashchange", route);
+  route();
 }
 
+/** The button stays disabled while a try is under way, so the pages are started only once. */
 async function signIn() {
+  const button = byId("sign-in").querySelector("button");
+  button.disabled = true;
   try {
     const { streams } = await get("v1/streams");
     await get("v1/alerts?limit=1");
     start(streams);
   } catch (problem) {
+    if (problem instanceof Error) reportError(problem);
+    button.disabled = false;
     byId("sign-in").hidden = false;
+    byId("token").value = problem.status === 401 ? "" : token.get();
     show(byId("sign-in-problem"), problem.status === 401 ? "That is not a token of this cluster." : problem.detail);
   }
 }

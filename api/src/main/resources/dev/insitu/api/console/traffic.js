@@ -1,6 +1,7 @@
 // The last hour's bytes, against what centralizing would take.
 
-import { byId, byteRate, clock, show } from "./dom.js";
+import { byId, show } from "./dom.js";
+import { byteRate, clock, dateTime } from "./format.js";
 import uPlot from "./uPlot.esm.js";
 
 const KEPT_MS = 3_600_000;
@@ -48,7 +49,7 @@ function create(holder) {
       { ...axis, size: 68, grid: { stroke: colour("--line"), width: 1 }, values: (chart, ticks) => ticks.map(byteRate) },
     ],
     series: [
-      { label: "At", value: (chart, s) => clock(1000 * (s ?? chart.data[0].at(-1) ?? 0)) },
+      { label: "At", value: (chart, s) => dateTime(1000 * (s ?? chart.data[0].at(-1) ?? 0)) },
       { ...line, label: "Insitu", stroke: colour("--accent"), fill: colour("--wash") },
       { ...line, label: "Centralizing, estimated", stroke: colour("--fair") },
     ],

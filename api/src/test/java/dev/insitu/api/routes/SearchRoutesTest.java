@@ -64,7 +64,8 @@ class SearchRoutesTest {
 
   @Test
   void anExportKeepsWhatASpreadsheetWouldConvertAsText() {
-    TestClient.Answer page = client.call("GET", "/v1/alerts/search?limit=4", "", "Accept", "text/csv");
+    TestClient.Answer page =
+        client.call("GET", "/v1/alerts/search?limit=4", "", "Accept", "text/csv");
 
     assertThat(page.header("Next")).isEqualTo("1");
     assertThat(page.body().lines())
@@ -76,7 +77,8 @@ class SearchRoutesTest {
             line -> assertThat(line).contains(",\"'=1+1\","));
   }
 
-  private static Command.Alert record(boolean revision, String key, double chance, String... sites) {
+  private static Command.Alert record(
+      boolean revision, String key, double chance, String... sites) {
     return new Command.Alert(
         revision, "two", 1, "calls", key, 100_000, chance, 1, 2, List.of(sites), List.of());
   }

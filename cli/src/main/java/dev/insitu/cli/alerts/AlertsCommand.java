@@ -1,15 +1,12 @@
 package dev.insitu.cli.alerts;
 
-import dev.insitu.cli.client.Query;
-import dev.insitu.cli.TimeRangeOptions;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.insitu.cli.Output;
-import dev.insitu.cli.TimeUnitOption;
+import dev.insitu.cli.TimeRangeOptions;
 import dev.insitu.cli.client.Nodes;
+import dev.insitu.cli.client.Query;
 import dev.insitu.cli.client.Target;
-import dev.insitu.protocol.message.Command.Gap;
 import java.io.IOException;
-import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;

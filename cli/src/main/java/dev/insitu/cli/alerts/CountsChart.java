@@ -30,7 +30,10 @@ final class CountsChart {
           List.of(
               rule.get("name").asText(),
               "%,d".formatted(rule.get("total").asLong()),
-              rule.get("counts").valueStream().map(it -> bar(it.asLong(), most)).collect(joining())));
+              rule.get("counts")
+                  .valueStream()
+                  .map(it -> bar(it.asLong(), most))
+                  .collect(joining())));
     }
     output.table(rows);
   }

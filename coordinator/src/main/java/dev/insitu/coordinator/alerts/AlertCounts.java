@@ -11,7 +11,9 @@ import java.util.TreeMap;
 public final class AlertCounts {
   static final int MOST_PERIODS = 128;
 
-  /** From a second to 5 s, 30 s, 1 min, 5 min, 30 min, 1 h, 6 h and a day. It doubles from there. */
+  /**
+   * From a second to 5 s, 30 s, 1 min, 5 min, 30 min, 1 h, 6 h and a day. It doubles from there.
+   */
   private static final int[] GROWTH = {5, 6, 2, 5, 6, 2, 6, 4};
 
   /** Each array is a ring, in which a period's place is its number modulo the length. */

@@ -1,8 +1,8 @@
 package dev.insitu.coordinator.alerts;
 
-import dev.insitu.rules.Rule;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.Command;
+import dev.insitu.rules.Rule;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +49,7 @@ public record AlertFilter(
       return (rule == null || rule.equals(alert.rule()))
           && (key == null || key.equals(alert.key()) || spellings.contains(alert.key()))
           && overlaps(alert.endMs(), alert.endMs())
- && admits(alert.probability());
+          && admits(alert.probability());
     }
     Command.Gap gap = (Command.Gap) record;
     return withGaps
@@ -61,7 +61,9 @@ public record AlertFilter(
     return leastProbability > 0 || mostProbability < 1;
   }
 
-  /** It allows for rounding as a rule's threshold does, so a bound equal to that misses no alert. */
+  /**
+   * It allows for rounding as a rule's threshold does, so a bound equal to that misses no alert.
+   */
   boolean admits(double probability) {
     return probability >= leastProbability - Rule.TOLERANCE
         && probability <= mostProbability + Rule.TOLERANCE;

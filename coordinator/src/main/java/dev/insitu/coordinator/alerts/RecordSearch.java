@@ -1,6 +1,5 @@
 package dev.insitu.coordinator.alerts;
 
-import java.util.BitSet;
 import static dev.insitu.coordinator.alerts.RecordLog.BLOCK_RECORDS;
 import static dev.insitu.coordinator.alerts.RecordLog.SEGMENT_RECORDS;
 import static dev.insitu.coordinator.log.KeyValueStore.Table.RECORDS;
@@ -12,6 +11,7 @@ import dev.insitu.coordinator.log.Rows;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.Command;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

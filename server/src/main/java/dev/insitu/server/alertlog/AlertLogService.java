@@ -1,9 +1,7 @@
 package dev.insitu.server.alertlog;
 
-import java.util.concurrent.Executor;
-import java.util.function.Function;
-import dev.insitu.api.routes.SideThreads;
 import dev.insitu.api.http.Problem;
+import dev.insitu.api.routes.SideThreads;
 import dev.insitu.connectors.Webhook;
 import dev.insitu.coordinator.alerts.AlertFilter;
 import dev.insitu.coordinator.alerts.AlertPage;
@@ -31,6 +29,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
