@@ -37,6 +37,12 @@
 
   <dependencyManagement>
     <dependencies>
+      <!-- JRaft and Kafka would bring in an older one, which lacks methods that we call. -->
+      <dependency>
+        <groupId>org.slf4j</groupId>
+        <artifactId>slf4j-api</artifactId>
+        <version>${slf4j.version}</version>
+      </dependency>
       <!-- Jazzer would bring in older parts of JUnit. -->
       <dependency>
         <groupId>org.junit</groupId>
