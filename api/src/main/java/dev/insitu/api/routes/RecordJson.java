@@ -1,5 +1,6 @@
 package dev.insitu.api.routes;
 
+import dev.insitu.protocol.message.AlertSummary;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -83,7 +84,7 @@ public final class RecordJson {
         alert.raisedAtMs(),
         alert.unheard(),
         bare,
-        alert.seats());
+        alert.seats(), alert.summary());
   }
 
   void writeFields(JsonGenerator json, long offset, Command.Published record) throws IOException {
@@ -124,5 +125,38 @@ public final class RecordJson {
       json.writeEndObject();
     }
     json.writeEndArray();
+    AlertSummary summary = alert.summary();
+    if (summary != null) {
+      json.writeArrayFieldStart("steps");
+      for (int i = 0; i < alert.evidence().size(); i++) {
+        json.writeString(i < summary.steps().size() ? summary.steps().get(i) : null);
+      }
+      json.writeEndArray();
+      writeTotals(json, summary);
+    }
+  }
+
+  static void writeTotals(JsonGenerator json, AlertSummary summary) throws IOException {
+    json.writeNumberField("event_count", summary.eventCount());
+    json.writeArrayFieldStart("totals");
+    for (AlertSummary.Total total : summary.totals()) {
+      json.writeStartObject();
+      json.writeStringField("of", total.of());
+      writeFinite(json, "expected", total.expected());
+      json.writeStringField("comparison", total.comparison());
+      writeFinite(json, "bound", total.bound());
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+    json.writeBooleanField("complete", summary.complete());
+  }
+
+  private static void writeFinite(JsonGenerator json, String name, double number)
+      throws IOException {
+    if (Double.isFinite(number)) {
+      json.writeNumberField(name, number);
+    } else {
+      json.writeNullField(name);
+    }
   }
 }

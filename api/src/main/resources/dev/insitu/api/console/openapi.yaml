@@ -432,9 +432,27 @@ components:
         as_of: {type: integer}
         unheard: {$ref: "#/components/schemas/Names"}
         events: {type: array, items: {$ref: "#/components/schemas/Event"}}
+        steps:
+          type: array
+          description: Parallel to events. Each is null unless the rule is a pattern. Older records lack this and the next three.
+          items: {type: [string, "null"]}
+        event_count: {type: integer, description: How many events were counted.}
+        totals: {$ref: "#/components/schemas/Totals"}
+        complete: {type: boolean, description: "If false, the count and the totals are lower bounds."}
         site: {type: string}
         from: {type: integer}
         until: {type: integer}
+    Totals:
+      type: array
+      description: One for each aggregate of the rule.
+      items:
+        type: object
+        required: [of, expected, comparison, bound]
+        properties:
+          of: {type: string}
+          expected: {type: [number, "null"], description: Its mean over all possible worlds. A MIN or MAX of nothing is null.}
+          comparison: {enum: [">", ">=", "<", "<="]}
+          bound: {type: [number, "null"]}
     Counts:
       type: object
       required: [since, period_ms, rules]

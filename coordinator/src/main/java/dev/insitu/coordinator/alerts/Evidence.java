@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.alerts;
 
+import java.util.stream.IntStream;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.codec.ByteWriter;
 import dev.insitu.protocol.message.Command;
@@ -25,24 +26,39 @@ public final class Evidence {
 
   private Evidence() {}
 
+  /** The exhibits in time order, and for a pattern the step that each plays. */
+  public record Shown(List<Command.Exhibit> exhibits, List<String> steps) {}
+
   /**
    * The weightiest events that fit, or for a pattern those that its match needs most. One event, or
    * one for each step, is shown however large it is.
    *
    * @param exhibits the events of the window that can be shown, in time order
    */
-  public static List<Command.Exhibit> select(
-      LaneRule rule, List<Command.Exhibit> exhibits, WorkBudget work) {
+  public static Shown select(LaneRule rule, List<Command.Exhibit> exhibits, WorkBudget work) {
     exhibits.forEach(exhibit -> work.charge(rule.units(exhibit.event())));
     PatternEvidence pattern = rule.patternEvidence();
     if (pattern == null) {
-      return fitting(weightiest(rule, exhibits));
+      return new Shown(fitting(weightiest(rule, exhibits)), List.of());
     }
-    int most = Math.max(MOST_EVENTS, pattern.steps());
     // Only the first events are sure to fit, so the match must be among those.
     List<Command.Exhibit> ranked =
-        pattern.matchAmongFirst(pattern.steps(), exhibits, Command.Exhibit::event, work);
-    return fitting(ranked.stream().limit(most), pattern.steps());
+        pattern.matchAmongFirst(pattern.steps(), exhibits, Command.Exhibit::event, work).stream()
+            .limit(Math.max(MOST_EVENTS, pattern.steps()))
+            .toList();
+    List<String> steps =
+        rule.summarizer().stepsOf(ranked.stream().map(Command.Exhibit::event).toList());
+    List<Command.Exhibit> chosen = fitting(ranked.stream(), pattern.steps());
+    return new Shown(chosen, chosen.stream().map(it -> steps.get(placeOf(it, ranked))).toList());
+  }
+
+  /** It goes by the event's name, since one that was chosen may have lost columns. */
+  private static int placeOf(Command.Exhibit wanted, List<Command.Exhibit> all) {
+    return IntStream.range(0, all.size())
+        .filter(i -> all.get(i).seq() == wanted.seq())
+        .filter(i -> all.get(i).event().site().equals(wanted.event().site()))
+        .findFirst()
+        .orElseThrow();
   }
 
   /** It holds only those that it returns, since the exhibits may be paged. */

@@ -213,6 +213,7 @@ public record EvaluationContext(
     return PagedList.filter(window, event -> event.savedBeat() <= asOfBeat && hears(event.site()));
   }
 
+  /** It is {@code complete} if the counted events are all that the heard sites have. */
   public Command.Alert alert(
       boolean revision,
       LaneRule member,
@@ -220,8 +221,9 @@ public record EvaluationContext(
       long endMs,
       double probability,
       List<PushedEvent> counted,
+      boolean complete,
       WorkBudget work) {
-    List<Command.Exhibit> evidence =
+    Evidence.Shown shown =
         Evidence.select(
             member,
             PagedList.map(
@@ -240,7 +242,9 @@ public record EvaluationContext(
         asOfMs(),
         nowMs,
         unheardNames(),
-        evidence);
+        shown.exhibits(),
+        Command.Alert.ANY_SEATS,
+        member.summarizer().of(PushedEvent.events(counted), complete, shown.steps(), work));
   }
 
   private EvaluationContext asOf(long beat, Set<SiteId> without) {

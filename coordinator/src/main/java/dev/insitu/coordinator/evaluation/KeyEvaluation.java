@@ -385,7 +385,7 @@ public final class KeyEvaluation {
     }
     long savedBeat = counted.stream().mapToLong(PushedEvent::savedBeat).max().orElseThrow();
     Command.Alert alert =
-        context.alert(false, member, input.key().key(), endMs, probability, shown, work);
+        context.alert(false, member, input.key().key(), endMs, probability, shown, complete, work);
     unitsToFirstAlert = alerts.isEmpty() ? work.spent() : unitsToFirstAlert;
     alerts.add(
         new Decision.Raised(

@@ -366,6 +366,7 @@ public final class WindowFetch {
   private @Nullable Finding evaluate(
       List<PushedEvent> pushed, EvaluationContext context, boolean complete) {
     Map<SiteId, List<PushedEvent>> logged = recalled;
+    boolean isAll = complete && logged.isEmpty() && context.isWhole(member, span.lastMs());
     Function<WorkBudget, Finding> work =
         budget -> {
           List<PushedEvent> window =
@@ -378,7 +379,7 @@ public final class WindowFetch {
               context,
               counted instanceof PagedList ? lastOfEachSite(counted) : counted,
               counted instanceof PagedList,
-              context.alert(true, member, key, span.lastMs(), probability, counted, budget),
+              context.alert(true, member, key, span.lastMs(), probability, counted, isAll, budget),
               window.stream().anyMatch(event -> !context.hears(event.site())),
               window.stream()
                   .filter(event -> event.savedBeat() > context.asOfBeat())

@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.shard;
 
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.coordinator.log.AlertProposer;
 import dev.insitu.coordinator.marks.Overlaps;
@@ -57,7 +58,9 @@ public record ShardEnvironment(
     List<String> unheard = new ArrayList<>(alert.unheard());
     unheard.addAll(removedSitesOf(rule, alert.endMs()));
     counted.forEach(site -> unheard.remove(site.name()));
-    return proposer.propose(alert.withUnheard(unheard).withSeats(sites.seats()));
+    boolean maySummarize = alertLog.catalog().level().allows(FeatureLevel.V9);
+    Command.Alert allowed = maySummarize ? alert : alert.withSummary(null);
+    return proposer.propose(allowed.withUnheard(unheard).withSeats(sites.seats()));
   }
 
   /** The removed sites that may have had events in the rule's window with this end. */

@@ -22,11 +22,23 @@ final class CompiledRule {
   /** Compiled at its first use. Threads that race for it compile equal ones. */
   private volatile @Nullable Cost cost;
 
+  /** Likewise, as only a coordinator needs it. */
+  private volatile @Nullable Summarizer summarizer;
+
   CompiledRule(Rule rule) {
     this.rule = rule;
     this.evaluator = Evaluator.of(rule);
     this.patternEvidence = PatternEvidence.of(rule, evaluator);
     this.filters = Filter.of(rule);
+  }
+
+  Summarizer summarizer() {
+    Summarizer known = summarizer;
+    if (known == null) {
+      known = new Summarizer(rule);
+      summarizer = known;
+    }
+    return known;
   }
 
   Cost cost() {

@@ -135,6 +135,10 @@ public final class LaneRule {
     return compiled.patternEvidence;
   }
 
+  public Summarizer summarizer() {
+    return compiled.summarizer();
+  }
+
   public List<Filter> filters() {
     return filters;
   }

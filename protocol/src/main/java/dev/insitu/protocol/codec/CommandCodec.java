@@ -1,5 +1,6 @@
 package dev.insitu.protocol.codec;
 
+import dev.insitu.protocol.message.AlertSummary;
 import static dev.insitu.protocol.codec.WireException.require;
 
 import dev.insitu.protocol.catalog.Plan;
@@ -66,6 +67,7 @@ public final class CommandCodec {
   // Since level 9.
   private static final int ENVELOPE = 80;
   private static final int FOUND_AT_LEVEL = 81;
+  private static final int ALERT_WITH_SUMMARY = 90;
 
   private CommandCodec() {}
 
@@ -118,6 +120,13 @@ public final class CommandCodec {
         needs(FeatureLevel.V9);
         out.writeByte(ENVELOPE);
         out.writeBytes(envelope.body().toByteArray());
+      } else if (command instanceof Command.Alert alert && alert.summary() != null) {
+        needs(FeatureLevel.V9);
+        out.writeByte(ALERT_WITH_SUMMARY);
+        out.writeBoolean(alert.revision());
+        alert(alert);
+        out.writeVarLong(alert.seats());
+        summary(alert.summary());
       } else if (command instanceof Command.Alert alert
           && alert.seats() != Command.Alert.ANY_SEATS) {
         out.writeByte(ALERT_WITH_SEATS);
@@ -288,6 +297,20 @@ public final class CommandCodec {
       out.writeList(alert.evidence(), exhibit -> exhibit(exhibit, key));
     }
 
+    private void summary(AlertSummary summary) {
+      out.writeVarLong(summary.eventCount());
+      out.writeBoolean(summary.complete());
+      out.writeList(
+          summary.totals(),
+          total -> {
+            name(total.of());
+            out.writeDouble(total.expected());
+            name(total.comparison());
+            out.writeDouble(total.bound());
+          });
+      out.writeList(summary.steps(), this::name);
+    }
+
     private void counted(Command.Counted counted) {
       out.writeByte(counted.window().revision() ? REVISION : ALERT);
       alert(counted.window());
@@ -411,6 +434,8 @@ public final class CommandCodec {
         case ALERT -> alert(false);
         case REVISION -> alert(true);
         case ALERT_WITH_SEATS -> alert(in.readBoolean()).withSeats(in.readVarInt());
+        case ALERT_WITH_SUMMARY ->
+ alert(in.readBoolean()).withSeats(in.readVarInt()).withSummary(summary());
         case COUNTED -> counted();
         case PENDING -> new Command.Pending(in.readList(this::window));
         case GAP -> new Command.Gap(name(), time(), time(), time(), name());
@@ -485,6 +510,14 @@ public final class CommandCodec {
           time(),
           in.readList(this::name),
           in.readList(() -> new Command.Exhibit(in.readSignedLong(), event(key))));
+    }
+
+    private AlertSummary summary() {
+      return new AlertSummary(
+          in.readVarLong(),
+          in.readBoolean(),
+          in.readList(() -> new AlertSummary.Total(name(), in.readDouble(), name(), in.readDouble())),
+          in.readList(this::name));
     }
 
     private Command.Counted counted() {

@@ -1,5 +1,6 @@
 package dev.insitu.protocol.message;
 
+import org.jspecify.annotations.Nullable;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.catalog.Relevance;
 import dev.insitu.protocol.clock.Time;
@@ -32,6 +33,7 @@ public sealed interface Command {
    * An alert, or the revision of one. Its evidence has every column, in the stream's order.
    *
    * @param seats while it is proposed, how many sites its owner had ever heard of
+   * @param summary null in a record that was raised before feature level 9
    */
   record Alert(
       boolean revision,
@@ -45,7 +47,8 @@ public sealed interface Command {
       long raisedAtMs,
       List<String> unheard,
       List<Exhibit> evidence,
-      int seats)
+      int seats,
+      @Nullable AlertSummary summary)
       implements Published {
     /** It holds whatever sites there are, as does every record of the log. */
     public static final int ANY_SEATS = Integer.MAX_VALUE;
@@ -74,7 +77,7 @@ public sealed interface Command {
           raisedAtMs,
           unheard,
           evidence,
-          ANY_SEATS);
+          ANY_SEATS, null);
     }
 
     /** Names the match; a revision has the same. */
@@ -83,7 +86,11 @@ public sealed interface Command {
     }
 
     public Alert withoutEvidence() {
-      return withEvidence(List.of());
+      return withEvidence(List.of()).withSummary(null);
+    }
+
+    public Alert withSummary(@Nullable AlertSummary other) {
+      return new Alert(revision, rule, version, stream, key, endMs, probability, asOfMs, raisedAtMs, unheard, evidence, seats, other);
     }
 
     public Alert withUnheard(List<String> sites) {
@@ -99,7 +106,7 @@ public sealed interface Command {
           raisedAtMs,
           sites,
           evidence,
-          seats);
+          seats, summary);
     }
 
     public Alert withProbability(double other) {
@@ -115,7 +122,7 @@ public sealed interface Command {
           raisedAtMs,
           unheard,
           evidence,
-          seats);
+          seats, summary);
     }
 
     public Alert withEvidence(List<Exhibit> exhibits) {
@@ -131,7 +138,7 @@ public sealed interface Command {
           raisedAtMs,
           unheard,
           exhibits,
-          seats);
+          seats, summary);
     }
 
     public Alert withSeats(int known) {
@@ -147,7 +154,7 @@ public sealed interface Command {
           raisedAtMs,
           unheard,
           evidence,
-          known);
+          known, summary);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.insitu.server.alertlog;
 
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.routes.SideThreads;
 import dev.insitu.connectors.Webhook;
@@ -142,7 +143,7 @@ public final class AlertLogService implements Webhook.Progress {
             : new MirrorFeed(context, log, applyThread, this::isCoordinator);
     mirroring = Optional.of(end);
     applyThread.repeat(NodeRuntime.POLL_MS, end::poll);
-    applyThread.repeat(NodeRuntime.POLL_MS, state.records()::writeNextColumns);
+    applyThread.repeat(NodeRuntime.POLL_MS, this::writeColumns);
     ledMs = runtime.monotonicMs();
     applyThread.repeat(NodeRuntime.POLL_MS, () -> watchLeader(log));
     return log;
@@ -172,6 +173,12 @@ public final class AlertLogService implements Webhook.Progress {
   /** Takes a witness's answer, on the core thread. */
   public void receive(String from, Message.LogMark mark) {
     witnesses.receive(from, mark);
+  }
+
+  private void writeColumns() {
+    if (state.catalog().level().allows(FeatureLevel.V9)) {
+      state.records().writeNextColumns();
+    }
   }
 
   private void watchLeader(ReplicatedLog log) {

@@ -1,5 +1,7 @@
 package dev.insitu.protocol.codec.link;
 
+import java.util.Objects;
+import dev.insitu.protocol.codec.coding.SteadyModel;
 import static dev.insitu.protocol.codec.WireException.require;
 
 import dev.insitu.protocol.codec.CommandCodec;
@@ -58,6 +60,8 @@ public final class EntryModel {
   private final TextModel names;
   private final TextModel keys;
   private final AlertModel alerts;
+  private final SteadyModel alertSeats;
+  private final Lazy<SummaryModel> summaries;
   private final MarkModel marks;
   private long lastBeat;
   private int lastSeats;
@@ -70,6 +74,8 @@ public final class EntryModel {
     this.names = new TextModel(coder, 1);
     this.keys = new TextModel(coder, 1);
     this.alerts = new AlertModel(coder, keys);
+    this.alertSeats = new SteadyModel(coder, 1);
+    this.summaries = new Lazy<>(() -> new SummaryModel(coder));
     this.marks = new MarkModel(coder, keys);
   }
 
@@ -108,16 +114,31 @@ public final class EntryModel {
 
   /** Other kinds than these are rare, and keep their stored form. */
   private Command command(Command given) {
-    if (flag(Flag.ALERT, given instanceof Command.Alert)) {
-      return alerts.code(given instanceof Command.Alert alert ? alert : AlertModel.BLANK);
+    Command.Alert alert = given instanceof Command.Alert it ? it : AlertModel.BLANK;
+    boolean isSummarized = alert.summary() != null;
+    if (flag(Flag.ALERT, given instanceof Command.Alert && !isSummarized)) {
+      return alerts.code(alert);
     } else if (flag(Flag.SENT, given instanceof Command.Sent)) {
       return marks.code(given instanceof Command.Sent sent ? sent : MarkModel.BLANK);
     } else if (flag(Flag.CHECKPOINT, given instanceof Checkpoint)) {
       return checkpoint(given instanceof Checkpoint checkpoint ? checkpoint : BLANK_CHECKPOINT);
     }
-    List<Command> stored = CommandCodec.decode(bytes(CommandCodec.encode(List.of(given))));
+    // No command is stored in no bytes, so those can stand for a form that level 8 lacks.
+    byte[] bytes = bytes(isSummarized ? new byte[0] : CommandCodec.encode(List.of(given)));
+    if (bytes.length == 0) {
+      return summarized(alert);
+    }
+    List<Command> stored = CommandCodec.decode(bytes);
     require(stored.size() == 1, "a command is garbled");
     return stored.get(0);
+  }
+
+  private Command.Alert summarized(Command.Alert given) {
+    return alerts
+        .code(given)
+        .withSeats((int) alertSeats.code(0, given.seats()))
+        .withSummary(
+            summaries.get().code(Objects.requireNonNullElse(given.summary(), SummaryModel.BLANK)));
   }
 
   private Checkpoint checkpoint(Checkpoint given) {

@@ -1,0 +1,48 @@
+package dev.insitu.protocol.catalog;
+
+import dev.insitu.protocol.message.AlertSummary;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Rule;
+import dev.insitu.rules.Total;
+import dev.insitu.rules.WorkBudget;
+import dev.insitu.rules.probability.ExpectedTotals;
+import dev.insitu.rules.probability.StepNames;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Makes the {@link AlertSummary} of a rule's windows. Safe for concurrent use. */
+public final class Summarizer {
+  /** Enough for the totals of some thousand ordinary events. */
+  private static final long LEAST_UNITS = WorkBudget.UNITS_PER_MILLISECOND / 2;
+
+  private final Rule rule;
+  private final ExpectedTotals totals;
+  private final StepNames steps;
+
+  Summarizer(Rule rule) {
+    this.rule = rule;
+    this.totals = new ExpectedTotals(rule);
+    this.steps = new StepNames(rule);
+  }
+
+  /** See {@link StepNames#of}. */
+  public List<String> stepsOf(List<Event> matchFirst) {
+    return steps.of(matchFirst);
+  }
+
+  /**
+   * Beyond a small amount, it works no longer than the verdict did that has been paid from the same
+   * budget. The totals are then lower bounds.
+   *
+   * @param complete whether these are all relevant events of the window
+   */
+  public AlertSummary of(List<Event> counted, boolean complete, List<String> names, WorkBudget work) {
+    ExpectedTotals.Result result = totals.over(counted, LEAST_UNITS + work.spent(), work);
+    List<AlertSummary.Total> shown = new ArrayList<>();
+    for (Total total : rule.totals()) {
+      double mean = result.means().get(shown.size());
+      shown.add(new AlertSummary.Total(total.text(), mean, total.comparison(), total.bound()));
+    }
+    return new AlertSummary(counted.size(), complete && result.complete(), shown, names);
+  }
+}
