@@ -10,6 +10,7 @@ import dev.insitu.cli.lab.FieldCommand;
 import dev.insitu.cli.lab.OrdealCommand;
 import dev.insitu.cli.lab.RecoveryCommand;
 import dev.insitu.cli.lab.ReferenceCommand;
+import dev.insitu.cli.lab.RigCommand;
 import dev.insitu.cli.lab.RulebooksCommand;
 import dev.insitu.cli.lab.SimulateCommand;
 import dev.insitu.cli.lab.SweepCommand;
@@ -64,6 +65,7 @@ import picocli.CommandLine.ScopeType;
       RecoveryCommand.class,
       TrafficCommand.class,
       BenchCommand.class,
+      RigCommand.class,
       FieldCommand.class,
       CommandLine.HelpCommand.class,
     })

@@ -1,14 +1,9 @@
 package dev.insitu.cli.lab;
 
-import dev.insitu.lab.field.Outage;
 import dev.insitu.lab.field.Performance;
 import dev.insitu.lab.field.Programme;
 import dev.insitu.lab.traffic.Scenario;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -55,25 +50,7 @@ final class FieldRunCommand implements Callable<Integer> {
   @Option(names = "--seconds", paramLabel = "SECONDS", description = "When the calls end.")
   private long seconds = 1620;
 
-  @Option(
-      names = "--kill",
-      paramLabel = "SECONDS=VICTIM",
-      split = ",",
-      description = {
-        "Kills a site's leader (s3) or a follower (s3-follower), or the coordinator that is",
-        "active-first, active-last, log-leader or standby, or the whole active-location."
-      })
-  private Map<Long, String> kills = new TreeMap<>();
-
-  @Option(
-      names = "--pause",
-      paramLabel = "SECONDS=VICTIM",
-      split = ",",
-      description = "Pauses one of those.")
-  private Map<Long, String> pauses = new TreeMap<>();
-
-  @Option(names = "--down", paramLabel = "SECONDS", description = "How long a victim is out.")
-  private long down = 20;
+  @Mixin private OutageOptions outages;
 
   @Option(
       names = "--edit-every",
@@ -84,9 +61,6 @@ final class FieldRunCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    List<Outage> planned = new ArrayList<>();
-    kills.forEach((at, who) -> planned.add(Outage.of(false, who, at * 1000, (at + down) * 1000)));
-    pauses.forEach((at, who) -> planned.add(Outage.of(true, who, at * 1000, (at + down) * 1000)));
     Programme programme =
         new Programme(
             seed,
@@ -98,7 +72,7 @@ final class FieldRunCommand implements Callable<Integer> {
             hotAt * 1000,
             callers,
             seconds * 1000,
-            planned,
+            outages.planned(),
             editEvery * 1000);
     new Performance(machine.host(), programme).give();
     System.err.println("played to the end");

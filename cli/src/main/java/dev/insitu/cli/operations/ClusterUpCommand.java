@@ -38,11 +38,27 @@ final class ClusterUpCommand implements Callable<Integer> {
   @Option(names = "--bandwidth", paramLabel = "MBIT", description = "A site's link, in Mbit/s.")
   private double siteMegabits = ClusterSpec.DEFAULT_SITE_MEGABITS;
 
+  // Lets a small cluster filter as a large one does, and leaves room for sites to come. It is off
+  // because every site then has less allowance, and says more. See journal/changing-sites.md.
+  @Option(
+      names = "--spare-shares",
+      paramLabel = "N",
+      description = "Cuts the allowances as for so many more sites.")
+  private int spareShares;
+
   @Override
   public Integer call() throws IOException {
     ClusterSpec spec =
         new ClusterSpec(
-            sites, rules.checked(), plan, coordinators, beatMs, roundTripMs, siteMegabits);
+            sites,
+            rules.checked(),
+            plan,
+            coordinators,
+            beatMs,
+            roundTripMs,
+            siteMegabits,
+            spareShares,
+            ClusterSpec.DEFAULT_SITE_MEMBERS);
     LocalCluster cluster = LocalCluster.up(folder.path, spec, System.err::println);
     System.err.printf(
         "the console is at %s/, and takes the token in that file%n", cluster.node("c0").url());

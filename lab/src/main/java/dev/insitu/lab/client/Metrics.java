@@ -19,6 +19,15 @@ public record Metrics(List<String> lines) {
     return sum("insitu_coordinator_active") > 0;
   }
 
+  /** One of a coordinator's own gauges, such as {@code open_keys}. */
+  public double coordinatorGauge(String name) {
+    return exactSum("insitu_coordinator_" + name + " ");
+  }
+
+  public long unreachableSites() {
+    return sum("insitu_unreachable_sites");
+  }
+
   public long recordBytesSent() {
     return sum("insitu_link_record_bytes_total{reach=\"distant\"}");
   }

@@ -55,6 +55,7 @@ record ClusterSetup(DeploymentFolder folder, ClusterSpec spec) {
   private static boolean fits(Topology earlier, Topology topology) {
     return earlier.sites().equals(topology.sites())
         && earlier.voters().equals(topology.voters())
+        && earlier.roster().shares() == topology.roster().shares()
         && earlier.beatMs() == topology.beatMs();
   }
 

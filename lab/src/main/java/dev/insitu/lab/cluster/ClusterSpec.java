@@ -1,6 +1,7 @@
 package dev.insitu.lab.cluster;
 
 import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.protocol.cluster.Roster;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.cluster.Topology.Group;
 import java.nio.file.Path;
@@ -14,6 +15,8 @@ import java.util.stream.IntStream;
  * @param coordinators how many, dealt in turn to three locations
  * @param roundTripMs between any two places
  * @param siteMegabits the bandwidth of a site's link, a second and in either direction
+ * @param spareShares shares of the allowances that are kept for sites to come
+ * @param siteMembers the nodes of each site
  */
 public record ClusterSpec(
     int sites,
@@ -22,7 +25,11 @@ public record ClusterSpec(
     int coordinators,
     int beatMs,
     int roundTripMs,
-    double siteMegabits) {
+    double siteMegabits,
+    int spareShares,
+    int siteMembers) {
+  public static final int MOST_SITES = 400;
+  public static final int DEFAULT_SITE_MEMBERS = 3;
 
   public static final int DEFAULT_COORDINATORS = 3;
   public static final int DEFAULT_ROUND_TRIP_MS = 80;
@@ -30,11 +37,33 @@ public record ClusterSpec(
   private static final List<String> LOCATIONS = List.of("west", "north", "east");
 
   public ClusterSpec {
-    require(sites >= 1 && sites <= 400, "a local cluster has from 1 to 400 sites");
+    require(sites >= 1 && sites <= MOST_SITES, "a local cluster has from 1 to 400 sites");
     require(coordinators >= 1 && coordinators <= 99, "there are from 1 to 99 coordinators");
     require(beatMs >= 10 && beatMs <= 10_000, "a beat lasts from 10 to 10000 ms");
     require(roundTripMs >= 0, "a round trip can't be negative");
     require(siteMegabits > 0, "the bandwidth must be above 0");
+    require(spareShares >= 0 && spareShares <= 10_000, "keep from 0 to 10000 spare shares");
+  }
+
+  /** With three members at each site, and no spare shares. */
+  public ClusterSpec(
+      int sites,
+      Path rules,
+      Plan plan,
+      int coordinators,
+      int beatMs,
+      int roundTripMs,
+      double siteMegabits) {
+    this(
+        sites,
+        rules,
+        plan,
+        coordinators,
+        beatMs,
+        roundTripMs,
+        siteMegabits,
+        0,
+        DEFAULT_SITE_MEMBERS);
   }
 
   public ClusterSpec(int sites, Path rules, Plan plan) {
@@ -52,14 +81,20 @@ public record ClusterSpec(
     List<Group> siteGroups =
         IntStream.range(0, sites)
             .mapToObj(site -> "s" + site)
-            .map(name -> new Group(name, List.of(name + "a", name + "b", name + "c")))
+            .map(
+                name ->
+                    new Group(
+                        name,
+                        IntStream.range(0, siteMembers)
+                            .mapToObj(i -> name + (char) ('a' + i))
+                            .toList()))
             .toList();
     List<Group> teams = new ArrayList<>();
     for (int team = 0; team < Math.min(coordinators, LOCATIONS.size()); team++) {
       IntStream members = IntStream.iterate(team, n -> n < coordinators, n -> n + LOCATIONS.size());
       teams.add(new Group(LOCATIONS.get(team), members.mapToObj(n -> "c" + n).toList()));
     }
-    return new Topology(siteGroups, teams, beatMs);
+    return new Topology(siteGroups, teams, beatMs, Roster.of(siteGroups, spareShares));
   }
 
   private static void require(boolean condition, String rule) {

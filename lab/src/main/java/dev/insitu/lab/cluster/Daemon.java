@@ -18,15 +18,25 @@ import java.util.stream.Collectors;
  * @param log takes all of its output, and is its tag
  */
 public record Daemon(Path log, long pid) {
+  public static final String JAVA =
+      Path.of(System.getProperty("java.home"), "bin", "java").toString();
+  public static final String CLASS_PATH = System.getProperty("java.class.path");
 
   /** Starts a class of this program, with none of the caller's standard streams. */
   public static Daemon start(Path log, List<String> javaOptions, String main, Object... arguments)
       throws IOException {
+    return startFrom(CLASS_PATH, log, javaOptions, main, arguments);
+  }
+
+  /** The same for a class of any build. */
+  static Daemon startFrom(
+      String classPath, Path log, List<String> javaOptions, String main, Object... arguments)
+      throws IOException {
     List<String> command = new ArrayList<>();
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add(JAVA);
     command.add(tag(log));
     command.addAll(javaOptions);
-    command.addAll(List.of("-cp", System.getProperty("java.class.path"), main));
+    command.addAll(List.of("-cp", classPath, main));
     Arrays.stream(arguments).map(Object::toString).forEach(command::add);
     Process process =
         new ProcessBuilder(command)
@@ -59,8 +69,18 @@ public record Daemon(Path log, long pid) {
 
   /** Sends a signal that Java has no call for, such as STOP. */
   public void signal(String name) throws IOException {
-    if (isRunning()) {
-      new ProcessBuilder("sh", "-c", "kill -" + name + " " + pid).start().onExit().join();
+    signal(name, List.of(this));
+  }
+
+  /** Sends it to several at once. */
+  public static void signal(String name, List<Daemon> daemons) throws IOException {
+    String pids =
+        daemons.stream()
+            .filter(Daemon::isRunning)
+            .map(daemon -> " " + daemon.pid())
+            .collect(Collectors.joining());
+    if (!pids.isEmpty()) {
+      new ProcessBuilder("sh", "-c", "kill -" + name + pids).start().onExit().join();
     }
   }
 

@@ -4,9 +4,20 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** How to run many Java processes on one machine. */
-final class JavaOptions {
+public final class JavaOptions {
   static final List<String> NETWORK =
       List.of("-XX:-UsePerfData", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-Xmn16m");
+
+  /** As {@code insitu node} has them. */
+  public static final List<String> OPTIMIZED =
+      List.of(
+          "-XX:-UsePerfData",
+          "-XX:+ExitOnOutOfMemoryError",
+          "-XX:+UseG1GC",
+          "-XX:MaxGCPauseMillis=30",
+          "-XX:MaxInlineLevel=5",
+          "-XX:FreqInlineSize=100",
+          "-XX:InlineSmallCode=600");
 
   private JavaOptions() {}
 

@@ -97,6 +97,11 @@ public final class LocalCluster implements AutoCloseable {
     return manifest().token();
   }
 
+  /** The process that stands for the wide area. */
+  public long networkPid() throws IOException {
+    return manifest().networkPid();
+  }
+
   /** The members of each site in turn, and then the coordinators. */
   public List<LocalNode> nodes() throws IOException {
     return manifest().nodes();
@@ -111,17 +116,22 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Starts a dead node, and does not wait for it to be ready. */
   public void start(String name) throws IOException {
-    locked(() -> launch(name));
+    start(name, Daemon.CLASS_PATH, JavaOptions.forOneOf(nodes().size()));
   }
 
-  private Daemon launch(String name) throws IOException {
+  /** The same from any build, and with only these options for Java. */
+  public Daemon start(String name, String classPath, List<String> options) throws IOException {
+    return locked(() -> launch(name, classPath, options));
+  }
+
+  private Daemon launch(String name, String classPath, List<String> options) throws IOException {
     Daemon earlier = process(name);
     if (!Patience.await(DYING_LIMIT_MS, () -> !earlier.isRunning())) {
       throw new IllegalArgumentException(name + " is already running");
     }
-    List<String> options = JavaOptions.forOneOf(nodes().size());
     Daemon started =
-        Daemon.start(
+        Daemon.startFrom(
+            classPath,
             earlier.log(),
             options,
             "dev.insitu.cli.Insitu",
@@ -220,7 +230,7 @@ public final class LocalCluster implements AutoCloseable {
   /** Stops every process. The files stay. */
   public synchronized void down() throws IOException {
     for (LocalNode node : nodes()) {
-      kill(node.name());
+      process(node).kill();
     }
     network().kill();
   }
@@ -235,7 +245,11 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   Daemon process(String name) throws IOException {
-    return new Daemon(folder.nodeFolder(name).resolve("node.log"), node(name).pid());
+    return process(node(name));
+  }
+
+  private Daemon process(LocalNode node) {
+    return new Daemon(folder.nodeFolder(node.name()).resolve("node.log"), node.pid());
   }
 
   private Daemon network() throws IOException {

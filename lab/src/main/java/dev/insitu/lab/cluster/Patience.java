@@ -5,17 +5,17 @@ import java.io.InterruptedIOException;
 import java.util.concurrent.TimeUnit;
 
 /** Waits for something that another process does. */
-final class Patience {
+public final class Patience {
   private static final int LONGEST_PAUSE_MS = 100;
 
-  interface Condition {
+  public interface Condition {
     boolean holds() throws IOException;
   }
 
   private Patience() {}
 
   /** Returns whether the condition came to hold in time. */
-  static boolean await(long limitMs, Condition condition) throws IOException {
+  public static boolean await(long limitMs, Condition condition) throws IOException {
     long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(limitMs);
     for (int pauseMs = 1; !condition.holds(); pauseMs = Math.min(2 * pauseMs, LONGEST_PAUSE_MS)) {
       if (System.nanoTime() - deadlineNanos > 0) {

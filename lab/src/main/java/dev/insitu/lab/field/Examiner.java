@@ -233,10 +233,7 @@ public final class Examiner {
 
   private History history(List<Rule> inForce, long originMs) {
     History history = new History(inForce);
-    for (Fault it : faults) {
-      history.fault(
-          new Fault(it.kind(), it.site(), originMs + it.fromMs(), originMs + it.untilMs()));
-    }
+    faults.forEach(fault -> history.fault(fault.shifted(originMs)));
     return history;
   }
 

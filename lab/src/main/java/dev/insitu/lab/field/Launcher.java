@@ -3,6 +3,7 @@ package dev.insitu.lab.field;
 import dev.insitu.lab.client.Client;
 import dev.insitu.lab.client.Clock;
 import dev.insitu.lab.cluster.Daemon;
+import dev.insitu.lab.cluster.JavaOptions;
 import dev.insitu.lab.cluster.JsonFiles;
 import dev.insitu.lab.cluster.LocalNode;
 import dev.insitu.lab.traffic.Scenario;
@@ -36,11 +37,7 @@ public final class Launcher {
     int sites = host.fleet().siteCount();
     Traffic traffic = new Traffic(TrafficSpec.of(Scenario.ORDINARY, 0, sites, 10_000_000, 1));
     for (LocalNode node : host.nodes()) {
-      List<String> options = new ArrayList<>();
-      options.addAll(List.of("-XX:-UsePerfData", "-XX:+ExitOnOutOfMemoryError"));
-      options.addAll(List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=30"));
-      options.addAll(
-          List.of("-XX:MaxInlineLevel=5", "-XX:FreqInlineSize=100", "-XX:InlineSmallCode=600"));
+      List<String> options = new ArrayList<>(JavaOptions.OPTIMIZED);
       if (node.site() == null) {
         options.add("-XX:MaxRAMPercentage=" + 65 / host.nodes().size());
         // Memory that is first touched during a collection prolongs it, and a long one is taken

@@ -16,7 +16,7 @@ import dev.insitu.site.store.SavedEvent;
 import java.util.List;
 
 /** The encoding of what clients saw, on its way into the {@link History} of whoever checks it. */
-final class Observations {
+public final class Observations {
   private static final int CALL = 0;
   private static final int RECORD = 1;
   private static final int STATUS = 2;
@@ -32,20 +32,32 @@ final class Observations {
   private final long startMs;
 
   Observations(Fleet fleet, Programme programme) {
-    this.sites = fleet.deployment.topology().sites().stream().map(Topology.Group::name).toList();
-    this.startMs = programme.startMs();
+    this(
+        fleet.deployment.topology().sites().stream().map(Topology.Group::name).toList(),
+        programme.startMs());
+  }
+
+  public Observations(List<String> sites, long startMs) {
+    this.sites = sites;
+    this.startMs = startMs;
   }
 
   /** A generated call, as it was saved under this receipt. */
   byte[] call(int site, long seq, Event call, Receipt receipt) {
-    long timeMs = call.time() + receipt.offsetMs();
+    Event dated = new Event(call.time() + receipt.offsetMs(), call.site(), call.values());
+    return call(site, new SavedEvent(seq, receipt.savedAtMs(), dated), receipt.ackedAtMs());
+  }
+
+  /** The time of the acknowledgement counts from the start of the run. */
+  public byte[] call(int site, SavedEvent saved, long ackedAtMs) {
+    Event call = saved.event();
     ByteWriter out = new ByteWriter(48);
     out.writeByte(CALL);
-    out.writeSignedLong(receipt.savedAtMs() - startMs);
-    out.writeSignedLong(receipt.ackedAtMs());
-    out.writeSignedLong(timeMs - receipt.savedAtMs());
+    out.writeSignedLong(saved.savedAtMs() - startMs);
+    out.writeSignedLong(ackedAtMs);
+    out.writeSignedLong(call.time() - saved.savedAtMs());
     out.writeVarLong(site);
-    out.writeVarLong(seq);
+    out.writeVarLong(saved.seq());
     for (Value value : call.values()) {
       if (value instanceof Value.Text number) {
         out.writeVarLong(Long.parseLong(number.text()));
@@ -110,7 +122,7 @@ final class Observations {
    *
    * @param originMs the start of the run in cluster time
    */
-  void enter(byte[] parcel, History history, long originMs) {
+  public void enter(byte[] parcel, History history, long originMs) {
     ByteReader in = new ByteReader(parcel);
     switch (in.readByte()) {
       case CALL -> {

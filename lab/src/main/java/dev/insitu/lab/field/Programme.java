@@ -32,7 +32,7 @@ public record Programme(
   /** The log is watched for so long after the last call. */
   static final long AFTERMATH_MS = 10_000;
 
-  Traffic traffic(int sites) {
+  public Traffic traffic(int sites) {
     TrafficSpec spec =
         TrafficSpec.of(storm, seed, sites, phones, spanMs).withOnset(stormAtMs, callers);
     return new Traffic(

@@ -7,7 +7,7 @@ package dev.insitu.lab.history;
  * @param untilMs when it was undone and the machines were back; {@code Time.MAX_TIME} if never
  */
 public record Fault(Kind kind, String site, long fromMs, long untilMs) {
-  static final long DEADLINE_MS = 2_000;
+  public static final long DEADLINE_MS = 2_000;
   private static final long SHORT_OUTAGE_MS = 60_000;
   private static final long SHORT_CATCH_UP_MS = 5_000;
 
@@ -36,6 +36,11 @@ public record Fault(Kind kind, String site, long fromMs, long untilMs) {
     THROTTLE
   }
 
+  /** The same fault, so much later. */
+  public Fault shifted(long byMs) {
+    return new Fault(kind, site, fromMs + byMs, untilMs + byMs);
+  }
+
   /** The last instant at which the fault may still show. */
   long recoveredMs() {
     if (kind == Kind.SITE_MACHINE
@@ -47,12 +52,12 @@ public record Fault(Kind kind, String site, long fromMs, long untilMs) {
     return untilMs + (untilMs - fromMs < SHORT_OUTAGE_MS ? SHORT_CATCH_UP_MS : LONG_CATCH_UP_MS);
   }
 
-  boolean showsBetween(long firstMs, long lastMs) {
+  public boolean showsBetween(long firstMs, long lastMs) {
     return fromMs <= lastMs && firstMs <= recoveredMs();
   }
 
   /** Whether a site's own reports may be missing in this span. A coordinator is never a reason. */
-  boolean maySilence(String name, long firstMs, long lastMs) {
+  public boolean maySilence(String name, long firstMs, long lastMs) {
     return site.equals(name)
         && showsBetween(firstMs, lastMs)
         && (delaysItsSite() || (kind == Kind.SITE_MACHINE && mayElect(firstMs, lastMs)));
@@ -67,11 +72,11 @@ public record Fault(Kind kind, String site, long fromMs, long untilMs) {
     return kind == Kind.SITE_CUT || kind == Kind.SITE_DOWN;
   }
 
-  boolean hitsCoordinators() {
+  public boolean hitsCoordinators() {
     return kind == Kind.COORDINATOR || kind == Kind.COORDINATORS_DOWN;
   }
 
-  boolean delaysEverything() {
+  public boolean delaysEverything() {
     return kind == Kind.COORDINATORS_DOWN || kind == Kind.BACKFILL;
   }
 }

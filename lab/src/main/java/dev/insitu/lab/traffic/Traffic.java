@@ -4,6 +4,7 @@ import dev.insitu.reference.trace.Cells;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Value;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -93,19 +94,38 @@ public final class Traffic {
 
   /** The calls that this site saves, from this time on. */
   public Iterator<Event> atSite(int site, long fromMs) {
-    return new Slices(
-        fromMs,
-        sliceMs -> {
-          List<Call> calls = new ArrayList<>();
-          for (Habit habit : habits) {
-            IntStream homes =
-                habit.hops(sliceMs).map(hop -> Math.floorMod(site - hop, sites.size()));
-            for (int home : homes.distinct().toArray()) {
-              collect(habit, home, 0, spec.phones(), sliceMs, call -> call.site() == site, calls);
-            }
-          }
-          return calls;
-        });
+    return new Slices(fromMs, sliceMs -> callsAtSite(site, sliceMs));
+  }
+
+  /**
+   * The calls that this site saves in the slice that starts then. The work is done at once, but
+   * each event is made only when it is read.
+   */
+  public List<Event> sliceAtSite(int site, long sliceMs) {
+    List<Call> calls = callsAtSite(site, sliceMs);
+    calls.sort(ORDER);
+    return new AbstractList<>() {
+      @Override
+      public Event get(int index) {
+        return toEvent(calls.get(index));
+      }
+
+      @Override
+      public int size() {
+        return calls.size();
+      }
+    };
+  }
+
+  private List<Call> callsAtSite(int site, long sliceMs) {
+    List<Call> calls = new ArrayList<>();
+    for (Habit habit : habits) {
+      IntStream homes = habit.hops(sliceMs).map(hop -> Math.floorMod(site - hop, sites.size()));
+      for (int home : homes.distinct().toArray()) {
+        collect(habit, home, 0, spec.phones(), sliceMs, call -> call.site() == site, calls);
+      }
+    }
+    return calls;
   }
 
   /** The calls from this subscriber's number, at all sites. A flood's strangers are not known. */
@@ -159,7 +179,7 @@ public final class Traffic {
   }
 
   /** Sparse calls are made in long slices, as nearly all phones have none in a short one. */
-  private long sliceLengthMs() {
+  public long sliceLengthMs() {
     return spec.scenario() == Scenario.SPARSE ? SparseCalls.PERIOD_MS : Habit.SLICE_MS;
   }
 

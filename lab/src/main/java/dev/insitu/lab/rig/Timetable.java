@@ -1,0 +1,91 @@
+package dev.insitu.lab.rig;
+
+import dev.insitu.lab.field.Programme;
+import dev.insitu.lab.history.Fault;
+import dev.insitu.lab.traffic.Traffic;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * When each call is saved. First the history is loaded faster than it happened, as late events.
+ * Then comes a warm-up in real time, and then the measured part. Calls always bear their own time.
+ *
+ * @param startMs when the measured part begins, on the wall clock
+ */
+record Timetable(RigSpec spec, long startMs) {
+  static final long WARM_UP_MS = 15_000;
+
+  /** The log is watched for so long after the last call. */
+  static final long AFTERMATH_MS = 5_000;
+
+  /** After an overload, alerts must be on time again within this. */
+  private static final long CATCH_UP_MS = 60_000;
+
+  static Timetable beginningAt(long nowMs, RigSpec spec) {
+    return new Timetable(spec, nowMs + leadMs(spec.calls()));
+  }
+
+  private static long leadMs(RigSpec.Calls calls) {
+    return calls.historyMs() / calls.historySpeed() + WARM_UP_MS;
+  }
+
+  /** When the first call is saved. */
+  long firstMs() {
+    return startMs - leadMs(spec.calls());
+  }
+
+  /** When the last call is saved. */
+  long lastMs() {
+    return startMs + spec.calls().spanMs();
+  }
+
+  long endMs() {
+    return lastMs() + AFTERMATH_MS;
+  }
+
+  /** The instant from which the traffic's times count. */
+  long originMs() {
+    return startMs - pastMs();
+  }
+
+  /** The traffic's time at the start of the measured part. */
+  long pastMs() {
+    return spec.calls().historyMs() + WARM_UP_MS;
+  }
+
+  /** The traffic's time up to which calls are due at this instant. */
+  long playedMs(long nowMs) {
+    long toWarmUpMs = Math.max(0, startMs - WARM_UP_MS - nowMs);
+    return nowMs - originMs() - toWarmUpMs * (spec.calls().historySpeed() - 1);
+  }
+
+  Traffic traffic() {
+    RigSpec.Calls calls = spec.calls();
+    return new Programme(
+            calls.seed(),
+            calls.phones(),
+            0,
+            originMs(),
+            calls.storm(),
+            Math.max(0, pastMs() + calls.stormAtMs()),
+            pastMs() + calls.hotAtMs(),
+            calls.callers(),
+            pastMs() + calls.spanMs(),
+            List.of(),
+            0)
+        .traffic(calls.sites());
+  }
+
+  /** All that the checker is to know, on the wall clock. */
+  List<Fault> faults() {
+    List<Fault> faults = new ArrayList<>(spec.faults().cuts());
+    spec.faults().outages().forEach(outage -> faults.add(outage.fault()));
+    // The checker adds an alert's deadline to the end of a backfill.
+    faults.add(new Fault(Fault.Kind.BACKFILL, "", -pastMs(), -Fault.DEADLINE_MS));
+    for (RigSpec.Span halving : spec.faults().halvings()) {
+      long untilMs = halving.untilMs() + CATCH_UP_MS - Fault.DEADLINE_MS;
+      faults.add(new Fault(Fault.Kind.BACKFILL, "", halving.fromMs(), untilMs));
+    }
+    return faults.stream().map(fault -> fault.shifted(startMs)).toList();
+  }
+}
