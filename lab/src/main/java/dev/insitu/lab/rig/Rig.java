@@ -114,10 +114,10 @@ public final class Rig implements AutoCloseable {
     for (LocalNode node : coordinators.nodes) {
       coordinators.start(node);
     }
+    sites.start(folder, spec, cores, crew, news -> listener.accept(news));
     for (LocalNode node : coordinators.nodes) {
       cluster.awaitReady(node.name());
     }
-    sites.start(folder, spec, cores, crew, news -> listener.accept(news));
     for (long limitMs = Clock.nowMs() + READY_LIMIT_MS;
         readySites.get() < calls.sites();
         crew.sleep(JUDGE_MS)) {
