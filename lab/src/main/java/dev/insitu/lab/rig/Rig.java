@@ -25,6 +25,8 @@ import java.util.function.Consumer;
 public final class Rig implements AutoCloseable {
   private static final int LOCATIONS = 3;
   private static final long READY_LIMIT_MS = 300_000;
+  private static final long CALM_LIMIT_MS = 30_000;
+  private static final double CALM_CORES = 0.35;
   private static final long ROW_MS = 5_000;
   private static final long JUDGE_MS = 250;
   private static final int ROWS_PER_HEADER = 25;
@@ -79,6 +81,10 @@ public final class Rig implements AutoCloseable {
   /** Plays the run, or its part up to the first failure. */
   public RigReport run(boolean stopsAtFailure) throws IOException, InterruptedException {
     startAll();
+    List<Long> otherPids = new ArrayList<>(sites.pids());
+    otherPids.add(cluster.networkPid());
+    CostMeter meter = new CostMeter(cluster, coordinators, otherPids);
+    awaitCalm(meter);
     Timetable timetable = Timetable.beginningAt(Clock.nowMs() + NOTICE_MS, spec);
     Findings findings = new Findings(timetable.startMs(), out);
     Scoreboard board = new Scoreboard(timetable, findings);
@@ -88,7 +94,7 @@ public final class Rig implements AutoCloseable {
     new Probes(timetable, coordinators, client, board, findings).start(crew);
     new Mishaps(timetable, cluster, coordinators, client, board, findings).start(crew);
     List<Row> rows =
-        follow(timetable, board, () -> stopsAtFailure && !findings.failures().isEmpty());
+        follow(timetable, board, meter, () -> stopsAtFailure && !findings.failures().isEmpty());
     long endMs = Clock.nowMs();
     // The last alerts rest on calls of which the sites have yet to tell.
     board.stopWatching();
@@ -129,12 +135,20 @@ public final class Rig implements AutoCloseable {
     cores.confine(cluster.networkPid(), Cores.Share.SHARED);
   }
 
-  private List<Row> follow(Timetable timetable, Scoreboard board, BooleanSupplier givesUp)
+  /** A coordinator compiles its code just after it starts, which would take the sites' cores. */
+  private void awaitCalm(CostMeter meter) throws IOException, InterruptedException {
+    meter.take(Clock.nowMs(), node -> true);
+    for (long limitMs = Clock.nowMs() + CALM_LIMIT_MS; Clock.nowMs() < limitMs; ) {
+      crew.sleep(NOTICE_MS);
+      Row.Spent spent = meter.take(Clock.nowMs(), node -> true);
+      if (spent.coordinatorMs() < CALM_CORES * coordinators.nodes.size() * spent.spanMs()) {
+        return;
+      }
+    }
+  }
+
+  private List<Row> follow(Timetable timetable, Scoreboard board, CostMeter meter, BooleanSupplier givesUp)
       throws IOException, InterruptedException {
-    List<Long> otherPids = new ArrayList<>(sites.pids());
-    otherPids.add(cluster.networkPid());
-    CostMeter meter = new CostMeter(cluster, coordinators, otherPids);
-    meter.take(Clock.nowMs(), board::isActive);
     List<Row> rows = new ArrayList<>();
     long rowMs =
         timetable.startMs() - (timetable.startMs() - timetable.firstMs() - 1) / ROW_MS * ROW_MS;

@@ -23,9 +23,6 @@ final class SiteHosts implements AutoCloseable {
   private final Map<Process, Path> logs = new LinkedHashMap<>();
   private volatile boolean closed;
 
-  /**
-   * They run at a low priority, so that the network and the other locations never wait for them.
-   */
   void start(Path folder, RigSpec spec, Cores cores, Crew crew, Consumer<SiteNews> listener)
       throws IOException {
     int hosts = Math.max(1, cores.sharedCount() / CORES_PER_HOST);
@@ -33,7 +30,7 @@ final class SiteHosts implements AutoCloseable {
     for (int host = 0; host < hosts; host++) {
       String name = "sites" + host;
       List<String> command = new ArrayList<>(cores.onShared());
-      command.addAll(List.of("nice", "-n", "3", Daemon.JAVA));
+      command.add(Daemon.JAVA);
       command.addAll(JavaOptions.OPTIMIZED);
       command.add("-XX:ActiveProcessorCount=" + Math.max(2, threads));
       command.add("-Xmx%dm".formatted(heapMb(spec.calls()) / hosts));
