@@ -147,7 +147,8 @@ public final class Rig implements AutoCloseable {
     }
   }
 
-  private List<Row> follow(Timetable timetable, Scoreboard board, CostMeter meter, BooleanSupplier givesUp)
+  private List<Row> follow(
+      Timetable timetable, Scoreboard board, CostMeter meter, BooleanSupplier givesUp)
       throws IOException, InterruptedException {
     List<Row> rows = new ArrayList<>();
     long rowMs =
