@@ -19,7 +19,6 @@ import dev.insitu.protocol.message.Command;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
-import dev.insitu.rules.probability.NegativeSums;
 import dev.insitu.site.log.Batch;
 import dev.insitu.site.log.Receipt;
 import dev.insitu.site.store.EventPage;
@@ -436,11 +435,6 @@ class KafkaBacklogTest implements SiteApi, Connector.Assignment {
   @Override
   public long clusterMs(long monotonicMs) {
     return System.currentTimeMillis() + passedMs;
-  }
-
-  @Override
-  public NegativeSums negativeSums(Schema stream) {
-    return NegativeSums.NONE;
   }
 
   @Override

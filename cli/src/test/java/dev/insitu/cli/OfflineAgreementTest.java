@@ -1,5 +1,7 @@
 package dev.insitu.cli;
 
+import java.util.Random;
+import org.junit.jupiter.api.Test;
 import static dev.insitu.cli.Run.insitu;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -57,25 +59,54 @@ class OfflineAgreementTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"reference", "simulate"})
-  void aNegativeValueIsBadInputOnlyIfARuleWouldSumIt(String command) throws IOException {
+  void aSumAddsUpThePositiveAmounts(String command) throws IOException {
     String rules =
         """
-        CREATE STREAM payments (card TEXT, kind TEXT, amount INT);
-        CREATE RULE sales ON payments PARTITION BY card WITHIN 1 MINUTE
-        WHERE kind = 'sale' HAVING SUM(amount) > 5;
-        CREATE RULE fees ON payments PARTITION BY card WITHIN 1 MINUTE
-        HAVING SUM(amount) FILTER (WHERE kind = 'fee') > 5 OR COUNT(*) > 9;
+        CREATE STREAM payments (card TEXT, amount INT, tip UNCERTAIN INT, stolen UNCERTAIN BOOLEAN);
+        CREATE RULE certain ON payments PARTITION BY card WITHIN 10 SECONDS HAVING SUM(amount) > 60;
+        CREATE RULE likely ON payments PARTITION BY card WITHIN 10 SECONDS
+        WHERE stolen HAVING SUM(amount) > 40 WITH PROBABILITY >= 0.6;
+        CREATE RULE tips ON payments PARTITION BY card WITHIN 10 SECONDS
+        HAVING SUM(tip) > 12 AND COUNT(*) > 3 WITH PROBABILITY >= 0.55;
+        CREATE RULE either ON payments PARTITION BY card WITHIN 10 SECONDS
+        HAVING SUM(2 * amount) FILTER (WHERE stolen) > 90 OR COUNT(*) > 50 WITH PROBABILITY >= 0.6;
         """;
-    String trace = "time,site,card,kind,amount\n1,s0,a,sale,4\n2,s0,a,%s,-3\n3,s1,a,sale,2\n";
-
-    assertThat(alerts(run(command, rules, trace.formatted("refund"))))
-        .extracting(alert -> alert.get("rule").asText())
-        .containsExactly("sales");
-    for (String kind : List.of("sale", "fee")) {
-      Run refused = run(command, rules, trace.formatted(kind));
-      assertThat(refused.exitCode()).isEqualTo(Failures.BAD_INPUT);
-      assertThat(refused.err()).contains("line 3", "amount must not be negative", kind + "s");
+    Random random = new Random(1);
+    StringBuilder refunds = new StringBuilder("time,site,card,amount,tip,stolen\n");
+    StringBuilder zeros = new StringBuilder(refunds);
+    for (int i = 0; i < 400; i++) {
+      String row = "%d,s%d,c%d,".formatted(150 * i, random.nextInt(3), random.nextInt(12));
+      int amount = random.nextInt(-40, 40);
+      String rest = ",\"{\"\"4\"\":0.7,\"\"%d\"\":0.3}\",0.8\n";
+      refunds.append(row).append(amount).append(rest.formatted(-9));
+      zeros.append(row).append(Math.max(0, amount)).append(rest.formatted(0));
     }
+    List<String> expected = summaries(run("reference", rules, zeros.toString()));
+
+    assertThat(summaries(run(command, rules, refunds.toString())))
+        .containsExactlyInAnyOrderElementsOf(expected);
+    assertThat(expected.stream().map(alert -> alert.split(" ", 2)[0]))
+        .contains("certain", "likely", "tips", "either");
+  }
+
+  private static List<String> summaries(Run run) throws IOException {
+    return alerts(run).stream()
+        .map(
+            alert ->
+                "%s %s %s %.7f"
+                    .formatted(
+                        alert.get("rule").asText(),
+                        alert.get("key"),
+                        alert.get("end"),
+                        alert.get("probability").asDouble()))
+        .toList();
+  }
+
+  @Test
+  void checkAndExplainSayWhatASumAddsUp() throws IOException {
+    assertThat(insitu("rules", "check", TestCluster.RULES).err())
+        .contains("premium_roaming: SUM adds up the positive amounts");
+    assertThat(insitu("explain", "premium_roaming").out()).contains("SUM adds up the positive");
   }
 
   @ParameterizedTest

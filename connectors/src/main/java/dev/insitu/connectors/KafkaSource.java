@@ -305,8 +305,7 @@ public final class KafkaSource implements Connector {
                     new IOException(
                         "the cluster has no stream %s yet for the topic %s"
                             .formatted(source.stream(), source.topic())));
-    return new Intake(
-            site.site(), stream, site.negativeSums(stream), site.clusterMs(site.monotonicMs()), 0)
+    return new Intake(site.site(), stream, site.clusterMs(site.monotonicMs()), 0)
         .accepting(site.acceptedTimes(site.monotonicMs()));
   }
 

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.insitu.ingest.Intake;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
-import dev.insitu.rules.probability.NegativeSums;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -25,8 +24,7 @@ class PartitionBacklogTest {
   private static final int TOPIC = Integer.MAX_VALUE;
   private static final long NOW_MS = 1_800_000_000_000L;
   private static final Intake INTAKE =
-      new Intake(
-          "s0", Script.parseStream("CREATE STREAM calls (n INT)"), NegativeSums.NONE, NOW_MS, 0);
+      new Intake("s0", Script.parseStream("CREATE STREAM calls (n INT)"), NOW_MS, 0);
 
   private final Map<String, Long> bookmarks = new HashMap<>();
   private final List<Long> saved = new ArrayList<>();

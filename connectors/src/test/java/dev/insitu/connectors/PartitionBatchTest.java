@@ -7,7 +7,6 @@ import dev.insitu.ingest.Intake;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
-import dev.insitu.rules.probability.NegativeSums;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -22,9 +21,8 @@ class PartitionBatchTest {
   private static final long NOW_MS = 1_000_000_000_000L;
   private static final String GOOD = "{\"n\":1}";
   private static final Schema STREAM = Script.parse("CREATE STREAM s (n INT);").streams().get(0);
-  private static final Intake INTAKE = new Intake("s0", STREAM, NegativeSums.NONE, NOW_MS, 0);
-  private static final Intake LATER =
-      new Intake("s0", STREAM, NegativeSums.NONE, NOW_MS + 10_000, 0);
+  private static final Intake INTAKE = new Intake("s0", STREAM, NOW_MS, 0);
+  private static final Intake LATER = new Intake("s0", STREAM, NOW_MS + 10_000, 0);
 
   @Test
   void anEventWithoutATimeHasItsRecordsButNeverAFutureOne() {
@@ -107,7 +105,7 @@ class PartitionBatchTest {
     Schema wide =
         Script.parseStream(
             "CREATE STREAM s (n INT, note TEXT DEFAULT '%s')".formatted("x".repeat(1000)));
-    Intake intake = new Intake("s0", wide, NegativeSums.NONE, NOW_MS, 0);
+    Intake intake = new Intake("s0", wide, NOW_MS, 0);
 
     assertThat(
             PartitionBatch.of(Collections.nCopies(5000, record(0, NOW_MS, GOOD)), intake).events())

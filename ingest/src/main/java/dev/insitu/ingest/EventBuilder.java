@@ -4,10 +4,8 @@ import dev.insitu.protocol.clock.Time;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Value;
-import dev.insitu.rules.WorkBudget;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Collectors;
 
 /** Gathers a batch's events cell by cell, and makes the checks that all formats share. */
@@ -26,9 +24,6 @@ final class EventBuilder {
   /** Values that a sender leaves out take no room in the body, but they do in memory. */
   private static final int MAX_FILLED_BYTES = 2 << 20;
 
-  /** The work of finding out whether any rule would sum a batch's negative values. */
-  private static final long MAX_SUM_CHECK_UNITS = 100 * WorkBudget.UNITS_PER_MILLISECOND;
-
   /** How far from 1 the probabilities of a column's outcomes may sum. */
   private static final double SUM_TOLERANCE = 1e-9;
 
@@ -37,7 +32,6 @@ final class EventBuilder {
   private final Intake intake;
   private final List<Schema.Column> columns;
   private final List<Event> events = new ArrayList<>();
-  private final WorkBudget sumChecks = WorkBudget.of(MAX_SUM_CHECK_UNITS);
   private long line = 1;
   private Value[] values;
   private long filledBytes;
@@ -117,24 +111,10 @@ final class EventBuilder {
     if (!timed) {
       setTime(intake.untimedMs() - intake.shiftMs());
     }
-    Event event = new Event(timeMs, intake.site(), List.of(values));
-    checkSums(event);
-    events.add(event);
+    events.add(new Event(timeMs, intake.site(), List.of(values)));
     values = new Value[values.length];
     timed = false;
     eventBytes = 0;
-  }
-
-  private void checkSums(Event event) {
-    try {
-      Optional<String> complaint = intake.negativeSums().complaint(event, sumChecks);
-      if (complaint.isPresent()) {
-        throw bad(complaint.get());
-      }
-    } catch (WorkBudget.Exceeded tooCostly) {
-      throw tooLarge(
-          "the batch has too many negative values to test against the rules: send it in parts");
-    }
   }
 
   List<Event> finish() {

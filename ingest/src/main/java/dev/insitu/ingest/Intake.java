@@ -2,25 +2,17 @@ package dev.insitu.ingest;
 
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.rules.Schema;
-import dev.insitu.rules.probability.NegativeSums;
 
 /**
  * What a batch is held against as it is read.
  *
- * @param negativeSums finds the events that would lower a sum
  * @param nowMs cluster time when the batch arrived
  * @param shiftMs what is added to each time that the sender gave
  * @param untimedMs the time of an event that gives none
  * @param accepted the times that an event may have, once it is shifted
  */
 public record Intake(
-    String site,
-    Schema stream,
-    NegativeSums negativeSums,
-    long nowMs,
-    long shiftMs,
-    long untimedMs,
-    Times accepted) {
+    String site, Schema stream, long nowMs, long shiftMs, long untimedMs, Times accepted) {
 
   /** A span of cluster time, with both its ends. */
   public record Times(long oldestMs, long newestMs) {
@@ -34,15 +26,15 @@ public record Intake(
     }
   }
 
-  public Intake(String site, Schema stream, NegativeSums negativeSums, long nowMs, long shiftMs) {
-    this(site, stream, negativeSums, nowMs, shiftMs, nowMs, Times.around(nowMs));
+  public Intake(String site, Schema stream, long nowMs, long shiftMs) {
+    this(site, stream, nowMs, shiftMs, nowMs, Times.around(nowMs));
   }
 
   public Intake withUntimedMs(long timeMs) {
-    return new Intake(site, stream, negativeSums, nowMs, shiftMs, timeMs, accepted);
+    return new Intake(site, stream, nowMs, shiftMs, timeMs, accepted);
   }
 
   public Intake accepting(Times times) {
-    return new Intake(site, stream, negativeSums, nowMs, shiftMs, untimedMs, times);
+    return new Intake(site, stream, nowMs, shiftMs, untimedMs, times);
   }
 }

@@ -14,7 +14,6 @@ import dev.insitu.rules.Event;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
-import dev.insitu.rules.probability.NegativeSums;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -118,7 +117,6 @@ class BatchFormatTest {
           ,a,1,,HR,3                        | odd is missing
           ,a,1,1.01,HR,3                    | from 0 to 1
           ,a,1,-0.1,HR,3                    | from 0 to 1
-          ,a,1,0.5,HR,-3                    | cost must not be negative
           ,a,1,0.5,HR,"{""3"":1"            | cost holds malformed JSON
           ,a,1,0.5,HR,"{""3"":1} 4"         | something after its outcomes
           6400006,a,1,0.5,HR,3              | too old
@@ -152,7 +150,6 @@ class BatchFormatTest {
           "HR"       | {"HR":1.5,"SI":-0.5}  | from 0 to 1
           "HR"       | {}                    | sum to 0.0
           :3         | :{"3":0.5,"03":0.5}   | names an outcome twice
-          :3         | :{"3":0.5,"-3":0.5}   | cost must not be negative
           :3         | :{"x":1}              | cost must be a whole number
           }          | ``                    | malformed JSON
           }          | }{}                   | nothing after it
@@ -169,7 +166,7 @@ class BatchFormatTest {
             "CREATE STREAM s (a TEXT, b TEXT NULL, c INT DEFAULT 7, d TEXT DEFAULT '"
                 + "x".repeat(99)
                 + "')");
-    Intake intake = new Intake("s0", stream, NegativeSums.NONE, NOW_MS, 0);
+    Intake intake = new Intake("s0", stream, NOW_MS, 0);
     for (List<Event> events :
         List.of(
             CSV.decode("a,b\nx,".getBytes(UTF_8), intake),
@@ -182,25 +179,16 @@ class BatchFormatTest {
   }
 
   @Test
-  void aNegativeValueIsRefusedOnlyIfARuleWouldSumIt() {
-    Script script =
-        Script.parse(
-            """
-            CREATE STREAM s (kind TEXT, amount INT);
-            CREATE RULE sales ON s WITHIN 1 MINUTE WHERE kind = 'sale' HAVING SUM(amount) > 5;
-            """);
-    Schema stream = script.streams().get(0);
-    Intake intake = new Intake("s0", stream, NegativeSums.of(stream, script.rules()), NOW_MS, 0);
-
-    assertThat(CSV.decode("kind,amount\nrefund,-3".getBytes(UTF_8), intake)).hasSize(1);
-    assertThatThrownBy(() -> CSV.decode("kind,amount\nsale,-3".getBytes(UTF_8), intake))
-        .hasMessageContaining("the rule sales would sum it");
+  void negativeAmountsAreValid() {
+    assertThat(decode(CSV, HEADER + ROW.replace(",3", ",-3")).get(0).values())
+        .endsWith(new Value.Int(-3));
+    assertThat(decode(NDJSON, OBJECT.replace(":3", ":{\"3\":0.5,\"-3\":0.5}"))).hasSize(1);
   }
 
   @Test
   void decimalsAndBooleansComeBackAsTheyWereSent() {
     Schema stream = Script.parseStream("CREATE STREAM s (sum DECIMAL(18, 2), paid BOOLEAN)");
-    Intake intake = new Intake("s0", stream, NegativeSums.NONE, NOW_MS, 0);
+    Intake intake = new Intake("s0", stream, NOW_MS, 0);
     // No double has this value.
     String fields = "\"sum\":-9007199254740993.10,\"paid\":true}";
     for (List<Event> events :

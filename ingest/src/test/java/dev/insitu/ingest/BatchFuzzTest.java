@@ -48,8 +48,6 @@ class BatchFuzzTest {
   private static void checkValue(int column, Value value) {
     if (value instanceof Value.Text text) {
       assertThat(new String(text.text().getBytes(UTF_8), UTF_8)).isEqualTo(text.text());
-    } else if (value instanceof Value.Int number && column == Samples.COST) {
-      assertThat(number.number()).isNotNegative();
     } else if (value instanceof Value.Chance chance) {
       assertThat(chance.probability()).isBetween(0.0, 1.0);
     } else if (value instanceof Value.Choice choice) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Schema;
-import dev.insitu.rules.probability.NegativeSums;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.List;
@@ -29,6 +28,6 @@ class EventSizeTest {
     String row = String.join(",", Collections.nCopies(columns, "x".repeat(1_000))) + "\n";
     return BatchFormat.CSV.decode(
         (String.join(",", names) + "\n" + row + row).getBytes(StandardCharsets.UTF_8),
-        new Intake("s0", stream, NegativeSums.NONE, Samples.NOW_MS, 0));
+        new Intake("s0", stream, Samples.NOW_MS, 0));
   }
 }

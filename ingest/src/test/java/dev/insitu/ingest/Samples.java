@@ -6,15 +6,12 @@ import dev.insitu.rules.Event;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Schema.Column;
 import dev.insitu.rules.Schema.Type;
-import dev.insitu.rules.Script;
-import dev.insitu.rules.probability.NegativeSums;
 import java.util.List;
 
-/** A stream with a column of every type, of which {@code cost} is summed. */
+/** A stream with a column of every type. */
 final class Samples {
   static final long NOW_MS = 10_000_000;
   static final long SHIFT_MS = -7;
-  static final int COST = 4;
 
   static final Schema STREAM =
       new Schema(
@@ -26,14 +23,7 @@ final class Samples {
               new Column("land", Type.UNCERTAIN_TEXT),
               new Column("cost", Type.UNCERTAIN_INT)));
 
-  private static final Script RULES =
-      Script.parse(
-          STREAM.text()
-              + "\nCREATE RULE dear ON calls PARTITION BY who WITHIN 1 MINUTE"
-              + " HAVING SUM(cost) > 9 WITH PROBABILITY >= 0.5;");
-
-  static final Intake INTAKE =
-      new Intake("s0", STREAM, NegativeSums.of(STREAM, RULES.rules()), NOW_MS, SHIFT_MS);
+  static final Intake INTAKE = new Intake("s0", STREAM, NOW_MS, SHIFT_MS);
 
   private Samples() {}
 

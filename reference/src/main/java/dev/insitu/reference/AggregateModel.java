@@ -206,7 +206,7 @@ final class AggregateModel implements Model {
     } else if (demand.aggregate() != Aggregate.SUM) {
       return 1;
     } else if (Numbers.signum(value) < 0) {
-      throw new IllegalArgumentException("a column that is summed holds a negative value");
+      return 0;
     }
     return value instanceof Value.Int small
         ? Math.min(small.number(), demand.atLeast())

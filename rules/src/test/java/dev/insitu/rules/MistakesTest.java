@@ -34,6 +34,7 @@ class MistakesTest {
           n INT         | n DECIMAL(^19, 2)         | 1 to 18 digits           | DECIMAL(5, 2)
           n INT         | n DECIMAL(4, 2) DEFAULT ^1.234 | not of the column's type | 2 after it
           n INT         | n BOOLEAN DEFAULT ^0.5    | not of the column's type | true or false
+          n INT         | n^\u00a0INT               | U+00A0, NO-BREAK SPACE   | plain space
           n INT         | ^k INT                    | already a column k       | rename
           n INT         | ^time INT                 | time is reserved         | saved_at
           n INT         | ^Site TEXT                | Site is reserved         | every event

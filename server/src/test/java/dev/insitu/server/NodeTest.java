@@ -92,11 +92,11 @@ class NodeTest {
     assertThat(alerts.at("/records/0/probability").asDouble()).isEqualTo(0.5);
     assertThat(call("z", "GET", "/v1/rules/long_talk/keys/+1", "").get("status").asText())
         .isEqualTo("match");
-    assertThat(save("b", "+1,-1,1").get("reason").asText()).contains("negative");
+    assertThat(save("b", "+2,-1,1").get("first").asInt()).as("a summed column").isEqualTo(2);
 
     start("a");
     start("x");
-    assertThat(call("a", "GET", EVENTS, "").get("events")).hasSize(2);
+    assertThat(call("a", "GET", EVENTS, "").get("events")).hasSize(3);
     assertThat(call("x", "GET", "/v1/alerts", "").at("/records/0"))
         .isEqualTo(alerts.at("/records/0"));
   }

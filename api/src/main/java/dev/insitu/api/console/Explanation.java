@@ -8,6 +8,7 @@ import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.cluster.Roster;
 import dev.insitu.rules.Filter;
 import dev.insitu.rules.Rule;
+import dev.insitu.rules.RuleNotes;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.ArrayList;
@@ -78,6 +79,7 @@ public record Explanation(
       text.add(new Paragraph("First claim", claims(key)));
     }
     text.add(new Paragraph("Plan", plan(lane.plan(), key)));
+    RuleNotes.of(parsed).forEach(note -> text.add(new Paragraph("Note", note)));
     return new Explanation(
         rule, sites, filters, sharesWith, columnsSent, heaviestEvent, allowance, firstClaim, text);
   }

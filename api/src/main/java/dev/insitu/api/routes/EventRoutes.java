@@ -99,7 +99,7 @@ final class EventRoutes {
     long nowMs = site.clusterMs(request.arrival().monotonicMs());
     ClockCorrections.Correction correction = corrections.of(request, nowMs);
     Intake intake =
-        new Intake(site.site(), stream, site.negativeSums(stream), nowMs, correction.shiftMs())
+        new Intake(site.site(), stream, nowMs, correction.shiftMs())
             .accepting(site.acceptedTimes(request.arrival().monotonicMs()));
     Executor decoder = request.body().length > LARGE_BATCH_BYTES ? LARGE_BATCHES : Runnable::run;
     return CompletableFuture.completedFuture(request.body())
@@ -139,7 +139,7 @@ final class EventRoutes {
       if (bad.maxEvents() > 0) {
         problem.with("max_events", bad.maxEvents());
       }
-      // What is bad now may have been saved before it grew too old, or before a rule summed it.
+      // What is bad now may have been saved before it grew too old.
       return site.receiptFor(identity.orElseThrow(() -> problem))
           .thenApply(receipt -> answer(receipt.orElseThrow(() -> problem)));
     }

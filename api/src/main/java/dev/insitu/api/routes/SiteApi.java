@@ -1,8 +1,6 @@
 package dev.insitu.api.routes;
 
 import dev.insitu.ingest.Intake;
-import dev.insitu.rules.Schema;
-import dev.insitu.rules.probability.NegativeSums;
 import dev.insitu.site.log.Batch;
 import dev.insitu.site.log.Receipt;
 import dev.insitu.site.store.EventPage;
@@ -32,9 +30,6 @@ public interface SiteApi extends NodeApi {
     return false;
   }
 
-  /** The check of this stream's events against the sums of the rules in force. */
-  NegativeSums negativeSums(Schema stream);
-
   /**
    * Whether the site had no later catalog when this was called. A member that was paused or cut off
    * may not know of it yet, and must not refuse a batch for good by an earlier one.
@@ -43,7 +38,7 @@ public interface SiteApi extends NodeApi {
     return CompletableFuture.completedFuture(true);
   }
 
-  /** The version of the catalog. The streams and checks that are read afterwards are no older. */
+  /** The version of the catalog. The streams that are read afterwards are no older. */
   default long catalogVersion() {
     return 0;
   }

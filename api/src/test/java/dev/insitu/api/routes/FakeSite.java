@@ -2,8 +2,6 @@ package dev.insitu.api.routes;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.insitu.rules.Schema;
-import dev.insitu.rules.probability.NegativeSums;
 import dev.insitu.site.log.Batch;
 import dev.insitu.site.log.Receipt;
 import dev.insitu.site.store.EventPage;
@@ -45,11 +43,6 @@ final class FakeSite extends FakeNode implements SiteApi {
   @Override
   public OptionalLong lastShiftMs(Batch.Sender sender) {
     return shifts.containsKey(sender) ? OptionalLong.of(shifts.get(sender)) : OptionalLong.empty();
-  }
-
-  @Override
-  public NegativeSums negativeSums(Schema stream) {
-    return NegativeSums.NONE;
   }
 
   @Override

@@ -1,6 +1,5 @@
 package dev.insitu.benchmarks.micro;
 
-import dev.insitu.rules.probability.NegativeSums;
 import dev.insitu.reference.trace.Cells;
 import dev.insitu.lab.traffic.Scenario;
 import dev.insitu.lab.traffic.Traffic;
@@ -37,7 +36,7 @@ public class IngestBenchmark {
 
   @Param public BatchFormat format;
 
-  private final Intake intake = new Intake("s0", Traffic.CALLS, NegativeSums.NONE, 0, 0);
+  private final Intake intake = new Intake("s0", Traffic.CALLS, 0, 0);
   private byte[] body;
 
   @Setup

@@ -46,7 +46,7 @@ public final class ReferenceCommand implements Callable<Integer> {
     long events = 0;
     try (Trace trace =
             Trace.open(
-                traceFile, RulesFile.onlyStream(script), script.rules(), timeUnit.newColumn());
+                traceFile, RulesFile.onlyStream(script), timeUnit.newColumn());
         Progress progress = new Progress("reference", Files.size(traceFile) >> 20, " MB")) {
       while (trace.hasNext()) {
         matcher.accept(trace.next());

@@ -37,7 +37,7 @@ record ByteShares(String source, List<Share> rules) {
             script, stream, Trace.sites(file), Replay.Settings.of(plan).onAllCores(), record -> {});
     Map<String, Double> bytes = new TreeMap<>();
     script.rules().forEach(rule -> bytes.put(rule.name(), 0.0));
-    try (Trace trace = Trace.open(file, stream, script.rules(), timeUnit.newColumn())) {
+    try (Trace trace = Trace.open(file, stream, timeUnit.newColumn())) {
       Usage usage = Usage.sum(replay.play(trace).minutes());
       bytes.putAll(usage.rules);
       return of(String.format(Locale.ROOT, "simulated, for %,d events", usage.events), bytes);

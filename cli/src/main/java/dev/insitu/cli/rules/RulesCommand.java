@@ -1,5 +1,6 @@
 package dev.insitu.cli.rules;
 
+import dev.insitu.rules.RuleNotes;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.insitu.cli.Failures;
 import dev.insitu.cli.Output;
@@ -103,7 +104,11 @@ public final class RulesCommand {
         String key = rule.key().describe(rule.stream());
         List<String> filters = Filter.of(rule).stream().map(Filter::describe).toList();
         rows.add(List.of(file.toString(), rule.name(), rule.stream().name(), key));
-        checked.add(Map.of("file", file.toString(), "name", rule.name(), "filters", filters));
+        List<String> notes = RuleNotes.of(rule);
+        notes.forEach(note -> output.note(rule.name() + ": " + note));
+        checked.add(
+            Map.of(
+                "file", file.toString(), "name", rule.name(), "filters", filters, "notes", notes));
       }
     }
     output.result(Map.of("rules", checked), () -> output.table(rows));

@@ -5,7 +5,6 @@ import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Value;
 import dev.insitu.rules.WorkBudget;
-import dev.insitu.rules.probability.NegativeSums;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.Writer;
@@ -29,8 +28,6 @@ public final class Trace implements Iterator<Event>, Closeable {
   private final CsvRows rows;
   private final List<Schema.Column> columns;
   private final TimeColumn times;
-  private final NegativeSums negativeSums;
-  private final WorkBudget sumChecks = new WorkBudget(Long.MAX_VALUE, () -> false);
   private final int timeField;
   private final int siteField;
   private final int[] valueFields;
@@ -38,8 +35,7 @@ public final class Trace implements Iterator<Event>, Closeable {
   private long lastMs = Long.MIN_VALUE;
   private boolean hasRow;
 
-  private Trace(CsvRows rows, Schema schema, List<Rule> rules, TimeColumn times) {
-    this.negativeSums = NegativeSums.of(schema, rules);
+  private Trace(CsvRows rows, Schema schema, TimeColumn times) {
     this.times = times;
     this.rows = rows;
     this.columns = schema.columns();
@@ -50,15 +46,14 @@ public final class Trace implements Iterator<Event>, Closeable {
   }
 
   public static Trace open(Path file, Schema schema) throws IOException {
-    return open(file, schema, List.of(), new TimeColumn(null));
+    return open(file, schema, new TimeColumn(null));
   }
 
-  /** An event that would lower a sum of these rules is a mistake, as it is at a site. */
-  public static Trace open(Path file, Schema schema, List<Rule> rules, TimeColumn times)
+  public static Trace open(Path file, Schema schema, TimeColumn times)
       throws IOException {
     CsvRows rows = new CsvRows(file);
     try {
-      return new Trace(rows, schema, rules, times);
+      return new Trace(rows, schema, times);
     } catch (RuntimeException e) {
       rows.close();
       throw e;
@@ -118,10 +113,6 @@ public final class Trace implements Iterator<Event>, Closeable {
     if (event.time() < lastMs) {
       throw rows.mistake(
           "time falls from %d to %d; sort the trace by time".formatted(lastMs, event.time()));
-    }
-    Optional<String> complaint = negativeSums.complaint(event, sumChecks);
-    if (complaint.isPresent()) {
-      throw rows.mistake(complaint.get());
     }
     lastMs = event.time();
     hasRow = rows.advance();

@@ -75,6 +75,13 @@ final class Mistakes extends BaseErrorListener {
     if (token.getText().equals("\"")) {
       throw at(token, "unexpected \"", "text goes in single quotes, and names in none");
     }
+    int first = token.getText().codePointAt(0);
+    if (Character.isSpaceChar(first) || Character.getType(first) == Character.FORMAT) {
+      throw at(
+          token,
+          "unexpected U+%04X, %s".formatted(first, Character.getName(first)),
+          "this character is invisible, and often comes with pasted text; type a plain space");
+    }
     // The cause has a set too, but it can date from a choice that was made some tokens ago.
     IntervalSet expected = ((Parser) recognizer).getExpectedTokens();
     throw at(token, "unexpected " + quote(token), "expected " + describe(expected));

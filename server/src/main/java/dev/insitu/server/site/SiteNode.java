@@ -1,7 +1,5 @@
 package dev.insitu.server.site;
 
-import static java.util.stream.Collectors.toUnmodifiableMap;
-
 import dev.insitu.api.console.SiteStatsReporter;
 import dev.insitu.api.http.HttpServer;
 import dev.insitu.api.http.Problem;
@@ -17,9 +15,7 @@ import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.replication.RaftLog;
 import dev.insitu.replication.ReplicatedLog;
-import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
-import dev.insitu.rules.probability.NegativeSums;
 import dev.insitu.server.alertlog.WitnessFile;
 import dev.insitu.server.runtime.CoreThread;
 import dev.insitu.server.runtime.NodeMetrics;
@@ -34,7 +30,6 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -99,8 +94,6 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   private volatile boolean awaitsRollbackCheck;
   private volatile boolean startedWithEvents;
   private volatile Message.Catalog catalog = Message.Catalog.NONE;
-  private volatile Map<Schema, NegativeSums> negativeSums = Map.of();
-  private List<Rule> checkedRules = List.of();
 
   public SiteNode(NodeRuntime runtime) {
     this.runtime = runtime;
@@ -231,7 +224,6 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
       statsReporter.poll(
           site, leading, monotonicMs(), System.currentTimeMillis() - runtime.nowMs());
       runtime.log().trimBefore(site.trimIndex());
-      compileSumChecks();
       incarnation = site.incarnation();
       catalog = site.catalog();
       runtime.rulesFileCheck().compareWith(catalog);
@@ -358,25 +350,6 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   @Override
   public CompletableFuture<Boolean> isLatest(long catalogVersion) {
     return runtime.askUpToDate(() -> site.catalog().version() == catalogVersion);
-  }
-
-  @Override
-  public NegativeSums negativeSums(Schema stream) {
-    return negativeSums.getOrDefault(stream, NegativeSums.NONE);
-  }
-
-  /** A rule holds its stream's columns, so a new column makes a new rule too. */
-  private void compileSumChecks() {
-    List<Rule> rules = site.rules();
-    if (!rules.equals(checkedRules)) {
-      checkedRules = rules;
-      negativeSums =
-          rules.stream()
-              .map(Rule::stream)
-              .distinct()
-              .collect(
-                  toUnmodifiableMap(stream -> stream, stream -> NegativeSums.of(stream, rules)));
-    }
   }
 
   @Override

@@ -12,7 +12,6 @@ import dev.insitu.protocol.message.Network;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
-import dev.insitu.rules.probability.NegativeSums;
 import dev.insitu.site.Site;
 import dev.insitu.site.log.Batch;
 import dev.insitu.site.log.BatchCodec;
@@ -88,11 +87,6 @@ final class WarmupSite implements SiteApi, Network {
   @Override
   public CompletableFuture<EventPage> read(String stream, long fromSeq, int limit) {
     return completedFuture(site.read(stream, fromSeq, limit));
-  }
-
-  @Override
-  public NegativeSums negativeSums(Schema stream) {
-    return NegativeSums.of(stream, site.rules());
   }
 
   @Override
