@@ -26,16 +26,18 @@ import dev.insitu.cli.rules.CostsCommand;
 import dev.insitu.cli.rules.ExplainCommand;
 import dev.insitu.cli.rules.RulesCommand;
 import dev.insitu.cli.rules.StreamsCommand;
+import dev.insitu.host.Build;
 import java.io.PrintWriter;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.ScopeType;
 
 /** The {@code insitu} command. Results go to standard output, and progress to standard error. */
 @Command(
     name = "insitu",
     description = "Finds fraud that spans many sites while almost no data leaves them.",
-    version = "insitu 0.1.0",
+    versionProvider = Insitu.Version.class,
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     subcommands = {
@@ -66,6 +68,13 @@ import picocli.CommandLine.ScopeType;
       CommandLine.HelpCommand.class,
     })
 public final class Insitu {
+  static final class Version implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      return new String[] {"insitu " + Build.VERSION};
+    }
+  }
+
   private Insitu() {}
 
   public static void main(String[] arguments) {
@@ -76,7 +85,7 @@ public final class Insitu {
     }
     PrintWriter out = new PrintWriter(System.out, true, UTF_8);
     try {
-      int exitCode = commandLine().setOut(out).execute(arguments);
+      int exitCode = commandLineFor(arguments).setOut(out).execute(arguments);
       out.flush();
       System.exit(exitCode);
     } catch (OutOfMemoryError full) {
@@ -85,8 +94,22 @@ public final class Insitu {
     }
   }
 
+  /** A node runs without the lab on its class path, so it must not load the other commands. */
+  private static CommandLine commandLineFor(String[] arguments) {
+    if (arguments.length == 0 || !arguments[0].equals("node")) {
+      return commandLine();
+    }
+    CommandSpec root = CommandSpec.create().name("insitu").scopeType(ScopeType.INHERIT);
+    return configure(
+        new CommandLine(root.mixinStandardHelpOptions(true)).addSubcommand(new NodeCommand()));
+  }
+
   static CommandLine commandLine() {
-    return new CommandLine(new Insitu())
+    return configure(new CommandLine(new Insitu()));
+  }
+
+  private static CommandLine configure(CommandLine commands) {
+    return commands
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setParameterExceptionHandler(Failures::reportMisuse)
         .setExecutionExceptionHandler(Failures::report);

@@ -95,6 +95,8 @@ final class ShardProcessor {
   /** Whether the heard sites have named the keys that a takeover or their absence has left open. */
   private boolean replayed;
 
+  private boolean lacksEvents = true;
+
   private @Nullable KeyScan lostSiteScan;
   private KeyScan expiry = new KeyScan(KeyStateStore.Selection.EXPIRABLE);
   private long expiryKeys;
@@ -156,6 +158,7 @@ final class ShardProcessor {
       coverage.forgetPartialLookups();
       coverage.setLoading(true);
     }
+    coverage.deferred().setHasNearKeys(!Shards.contains(batch.sites().lackingNearKeys(), id));
     batch.statements().forEach(this::apply);
     mark(BackgroundWork.INLINE_UNITS);
     // Lookups that ended just before a site returned have left it out. Their keys ask again.
@@ -167,9 +170,11 @@ final class ShardProcessor {
     if (returned) {
       coverage.forgetPartialLookups();
     }
-    boolean wasLoading = coverage.isLoading();
     coverage.setLoading(Shards.contains(batch.sites().loading(), id));
-    if (wasLoading && !coverage.isLoading()) {
+
+    boolean lackedEvents = lacksEvents || returned;
+    lacksEvents = Shards.contains(batch.sites().lackingEvents(), id);
+    if (lackedEvents && !lacksEvents) {
       earlier.onLoaded();
     }
     replayed = !Shards.contains(batch.sites().replaying(), id);
@@ -238,8 +243,8 @@ final class ShardProcessor {
     for (boolean due = true; due; ) {
       due = false;
       for (LaneEvaluator lane : evaluators.values()) {
-        units += lane.state.dueKeys() > 0 ? lane.evaluateNext() : 0;
-        due |= lane.state.dueKeys() > 0;
+        units += lane.state.open().due().size() > 0 ? lane.evaluateNext() : 0;
+        due |= lane.state.open().due().size() > 0;
       }
       if (due && units >= turnUnits()) {
         answerLatePage();
@@ -333,7 +338,7 @@ final class ShardProcessor {
       if (lane.hasProposals() || !earlier.isDone()) {
         return Shard.Interest.POLLS;
       }
-      waits |= !lane.state.openKeys().isEmpty();
+      waits |= !lane.state.open().all().isEmpty();
     }
     return waits ? Shard.Interest.BEATS : Shard.Interest.STATEMENTS;
   }
@@ -352,7 +357,7 @@ final class ShardProcessor {
     listedScan.tick(
         unheard.isEmpty()
             && !hasPostponed()
-            && lanes.values().stream().noneMatch(LaneState::hasParkedKeys));
+            && lanes.values().stream().noneMatch(lane -> !lane.parked().isEmpty()));
     earnWork();
   }
 
@@ -377,7 +382,7 @@ final class ShardProcessor {
   long urgentSinceMs() {
     long sinceMs = Time.MAX_TIME;
     for (LaneState lane : lanes.values()) {
-      sinceMs = Math.min(sinceMs, lane.urgentSinceMs());
+      sinceMs = Math.min(sinceMs, lane.open().due().urgentSinceMs());
     }
     return sinceMs;
   }
@@ -393,13 +398,13 @@ final class ShardProcessor {
     Map<String, Wait> waits = new HashMap<>();
     for (LaneEvaluator lane : evaluators.values()) {
       keys += lane.state.size();
-      openKeys += lane.state.openKeys().size() + lane.state.parkedKeys();
-      delayMs = Math.max(delayMs, lane.state.delayMs());
+      openKeys += lane.state.open().size() + lane.state.parked().size();
+      delayMs = Math.max(delayMs, lane.state.open().due().delayMs(lane.state.context().nowMs()));
       PostponedWork.collect(lane.state, postponed);
       lane.collectWaits(waits);
       lane.state.addHeldBytes(heldBytes);
       pulls.put(lane.state.id(), lane.pulls());
-      for (OpenKey key : lane.state.openKeys()) {
+      for (OpenKey key : lane.state.open().all()) {
         key.backlog.addCostly(key.background.keySet(), nowMs, costlyKeys);
         for (OpenKey.Background costly : key.background.values()) {
           String rule = costly.ruleName();
@@ -418,7 +423,7 @@ final class ShardProcessor {
     return new ShardStats(
         keys,
         openKeys,
-        lanes.values().stream().mapToLong(LaneState::parkedKeys).sum(),
+        lanes.values().stream().mapToLong(lane -> lane.parked().size()).sum(),
         heldBytes,
         pulls,
         Map.copyOf(workByRule),
@@ -458,7 +463,7 @@ final class ShardProcessor {
   }
 
   private void earnWork() {
-    lanes.values().forEach(lane -> earnedUnits += UNITS_PER_OPEN_KEY * lane.openKeys().size());
+    lanes.values().forEach(lane -> earnedUnits += UNITS_PER_OPEN_KEY * lane.open().size());
   }
 
   private void updateLanes(List<EvaluationContext> contexts) {
