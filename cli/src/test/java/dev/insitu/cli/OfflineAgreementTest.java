@@ -1,7 +1,5 @@
 package dev.insitu.cli;
 
-import java.util.Random;
-import org.junit.jupiter.api.Test;
 import static dev.insitu.cli.Run.insitu;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,6 +10,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -89,6 +89,7 @@ class OfflineAgreementTest {
         .contains("certain", "likely", "tips", "either");
   }
 
+  /** Probabilities are moved off the ties of rounding, which short decimals give. */
   private static List<String> summaries(Run run) throws IOException {
     return alerts(run).stream()
         .map(
@@ -98,7 +99,7 @@ class OfflineAgreementTest {
                         alert.get("rule").asText(),
                         alert.get("key"),
                         alert.get("end"),
-                        alert.get("probability").asDouble()))
+                        alert.get("probability").asDouble() + 1e-10))
         .toList();
   }
 

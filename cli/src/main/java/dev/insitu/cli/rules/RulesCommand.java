@@ -1,6 +1,5 @@
 package dev.insitu.cli.rules;
 
-import dev.insitu.rules.RuleNotes;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.insitu.cli.Failures;
 import dev.insitu.cli.Output;
@@ -9,6 +8,7 @@ import dev.insitu.cli.client.Nodes;
 import dev.insitu.cli.client.Target;
 import dev.insitu.rules.Filter;
 import dev.insitu.rules.Rule;
+import dev.insitu.rules.RuleNotes;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.SchemaEvolution;
 import java.io.IOException;

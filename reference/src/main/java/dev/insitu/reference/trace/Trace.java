@@ -1,10 +1,8 @@
 package dev.insitu.reference.trace;
 
 import dev.insitu.rules.Event;
-import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Value;
-import dev.insitu.rules.WorkBudget;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.Writer;
@@ -16,7 +14,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
-import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -49,8 +46,7 @@ public final class Trace implements Iterator<Event>, Closeable {
     return open(file, schema, new TimeColumn(null));
   }
 
-  public static Trace open(Path file, Schema schema, TimeColumn times)
-      throws IOException {
+  public static Trace open(Path file, Schema schema, TimeColumn times) throws IOException {
     CsvRows rows = new CsvRows(file);
     try {
       return new Trace(rows, schema, times);
