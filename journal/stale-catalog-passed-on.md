@@ -28,6 +28,13 @@ A catalog has two more fields, as part of data format 8 and link format 16.
 If a rule is changed while the coordinators have only the old rules, their catalog is truly the newest. So a catalog also says which one its log had taken back, and volumes that return repeat their own changes since then, unless it shows a later one of the same rule.
 That is tested by `norDoesOneThatWasChangedMeanwhile` and the two tests after it.
 
-It does not help after a second restore on empty disks. That log has no record of when each rule was changed, so the absent site's changes are overruled when it returns.
-Nor can the catalogs tell it. They forget a deleted rule after an hour, so a rule that one lacks may be one that it never knew or one that it has deleted. A history of every name in each site's catalog would end this, and we have not built that.
-`RulebookTest.aChangeThatOnlyAnAbsentSiteKnowsOutlivesTwoRestoresWithAChangeBetween` is expected to fail.
+It did not help after a second restore on empty disks. That log had no record of when each rule was changed, so the absent site's changes were overruled when it returned.
+Nor could the catalogs tell it. They forget a deleted rule after an hour, so a rule that one lacks may be one that it never knew or one that it has deleted.
+
+## Merging name by name
+From feature level 9, a catalog has a stamp for each of the last 2,000 names that were changed: when the change was asked for, and when it took effect. The stamp of a deleted rule is its tombstone.
+`CatalogMerge` lets the later stamp win for each name, so an older catalog is now merged too if it has one later stamp. Rules that came from files and were never changed still follow the newest catalog.
+The guess about forks above remains only for catalogs of level 8, which have no stamps.
+
+A stamp adds about 20 bytes and the name to each catalog that is sent. We considered sending them only in a site's answer after a loss, but a site keeps only what the coordinators have signed and sent.
+A name that has fallen off the list counts as changed when the list's oldest was, which errs towards keeping a deletion.

@@ -48,6 +48,11 @@ public final class Output {
     out().println(text.replaceAll("[\\p{Cc}\\p{Cf}]", "?"));
   }
 
+  /** Prints an operator's own text as it is, so that it can be saved and read again. */
+  public void file(String text) {
+    out().println(text);
+  }
+
   public void note(String text) {
     command.commandLine().getErr().println(text);
   }

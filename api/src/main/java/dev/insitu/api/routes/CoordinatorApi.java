@@ -1,5 +1,8 @@
 package dev.insitu.api.routes;
 
+import java.util.Optional;
+import dev.insitu.protocol.proto.ChangeSetId;
+import dev.insitu.api.http.Precondition;
 import dev.insitu.api.console.Explanation;
 import dev.insitu.api.console.OverviewCollector;
 import dev.insitu.api.health.HealthCollector;
@@ -23,11 +26,12 @@ public interface CoordinatorApi extends NodeApi {
   record Deletion(int version, long fromMs) {}
 
   /**
-   * When a change of a rule was asked for.
+   * When and on what terms a change of a rule was asked for.
    *
    * @param firstTryMs cluster time before the client's first try, if the client tells it
+   * @param set the puts that this one becomes live with
    */
-  record Asked(ArrivalClock.Arrival arrival, OptionalLong firstTryMs) {}
+  record Asked(ArrivalClock.Arrival arrival, OptionalLong firstTryMs, Precondition precondition, Optional<ChangeSetId> set) {}
 
   /** The next offset of the alert log, and how the sites are doing. */
   record Standing(long records, OverviewCollector.View view) {}

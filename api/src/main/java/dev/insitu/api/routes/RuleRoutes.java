@@ -1,5 +1,12 @@
 package dev.insitu.api.routes;
 
+import dev.insitu.coordinator.catalog.RuleVersion;
+import dev.insitu.coordinator.catalog.HeldRules;
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
+import java.util.Map;
+import dev.insitu.protocol.proto.ChangeSetId;
+import dev.insitu.api.http.Precondition;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -30,7 +37,7 @@ import java.util.function.Function;
 
 /** Lists and changes rules, and gives their verdict on one key. */
 final class RuleRoutes {
-  private static final int MAX_RULE_BYTES = 64 << 10;
+  private static final Pattern CHANGE_SET = Pattern.compile("([\\w.-]{1,64})/([1-9]\\d{0,3})");
   private static final int MOST_WAITING_EXPLANATIONS = 8;
 
   private final CoordinatorApi coordinator;
@@ -58,13 +65,37 @@ final class RuleRoutes {
     return List.of(
         new Route("GET", "/v1/rules", Route.Access.READ, this::list),
         new Route("POST", "/v1/explain", Route.Access.READ, this::explain),
+        new Route("GET", "/v1/rules/{name}", Route.Access.READ, this::get),
         new Route("PUT", "/v1/rules/{name}", Route.Access.ADMINISTER, this::put),
         new Route("DELETE", "/v1/rules/{name}", Route.Access.ADMINISTER, this::delete),
         new Route("GET", "/v1/rules/{name}/keys/{key}", Route.Access.READ, this::keyStatus));
   }
 
   private CompletableFuture<Reply> list(Request request) {
-    return coordinator.rules().thenApply(RuleRoutes::listing);
+    boolean latest = request.header("Cache-Control").orElse("").contains("no-cache");
+    return (latest ? latestRules() : coordinator.rules()).thenApply(RuleRoutes::listing);
+  }
+
+  private CompletableFuture<List<RuleStatus>> latestRules() {
+    return coordinator.catchUp().thenCompose(current -> coordinator.rules());
+  }
+
+  private CompletableFuture<Reply> get(Request request) {
+    String name = request.arguments().get(0);
+    return latestRules()
+        .thenApply(
+            rules -> {
+              RuleStatus rule =
+                  rules.stream()
+                      .filter(it -> it.name().equals(name))
+                      .findAny()
+                      .orElseThrow(() -> Problem.notFound("there is no rule named " + name));
+              return tagged(rule.tag(), json -> write(json, rule));
+            });
+  }
+
+  private static Reply tagged(String tag, Json.Fields fields) {
+    return new Reply.Whole(200, "application/json", Json.object(fields), Map.of("ETag", tag));
   }
 
   private static Reply listing(List<RuleStatus> rules) {
@@ -72,7 +103,9 @@ final class RuleRoutes {
         json -> {
           json.writeArrayFieldStart("rules");
           for (RuleStatus rule : rules) {
+            json.writeStartObject();
             write(json, rule);
+            json.writeEndObject();
           }
           json.writeEndArray();
         });
@@ -82,8 +115,8 @@ final class RuleRoutes {
   private static void write(JsonGenerator json, RuleStatus rule) throws IOException {
     RuleStatus.Version live = rule.live();
     RuleStatus.Version next = rule.next();
-    json.writeStartObject();
     json.writeStringField("name", rule.name());
+    json.writeStringField("etag", rule.tag());
     json.writeStringField("status", rule.state().name().toLowerCase(Locale.ROOT));
     Json.writeNames(json, "unreachable", rule.unreachable());
     write(json, Objects.requireNonNull(live != null ? live : next));
@@ -109,7 +142,6 @@ final class RuleRoutes {
     if (rule.refusal() != null) {
       json.writeStringField("reason", rule.refusal());
     }
-    json.writeEndObject();
   }
 
   private static void write(JsonGenerator json, RuleStatus.Version version) throws IOException {
@@ -135,11 +167,13 @@ final class RuleRoutes {
         .putRule(rule, asked)
         .thenApply(
             version ->
-                Reply.json(
+{ String tag = RuleVersion.tag(version, rule.text());
+                return tagged(tag,
                     json -> {
                       json.writeStringField("name", name);
                       json.writeNumberField("version", version);
-                    }));
+                      json.writeStringField("etag", tag);
+                    });});
   }
 
   private static CoordinatorApi.Asked asked(Request request) {
@@ -147,7 +181,15 @@ final class RuleRoutes {
         request.arrival(),
         request.header("Asked-At").stream()
             .mapToLong(text -> Request.number("Asked-At", text))
-            .findAny());
+            .findAny(), Precondition.of(request), request.header("Change-Set").map(RuleRoutes::changeSet));
+  }
+
+  private static ChangeSetId changeSet(String header) {
+    Matcher parts = CHANGE_SET.matcher(header);
+    if (!parts.matches()) {
+      throw Problem.badRequest("Change-Set must be a new id, a slash and the number of rules, such as 7f3a/20");
+    }
+    return ChangeSetId.newBuilder().setId(parts.group(1)).setSize(Integer.parseInt(parts.group(2))).build();
   }
 
   private CompletableFuture<Reply> explain(Request request) {
@@ -157,8 +199,8 @@ final class RuleRoutes {
   }
 
   private static void checkLength(byte[] text) {
-    if (text.length > MAX_RULE_BYTES) {
-      throw Problem.tooLarge("a statement may have at most " + MAX_RULE_BYTES + " bytes");
+    if (text.length > HeldRules.MAX_STATEMENT_BYTES) {
+      throw Problem.tooLarge("a statement may have at most " + HeldRules.MAX_STATEMENT_BYTES + " bytes");
     }
   }
 

@@ -153,6 +153,19 @@ paths:
     parameters:
       - $ref: "#/components/parameters/name"
       - {name: Asked-At, in: header, schema: {type: integer}, description: Cluster time before the first try. A change that was asked for later is not undone.}
+      - {name: If-Match, in: header, schema: {type: string}, description: A change gets 412 unless the rule has this ETag.}
+      - {name: If-None-Match, in: header, schema: {type: string}, description: "With *, a put gets 412 if the rule exists."}
+      - {name: Change-Set, in: header, schema: {type: string}, description: "ID/N: the N puts with this value become live together, or not at all."}
+    get:
+      summary: One rule, with its ETag
+      tags: [coordinator]
+      security: [{token: [read]}]
+      responses:
+        "200":
+          description: The rule, as the list has it.
+          headers: {ETag: {schema: {type: string}}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Rules/properties/rules/items"}}}
+        default: {$ref: "#/components/responses/Problem"}
     put:
       summary: Begin to prepare a new rule, or a new version of one
       tags: [coordinator]
@@ -166,7 +179,7 @@ paths:
               schema:
                 type: object
                 required: [name, version]
-                properties: {name: {type: string}, version: {type: integer}}
+                properties: {name: {type: string}, version: {type: integer}, etag: {type: string}}
         default: {$ref: "#/components/responses/Problem"}
     delete:
       summary: Delete a rule
@@ -395,6 +408,7 @@ components:
             required: [name, status, unreachable, version, text, live_from]
             properties:
               name: {type: string}
+              etag: {type: string, description: "For If-Match. It changes with each put or deletion."}
               status:
                 description: The first of these that holds.
                 enum: [pending, preparing, lagging, refused, live]

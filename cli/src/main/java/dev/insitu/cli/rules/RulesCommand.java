@@ -1,5 +1,9 @@
 package dev.insitu.cli.rules;
 
+import dev.insitu.coordinator.catalog.HeldRules;
+import dev.insitu.ingest.TextFile;
+import java.util.regex.Pattern;
+import java.util.HashMap;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.insitu.cli.Failures;
 import dev.insitu.cli.Output;
@@ -27,6 +31,8 @@ import picocli.CommandLine.Parameters;
     description = "Checks and tests rules, and changes those of a running cluster.",
     subcommands = RulesTestCommand.class)
 public final class RulesCommand {
+  private static final Pattern TAG_LINE = Pattern.compile("(?m)^-- etag of (\\w+): (\\S+)");
+
   @Command(description = "Lists a cluster's rules, each with its status and the reason for it.")
   void list(@Mixin Target target, @Mixin Output output) throws IOException, InterruptedException {
     JsonNode answer = target.coordinators().get("/v1/rules");
@@ -35,7 +41,7 @@ public final class RulesCommand {
 
   @Command(
       description =
-          "Creates or replaces the rules of a file in a running cluster, and waits until they are live. Exits with 3 if one is refused.")
+          "Creates or replaces the rules of a file in a running cluster, all or none, and waits until they are live. Exits with 3 if they are refused.")
   int put(
       @Mixin Target target,
       @Mixin Output output,
@@ -55,21 +61,17 @@ public final class RulesCommand {
       throw new IllegalArgumentException(file + " holds no rule");
     }
     List<Rule> rules = name == null ? all : List.of(RulesFile.named(all, name));
+    requireStreams(streams, rules, file);
+    requireRoom(rules, file);
+    RulesUpdate update = new RulesUpdate(coordinators, output);
+    Map<String, String> tags = new HashMap<>();
+    TAG_LINE.matcher(TextFile.readWhole(file)).results().forEach(line -> tags.put(line.group(1), line.group(2)));
     for (Rule rule : rules) {
-      if (Schema.named(rule.stream().name(), streams)
-          .filter(own -> SchemaEvolution.refusal(rule.stream(), own).isEmpty())
-          .isEmpty()) {
-        throw new IllegalArgumentException(
-            ("the cluster has no stream %s with the columns that %s declares;"
-                    + " run 'insitu streams put' first")
-                .formatted(rule.stream().name(), file));
+      if (tags.containsKey(rule.name())) {
+        update.requireUnchanged(rule, tags.get(rule.name()));
       }
     }
-    List<JsonNode> puts = new ArrayList<>();
-    String[] askedAt = askedAt(coordinators);
-    for (Rule rule : rules) {
-      puts.add(coordinators.call("PUT", path(rule.name()), rule.text(), askedAt));
-    }
+    List<JsonNode> puts = update.put(rules);
     boolean allLive = true;
     for (int i = 0; i < puts.size(); i++) {
       JsonNode put = puts.get(i);
@@ -82,6 +84,36 @@ public final class RulesCommand {
     return allLive ? 0 : Failures.FOUND_WANTING;
   }
 
+  private static void requireStreams(List<Schema> streams, List<Rule> rules, Path file) {
+    for (Rule rule : rules) {
+      if (Schema.named(rule.stream().name(), streams)
+          .filter(own -> SchemaEvolution.refusal(rule.stream(), own).isEmpty())
+          .isEmpty()) {
+        throw new IllegalArgumentException(
+            ("the cluster has no stream %s with the columns that %s declares;"
+                    + " run 'insitu streams put' first")
+                .formatted(rule.stream().name(), file));
+      }
+    }
+  }
+
+  private static void requireRoom(List<Rule> rules, Path file) {
+    HeldRules.refusalOfAll(rules)
+        .ifPresent(
+            reason -> {
+              throw new IllegalArgumentException(file + ": " + reason);
+            });
+  }
+
+  @Command(description = "Prints a rule to edit. 'rules put' refuses that file if the rule has changed meanwhile.")
+  void get(@Mixin Target target, @Mixin Output output, @Parameters(paramLabel = "NAME") String name)
+      throws IOException, InterruptedException {
+    JsonNode rule = target.coordinators().get(path(name));
+    String text = (rule.has("preparing") ? rule.get("preparing") : rule).get("text").asText();
+    output.result(
+        rule, () -> output.file("-- etag of %s: %s\n%s".formatted(name, rule.get("etag").asText(), text)));
+  }
+
   @Command(description = "Deletes a rule from a running cluster. Its alerts stay.")
   void delete(
       @Mixin Target target, @Mixin Output output, @Parameters(paramLabel = "NAME") String name)
@@ -92,14 +124,14 @@ public final class RulesCommand {
     output.result(deletion, () -> output.line(title(deletion) + " no longer applies from " + from));
   }
 
-  @Command(description = "Finds mistakes in rules files. Needs no cluster.")
-  void check(
+  @Command(description = "Finds mistakes in rules files. With --dir or --url, also holds them against that cluster's streams.")
+  void check(@Mixin Target target,
       @Mixin Output output, @Parameters(paramLabel = "FILE", arity = "1..*") List<Path> files)
-      throws IOException {
+      throws IOException, InterruptedException {
     List<List<String>> rows = new ArrayList<>(List.of(List.of("FILE", "RULE", "STREAM", "KEY")));
     List<Map<String, Object>> checked = new ArrayList<>();
     for (Path file : files) {
-      for (Rule rule : RulesFile.parse(file).rules()) {
+      for (Rule rule : checked(target, file)) {
         String key = rule.key().describe(rule.stream());
         List<String> filters = Filter.of(rule).stream().map(Filter::describe).toList();
         rows.add(List.of(file.toString(), rule.name(), rule.stream().name(), key));
@@ -108,6 +140,19 @@ public final class RulesCommand {
     }
     output.result(Map.of("rules", checked), () -> output.table(rows));
     output.note("no mistakes");
+  }
+
+  private static List<Rule> checked(Target target, Path file) throws IOException, InterruptedException {
+    List<Rule> rules;
+    if (target.isGiven()) {
+      List<Schema> streams = StreamsCommand.fetch(target.coordinators());
+      rules = RulesFile.rulesFor(streams, file);
+      requireStreams(streams, rules, file);
+    } else {
+      rules = RulesFile.parse(file).rules();
+    }
+    requireRoom(rules, file);
+    return rules;
   }
 
   public static List<List<String>> rows(JsonNode rules) {
@@ -148,12 +193,12 @@ public final class RulesCommand {
   }
 
   /** The header that dates all tries of a change, so that one which is held up undoes no other. */
-  private static String[] askedAt(Nodes coordinators) throws IOException, InterruptedException {
+  static String[] askedAt(Nodes coordinators) throws IOException, InterruptedException {
     JsonNode nowMs = coordinators.get("/v1/streams").get("now");
     return nowMs == null ? new String[0] : new String[] {"Asked-At", nowMs.asText()};
   }
 
-  private static String path(String rule) {
+  static String path(String rule) {
     return "/v1/rules/" + Nodes.segment(rule);
   }
 

@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.catalog;
 
+import dev.insitu.protocol.proto.ChangeRule;
 import dev.insitu.coordinator.gaps.GapHandler;
 import dev.insitu.coordinator.log.CommandRouter;
 import dev.insitu.coordinator.log.KeyValueStore.Batch;
@@ -55,6 +56,7 @@ public final class CatalogHandler implements StateHandler {
         Command.DeleteRule.class, (batch, delete) -> change(batch, book -> book.delete(delete)));
     router.on(
         Command.Refilter.class, (batch, filter) -> change(batch, book -> book.refilter(filter)));
+    router.on(CommandBody.KindCase.CHANGE_RULE, (batch, body) -> changeRule(batch, body.getChangeRule()));
     router.on(Command.RuleProgress.class, this::noteProgress);
     router.on(Command.Signer.class, this::noteSigner);
     router.on(CommandBody.KindCase.RAISE_LEVEL, this::raiseLevel);
@@ -137,6 +139,14 @@ public final class CatalogHandler implements StateHandler {
       gaps.extendGapsForEvents(batch, recover.atMs());
     }
     save(batch);
+  }
+
+  private void changeRule(Batch batch, ChangeRule change) {
+    change(batch, book -> book.change(change, leastVersionAt(change.getAtMs())));
+    if (change.hasSet()) {
+      // The last put of a set may activate it.
+      gaps.extendGapsForEvents(batch, change.getAtMs() + RuleSupervisor.NOTICE_MS);
+    }
   }
 
   private void activate(Batch batch, Command.ActivateRule activate) {

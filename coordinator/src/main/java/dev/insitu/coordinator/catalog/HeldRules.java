@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.catalog;
 
+import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.insitu.protocol.catalog.Lane;
@@ -34,6 +35,32 @@ public record HeldRules(List<Held> all) {
 
   /** Every node compiles every version. See {@link CompiledSize}. */
   public static final int MAX_COMPILED_TESTS = 200_000;
+
+  /** For one statement that is put. */
+  public static final int MAX_STATEMENT_BYTES = 64 << 10;
+
+  /** Why these rules could not all be put into a cluster that has none, if that is so. */
+  public static Optional<String> refusalOfAll(List<Rule> rules) {
+    HeldRules held = new HeldRules(new ArrayList<>());
+    for (Rule rule : rules) {
+      long bytes = textBytes(Stream.of(rule));
+      Optional<String> refusal =
+          bytes <= MAX_STATEMENT_BYTES
+              ? held.refusal(rule, 0)
+              : Optional.of(
+                  String.format(
+                      Locale.ROOT,
+                      "it has %,d bytes, and a statement may have at most %,d; keep many values in a list",
+                      bytes,
+                      MAX_STATEMENT_BYTES));
+      if (refusal.isPresent()) {
+        return refusal.map(reason -> rule.name() + " can't be put: " + reason);
+      }
+      int lane = held.laneFor(rule, 0).orElse(held.all().size());
+      held.all().add(new Held(lane, rule, Time.MAX_TIME, false));
+    }
+    return Optional.empty();
+  }
 
   /** A member of a lane. */
   public record Held(int lane, Rule rule, long untilMs, boolean preparing) {}

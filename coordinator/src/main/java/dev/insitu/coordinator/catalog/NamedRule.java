@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.catalog;
 
+import java.util.Optional;
 import dev.insitu.protocol.message.Command;
 import java.util.List;
 import java.util.Objects;
@@ -22,12 +23,22 @@ public record NamedRule(
     @Nullable RuleVersion current,
     @Nullable RuleVersion candidate,
     @Nullable String refusal) {
-  static NamedRule none(String name) {
+  public static NamedRule none(String name) {
     return new NamedRule(name, null, null, null, null);
   }
 
   public @Nullable RuleVersion preparing() {
     return refusal == null ? candidate : null;
+  }
+
+  /** The version that was put last, even if it was refused. */
+  Optional<RuleVersion> newest() {
+    return Optional.ofNullable(candidate != null ? candidate : current);
+  }
+
+  /** Changes with each put or deletion that has an effect. */
+  public Optional<String> tag() {
+    return newest().map(it -> RuleVersion.tag(it.version(), it.rule().text()));
   }
 
   /** The window of a candidate that was refused for want of events, or else 0. */

@@ -1,5 +1,9 @@
 package dev.insitu.coordinator.catalog;
 
+import java.util.function.BiConsumer;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.insitu.protocol.proto.RuleStamp;
+import dev.insitu.protocol.proto.ChangeSetMember;
 import static dev.insitu.coordinator.log.KeyValueStore.Table.STATE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -35,6 +39,7 @@ public final class RuleHistory {
   private static final String ALERTED = "rule alerted/";
   private static final String ANSWERED = "rule answered/";
   private static final String DELETED = "rule deleted/";
+  private static final String SET = "rule set/";
   private static final byte[] FORGOTTEN = {};
 
   /** Two coordinators' readings of cluster time are closer than this. */
@@ -143,6 +148,26 @@ public final class RuleHistory {
         .map(row -> new RuleSet.Deleted((int) Rows.number(row, 2), Rows.number(row, 1)));
   }
 
+  void putSetMember(String name, ChangeSetMember member) {
+    unwritten.put(SET + name, member.toByteArray());
+  }
+
+  /** The part that the rule's newest version has in a {@link ChangeSet}, if any. */
+  Optional<ChangeSetMember> setMemberOf(NamedRule rule) {
+    byte[] row = get(SET + rule.name());
+    try {
+      return Optional.ofNullable(row == null ? null : ChangeSetMember.parseFrom(row))
+          .filter(it -> rule.newest().filter(own -> own.version() == it.getVersion()).isPresent());
+    } catch (InvalidProtocolBufferException damaged) {
+      throw new IllegalStateException(damaged);
+    }
+  }
+
+  /** Whether the rule's candidate is prepared, and waits only for the rest of its set. */
+  boolean awaitsItsSet(NamedRule rule) {
+    return setMemberOf(rule).filter(ChangeSetMember::getReady).isPresent();
+  }
+
   public OfName of(String name) {
     byte[] row = get(NAMES + name);
     return row == null
@@ -191,12 +216,24 @@ public final class RuleHistory {
   }
 
   /**
-   * The rules whose last change was requested after this instant, and when it took effect. A
+   * By name, the last change of each rule that took effect. It is dated by its request, since a
    * restored log may activate a version that was put long before, and that is no new wish of an
    * operator.
    */
-  SortedMap<String, Long> changedAfter(long timeMs) {
-    SortedMap<String, Long> changes = new TreeMap<>();
+  SortedMap<String, RuleStamp> stamps() {
+    SortedMap<String, RuleStamp> stamps = new TreeMap<>();
+    BiConsumer<String, byte[]> read =
+        (key, row) -> {
+          if (key.startsWith(NAMES) && Rows.number(row, 3) > Time.MIN_TIME) {
+            RuleStamp stamp =
+                RuleStamp.newBuilder()
+                    .setName(key.substring(NAMES.length()))
+                    .setRequestedMs(Rows.number(row, 3))
+                    .setChangedMs(Rows.number(row, 2))
+                    .build();
+            stamps.put(stamp.getName(), stamp);
+          }
+        };
     byte[] from = Rows.of(NAMES);
     byte[] until = from.clone();
     until[until.length - 1]++;
@@ -205,12 +242,19 @@ public final class RuleHistory {
         from,
         until,
         (key, row) -> {
-          if (Rows.number(row, 3) > timeMs) {
-            changes.put(new String(key, UTF_8).substring(NAMES.length()), Rows.number(row, 2));
-          }
+          read.accept(new String(key, UTF_8), row);
           return true;
         });
-    return changes;
+    unwritten.forEach(read);
+    return stamps;
+  }
+
+  /** Notes a change that another log has made. */
+  void adopt(RuleStamp stamp) {
+    OfName old = of(stamp.getName());
+    unwritten.put(
+        NAMES + stamp.getName(),
+        Rows.of(old.lastVersion(), stamp.getRequestedMs(), stamp.getChangedMs(), old.reachMs()));
   }
 
   /** See {@link RuleSet#readableSince}. */

@@ -1,5 +1,8 @@
 package dev.insitu.coordinator.catalog;
 
+import java.util.Set;
+import java.util.HashSet;
+import java.util.HashMap;
 import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Message;
@@ -30,6 +33,31 @@ public record RuleSet(
 
   /** A deletion, with the version that it ended and the instant that the log chose for it. */
   public record Deleted(int version, long fromMs) {}
+
+  /** A rule that does not exist has no versions. */
+  public NamedRule rule(String name) {
+    return named.getOrDefault(name, NamedRule.none(name));
+  }
+
+  boolean awaitsItsSet(String name) {
+    return history.awaitsItsSet(rule(name));
+  }
+
+  /** By name, for the rules of open sets, the {@link ChangeSet#failure} of those that have one. */
+  Map<String, String> failedSets(long abandonedMs) {
+    Map<String, String> failures = new HashMap<>();
+    Set<String> seen = new HashSet<>();
+    for (NamedRule rule : named.values()) {
+      if (rule.preparing() != null && !seen.contains(rule.name())) {
+        for (ChangeSet set : ChangeSet.of(rule, named.values(), history).stream().toList()) {
+          List<String> names = set.members().stream().map(it -> it.rule().name()).toList();
+          seen.addAll(names);
+          set.failure(abandonedMs).ifPresent(why -> names.forEach(it -> failures.put(it, why)));
+        }
+      }
+    }
+    return failures;
+  }
 
   public Optional<Deleted> lastDeleted(String name) {
     return history.lastDeleted(name);

@@ -86,6 +86,12 @@ public record RuleStatus(
             version.rule(), version.version(), version.fromMs(), alertLog.progressOf(version));
   }
 
+  /** See {@link NamedRule#tag}. */
+  public String tag() {
+    Version newest = Objects.requireNonNull(next != null ? next : live);
+    return RuleVersion.tag(newest.number(), newest.rule().text());
+  }
+
   public State state() {
     if (!unreachable.isEmpty()) {
       return State.PENDING;

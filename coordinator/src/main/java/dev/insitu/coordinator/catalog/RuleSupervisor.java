@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RuleSupervisor {
   /** Time for an activation to reach the other coordinators before it takes effect. */
-  private static final long NOTICE_MS = 1_000;
+  static final long NOTICE_MS = 1_000;
 
   /** Leaves time for the notice and for a takeover, within the minute that users are promised. */
   private static final long LONGEST_PREPARATION_MS = 55_000;
@@ -106,6 +106,9 @@ public final class RuleSupervisor {
    */
   private final Map<String, Long> backlogSinceMs = new HashMap<>();
 
+  /** By name, why the set of a version that is preparing can't become live. */
+  private Map<String, String> failedSets = Map.of();
+
   public RuleSupervisor(
       AlertLogStateMachine alertLog, AlertProposer proposer, ShardDispatcher shards) {
     this.alertLog = alertLog;
@@ -128,6 +131,7 @@ public final class RuleSupervisor {
     Set<VersionId> running = new HashSet<>();
     Map<String, NamedRule> rules = alertLog.ruleSet().named();
     List<EvaluationContext> lanes = lead ? shards.contexts(nowMs) : List.of();
+    failedSets = lead ? alertLog.ruleSet().failedSets(nowMs - LONGEST_PREPARATION_MS) : Map.of();
     expiredEvents.poll(lanes);
     backlogSinceMs.clear();
     PostponedWork.ofAll(shards.stats())
@@ -278,10 +282,10 @@ public final class RuleSupervisor {
       return;
     }
 
-    if (member.isPreparing() && now.refusal() != null) {
-      watch.ticket =
-          proposer.propose(new Command.RefuseRule(name, member.version(), now.refusal(), nowMs));
-    } else if (member.isPreparing() && (now.percent() == 100 || isOverdue(member, nowMs))) {
+    String refusal = now.refusal() != null ? now.refusal() : failedSets.get(name);
+    if (member.isPreparing() && refusal != null) {
+      watch.ticket = proposer.propose(new Command.RefuseRule(name, member.version(), refusal, nowMs));
+    } else if (member.isPreparing() && (now.percent() == 100 || isOverdue(member, nowMs)) && !alertLog.ruleSet().awaitsItsSet(name)) {
       proposer.propose(progress);
       watch.ticket =
           proposer.propose(new Command.ActivateRule(name, member.version(), nowMs + NOTICE_MS));

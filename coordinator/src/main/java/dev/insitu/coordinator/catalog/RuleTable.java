@@ -1,5 +1,7 @@
 package dev.insitu.coordinator.catalog;
 
+import java.util.TreeSet;
+import java.util.Set;
 import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.clock.Time;
@@ -164,35 +166,28 @@ final class RuleTable {
     rules.remove(name);
   }
 
-  /**
-   * Takes the lost catalog's rules, and then repeats the changes that were made after it. It may
-   * also lack the changes since {@code knownMs}, so those are repeated where it shows no later one.
-   */
-  void rebaseOnto(Message.Catalog lost, long knownMs, int leastVersion) {
+  /** Takes the lost catalog's rules, and then repeats the changes that it lacks. */
+  void rebaseOnto(CatalogMerge merge, int leastVersion) {
     Map<String, NamedRule> own = new LinkedHashMap<>(rules);
     List<Tenure> tenures = tenures();
     rules.clear();
-    lanes.reopen(readopt(lost.lanes()));
+    lanes.reopen(readopt(merge.lost().lanes()));
     keepLiveFrom(own);
     List<Tenure> adopted = tenures();
-    Map<String, Long> newer = history.changedAfter(lost.changedMs());
-    history
-        .changedAfter(knownMs)
-        .forEach(
-            (name, lastMs) -> {
-              boolean isNewer = newer.containsKey(name);
-              if (isNewer || !showsChangeSince(adopted, name, lastMs)) {
-                repeat(
-                    name,
-                    tenures.stream().filter(it -> it.rule.name().equals(name)).toList(),
-                    isNewer ? lost.changedMs() : knownMs,
-                    lastMs,
-                    leastVersion);
-              }
-            });
+    Set<String> names = new TreeSet<>(merge.ownStamps().keySet());
+    names.addAll(own.keySet());
+    names.addAll(rules.keySet());
+    for (String name : names) {
+      long lastMs = history.of(name).changedMs();
+      List<Tenure> ofName = tenures.stream().filter(it -> it.rule.name().equals(name)).toList();
+      merge
+          .lacksChangesAfter(name, showsChangeSince(adopted, name, lastMs))
+          .ifPresent(afterMs -> repeat(name, ofName, afterMs, lastMs, leastVersion));
+    }
+    merge.laterStamps().forEach(history::adopt);
     for (NamedRule rule : own.values()) {
       RuleVersion later = rule.preparing();
-      if (later != null && later.fromMs() > lost.changedMs()) {
+      if (later != null && later.fromMs() > merge.lost().changedMs()) {
         dropCandidate(rule.name());
         if (!named(rule.name()).hasCurrent(later.rule().text())) {
           prepare(reenter(later.rule(), later.version(), later.fromMs(), leastVersion));

@@ -1,5 +1,8 @@
 package dev.insitu.coordinator.catalog;
 
+import java.util.stream.LongStream;
+import dev.insitu.protocol.proto.ChangeSetMember;
+import dev.insitu.protocol.proto.ChangeRule;
 import dev.insitu.coordinator.log.KeyValueStore;
 import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.catalog.Plan;
@@ -192,6 +195,36 @@ public final class Rulebook {
     }
   }
 
+  /** Does nothing if the rule lacks the expected tag, unless this is a repeat. */
+  public void change(ChangeRule change, int leastVersion) {
+    String name = change.getName();
+    NamedRule before = rules.named(name);
+    if (change.hasExpectedTag()
+        && !change.getExpectedTag().equals(before.tag().orElse(""))
+        && !before.isAlready(change.getText())) {
+      return;
+    }
+    long atMs = change.getAtMs();
+    if (change.getText().isEmpty()) {
+      delete(new Command.DeleteRule(name, atMs, change.getAskedMs(), change.getSeenMs()));
+      return;
+    }
+    put(
+        new Command.PutRule(change.getText(), atMs, change.getAskedMs(), change.getSeenMs()),
+        leastVersion);
+    NamedRule after = rules.named(name);
+    if (change.hasSet() && after.isAlready(change.getText())) {
+      history.putSetMember(
+          name,
+          ChangeSetMember.newBuilder()
+              .setSet(change.getSet())
+              .setVersion(after.newest().orElseThrow().version())
+              .setPutMs(atMs)
+              .build());
+      activateSetOf(after, atMs + RuleSupervisor.NOTICE_MS);
+    }
+  }
+
   /** A new version gets at least the number {@code leastVersion}. */
   public void put(Command.PutRule put, int leastVersion) {
     Rule rule = parse(put.text()).orElse(null);
@@ -205,7 +238,7 @@ public final class Rulebook {
       rules.dropCandidate(rule.name());
       publish(put.atMs());
     } else if (rules.held().overtaking(rule.name()).refusal(rule, put.atMs()).isEmpty()
-        && PreparationLimit.hasRoom(rules.all().values(), rule.name(), put.atMs())) {
+        && PreparationLimit.hasRoom(rules.all().values(), history, rule.name(), put.atMs())) {
       history.noteAsked(rule.name(), put.seenMs());
       rules.prepare(rules.enter(rule, put.atMs(), leastVersion));
       publish(put.atMs());
@@ -213,7 +246,25 @@ public final class Rulebook {
   }
 
   public void activate(Command.ActivateRule activate) {
-    rules.activate(activate.name(), activate.version(), activate.fromMs()).ifPresent(this::publish);
+    NamedRule rule = rules.named(activate.name());
+    ChangeSetMember member = history.setMemberOf(rule).orElse(null);
+    if (member == null) {
+      rules.activate(rule.name(), activate.version(), activate.fromMs()).ifPresent(this::publish);
+    } else if (member.getVersion() == activate.version()) {
+      history.putSetMember(rule.name(), member.toBuilder().setReady(true).build());
+      activateSetOf(rule, activate.fromMs());
+    }
+  }
+
+  private void activateSetOf(NamedRule rule, long fromMs) {
+    ChangeSet set = ChangeSet.of(rule, rules.all().values(), history).orElseThrow();
+    if (set.isReady()) {
+      LongStream.Builder liveMs = LongStream.builder();
+      for (ChangeSet.Member member : set.members()) {
+        rules.activate(member.rule().name(), member.row().getVersion(), fromMs).ifPresent(liveMs);
+      }
+      liveMs.build().max().ifPresent(this::publish);
+    }
   }
 
   public void refuse(Command.RefuseRule refuse) {
@@ -359,7 +410,9 @@ public final class Rulebook {
     // An emptied log was founded at the newest level, which the cluster may not have reached.
     setLevel(onlyFiles ? lost.level() : catalog.level().max(lost.level()));
     lost.streams().forEach(stream -> streams.merge(stream.name(), stream, SchemaEvolution::widen));
-    if (newest) {
+    CatalogMerge merge = new CatalogMerge(catalog, history.stamps(), lost, newest);
+    boolean merges = newest || merge.bringsLaterChange();
+    if (merges) {
       for (LaneSpec lane : lost.lanes()) {
         for (LaneSpec.Member member : lane.members()) {
           // A lost version takes its number back, unless the ids of this log's alerts hold that.
@@ -373,14 +426,12 @@ public final class Rulebook {
     int firstFree = lost.lanes().stream().mapToInt(LaneSpec::id).max().orElse(-1) + 1;
     lanes.skipTo(firstFree);
     // Another log that began after this one has used offsets of its own, whatever rules it had.
-    if (newest || lost.beganMs() > catalog.beganMs()) {
+    if (merges || lost.beganMs() > catalog.beganMs()) {
       lossFoundMs = OptionalLong.of(recover.atMs());
     }
-    if (newest) {
-      recoveredThroughMs = lost.changedMs();
-      // Another log may have started from an old catalog of this one, and missed the later changes.
-      boolean forked = catalog.beganMs() <= lost.recoveredMs();
-      rules.rebaseOnto(lost, forked ? lost.recoveredMs() : lost.changedMs(), leastVersion);
+    if (merges) {
+      recoveredThroughMs = Math.max(recoveredThroughMs, lost.changedMs());
+      rules.rebaseOnto(merge, leastVersion);
     } else if (lanes.all().stream().anyMatch(lane -> lane.id() < firstFree)) {
       lanes.reopen(lanes.all());
     }
@@ -408,6 +459,9 @@ public final class Rulebook {
     List<Schema> schemas = List.copyOf(streams.values());
     List<LaneSpec> specs = lanes.all();
     rules.trimParsed();
+    if (extras.getLevel() > 0) {
+      extras = extras.toBuilder().clearStamps().addAllStamps(CatalogMerge.latest(history.stamps())).build();
+    }
     long wantedMs =
         rules.all().values().stream().mapToLong(NamedRule::wantedWindowMs).max().orElse(0);
     long beganMs = lossFoundMs.orElse(foundedMs);

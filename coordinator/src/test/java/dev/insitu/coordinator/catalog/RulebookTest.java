@@ -1,5 +1,9 @@
 package dev.insitu.coordinator.catalog;
 
+import java.util.function.UnaryOperator;
+import dev.insitu.protocol.proto.CommandBody;
+import dev.insitu.protocol.proto.ChangeSetId;
+import dev.insitu.protocol.proto.ChangeRule;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -339,9 +343,6 @@ class RulebookTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A log that was emptied twice knows of no rule when it was last changed.",
-      withExceptions = AssertionError.class)
   void aChangeThatOnlyAnAbsentSiteKnowsOutlivesTwoRestoresWithAChangeBetween() {
     Log real = founded().put("old", "b = 'o'", 20);
     Message.Catalog stale = real.state.catalog();
@@ -351,6 +352,103 @@ class RulebookTest {
 
     assertThat(emptied(200).recover(passedOn, 210).recover(latest, 220).rules())
         .contains("fresh/1", "other/1");
+  }
+
+  @Test
+  void soDoesADeletionThatHasLeftNoOtherTrace() {
+    Log real = founded().put("old", "b = 'o'", 20);
+    Message.Catalog stale = real.state.catalog();
+    long laterMs = 2 * Time.KEPT_MS;
+    real.then(new Command.DeleteRule("old", 30)).then(new Command.Settled(laterMs / 500, Map.of()));
+    Message.Catalog latest = real.state.catalog();
+    assertThat(real.members()).hasSize(1);
+    Message.Catalog passedOn =
+        emptied(laterMs).recover(stale, laterMs).put("other", "b = 'p'", laterMs + 1).state.catalog();
+
+    assertThat(emptied(laterMs + 2).recover(passedOn, laterMs + 3).recover(latest, laterMs + 4).rules())
+        .containsExactlyInAnyOrder("first/1", "other/1");
+    assertThat(emptied(laterMs + 2).recover(latest, laterMs + 3).recover(passedOn, laterMs + 4).rules())
+        .containsExactlyInAnyOrder("first/1", "other/1");
+  }
+
+  @Test
+  void ofTwoChangesOfOneRuleTheLaterWinsInEitherOrder() {
+    Log real = founded().put("shared", "b = 'o'", 20);
+    Message.Catalog stale = real.state.catalog();
+    Message.Catalog absent = real.put("shared", "b = 'early'", 30).put("fresh", "b = 'f'", 40).state.catalog();
+    Message.Catalog passedOn = emptied(100).recover(stale, 110).put("shared", "b = 'late'", 120).state.catalog();
+
+    for (Log merged : List.of(emptied(200).recover(passedOn, 210).recover(absent, 220), emptied(200).recover(absent, 210).recover(passedOn, 220))) {
+      assertThat(merged.state.rules().stream().map(it -> it.rule().text()))
+          .containsExactlyInAnyOrder(rule("first", "b = 'x'"), rule("shared", "b = 'late'"), rule("fresh", "b = 'f'"));
+      assertThat(merged.members().stream().filter(it -> it.untilMs() == Time.MAX_TIME)).hasSize(3);
+    }
+  }
+
+  @Test
+  void theLogIgnoresAChangeThatExpectsAnotherTag() {
+    Log log = founded();
+    String read = log.named("first").tag().orElseThrow();
+    log.then(change("first", "b = 'one'", it -> it.setExpectedTag(read)))
+        .then(change("first", "b = 'two'", it -> it.setExpectedTag(read)))
+        .then(change("first", "b = 'new'", it -> it.setExpectedTag("")))
+        .then(change("first", "", it -> it.clearText().setExpectedTag(read)));
+
+    assertThat(log.named("first").isAlready(rule("first", "b = 'one'"))).isTrue();
+  }
+
+  @Test
+  void theRulesOfASetBecomeLiveTogether() {
+    Log log = founded().then(inSet("first", 3)).then(inSet("second", 3));
+    log.activate("first", 30).activate("second", 40).then(inSet("third", 3));
+    assertThat(log.rules()).containsExactly("first/1");
+
+    log.activate("third", 50);
+    assertThat(log.rules()).containsExactly("first/2", "second/1", "third/1");
+    assertThat(log.state.rules()).extracting(RuleVersion::fromMs).containsOnly(50L);
+  }
+
+  @Test
+  void aRuleThatIsAlreadyInForceCanCompleteASet() {
+    Log log = founded().then(inSet("second", 2)).activate("second", 30);
+    log.then(change("first", "b = 'x'", it -> it.setSet(set(2))));
+
+    assertThat(log.rules()).containsExactly("first/1", "second/1");
+  }
+
+  @Test
+  void aSetFailsIfOneRuleIsRefusedOrNeverComes() {
+    Log log = founded().then(inSet("first", 3)).then(inSet("second", 3)).activate("first", 30);
+    assertThat(log.state.ruleSet().failedSets(19)).isEmpty();
+    assertThat(log.state.ruleSet().failedSets(20)).containsKeys("first", "second");
+
+    log.then(inSet("third", 3)).activate("second", 30);
+    log.then(new Command.RefuseRule("second", 1, "too costly", 40)).activate("third", 50);
+    assertThat(log.rules()).containsExactly("first/1");
+    assertThat(log.state.ruleSet().failedSets(0).get("third")).contains("second");
+  }
+
+  @Test
+  void aSetMayHaveMoreRulesThanPrepareAtOnce() {
+    int size = PreparationLimit.MOST + 2;
+    Log log = founded();
+    for (int i = 0; i < size; i++) {
+      log.then(inSet("r" + i, size)).activate("r" + i, 30);
+    }
+    assertThat(log.rules()).hasSize(size + 1);
+  }
+
+  private static ChangeSetId set(int size) {
+    return ChangeSetId.newBuilder().setId("file").setSize(size).build();
+  }
+
+  private static Command inSet(String name, int size) {
+    return change(name, "b = 'new'", it -> it.setSet(set(size)));
+  }
+
+  private static Command change(String name, String where, UnaryOperator<ChangeRule.Builder> terms) {
+    ChangeRule.Builder change = ChangeRule.newBuilder().setName(name).setText(rule(name, where)).setAtMs(20);
+    return new Command.Envelope(CommandBody.newBuilder().setChangeRule(terms.apply(change)).build());
   }
 
   @Test

@@ -1,5 +1,9 @@
 package dev.insitu.server.coordinator;
 
+import dev.insitu.protocol.cluster.FeatureLevel;
+import dev.insitu.api.http.Precondition;
+import dev.insitu.protocol.proto.CommandBody;
+import dev.insitu.protocol.proto.ChangeRule;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.insitu.api.http.Problem;
@@ -120,22 +124,50 @@ final class RuleChanges {
   private CompletableFuture<Integer> putNow(Rule rule, Asked asked) {
     return readLatest(
             before -> {
+              requirePrecondition(before.ruleSet(), rule.name(), rule.text(), asked);
               if (runningVersion(rule, before.ruleSet()).isEmpty()) {
                 requireRoom(before.ruleSet(), rule, runtime.nowMs());
                 if (!PreparationLimit.hasRoom(
-                    before.ruleSet().named().values(), rule.name(), runtime.nowMs())) {
+                    before.ruleSet().named().values(), before.ruleSet().history(), rule.name(), runtime.nowMs())) {
                   throw Problem.overloaded(TOO_MANY_PREPARING);
                 }
               }
               long askedMs = askedMs(before, rule.name(), asked);
-              return new Command.PutRule(
+              Command.PutRule put = new Command.PutRule(
                   rule.text(), runtime.nowMs(), askedMs, seenMs(askedMs, asked));
+              ChangeRule.Builder change = ChangeRule.newBuilder().setName(rule.name()).setText(rule.text()).setAtMs(put.atMs()).setAskedMs(askedMs).setSeenMs(put.seenMs());
+              return append(withTerms(put, change, before.ruleSet(), asked))
+                    .thenCompose(appended -> readLatest(after -> outcome(rule, put, after.ruleSet(), asked)));
             })
-        .thenCompose(
-            put ->
-                append(put)
-                    .thenCompose(
-                        appended -> readLatest(after -> outcome(rule, put, after.ruleSet()))));
+        .thenCompose(Function.identity());
+  }
+
+  /** A repeat of a put whose answer was lost finds its own text, and is no conflict. */
+  private static void requirePrecondition(RuleSet rules, String name, String text, Asked asked) {
+    NamedRule rule = rules.rule(name);
+    if (!asked.precondition().holds(rule.tag()) && !rule.isAlready(text)) {
+      throw new Problem(412, name + " was changed since it was read, so this change has no effect; read it again")
+          .with("etag", rule.tag().orElse(""));
+    }
+  }
+
+  /** The log checks the precondition again in its turn, and keeps the set, from level 9 on. */
+  private static Command withTerms(Command plain, ChangeRule.Builder change, RuleSet before, Asked asked) {
+    if (!before.catalog().level().allows(FeatureLevel.V9)) {
+      return plain;
+    }
+    if (!asked.precondition().equals(Precondition.NONE)) {
+      change.setExpectedTag(before.rule(change.getName()).tag().orElse(""));
+    }
+    asked.set().ifPresent(change::setSet);
+    return new Command.Envelope(CommandBody.newBuilder().setChangeRule(change).build());
+  }
+
+  private static int outcome(Rule rule, Command.PutRule put, RuleSet after, Asked asked) {
+    if (refusedVersion(rule, put.atMs(), after).isEmpty()) {
+      requirePrecondition(after, rule.name(), rule.text(), asked);
+    }
+    return outcome(rule, put, after);
   }
 
   /** A put that has left no trace found too many versions preparing, even if there is room now. */
@@ -249,11 +281,17 @@ final class RuleChanges {
   private CompletableFuture<Deletion> delete(
       AlertLogStateMachine before, String name, Asked asked) {
     int version = deletedVersion(find(before, name));
+    requirePrecondition(before.ruleSet(), name, "", asked);
     long askedMs = askedMs(before, name, asked);
     Command.DeleteRule delete =
         new Command.DeleteRule(name, runtime.nowMs() + NOTICE_MS, askedMs, seenMs(askedMs, asked));
-    return append(delete)
-        .thenCompose(appended -> readLatest(after -> outcome(version, delete, after.ruleSet())));
+    ChangeRule.Builder change = ChangeRule.newBuilder().setName(name).setAtMs(delete.fromMs()).setAskedMs(askedMs).setSeenMs(delete.seenMs());
+    return append(withTerms(delete, change, before.ruleSet(), asked))
+        .thenCompose(appended -> readLatest(after -> {
+          if (after.ruleSet().named().containsKey(name)) {
+            requirePrecondition(after.ruleSet(), name, "", asked);
+          }
+          return outcome(version, delete, after.ruleSet());}));
   }
 
   /** The deletion that has happened since the client first asked, whose answer it may have lost. */
