@@ -32,6 +32,7 @@ class RuleEditsTest {
 
   private static TestCluster cluster;
   private static List<String> coordinators;
+  private static String token;
 
   @BeforeAll
   static void start(@TempDir Path folder) throws IOException {
@@ -40,6 +41,7 @@ class RuleEditsTest {
     Path own = folder.resolve("cluster");
     ClusterSpec shape = new ClusterSpec(1, rules, Plan.ADAPTIVE);
     cluster = new TestCluster(own, LocalCluster.up(own, shape, System.err::println));
+    token = cluster.processes().token();
     coordinators =
         cluster.processes().nodes().stream()
             .filter(node -> node.site() == null)
@@ -129,7 +131,7 @@ class RuleEditsTest {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(URI.create(coordinators.get(coordinator) + "/v1/rules/" + name))
             .version(HttpClient.Version.HTTP_1_1)
-            .header("Authorization", "Bearer " + cluster.processes().token())
+            .header("Authorization", "Bearer " + token)
             .method(method, HttpRequest.BodyPublishers.ofString(body));
     return HTTP.sendAsync(
         (headers.length == 0 ? request : request.headers(headers)).build(),

@@ -116,7 +116,6 @@ final class RuleRoutes {
     RuleStatus.Version live = rule.live();
     RuleStatus.Version next = rule.next();
     json.writeStringField("name", rule.name());
-    json.writeStringField("etag", rule.tag());
     json.writeStringField("status", rule.state().name().toLowerCase(Locale.ROOT));
     Json.writeNames(json, "unreachable", rule.unreachable());
     write(json, Objects.requireNonNull(live != null ? live : next));
@@ -142,6 +141,7 @@ final class RuleRoutes {
     if (rule.refusal() != null) {
       json.writeStringField("reason", rule.refusal());
     }
+    json.writeStringField("etag", rule.tag());
   }
 
   private static void write(JsonGenerator json, RuleStatus.Version version) throws IOException {

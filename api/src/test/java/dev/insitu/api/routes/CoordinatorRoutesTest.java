@@ -229,7 +229,7 @@ class CoordinatorRoutesTest {
         "CREATE RULE busy ON calls PARTITION BY caller WITHIN 1 MINUTES\n"
             + "WHERE premium HAVING COUNT(*) >= 3 WITH PROBABILITY >= 0.5;";
     assertThat(client.call("PUT", "/v1/rules/busy", rule).body())
-        .isEqualTo("{\"name\":\"busy\",\"version\":3}");
+        .isEqualTo("{\"name\":\"busy\",\"version\":3,\"etag\":\"\\\"3-4a0cdf25\\\"\"}");
     assertThat(client.call("PUT", "/v1/rules/idle", rule).status()).isEqualTo(400);
     JsonNode mistake = client.call("PUT", "/v1/rules/busy", rule.replace("premium", "x")).json();
     assertThat(List.of(mistake.get("line").asInt(), mistake.get("column").asInt()))
