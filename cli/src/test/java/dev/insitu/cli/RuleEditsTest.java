@@ -99,7 +99,8 @@ class RuleEditsTest {
   void theRulesOfALargeFileBecomeLiveAtOneInstant() throws IOException {
     String many =
         IntStream.range(0, 60).mapToObj(i -> rule("many" + i, 2 + i)).collect(Collectors.joining());
-    String out = cluster.run("rules", "put", "--json", cluster.file("many.sql", STREAM + many)).out();
+    String out =
+        cluster.run("rules", "put", "--json", cluster.file("many.sql", STREAM + many)).out();
 
     List<JsonNode> live = Output.JSON.readerFor(JsonNode.class).<JsonNode>readValues(out).readAll();
     assertThat(live).hasSize(60);
@@ -109,7 +110,9 @@ class RuleEditsTest {
   @Test
   void checkAndPutBothRefuseAStatementThatIsTooLong() throws IOException {
     String cards =
-        IntStream.range(0, 10_000).mapToObj(i -> "'card" + i + "'").collect(Collectors.joining(","));
+        IntStream.range(0, 10_000)
+            .mapToObj(i -> "'card" + i + "'")
+            .collect(Collectors.joining(","));
     String text = rule("lengthy", 2).replace("HAVING", "WHERE card IN (" + cards + ") HAVING");
     Path file = cluster.file("long.sql", STREAM + text);
 

@@ -1,12 +1,10 @@
 package dev.insitu.api.routes;
 
-import java.util.Optional;
-import dev.insitu.protocol.proto.ChangeSetId;
-import dev.insitu.api.http.Precondition;
 import dev.insitu.api.console.Explanation;
 import dev.insitu.api.console.OverviewCollector;
 import dev.insitu.api.health.HealthCollector;
 import dev.insitu.api.http.ArrivalClock;
+import dev.insitu.api.http.Precondition;
 import dev.insitu.coordinator.alerts.AlertFilter;
 import dev.insitu.coordinator.alerts.AlertPage;
 import dev.insitu.coordinator.catalog.RuleStatus;
@@ -14,9 +12,11 @@ import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.KeyStatus;
 import dev.insitu.protocol.message.Overview;
 import dev.insitu.protocol.message.PendingWindow;
+import dev.insitu.protocol.proto.ChangeSetId;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
@@ -31,7 +31,11 @@ public interface CoordinatorApi extends NodeApi {
    * @param firstTryMs cluster time before the client's first try, if the client tells it
    * @param set the puts that this one becomes live with
    */
-  record Asked(ArrivalClock.Arrival arrival, OptionalLong firstTryMs, Precondition precondition, Optional<ChangeSetId> set) {}
+  record Asked(
+      ArrivalClock.Arrival arrival,
+      OptionalLong firstTryMs,
+      Precondition precondition,
+      Optional<ChangeSetId> set) {}
 
   /** The next offset of the alert log, and how the sites are doing. */
   record Standing(long records, OverviewCollector.View view) {}

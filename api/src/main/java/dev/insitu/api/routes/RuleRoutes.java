@@ -1,24 +1,21 @@
 package dev.insitu.api.routes;
 
-import dev.insitu.coordinator.catalog.RuleVersion;
-import dev.insitu.coordinator.catalog.HeldRules;
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
-import java.util.Map;
-import dev.insitu.protocol.proto.ChangeSetId;
-import dev.insitu.api.http.Precondition;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import dev.insitu.api.http.Precondition;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.http.Reply;
 import dev.insitu.api.http.Request;
 import dev.insitu.api.http.Route;
+import dev.insitu.coordinator.catalog.HeldRules;
 import dev.insitu.coordinator.catalog.RuleStatus;
+import dev.insitu.coordinator.catalog.RuleVersion;
 import dev.insitu.ingest.Json;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.KeyStatus;
+import dev.insitu.protocol.proto.ChangeSetId;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.RuleException;
 import dev.insitu.rules.Script;
@@ -28,12 +25,15 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Lists and changes rules, and gives their verdict on one key. */
 final class RuleRoutes {
@@ -166,14 +166,16 @@ final class RuleRoutes {
     return coordinator
         .putRule(rule, asked)
         .thenApply(
-            version ->
-{ String tag = RuleVersion.tag(version, rule.text());
-                return tagged(tag,
-                    json -> {
-                      json.writeStringField("name", name);
-                      json.writeNumberField("version", version);
-                      json.writeStringField("etag", tag);
-                    });});
+            version -> {
+              String tag = RuleVersion.tag(version, rule.text());
+              return tagged(
+                  tag,
+                  json -> {
+                    json.writeStringField("name", name);
+                    json.writeNumberField("version", version);
+                    json.writeStringField("etag", tag);
+                  });
+            });
   }
 
   private static CoordinatorApi.Asked asked(Request request) {
@@ -181,15 +183,21 @@ final class RuleRoutes {
         request.arrival(),
         request.header("Asked-At").stream()
             .mapToLong(text -> Request.number("Asked-At", text))
-            .findAny(), Precondition.of(request), request.header("Change-Set").map(RuleRoutes::changeSet));
+            .findAny(),
+        Precondition.of(request),
+        request.header("Change-Set").map(RuleRoutes::changeSet));
   }
 
   private static ChangeSetId changeSet(String header) {
     Matcher parts = CHANGE_SET.matcher(header);
     if (!parts.matches()) {
-      throw Problem.badRequest("Change-Set must be a new id, a slash and the number of rules, such as 7f3a/20");
+      throw Problem.badRequest(
+          "Change-Set must be a new id, a slash and the number of rules, such as 7f3a/20");
     }
-    return ChangeSetId.newBuilder().setId(parts.group(1)).setSize(Integer.parseInt(parts.group(2))).build();
+    return ChangeSetId.newBuilder()
+        .setId(parts.group(1))
+        .setSize(Integer.parseInt(parts.group(2)))
+        .build();
   }
 
   private CompletableFuture<Reply> explain(Request request) {
@@ -200,7 +208,8 @@ final class RuleRoutes {
 
   private static void checkLength(byte[] text) {
     if (text.length > HeldRules.MAX_STATEMENT_BYTES) {
-      throw Problem.tooLarge("a statement may have at most " + HeldRules.MAX_STATEMENT_BYTES + " bytes");
+      throw Problem.tooLarge(
+          "a statement may have at most " + HeldRules.MAX_STATEMENT_BYTES + " bytes");
     }
   }
 

@@ -100,7 +100,8 @@ public final class Nodes {
         preferNext();
         if (attempt >= urls.size() && System.nanoTime() - startNanos > GIVE_UP.toNanos()) {
           String reason = failure.getMessage() == null ? "can't connect" : failure.getMessage();
-          throw new IOException("no node serves; the last was %s: %s".formatted(url, reason), failure);
+          throw new IOException(
+              "no node serves; the last was %s: %s".formatted(url, reason), failure);
         }
         Thread.sleep(RETRY_PAUSE_MS);
       }

@@ -1,15 +1,13 @@
 package dev.insitu.cli.rules;
 
-import dev.insitu.coordinator.catalog.HeldRules;
-import dev.insitu.ingest.TextFile;
-import java.util.regex.Pattern;
-import java.util.HashMap;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.insitu.cli.Failures;
 import dev.insitu.cli.Output;
 import dev.insitu.cli.RulesFile;
 import dev.insitu.cli.client.Nodes;
 import dev.insitu.cli.client.Target;
+import dev.insitu.coordinator.catalog.HeldRules;
+import dev.insitu.ingest.TextFile;
 import dev.insitu.rules.Filter;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
@@ -17,8 +15,10 @@ import dev.insitu.rules.SchemaEvolution;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -65,7 +65,10 @@ public final class RulesCommand {
     requireRoom(rules, file);
     RulesUpdate update = new RulesUpdate(coordinators, output);
     Map<String, String> tags = new HashMap<>();
-    TAG_LINE.matcher(TextFile.readWhole(file)).results().forEach(line -> tags.put(line.group(1), line.group(2)));
+    TAG_LINE
+        .matcher(TextFile.readWhole(file))
+        .results()
+        .forEach(line -> tags.put(line.group(1), line.group(2)));
     for (Rule rule : rules) {
       if (tags.containsKey(rule.name())) {
         update.requireUnchanged(rule, tags.get(rule.name()));
@@ -105,13 +108,17 @@ public final class RulesCommand {
             });
   }
 
-  @Command(description = "Prints a rule to edit. 'rules put' refuses that file if the rule has changed meanwhile.")
+  @Command(
+      description =
+          "Prints a rule to edit. 'rules put' refuses that file if the rule has changed meanwhile.")
   void get(@Mixin Target target, @Mixin Output output, @Parameters(paramLabel = "NAME") String name)
       throws IOException, InterruptedException {
     JsonNode rule = target.coordinators().get(path(name));
     String text = (rule.has("preparing") ? rule.get("preparing") : rule).get("text").asText();
     output.result(
-        rule, () -> output.file("-- etag of %s: %s\n%s".formatted(name, rule.get("etag").asText(), text)));
+        rule,
+        () ->
+            output.file("-- etag of %s: %s\n%s".formatted(name, rule.get("etag").asText(), text)));
   }
 
   @Command(description = "Deletes a rule from a running cluster. Its alerts stay.")
@@ -124,9 +131,13 @@ public final class RulesCommand {
     output.result(deletion, () -> output.line(title(deletion) + " no longer applies from " + from));
   }
 
-  @Command(description = "Finds mistakes in rules files. With --dir or --url, also holds them against that cluster's streams.")
-  void check(@Mixin Target target,
-      @Mixin Output output, @Parameters(paramLabel = "FILE", arity = "1..*") List<Path> files)
+  @Command(
+      description =
+          "Finds mistakes in rules files. With --dir or --url, also holds them against that cluster's streams.")
+  void check(
+      @Mixin Target target,
+      @Mixin Output output,
+      @Parameters(paramLabel = "FILE", arity = "1..*") List<Path> files)
       throws IOException, InterruptedException {
     List<List<String>> rows = new ArrayList<>(List.of(List.of("FILE", "RULE", "STREAM", "KEY")));
     List<Map<String, Object>> checked = new ArrayList<>();
@@ -142,7 +153,8 @@ public final class RulesCommand {
     output.note("no mistakes");
   }
 
-  private static List<Rule> checked(Target target, Path file) throws IOException, InterruptedException {
+  private static List<Rule> checked(Target target, Path file)
+      throws IOException, InterruptedException {
     List<Rule> rules;
     if (target.isGiven()) {
       List<Schema> streams = StreamsCommand.fetch(target.coordinators());

@@ -30,7 +30,8 @@ final class RulesUpdate {
     this.coordinators = coordinators;
     this.output = output;
     askedAt = List.of(RulesCommand.askedAt(coordinators));
-    for (JsonNode rule : coordinators.call("GET", "/v1/rules", "", "Cache-Control", "no-cache").get("rules")) {
+    for (JsonNode rule :
+        coordinators.call("GET", "/v1/rules", "", "Cache-Control", "no-cache").get("rules")) {
       before.put(rule.get("name").asText(), rule);
     }
   }

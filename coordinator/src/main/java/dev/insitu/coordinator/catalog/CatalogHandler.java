@@ -1,6 +1,5 @@
 package dev.insitu.coordinator.catalog;
 
-import dev.insitu.protocol.proto.ChangeRule;
 import dev.insitu.coordinator.gaps.GapHandler;
 import dev.insitu.coordinator.log.CommandRouter;
 import dev.insitu.coordinator.log.KeyValueStore.Batch;
@@ -11,6 +10,7 @@ import dev.insitu.coordinator.sites.HeardHandler;
 import dev.insitu.coordinator.sites.SiteTable;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.proto.ChangeRule;
 import dev.insitu.protocol.proto.CommandBody;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -56,7 +56,8 @@ public final class CatalogHandler implements StateHandler {
         Command.DeleteRule.class, (batch, delete) -> change(batch, book -> book.delete(delete)));
     router.on(
         Command.Refilter.class, (batch, filter) -> change(batch, book -> book.refilter(filter)));
-    router.on(CommandBody.KindCase.CHANGE_RULE, (batch, body) -> changeRule(batch, body.getChangeRule()));
+    router.on(
+        CommandBody.KindCase.CHANGE_RULE, (batch, body) -> changeRule(batch, body.getChangeRule()));
     router.on(Command.RuleProgress.class, this::noteProgress);
     router.on(Command.Signer.class, this::noteSigner);
     router.on(CommandBody.KindCase.RAISE_LEVEL, this::raiseLevel);

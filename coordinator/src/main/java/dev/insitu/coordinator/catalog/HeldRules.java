@@ -1,6 +1,5 @@
 package dev.insitu.coordinator.catalog;
 
-import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.insitu.protocol.catalog.Lane;
@@ -8,6 +7,7 @@ import dev.insitu.protocol.clock.Time;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.probability.CompiledSize;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;

@@ -1,9 +1,9 @@
 package dev.insitu.coordinator.catalog;
 
-import java.util.Optional;
 import dev.insitu.protocol.message.Command;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

@@ -21,7 +21,8 @@ public final class PreparationLimit {
   private PreparationLimit() {}
 
   /** Whether a version of the named rule may begin to prepare at this instant. */
-  public static boolean hasRoom(Collection<NamedRule> rules, RuleHistory history, String name, long atMs) {
+  public static boolean hasRoom(
+      Collection<NamedRule> rules, RuleHistory history, String name, long atMs) {
     LongSummaryStatistics putsMs =
         rules.stream()
             .filter(rule -> !rule.name().equals(name))

@@ -1,12 +1,9 @@
 package dev.insitu.coordinator.catalog;
 
-import java.util.function.BiConsumer;
-import com.google.protobuf.InvalidProtocolBufferException;
-import dev.insitu.protocol.proto.RuleStamp;
-import dev.insitu.protocol.proto.ChangeSetMember;
 import static dev.insitu.coordinator.log.KeyValueStore.Table.STATE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.insitu.coordinator.log.KeyValueStore;
 import dev.insitu.coordinator.log.KeyValueStore.Batch;
 import dev.insitu.coordinator.log.Rows;
@@ -14,6 +11,8 @@ import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.codec.ByteReader;
 import dev.insitu.protocol.codec.ByteWriter;
 import dev.insitu.protocol.codec.Plain;
+import dev.insitu.protocol.proto.ChangeSetMember;
+import dev.insitu.protocol.proto.RuleStamp;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
@@ -25,6 +24,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,16 +1,16 @@
 package dev.insitu.coordinator.catalog;
 
-import java.util.Set;
-import java.util.HashSet;
-import java.util.HashMap;
 import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Message;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 
 /**
  * An immutable copy of the {@link Rulebook}, for other threads to read.

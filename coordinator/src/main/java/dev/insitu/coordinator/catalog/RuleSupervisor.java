@@ -284,8 +284,11 @@ public final class RuleSupervisor {
 
     String refusal = now.refusal() != null ? now.refusal() : failedSets.get(name);
     if (member.isPreparing() && refusal != null) {
-      watch.ticket = proposer.propose(new Command.RefuseRule(name, member.version(), refusal, nowMs));
-    } else if (member.isPreparing() && (now.percent() == 100 || isOverdue(member, nowMs)) && !alertLog.ruleSet().awaitsItsSet(name)) {
+      watch.ticket =
+          proposer.propose(new Command.RefuseRule(name, member.version(), refusal, nowMs));
+    } else if (member.isPreparing()
+        && (now.percent() == 100 || isOverdue(member, nowMs))
+        && !alertLog.ruleSet().awaitsItsSet(name)) {
       proposer.propose(progress);
       watch.ticket =
           proposer.propose(new Command.ActivateRule(name, member.version(), nowMs + NOTICE_MS));

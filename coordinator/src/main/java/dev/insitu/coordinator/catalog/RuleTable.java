@@ -1,11 +1,8 @@
 package dev.insitu.coordinator.catalog;
 
-import java.util.TreeSet;
-import java.util.Set;
 import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.clock.Time;
-import dev.insitu.protocol.message.Message;
 import dev.insitu.rules.Rule;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -17,6 +14,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;

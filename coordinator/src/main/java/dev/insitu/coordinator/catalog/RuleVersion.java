@@ -1,8 +1,9 @@
 package dev.insitu.coordinator.catalog;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.zip.CRC32C;
+
 import dev.insitu.rules.Rule;
+import java.util.zip.CRC32C;
 
 /** A version of a rule, which answers for the windows that end from {@code fromMs} on. */
 public record RuleVersion(Rule rule, int version, long fromMs) {

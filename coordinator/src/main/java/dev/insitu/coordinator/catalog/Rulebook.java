@@ -1,8 +1,5 @@
 package dev.insitu.coordinator.catalog;
 
-import java.util.stream.LongStream;
-import dev.insitu.protocol.proto.ChangeSetMember;
-import dev.insitu.protocol.proto.ChangeRule;
 import dev.insitu.coordinator.log.KeyValueStore;
 import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.catalog.Plan;
@@ -13,6 +10,8 @@ import dev.insitu.protocol.codec.Plain;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.proto.CatalogExtras;
+import dev.insitu.protocol.proto.ChangeRule;
+import dev.insitu.protocol.proto.ChangeSetMember;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.RuleException;
 import dev.insitu.rules.Schema;
@@ -28,6 +27,7 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
 
 /**
@@ -460,7 +460,11 @@ public final class Rulebook {
     List<LaneSpec> specs = lanes.all();
     rules.trimParsed();
     if (extras.getLevel() > 0) {
-      extras = extras.toBuilder().clearStamps().addAllStamps(CatalogMerge.latest(history.stamps())).build();
+      extras =
+          extras.toBuilder()
+              .clearStamps()
+              .addAllStamps(CatalogMerge.latest(history.stamps()))
+              .build();
     }
     long wantedMs =
         rules.all().values().stream().mapToLong(NamedRule::wantedWindowMs).max().orElse(0);

@@ -1,9 +1,5 @@
 package dev.insitu.coordinator.catalog;
 
-import java.util.function.UnaryOperator;
-import dev.insitu.protocol.proto.CommandBody;
-import dev.insitu.protocol.proto.ChangeSetId;
-import dev.insitu.protocol.proto.ChangeRule;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -20,14 +16,17 @@ import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.proto.ChangeRule;
+import dev.insitu.protocol.proto.ChangeSetId;
+import dev.insitu.protocol.proto.CommandBody;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Streams, founding and recovery, as commands of the log. */
 class RulebookTest {
@@ -363,11 +362,23 @@ class RulebookTest {
     Message.Catalog latest = real.state.catalog();
     assertThat(real.members()).hasSize(1);
     Message.Catalog passedOn =
-        emptied(laterMs).recover(stale, laterMs).put("other", "b = 'p'", laterMs + 1).state.catalog();
+        emptied(laterMs)
+            .recover(stale, laterMs)
+            .put("other", "b = 'p'", laterMs + 1)
+            .state
+            .catalog();
 
-    assertThat(emptied(laterMs + 2).recover(passedOn, laterMs + 3).recover(latest, laterMs + 4).rules())
+    assertThat(
+            emptied(laterMs + 2)
+                .recover(passedOn, laterMs + 3)
+                .recover(latest, laterMs + 4)
+                .rules())
         .containsExactlyInAnyOrder("first/1", "other/1");
-    assertThat(emptied(laterMs + 2).recover(latest, laterMs + 3).recover(passedOn, laterMs + 4).rules())
+    assertThat(
+            emptied(laterMs + 2)
+                .recover(latest, laterMs + 3)
+                .recover(passedOn, laterMs + 4)
+                .rules())
         .containsExactlyInAnyOrder("first/1", "other/1");
   }
 
@@ -375,12 +386,18 @@ class RulebookTest {
   void ofTwoChangesOfOneRuleTheLaterWinsInEitherOrder() {
     Log real = founded().put("shared", "b = 'o'", 20);
     Message.Catalog stale = real.state.catalog();
-    Message.Catalog absent = real.put("shared", "b = 'early'", 30).put("fresh", "b = 'f'", 40).state.catalog();
-    Message.Catalog passedOn = emptied(100).recover(stale, 110).put("shared", "b = 'late'", 120).state.catalog();
+    Message.Catalog absent =
+        real.put("shared", "b = 'early'", 30).put("fresh", "b = 'f'", 40).state.catalog();
+    Message.Catalog passedOn =
+        emptied(100).recover(stale, 110).put("shared", "b = 'late'", 120).state.catalog();
 
-    for (Log merged : List.of(emptied(200).recover(passedOn, 210).recover(absent, 220), emptied(200).recover(absent, 210).recover(passedOn, 220))) {
+    for (Log merged :
+        List.of(
+            emptied(200).recover(passedOn, 210).recover(absent, 220),
+            emptied(200).recover(absent, 210).recover(passedOn, 220))) {
       assertThat(merged.state.rules().stream().map(it -> it.rule().text()))
-          .containsExactlyInAnyOrder(rule("first", "b = 'x'"), rule("shared", "b = 'late'"), rule("fresh", "b = 'f'"));
+          .containsExactlyInAnyOrder(
+              rule("first", "b = 'x'"), rule("shared", "b = 'late'"), rule("fresh", "b = 'f'"));
       assertThat(merged.members().stream().filter(it -> it.untilMs() == Time.MAX_TIME)).hasSize(3);
     }
   }
@@ -446,9 +463,12 @@ class RulebookTest {
     return change(name, "b = 'new'", it -> it.setSet(set(size)));
   }
 
-  private static Command change(String name, String where, UnaryOperator<ChangeRule.Builder> terms) {
-    ChangeRule.Builder change = ChangeRule.newBuilder().setName(name).setText(rule(name, where)).setAtMs(20);
-    return new Command.Envelope(CommandBody.newBuilder().setChangeRule(terms.apply(change)).build());
+  private static Command change(
+      String name, String where, UnaryOperator<ChangeRule.Builder> terms) {
+    ChangeRule.Builder change =
+        ChangeRule.newBuilder().setName(name).setText(rule(name, where)).setAtMs(20);
+    return new Command.Envelope(
+        CommandBody.newBuilder().setChangeRule(terms.apply(change)).build());
   }
 
   @Test

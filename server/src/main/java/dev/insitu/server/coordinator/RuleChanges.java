@@ -1,11 +1,8 @@
 package dev.insitu.server.coordinator;
 
-import dev.insitu.protocol.cluster.FeatureLevel;
-import dev.insitu.api.http.Precondition;
-import dev.insitu.protocol.proto.CommandBody;
-import dev.insitu.protocol.proto.ChangeRule;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.insitu.api.http.Precondition;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.routes.CoordinatorApi.Asked;
 import dev.insitu.api.routes.CoordinatorApi.Deletion;
@@ -16,8 +13,11 @@ import dev.insitu.coordinator.catalog.RuleVersion;
 import dev.insitu.coordinator.catalog.StreamLimit;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.proto.ChangeRule;
+import dev.insitu.protocol.proto.CommandBody;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.SchemaEvolution;
@@ -128,16 +128,27 @@ final class RuleChanges {
               if (runningVersion(rule, before.ruleSet()).isEmpty()) {
                 requireRoom(before.ruleSet(), rule, runtime.nowMs());
                 if (!PreparationLimit.hasRoom(
-                    before.ruleSet().named().values(), before.ruleSet().history(), rule.name(), runtime.nowMs())) {
+                    before.ruleSet().named().values(),
+                    before.ruleSet().history(),
+                    rule.name(),
+                    runtime.nowMs())) {
                   throw Problem.overloaded(TOO_MANY_PREPARING);
                 }
               }
               long askedMs = askedMs(before, rule.name(), asked);
-              Command.PutRule put = new Command.PutRule(
-                  rule.text(), runtime.nowMs(), askedMs, seenMs(askedMs, asked));
-              ChangeRule.Builder change = ChangeRule.newBuilder().setName(rule.name()).setText(rule.text()).setAtMs(put.atMs()).setAskedMs(askedMs).setSeenMs(put.seenMs());
+              Command.PutRule put =
+                  new Command.PutRule(
+                      rule.text(), runtime.nowMs(), askedMs, seenMs(askedMs, asked));
+              ChangeRule.Builder change =
+                  ChangeRule.newBuilder()
+                      .setName(rule.name())
+                      .setText(rule.text())
+                      .setAtMs(put.atMs())
+                      .setAskedMs(askedMs)
+                      .setSeenMs(put.seenMs());
               return append(withTerms(put, change, before.ruleSet(), asked))
-                    .thenCompose(appended -> readLatest(after -> outcome(rule, put, after.ruleSet(), asked)));
+                  .thenCompose(
+                      appended -> readLatest(after -> outcome(rule, put, after.ruleSet(), asked)));
             })
         .thenCompose(Function.identity());
   }
@@ -146,13 +157,16 @@ final class RuleChanges {
   private static void requirePrecondition(RuleSet rules, String name, String text, Asked asked) {
     NamedRule rule = rules.rule(name);
     if (!asked.precondition().holds(rule.tag()) && !rule.isAlready(text)) {
-      throw new Problem(412, name + " was changed since it was read, so this change has no effect; read it again")
+      throw new Problem(
+              412,
+              name + " was changed since it was read, so this change has no effect; read it again")
           .with("etag", rule.tag().orElse(""));
     }
   }
 
   /** The log checks the precondition again in its turn, and keeps the set, from level 9 on. */
-  private static Command withTerms(Command plain, ChangeRule.Builder change, RuleSet before, Asked asked) {
+  private static Command withTerms(
+      Command plain, ChangeRule.Builder change, RuleSet before, Asked asked) {
     if (!before.catalog().level().allows(FeatureLevel.V9)) {
       return plain;
     }
@@ -285,13 +299,22 @@ final class RuleChanges {
     long askedMs = askedMs(before, name, asked);
     Command.DeleteRule delete =
         new Command.DeleteRule(name, runtime.nowMs() + NOTICE_MS, askedMs, seenMs(askedMs, asked));
-    ChangeRule.Builder change = ChangeRule.newBuilder().setName(name).setAtMs(delete.fromMs()).setAskedMs(askedMs).setSeenMs(delete.seenMs());
+    ChangeRule.Builder change =
+        ChangeRule.newBuilder()
+            .setName(name)
+            .setAtMs(delete.fromMs())
+            .setAskedMs(askedMs)
+            .setSeenMs(delete.seenMs());
     return append(withTerms(delete, change, before.ruleSet(), asked))
-        .thenCompose(appended -> readLatest(after -> {
-          if (after.ruleSet().named().containsKey(name)) {
-            requirePrecondition(after.ruleSet(), name, "", asked);
-          }
-          return outcome(version, delete, after.ruleSet());}));
+        .thenCompose(
+            appended ->
+                readLatest(
+                    after -> {
+                      if (after.ruleSet().named().containsKey(name)) {
+                        requirePrecondition(after.ruleSet(), name, "", asked);
+                      }
+                      return outcome(version, delete, after.ruleSet());
+                    }));
   }
 
   /** The deletion that has happened since the client first asked, whose answer it may have lost. */
