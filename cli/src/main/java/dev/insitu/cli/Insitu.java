@@ -1,5 +1,6 @@
 package dev.insitu.cli;
 
+import dev.insitu.cli.events.EventsCommand;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.insitu.cli.alerts.AlertCommand;
@@ -11,6 +12,7 @@ import dev.insitu.cli.lab.FieldCommand;
 import dev.insitu.cli.lab.OrdealCommand;
 import dev.insitu.cli.lab.RecoveryCommand;
 import dev.insitu.cli.lab.ReferenceCommand;
+import dev.insitu.cli.lab.RigCommand;
 import dev.insitu.cli.lab.RulebooksCommand;
 import dev.insitu.cli.lab.SimulateCommand;
 import dev.insitu.cli.lab.SweepCommand;
@@ -47,6 +49,7 @@ import picocli.CommandLine.ScopeType;
       CostsCommand.class,
       AlertsCommand.class,
       AlertCommand.class,
+      EventsCommand.class,
       SendCommand.class,
       RulesCommand.class,
       StreamsCommand.class,
@@ -66,6 +69,7 @@ import picocli.CommandLine.ScopeType;
       RecoveryCommand.class,
       TrafficCommand.class,
       BenchCommand.class,
+      RigCommand.class,
       FieldCommand.class,
       CommandLine.HelpCommand.class,
     })

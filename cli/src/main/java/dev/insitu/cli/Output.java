@@ -59,6 +59,11 @@ public final class Output {
     out().flush();
   }
 
+  /** Prints an operator's own text as it is, so that it can be saved and read again. */
+  public void file(String text) {
+    out().println(text);
+  }
+
   public void note(String text) {
     command.commandLine().getErr().println(text);
   }

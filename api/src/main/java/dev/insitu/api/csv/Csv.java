@@ -2,6 +2,7 @@ package dev.insitu.api.csv;
 
 import static java.util.stream.Collectors.joining;
 
+import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -43,6 +44,12 @@ public final class Csv {
     boolean isPlain =
         Character.isLetter(text.codePointAt(0)) && !CONVERTED_WORDS.matcher(text).matches();
     return "\"" + (isPlain ? "" : "'") + text.replace("\"", "\"\"") + "\"";
+  }
+
+  /** A spreadsheet's numbers have 15 digits, so a longer whole one, such as a card's, is a text. */
+  public static String number(BigDecimal number) {
+    String digits = number.toString();
+    return number.scale() == 0 && number.precision() > 15 ? text(digits) : digits;
   }
 
   public static String time(long epochMs) {

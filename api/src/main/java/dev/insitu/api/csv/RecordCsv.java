@@ -31,10 +31,7 @@ public final class RecordCsv {
     boolean isGap = record.get("type").asText().equals("gap");
     return Csv.line(
         List.of(
-            // After a restore an offset has 16 digits, of which a spreadsheet's numbers keep 15.
-            record.get("offset").asText().length() > 15
-                ? Csv.text(record.get("offset").asText())
-                : record.get("offset").asText(),
+            Csv.number(record.get("offset").decimalValue()),
             record.get("type").asText(),
             Csv.text(record.path("rule").asText()),
             record.path("version").asText(),

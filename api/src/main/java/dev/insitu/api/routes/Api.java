@@ -19,6 +19,7 @@ public final class Api {
     List<Route> routes = new ArrayList<>(new AlertRoutes(coordinator).routes());
     routes.addAll(new SearchRoutes(coordinator).routes());
     routes.addAll(new OneAlertRoutes(coordinator).routes());
+    routes.addAll(new InvestigationRoutes(coordinator).routes());
     KeyQuestionPacer pacer = new KeyQuestionPacer(coordinator);
     routes.addAll(new RuleRoutes(coordinator, pacer).routes());
     routes.add(StreamRoutes.forChanging(coordinator));

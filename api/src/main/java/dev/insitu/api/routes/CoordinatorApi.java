@@ -1,10 +1,15 @@
 package dev.insitu.api.routes;
 
+import java.util.Collection;
+import dev.insitu.protocol.catalog.Lane;
+import dev.insitu.coordinator.investigation.Findings;
+import dev.insitu.coordinator.investigation.EventSearch;
 import dev.insitu.api.console.Explanation;
 import dev.insitu.api.console.OverviewCollector;
 import dev.insitu.api.health.HealthCollector;
 import dev.insitu.api.http.ArrivalClock;
 import dev.insitu.coordinator.alerts.AlertCounts;
+import dev.insitu.api.http.Precondition;
 import dev.insitu.coordinator.alerts.AlertFilter;
 import dev.insitu.coordinator.alerts.AlertPage;
 import dev.insitu.coordinator.alerts.OlderPage;
@@ -13,9 +18,11 @@ import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.KeyStatus;
 import dev.insitu.protocol.message.Overview;
 import dev.insitu.protocol.message.PendingWindow;
+import dev.insitu.protocol.proto.ChangeSetId;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
@@ -25,11 +32,16 @@ public interface CoordinatorApi extends NodeApi {
   record Deletion(int version, long fromMs) {}
 
   /**
-   * When a change of a rule was asked for.
+   * When and on what terms a change of a rule was asked for.
    *
    * @param firstTryMs cluster time before the client's first try, if the client tells it
+   * @param set the puts that this one becomes live with
    */
-  record Asked(ArrivalClock.Arrival arrival, OptionalLong firstTryMs) {}
+  record Asked(
+      ArrivalClock.Arrival arrival,
+      OptionalLong firstTryMs,
+      Precondition precondition,
+      Optional<ChangeSetId> set) {}
 
   /** The next offset of the alert log, and how the sites are doing. */
   record Standing(long records, OverviewCollector.View view) {}
@@ -45,6 +57,12 @@ public interface CoordinatorApi extends NodeApi {
   CompletableFuture<OlderPage> newestRecords(AlertFilter filter, long before, int limit);
 
   CompletableFuture<AlertCounts> countAlerts(AlertFilter filter);
+
+  /** The compiled rules, with those that are preparing or retired. Any thread may ask. */
+  Collection<Lane> lanes();
+
+  /** Asks all sites for a key's events. It fails with a 409 until they can all answer. */
+  CompletableFuture<Findings> investigate(EventSearch search);
 
   /** How many coordinators the cluster has. */
   default int coordinators() {

@@ -1,12 +1,12 @@
 package dev.insitu.api.routes;
 
-import dev.insitu.protocol.message.AlertSummary;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.insitu.ingest.Json;
+import dev.insitu.protocol.message.AlertSummary;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Schema;
@@ -84,7 +84,8 @@ public final class RecordJson {
         alert.raisedAtMs(),
         alert.unheard(),
         bare,
-        alert.seats(), alert.summary());
+        alert.seats(),
+        alert.summary());
   }
 
   void writeFields(JsonGenerator json, long offset, Command.Published record) throws IOException {

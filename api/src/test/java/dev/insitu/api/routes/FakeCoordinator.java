@@ -1,5 +1,16 @@
 package dev.insitu.api.routes;
 
+import java.util.Collection;
+import dev.insitu.protocol.catalog.Lane;
+import dev.insitu.coordinator.investigation.Findings;
+import dev.insitu.coordinator.investigation.EventSearch;
+import java.util.OptionalLong;
+import dev.insitu.coordinator.investigation.EventCursor;
+import dev.insitu.protocol.catalog.LaneSpec;
+import dev.insitu.protocol.message.FoundEvent;
+import java.util.Map;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Value;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -85,6 +96,28 @@ public class FakeCoordinator extends FakeNode implements CoordinatorApi {
       }
     }
     return completedFuture(counts);
+  }
+
+  @Override
+  public OptionalLong coordinatorsTimeMs() {
+    return OptionalLong.of(monotonicMs);
+  }
+
+  @Override
+  public Collection<Lane> lanes() {
+    List<Rule> rules = List.of(Script.parseRule(TWO_PREMIUM_CALLS, streams()));
+    return List.of(new Lane(LaneSpec.of(1, Plan.ADAPTIVE, rules), streams()));
+  }
+
+  @Override
+  public CompletableFuture<Findings> investigate(EventSearch search) {
+    Event call = new Event(100, "s0", List.of(new Value.Text(search.key()), new Value.Chance(0.9)));
+    return completedFuture(
+        new Findings(
+            List.of(new FoundEvent(7, 101, call)),
+            List.of("s1"),
+            Map.of("s0", 50L),
+            new EventCursor(101, "s0", 7)));
   }
 
   @Override

@@ -1,6 +1,5 @@
 package dev.insitu.coordinator.alerts;
 
-import java.util.stream.IntStream;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.codec.ByteWriter;
 import dev.insitu.protocol.message.Command;
@@ -12,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Chooses the events that an alert shows, so that its size is bounded whatever they hold. */

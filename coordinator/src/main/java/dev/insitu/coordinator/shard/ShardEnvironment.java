@@ -1,6 +1,5 @@
 package dev.insitu.coordinator.shard;
 
-import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.coordinator.log.AlertProposer;
 import dev.insitu.coordinator.marks.Overlaps;
@@ -8,6 +7,7 @@ import dev.insitu.coordinator.memory.MemoryBudget;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.SiteIds;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.rules.Rule;
 import java.util.ArrayList;

@@ -1,5 +1,6 @@
 package dev.insitu.lab.history;
 
+import dev.insitu.protocol.message.AlertSummary;
 import dev.insitu.lab.history.Evidence.Seen;
 import dev.insitu.lab.history.History.Saved;
 import dev.insitu.lab.history.Violation.Kind;
@@ -67,6 +68,13 @@ final class TruthCheck {
               alert.probability(), basis.size(), alert.asOfMs(), alert.unheard(), exact));
     } else if (exact < rule.threshold() - 2 * Rule.TOLERANCE) {
       report(Kind.FALSE_ALERT, alert, "is below the threshold, at " + exact);
+    }
+    AlertSummary summary = alert.summary();
+    if (summary != null
+        && (summary.complete()
+            ? summary.eventCount() != basis.size()
+            : summary.eventCount() > basis.size())) {
+      report(Kind.FALSE_ALERT, alert, "has %d events, but says %s".formatted(basis.size(), summary));
     }
   }
 

@@ -5,6 +5,7 @@ import dev.insitu.rules.Rule;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.probability.CompiledSize;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -21,7 +22,7 @@ public final class LaneCompiler {
   /** Parsing so many characters takes about as long as compiling one test. */
   private static final int CHARACTERS_A_TEST = 16;
 
-  private Map<Integer, Lane> lanes = Map.of();
+  private volatile Map<Integer, Lane> lanes = Map.of();
   private boolean complete = true;
 
   /** The catalog's lanes by id. One that has not changed is the same object as before. */
@@ -64,6 +65,11 @@ public final class LaneCompiler {
     }
     complete = ready.equals(catalog.lanes());
     return compile(catalog, ready, byText);
+  }
+
+  /** The lanes that the last call gave. Any thread may ask. */
+  public Collection<Lane> latest() {
+    return lanes.values();
   }
 
   /** Whether the last call has left no member out. */

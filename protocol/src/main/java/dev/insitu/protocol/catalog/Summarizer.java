@@ -36,7 +36,8 @@ public final class Summarizer {
    *
    * @param complete whether these are all relevant events of the window
    */
-  public AlertSummary of(List<Event> counted, boolean complete, List<String> names, WorkBudget work) {
+  public AlertSummary of(
+      List<Event> counted, boolean complete, List<String> names, WorkBudget work) {
     ExpectedTotals.Result result = totals.over(counted, LEAST_UNITS + work.spent(), work);
     List<AlertSummary.Total> shown = new ArrayList<>();
     for (Total total : rule.totals()) {

@@ -1,6 +1,5 @@
 package dev.insitu.protocol.codec;
 
-import dev.insitu.protocol.message.AlertSummary;
 import static dev.insitu.protocol.codec.WireException.require;
 
 import dev.insitu.protocol.catalog.Plan;
@@ -8,6 +7,7 @@ import dev.insitu.protocol.catalog.Relevance;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.SiteList;
 import dev.insitu.protocol.cluster.Topology;
+import dev.insitu.protocol.message.AlertSummary;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.PendingWindow;
@@ -435,7 +435,7 @@ public final class CommandCodec {
         case REVISION -> alert(true);
         case ALERT_WITH_SEATS -> alert(in.readBoolean()).withSeats(in.readVarInt());
         case ALERT_WITH_SUMMARY ->
- alert(in.readBoolean()).withSeats(in.readVarInt()).withSummary(summary());
+            alert(in.readBoolean()).withSeats(in.readVarInt()).withSummary(summary());
         case COUNTED -> counted();
         case PENDING -> new Command.Pending(in.readList(this::window));
         case GAP -> new Command.Gap(name(), time(), time(), time(), name());
@@ -516,7 +516,8 @@ public final class CommandCodec {
       return new AlertSummary(
           in.readVarLong(),
           in.readBoolean(),
-          in.readList(() -> new AlertSummary.Total(name(), in.readDouble(), name(), in.readDouble())),
+          in.readList(
+              () -> new AlertSummary.Total(name(), in.readDouble(), name(), in.readDouble())),
           in.readList(this::name));
     }
 

@@ -10,7 +10,8 @@ import java.util.List;
  * @param totals one for each aggregate of a HAVING
  * @param steps of a pattern, the name of the step that each exhibit plays
  */
-public record AlertSummary(long eventCount, boolean complete, List<Total> totals, List<String> steps) {
+public record AlertSummary(
+    long eventCount, boolean complete, List<Total> totals, List<String> steps) {
   /** An aggregate's mean, which is NaN if it has none, and what the rule asks of the aggregate. */
   public record Total(String of, double expected, String comparison, double bound) {}
 }

@@ -1,6 +1,5 @@
 package dev.insitu.protocol.message;
 
-import org.jspecify.annotations.Nullable;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.catalog.Relevance;
 import dev.insitu.protocol.clock.Time;
@@ -18,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A proposed change to the coordinators' replicated log. One entry holds a list of them. */
 public sealed interface Command {
@@ -77,7 +77,8 @@ public sealed interface Command {
           raisedAtMs,
           unheard,
           evidence,
-          ANY_SEATS, null);
+          ANY_SEATS,
+          null);
     }
 
     /** Names the match; a revision has the same. */
@@ -90,7 +91,20 @@ public sealed interface Command {
     }
 
     public Alert withSummary(@Nullable AlertSummary other) {
-      return new Alert(revision, rule, version, stream, key, endMs, probability, asOfMs, raisedAtMs, unheard, evidence, seats, other);
+      return new Alert(
+          revision,
+          rule,
+          version,
+          stream,
+          key,
+          endMs,
+          probability,
+          asOfMs,
+          raisedAtMs,
+          unheard,
+          evidence,
+          seats,
+          other);
     }
 
     public Alert withUnheard(List<String> sites) {
@@ -106,7 +120,8 @@ public sealed interface Command {
           raisedAtMs,
           sites,
           evidence,
-          seats, summary);
+          seats,
+          summary);
     }
 
     public Alert withProbability(double other) {
@@ -122,7 +137,8 @@ public sealed interface Command {
           raisedAtMs,
           unheard,
           evidence,
-          seats, summary);
+          seats,
+          summary);
     }
 
     public Alert withEvidence(List<Exhibit> exhibits) {
@@ -138,7 +154,8 @@ public sealed interface Command {
           raisedAtMs,
           unheard,
           exhibits,
-          seats, summary);
+          seats,
+          summary);
     }
 
     public Alert withSeats(int known) {
@@ -154,7 +171,8 @@ public sealed interface Command {
           raisedAtMs,
           unheard,
           evidence,
-          known, summary);
+          known,
+          summary);
     }
   }
 

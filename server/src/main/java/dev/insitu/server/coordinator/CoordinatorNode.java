@@ -1,5 +1,12 @@
 package dev.insitu.server.coordinator;
 
+import dev.insitu.api.http.FeatureGate;
+import dev.insitu.protocol.cluster.FeatureLevel;
+import java.util.Collection;
+import dev.insitu.protocol.catalog.Lane;
+import dev.insitu.coordinator.investigation.Findings;
+import dev.insitu.coordinator.investigation.EventSearch;
+import dev.insitu.coordinator.investigation.Investigator;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.insitu.api.console.Explanation;
@@ -76,6 +83,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   private final AlertLogService logService;
   private final RuleChanges ruleChanges;
   private final OverviewCollector overviews;
+  private final InvestigationService investigations;
   private final ScratchFile scratch;
   private final WorkerPool workers;
   private final RocksDbKeyDisk keyDisk;
@@ -110,6 +118,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
     livenessThread = runtime.newThread("liveness");
     coordinator = newCoordinator();
     sites = coordinator.siteList();
+    investigations = new InvestigationService(runtime, () -> Set.copyOf(view().unheard()));
     ruleChanges = new RuleChanges(runtime, this::alertLog);
     CostMonitor costs =
         new CostMonitor(runtime.config().name(), runtime.metrics().registry(), LOG::warn);
@@ -208,6 +217,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   @Override
   public void close() {
     livenessThread.close();
+    investigations.close();
     workers.close();
     keyDisk.close();
     logService.close();
@@ -220,6 +230,8 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
       livenessThread.execute(() -> coordinator.liveness().receive(from, message));
     } else if (message instanceof Message.OfLog ofLog) {
       logService.receive(from, ofLog);
+    } else if (Investigator.handles(message)) {
+      investigations.receive(from, (Message.Envelope) message);
     } else {
       return false;
     }
@@ -418,6 +430,17 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   @Override
   public CompletableFuture<AlertCounts> countAlerts(AlertFilter filter) {
     return logService.search(filter, records -> records.count(filter));
+  }
+
+  @Override
+  public Collection<Lane> lanes() {
+    return coordinator.lanes();
+  }
+
+  @Override
+  public CompletableFuture<Findings> investigate(EventSearch search) {
+    FeatureGate.require(catalog(), FeatureLevel.V9, "investigations");
+    return runtime.forClient(investigations.ask(search), "this node is too busy to ask the sites");
   }
 
   @Override

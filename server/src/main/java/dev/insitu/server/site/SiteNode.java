@@ -1,7 +1,9 @@
 package dev.insitu.server.site;
 
-import static java.util.stream.Collectors.toUnmodifiableMap;
-
+import dev.insitu.site.lookup.LookupServer;
+import dev.insitu.protocol.proto.EventAnswers;
+import dev.insitu.protocol.proto.EventQuestions;
+import dev.insitu.protocol.proto.MessageBody;
 import dev.insitu.api.console.SiteStatsReporter;
 import dev.insitu.api.http.HttpServer;
 import dev.insitu.api.http.Problem;
@@ -17,9 +19,7 @@ import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.replication.RaftLog;
 import dev.insitu.replication.ReplicatedLog;
-import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
-import dev.insitu.rules.probability.NegativeSums;
 import dev.insitu.server.alertlog.WitnessFile;
 import dev.insitu.server.runtime.CoreThread;
 import dev.insitu.server.runtime.NodeMetrics;
@@ -34,7 +34,6 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -89,6 +88,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   private final Site site;
   private final SaveQueue saves;
   private final IngestGate gate;
+  private final LookupServer lookups = new LookupServer(System::nanoTime);
   private boolean leading;
 
   // What the HTTP thread needs to know of the core, as of its last poll.
@@ -99,8 +99,6 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   private volatile boolean awaitsRollbackCheck;
   private volatile boolean startedWithEvents;
   private volatile Message.Catalog catalog = Message.Catalog.NONE;
-  private volatile Map<Schema, NegativeSums> negativeSums = Map.of();
-  private List<Rule> checkedRules = List.of();
 
   public SiteNode(NodeRuntime runtime) {
     this.runtime = runtime;
@@ -202,12 +200,29 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
 
   @Override
   public void receive(String from, Message message) {
-    if (!(message instanceof Message.KeepMark keep)) {
+    if (message instanceof Message.Envelope envelope && envelope.body().hasEventQuestions()) {
+      lookUp(from, envelope.body().getEventQuestions());
+    } else if (!(message instanceof Message.KeepMark keep)) {
       site.receive(from, message);
       site.takeSuccessor().ifPresent(this::handOver);
     } else if (runtime.topology().coordinators().contains(from)) {
       runtime.links().send(from, witness.receive(keep));
     }
+  }
+
+  /** A member that can't show all that its site has acknowledged says nothing, and another does. */
+  private void lookUp(String coordinator, EventQuestions questions) {
+    if (runtime.topology().coordinators().contains(coordinator) && hindrance().isEmpty()) {
+      var unused =
+          runtime
+              .askUpToDate(() -> site.lookUp(lookups, questions))
+              .thenAccept(answers -> answers.ifPresent(it -> send(coordinator, it)));
+    }
+  }
+
+  private void send(String coordinator, EventAnswers answers) {
+    MessageBody body = MessageBody.newBuilder().setEventAnswers(answers).build();
+    runtime.links().send(coordinator, new Message.Envelope(body));
   }
 
   private void handOver(String successor) {
@@ -231,7 +246,6 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
       statsReporter.poll(
           site, leading, monotonicMs(), System.currentTimeMillis() - runtime.nowMs());
       runtime.log().trimBefore(site.trimIndex());
-      compileSumChecks();
       incarnation = site.incarnation();
       catalog = site.catalog();
       runtime.rulesFileCheck().compareWith(catalog);
@@ -358,25 +372,6 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   @Override
   public CompletableFuture<Boolean> isLatest(long catalogVersion) {
     return runtime.askUpToDate(() -> site.catalog().version() == catalogVersion);
-  }
-
-  @Override
-  public NegativeSums negativeSums(Schema stream) {
-    return negativeSums.getOrDefault(stream, NegativeSums.NONE);
-  }
-
-  /** A rule holds its stream's columns, so a new column makes a new rule too. */
-  private void compileSumChecks() {
-    List<Rule> rules = site.rules();
-    if (!rules.equals(checkedRules)) {
-      checkedRules = rules;
-      negativeSums =
-          rules.stream()
-              .map(Rule::stream)
-              .distinct()
-              .collect(
-                  toUnmodifiableMap(stream -> stream, stream -> NegativeSums.of(stream, rules)));
-    }
   }
 
   @Override

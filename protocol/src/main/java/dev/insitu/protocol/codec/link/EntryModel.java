@@ -1,7 +1,5 @@
 package dev.insitu.protocol.codec.link;
 
-import java.util.Objects;
-import dev.insitu.protocol.codec.coding.SteadyModel;
 import static dev.insitu.protocol.codec.WireException.require;
 
 import dev.insitu.protocol.codec.CommandCodec;
@@ -9,6 +7,7 @@ import dev.insitu.protocol.codec.WireException;
 import dev.insitu.protocol.codec.coding.Coder;
 import dev.insitu.protocol.codec.coding.FlagModel;
 import dev.insitu.protocol.codec.coding.NumberModel;
+import dev.insitu.protocol.codec.coding.SteadyModel;
 import dev.insitu.protocol.codec.coding.TextModel;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Command.Checkpoint;
@@ -16,6 +15,7 @@ import dev.insitu.protocol.message.Command.Checkpoint.OpenKey;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.zip.CRC32C;
 
