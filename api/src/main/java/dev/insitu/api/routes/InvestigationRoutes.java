@@ -3,7 +3,6 @@ package dev.insitu.api.routes;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import dev.insitu.api.http.FeatureGate;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.http.Reply;
 import dev.insitu.api.http.Request;
@@ -16,7 +15,6 @@ import dev.insitu.ingest.Json;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
-import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.message.FoundEvent;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.WorkBudget;

@@ -1,6 +1,6 @@
 // The latest records of the alert log, newest first, as they are raised.
 
-import { address, get, whileSeen } from "./api.js";
+import { address, call, get, whileSeen } from "./api.js";
 import { byId, show } from "./dom.js";
 import { recordRow } from "./records.js";
 
@@ -14,6 +14,8 @@ export function followAlerts(open, onChange) {
   const rowOf = (record) => recordRow(record, byId("evidence"), open);
   let next;
   let current = false;
+  // It names the last record that was read, so that a log which has lost that can say so.
+  let seen;
 
   async function startAtTheEnd() {
     const { records } = await get(`v1/alerts/search?limit=${MOST_SHOWN}`);
@@ -23,7 +25,9 @@ export function followAlerts(open, onChange) {
   }
 
   async function readOn() {
-    const page = await get(address("v1/alerts", { from: next, wait: LONG_POLL_MS, limit: MOST_SHOWN }));
+    const path = address("v1/alerts", { from: next, wait: LONG_POLL_MS, limit: MOST_SHOWN });
+    const page = await call("GET", path, undefined, undefined, seen && { "Last-Seen": seen });
+    seen = page.seen ?? seen;
     next = page.next;
     list.prepend(...page.records.reverse().map(rowOf));
     while (list.children.length > MOST_SHOWN) list.lastChild.remove();

@@ -92,14 +92,43 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Receipt"}}}
         default: {$ref: "#/components/responses/Problem"}
     get:
-      summary: Read saved events
-      tags: [site]
+      summary: Read a site's saved events, or ask a coordinator for one key's events at all sites
+      description: A site takes from and limit. A coordinator needs column and value, and takes the rest but from.
+      tags: [site, coordinator]
       security: [{token: [read]}]
-      parameters: [{$ref: "#/components/parameters/from"}, {$ref: "#/components/parameters/limit"}]
+      parameters:
+        - {name: from, in: query, x-only: site, schema: {type: integer, minimum: 0}}
+        - $ref: "#/components/parameters/limit"
+        - {name: column, in: query, x-only: coordinator, schema: {type: string}, description: As /v1/keys names it.}
+        - {name: value, in: query, x-only: coordinator, schema: {type: string}, description: The key.}
+        - {name: since, in: query, x-only: coordinator, schema: {type: integer}, description: The earliest time of an event.}
+        - {name: until, in: query, x-only: coordinator, schema: {type: integer}, description: The latest.}
+        - {name: after, in: query, x-only: coordinator, schema: {type: string}, description: The last page's next.}
       responses:
         "200":
-          description: A page. Only an empty one is the end.
+          description: A page. At a site only an empty one is the end, and at a coordinator one without next.
           content: {application/json: {schema: {$ref: "#/components/schemas/Events"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/keys:
+    get:
+      summary: What the rules in force are partitioned by, and so what can be investigated
+      tags: [coordinator]
+      security: [{token: [read]}]
+      responses:
+        "200":
+          description: Each key of each stream.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [keys]
+                properties:
+                  keys:
+                    type: array
+                    items:
+                      type: object
+                      required: [stream, column, rules]
+                      properties: {stream: {type: string}, column: {type: string}, rules: {$ref: "#/components/schemas/Names"}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/alerts:
     get:
@@ -418,10 +447,28 @@ components:
       additionalProperties: true
     Events:
       type: object
-      required: [events, next]
+      description: Only a coordinator gives unheard, kept_from and rules.
+      required: [events]
       properties:
         events: {type: array, items: {$ref: "#/components/schemas/Event"}}
-        next: {type: integer}
+        next: {type: [integer, string], description: "From a site a number, always. From a coordinator a text, if earlier events follow."}
+        unheard: {$ref: "#/components/schemas/Names"}
+        kept_from: {type: integer, description: Some site can't give all events from before this instant.}
+        rules:
+          type: array
+          description: On the first page, how the key stands under each rule with this key, by the events of the page.
+          items:
+            type: object
+            required: [name, status, end, probability, unheard, event_count, totals, complete]
+            properties:
+              name: {type: string}
+              status: {enum: [match, clear, pending, unknown]}
+              end: {type: integer}
+              probability: {type: number}
+              unheard: {$ref: "#/components/schemas/Names"}
+              event_count: {type: integer}
+              totals: {$ref: "#/components/schemas/Totals"}
+              complete: {type: boolean, description: "If false, the figures are lower bounds."}
     Records:
       type: object
       required: [records, next]

@@ -67,12 +67,15 @@ class OpenApiTest {
 
   @Test
   void everyRouteTakesTheDocumentedQueryParametersAndRefusesAnyOther() {
-    for (HttpServer server : servers.values()) {
+    for (Map.Entry<String, HttpServer> node : servers.entrySet()) {
+      String role = node.getKey();
+      HttpServer server = node.getValue();
       TestClient client = new TestClient(server);
       for (Route route : server.routes()) {
         JsonNode operation = document.get("paths").get(route.pattern()).get(lower(route.method()));
         assertThat(operation.path("parameters").valueStream().map(this::resolve))
             .filteredOn(parameter -> parameter.get("in").asText().equals("query"))
+            .filteredOn(parameter -> parameter.path("x-only").asText(role).equals(role))
             .map(parameter -> parameter.get("name").asText())
             .containsExactlyInAnyOrderElementsOf(route.query());
         List<String> mistakes = new ArrayList<>(List.of("form=1"));
@@ -116,6 +119,7 @@ class OpenApiTest {
             : path.startsWith("/v1/streams")
                 ? FakeNode.CALLS.text()
                 : FakeCoordinator.TWO_PREMIUM_CALLS;
+    path += route.query().contains("column") ? "?column=caller&value=+1" : "";
     TestClient.Answer answer = client.call(route.method(), path, body, "Content-Type", "text/csv");
     JsonNode responses =
         document.get("paths").get(route.pattern()).get(lower(route.method())).get("responses");

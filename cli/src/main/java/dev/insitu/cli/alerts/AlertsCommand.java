@@ -67,6 +67,9 @@ public final class AlertsCommand implements Callable<Integer> {
   @Option(names = "--csv", description = "Prints a file for a spreadsheet.")
   boolean csv;
 
+  /** It names the last record that was read, so that a log which has lost that can say so. */
+  private @Nullable String seen;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     checkOptions();
@@ -149,8 +152,12 @@ public final class AlertsCommand implements Callable<Integer> {
   /** Prints the next page, and returns whether it had any record. */
   private boolean read(Nodes coordinators, long waitMs, RecordPrinter printer)
       throws IOException, InterruptedException {
+    String path = filters().with("wait", waitMs).with("from", offset).on("/v1/alerts");
     JsonNode page =
-        coordinators.get(filters().with("wait", waitMs).with("from", offset).on("/v1/alerts"));
+        seen == null
+            ? coordinators.get(path)
+            : coordinators.call("GET", path, "", "Last-Seen", seen);
+    seen = page.path("seen").asText(seen);
     page.get("records").forEach(printer::print);
     offset = page.get("next").asLong();
     return !page.get("records").isEmpty();

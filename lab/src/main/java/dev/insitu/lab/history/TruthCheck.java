@@ -1,10 +1,10 @@
 package dev.insitu.lab.history;
 
-import dev.insitu.protocol.message.AlertSummary;
 import dev.insitu.lab.history.Evidence.Seen;
 import dev.insitu.lab.history.History.Saved;
 import dev.insitu.lab.history.Violation.Kind;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.message.AlertSummary;
 import dev.insitu.protocol.message.Command.Alert;
 import dev.insitu.protocol.message.Command.Exhibit;
 import dev.insitu.rules.Event;
@@ -74,7 +74,8 @@ final class TruthCheck {
         && (summary.complete()
             ? summary.eventCount() != basis.size()
             : summary.eventCount() > basis.size())) {
-      report(Kind.FALSE_ALERT, alert, "has %d events, but says %s".formatted(basis.size(), summary));
+      report(
+          Kind.FALSE_ALERT, alert, "has %d events, but says %s".formatted(basis.size(), summary));
     }
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.insitu.protocol.codec.coding.RangeDecoder;
 import dev.insitu.protocol.codec.coding.RangeEncoder;
 import dev.insitu.protocol.codec.link.EntryModel;
+import dev.insitu.protocol.message.AlertSummary;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Value;
@@ -67,6 +68,26 @@ class EntryModelTest {
       codedBytes += pipe.assertCarries(entry);
     }
     assertThat(codedBytes).isLessThan(storedBytes / 2);
+  }
+
+  @Test
+  void aProposedAlertWithItsSummaryIsSentOnlyOnce() {
+    Random random = new Random(1);
+    long bareBytes = 0;
+    long proposedBytes = 0;
+    Pipe other = new Pipe();
+    for (int beat = 0; beat < 500; beat++) {
+      Command.Alert bare = alert(1_799_000_000_000L + 500L * beat, random);
+      List<AlertSummary.Total> totals =
+          List.of(
+              new AlertSummary.Total("COUNT(DISTINCT site)", 3 + random.nextDouble(), ">=", 3),
+              new AlertSummary.Total("SUM(duration)", 3000 * random.nextDouble(), ">", 2400));
+      Command.Alert proposed =
+          bare.withSeats(400).withSummary(new AlertSummary(4, true, totals, List.of()));
+      bareBytes += pipe.assertCarries(CommandCodec.encode(List.of(bare)));
+      proposedBytes += other.assertCarries(CommandCodec.encode(List.of(proposed)));
+    }
+    assertThat((proposedBytes - bareBytes) / 500).isLessThan(24);
   }
 
   private static Command.Alert alert(long asOfMs, Random random) {

@@ -11,6 +11,7 @@ import dev.insitu.protocol.cluster.Seat;
 import dev.insitu.protocol.cluster.SiteList;
 import dev.insitu.protocol.cluster.SlotSet;
 import dev.insitu.protocol.cluster.Topology;
+import dev.insitu.protocol.message.AlertSummary;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.KeyStatus;
 import dev.insitu.protocol.message.MemberStatus;
@@ -347,17 +348,26 @@ final class Samples {
 
   private Command.Alert loggedAlert() {
     return new Command.Alert(
+            flag(),
+            text(),
+            integer(),
+            text(),
+            text(),
+            time(),
+            real(),
+            time(),
+            time(),
+            texts(),
+            few(() -> new Command.Exhibit(number(), new Event(time(), text(), values()))))
+        .withSummary(flag() ? null : summary());
+  }
+
+  private AlertSummary summary() {
+    return new AlertSummary(
+        number(),
         flag(),
-        text(),
-        integer(),
-        text(),
-        text(),
-        time(),
-        real(),
-        time(),
-        time(),
-        texts(),
-        few(() -> new Command.Exhibit(number(), new Event(time(), text(), values()))));
+        few(() -> new AlertSummary.Total(text(), real(), text(), real())),
+        texts());
   }
 
   private Map<String, Long> laggards() {

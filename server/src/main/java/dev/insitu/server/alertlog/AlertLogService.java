@@ -1,6 +1,5 @@
 package dev.insitu.server.alertlog;
 
-import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.routes.SideThreads;
 import dev.insitu.connectors.Webhook;
@@ -12,6 +11,7 @@ import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.coordinator.log.AlertProposer;
 import dev.insitu.host.Folders;
 import dev.insitu.host.config.NodeConfig;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;

@@ -13,7 +13,9 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
-/** Runs the {@link Investigator} on a thread of its own, so that no report waits behind its work. */
+/**
+ * Runs the {@link Investigator} on a thread of its own, so that no report waits behind its work.
+ */
 final class InvestigationService implements AutoCloseable {
   private final NodeRuntime runtime;
   private final CoreThread thread;

@@ -1,9 +1,5 @@
 package dev.insitu.server.site;
 
-import dev.insitu.site.lookup.LookupServer;
-import dev.insitu.protocol.proto.EventAnswers;
-import dev.insitu.protocol.proto.EventQuestions;
-import dev.insitu.protocol.proto.MessageBody;
 import dev.insitu.api.console.SiteStatsReporter;
 import dev.insitu.api.http.HttpServer;
 import dev.insitu.api.http.Problem;
@@ -17,6 +13,9 @@ import dev.insitu.ingest.Intake;
 import dev.insitu.protocol.clock.ClusterClock;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.proto.EventAnswers;
+import dev.insitu.protocol.proto.EventQuestions;
+import dev.insitu.protocol.proto.MessageBody;
 import dev.insitu.replication.RaftLog;
 import dev.insitu.replication.ReplicatedLog;
 import dev.insitu.rules.Schema;
@@ -29,6 +28,7 @@ import dev.insitu.site.Site;
 import dev.insitu.site.log.Batch;
 import dev.insitu.site.log.BatchCodec;
 import dev.insitu.site.log.Receipt;
+import dev.insitu.site.lookup.LookupServer;
 import dev.insitu.site.store.EventPage;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
