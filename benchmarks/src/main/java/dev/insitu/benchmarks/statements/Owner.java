@@ -1,0 +1,202 @@
+package dev.insitu.benchmarks.statements;
+
+import dev.insitu.coordinator.log.AlertLogStateMachine;
+import dev.insitu.coordinator.log.AlertProposer;
+import dev.insitu.coordinator.log.KeyValueStore;
+import dev.insitu.coordinator.evaluation.Allowances;
+import dev.insitu.coordinator.evaluation.EvaluationContext;
+import dev.insitu.coordinator.evaluation.SitePosition;
+import dev.insitu.coordinator.memory.MemoryBudget;
+import dev.insitu.coordinator.shard.Shard;
+import dev.insitu.coordinator.shard.ShardBatch;
+import dev.insitu.coordinator.shard.ShardEnvironment;
+import dev.insitu.coordinator.shard.ShardStats;
+import dev.insitu.coordinator.shard.Workers;
+import dev.insitu.coordinator.state.SiteId;
+import dev.insitu.coordinator.state.SiteIds;
+import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.catalog.Lane;
+import dev.insitu.protocol.catalog.LaneCompiler;
+import dev.insitu.protocol.catalog.LaneRule;
+import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.protocol.cluster.Shards;
+import dev.insitu.protocol.message.Statement;
+import dev.insitu.protocol.bounds.Steps;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.Topology;
+import dev.insitu.protocol.codec.CommandCodec;
+import dev.insitu.rules.Rule;
+import dev.insitu.rules.Script;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * A coordinator's 64 shards and its alert log, on the calling thread. The log commits at once, and
+ * requests to the sites go nowhere, since their answers are part of the workload.
+ */
+final class Owner implements Workers {
+  private final Topology topology =
+      new Topology(
+          IntStream.range(0, Workloads.SITES)
+              .mapToObj(seat -> new Topology.Group("s" + seat, List.of("s" + seat + "/a")))
+              .toList(),
+          List.of(),
+          Topology.DEFAULT_BEAT_MS);
+  private final SiteIds sites = new SiteIds(topology);
+  private final Queue<Runnable> turns = new ArrayDeque<>();
+  private final Queue<byte[]> entries = new ArrayDeque<>();
+  private final AlertLogStateMachine log;
+  private final AlertProposer proposer = new AlertProposer(this::append);
+  private final List<Shard> shards;
+  private final List<Lane> lanes;
+  private final Map<Integer, Allowances> allowances = new HashMap<>();
+
+  private List<List<ShardBatch.Statements>> gathered = perShard();
+  private List<SiteId> unheard = List.of();
+  private long lostMs = Time.MIN_TIME;
+  private long beat;
+  private long logBytes;
+
+  Owner(Script script, KeyValueStore store) {
+    log = new AlertLogStateMachine(topology, store);
+    List<String> rules = script.rules().stream().map(Rule::text).toList();
+    log.apply(
+        0,
+        CommandCodec.encode(
+            List.of(new Command.Found("c0", 1, Plan.ADAPTIVE, script.streams(), rules, 0))));
+    lanes = List.copyOf(new TreeMap<>(new LaneCompiler().compile(log.catalog())).values());
+    for (Lane lane : lanes) {
+      allowances.put(lane.id(), new Allowances(sites, topology.roster()));
+      for (LaneRule rule : lane.members()) {
+        sites.all().forEach(site -> allow(site, new Statement.Allowance(lane.id(), rule.id(), Steps.NONE)));
+      }
+    }
+    ShardEnvironment environment =
+        new ShardEnvironment(sites, log, proposer, this, new MemoryBudget(Long.MAX_VALUE / 4), output -> {});
+    shards = IntStream.range(0, Shards.COUNT).mapToObj(id -> new Shard(id, environment)).toList();
+    ShardBatch first = batches(0).get(0);
+    for (int id = 0; id < Shards.COUNT; id++) {
+      shards.get(id).acquire(new Command.Checkpoint(Shards.only(id), 0, Map.of(), List.of()), first);
+    }
+  }
+
+  void take(int seat, boolean answers, List<Statement> statements) {
+    SiteId site = sites.all().get(seat);
+    ShardBatch.Kind kind = answers ? ShardBatch.Kind.ANSWERS : ShardBatch.Kind.NEWS;
+    long begun = Shards.NONE;
+    for (Statement statement : statements) {
+      if (statement instanceof Statement.Allowance allowance) {
+        allow(site, allowance);
+      } else if (statement instanceof Statement.OfKey ofKey) {
+        int shard = Shards.of(ofKey.key());
+        List<ShardBatch.Statements> own = gathered.get(shard);
+        if (!Shards.contains(begun, shard)) {
+          begun |= Shards.only(shard);
+          own.add(new ShardBatch.Statements(site, kind, false, beat, new ArrayList<>()));
+        }
+        own.get(own.size() - 1).list().add(ofKey);
+      }
+    }
+  }
+
+  /** From now on the site is unheard, and counts as one that has never restated its keys. */
+  void lose(int seat, long nowMs) {
+    unheard = List.of(sites.all().get(seat));
+    lostMs = nowMs;
+  }
+
+  /** Hands the shards what has been taken, and does all the work that follows. */
+  void work(long nowMs, boolean ticks) {
+    List<ShardBatch> batches = batches(nowMs);
+    for (int id = 0; id < Shards.COUNT; id++) {
+      shards.get(id).deliver(batches.get(id), nowMs);
+      if (ticks) {
+        shards.get(id).tick();
+      }
+    }
+    while (!turns.isEmpty() || !entries.isEmpty()) {
+      for (int left = turns.size(); left > 0; left--) {
+        turns.remove().run();
+      }
+      for (byte[] entry; (entry = entries.poll()) != null; ) {
+        log.apply(log.appliedIndex() + 1, entry);
+        proposer.onApplied(entry);
+      }
+      proposer.flush();
+    }
+  }
+
+  long records() {
+    return log.records().nextOffset();
+  }
+
+  long logBytes() {
+    return logBytes;
+  }
+
+  /** The coordinator's own estimate, by which it refuses sources. */
+  long heldBytes() {
+    return shards.stream().map(Shard::stats).mapToLong(ShardStats::totalHeldBytes).sum();
+  }
+
+  private void allow(SiteId site, Statement.Allowance allowance) {
+    Lane lane = lanes.get(allowance.lane());
+    allowances.compute(
+        lane.id(),
+        (id, before) -> before.with(lane, lane.member(allowance.rule()), site, allowance.level()));
+  }
+
+  private List<ShardBatch> batches(long nowMs) {
+    long closedBeat = topology.beatOf(nowMs) - 1;
+    boolean moved = closedBeat != beat;
+    beat = closedBeat;
+    SitePosition heard =
+        new SitePosition(true, beat, Shards.NONE, Shards.NONE, Time.MIN_TIME, Time.MIN_TIME, Time.MIN_TIME);
+    SitePosition lost =
+        new SitePosition(
+            false, topology.beatOf(lostMs) - 1, Shards.NONE, Shards.ALL, lostMs, Time.MIN_TIME, Time.MIN_TIME);
+    List<SitePosition> positions =
+        sites.all().stream().map(site -> unheard.contains(site) ? lost : heard).toList();
+    ShardBatch.Sites known = new ShardBatch.Sites(positions, unheard, Shards.NONE);
+    List<EvaluationContext> contexts =
+        lanes.stream()
+            .map(lane -> EvaluationContext.of(nowMs, topology, lane, sites.all(), allowances.get(lane.id()), positions))
+            .toList();
+    List<List<ShardBatch.Statements>> taken = gathered;
+    gathered = perShard();
+    return taken.stream().map(own -> new ShardBatch(own, IntList.of(), known, contexts, moved)).toList();
+  }
+
+  private static List<List<ShardBatch.Statements>> perShard() {
+    return Stream.<List<ShardBatch.Statements>>generate(ArrayList::new).limit(Shards.COUNT).toList();
+  }
+
+  private CompletableFuture<?> append(byte[] entry) {
+    logBytes += entry.length;
+    entries.add(entry);
+    return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
+  public void execute(Runnable turn) {
+    turns.add(turn);
+  }
+
+  @Override
+  public void executeCostly(int level, String rule, CostlyTask task) {
+    turns.add(
+        () -> {
+          task.run();
+          task.finish();
+        });
+  }
+}

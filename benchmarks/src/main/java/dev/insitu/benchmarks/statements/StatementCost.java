@@ -1,0 +1,170 @@
+package dev.insitu.benchmarks.statements;
+
+import com.sun.management.OperatingSystemMXBean;
+import com.sun.management.ThreadMXBean;
+import dev.insitu.server.alertlog.RocksDbStore;
+import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.cluster.ShardSecret;
+import dev.insitu.protocol.cluster.Shards;
+import dev.insitu.protocol.message.Statement;
+import dev.insitu.protocol.cluster.Topology;
+import dev.insitu.protocol.codec.link.LinkDecoder;
+import dev.insitu.protocol.codec.link.LinkEncoder;
+import dev.insitu.rules.Script;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.ref.Reference;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/**
+ * Plays 400 sites' reports to one owner as fast as it takes them, from their bytes on the links to
+ * the alert log's store. The cost is the whole process's processor time in the last part of the run,
+ * with the collector and RocksDB's own threads, over the statements of one kind.
+ */
+@Command(name = "statements", mixinStandardHelpOptions = true, showDefaultValues = true)
+public final class StatementCost implements Callable<Integer> {
+  private static final int BEAT_MS = Topology.DEFAULT_BEAT_MS;
+  private static final int MINUTE_MS = 60_000;
+  private static final int MEASURED_MINUTES = 4;
+
+  /** The reports of a beat arrive within this time, and so do the answers to their pulls. */
+  private static final int ROUND_MS = BEAT_MS / 2;
+
+  private static final int LOST_SEAT = 20;
+
+  enum Load {
+    CLAIMS,
+    STORM
+  }
+
+  /** One report on its link, with how many statements of the measured kind it has. */
+  @SuppressWarnings("ArrayRecordComponent") // They are never compared.
+  private record Frame(long atMs, int seat, byte[] bytes, long counted) {}
+
+  private record Reading(long cpuNanos, long allocatedBytes, long logBytes) {}
+
+  @Parameters(description = "claims, of a cold start; or the pushed events of a mixed storm.")
+  private Load load;
+
+  @Option(names = "--dir", required = true, description = "A scratch folder. It keeps the simulated storm.")
+  private Path dir;
+
+  @Option(names = "--rules")
+  private Path rules = Path.of("examples/rules.sql");
+
+  @Option(names = "--phones", description = "Default: 10 million for claims, 2 million for the storm.")
+  private int phones;
+
+  @Option(names = "--minutes", description = "Of the storm.")
+  private int minutes = 32;
+
+  @Option(names = "--away", description = "Loses a site before the measured part.")
+  private boolean away;
+
+  @Option(names = "--seed")
+  private long seed = 1;
+
+  public static void main(String[] args) {
+    System.exit(new CommandLine(new StatementCost()).setCaseInsensitiveEnumValuesAllowed(true).execute(args));
+  }
+
+  @Override
+  public Integer call() throws IOException {
+    Script script = Script.parse(Files.readString(rules));
+    Files.createDirectories(dir);
+    List<Frame> frames;
+    long measuredFromMs;
+    if (load == Load.CLAIMS) {
+      List<Report> claims = Workloads.firstClaims(phones > 0 ? phones : 10_000_000, seed);
+      frames = encode(claims.stream(), Statement.Claim.class::isInstance);
+      measuredFromMs = frames.get(frames.size() / 2).atMs();
+    } else {
+      Path file = dir.resolve("storm-%d-%d.bin".formatted(minutes, seed));
+      frames =
+          encode(
+              Workloads.storm(script, minutes, seed, file).stream()
+                  .map(report -> Workloads.scaled(report, phones > 0 ? phones : 2_000_000)),
+              Statement.Push.class::isInstance);
+      measuredFromMs = (long) (minutes - MEASURED_MINUTES) * MINUTE_MS;
+    }
+    // A node hashes keys under a secret, which costs more than the simulator's hash.
+    Shards.useSecret(new ShardSecret(seed, seed + 1));
+    try (RocksDbStore store = new RocksDbStore(dir.resolve("store"), false)) {
+      play(new Owner(script, store), frames, measuredFromMs);
+    }
+    return 0;
+  }
+
+  private static List<Frame> encode(Stream<Report> reports, Predicate<Statement> isCounted) {
+    List<LinkEncoder> links = Stream.generate(() -> new LinkEncoder(BEAT_MS)).limit(Workloads.SITES).toList();
+    return reports
+        .map(
+            report -> {
+              long beat = Math.floorDiv(report.atMs(), BEAT_MS);
+              Message message =
+                  new Message.Reports(Shards.ALL, false, 0, 1, beat, 0, 1, report.answers(), report.statements());
+              long counted = report.statements().stream().filter(isCounted).count();
+              return new Frame(report.atMs(), report.seat(), links.get(report.seat()).encode(message), counted);
+            })
+        .toList();
+  }
+
+  private void play(Owner owner, List<Frame> frames, long measuredFromMs) {
+    List<LinkDecoder> links = Stream.generate(() -> new LinkDecoder(BEAT_MS)).limit(Workloads.SITES).toList();
+    long lostMs = away ? measuredFromMs - MINUTE_MS : Long.MAX_VALUE;
+    long idleHeapBytes = liveHeapBytes();
+    Reading start = null;
+    long counted = 0;
+    int next = 0;
+    for (long nowMs = ROUND_MS; next < frames.size(); nowMs += ROUND_MS) {
+      if (nowMs > lostMs) {
+        owner.lose(LOST_SEAT, lostMs);
+      }
+      if (start == null && nowMs > measuredFromMs) {
+        start = read(owner);
+        counted = 0;
+      }
+      for (; next < frames.size() && frames.get(next).atMs() < nowMs; next++) {
+        Frame frame = frames.get(next);
+        if (frame.seat() != LOST_SEAT || nowMs <= lostMs) {
+          Message.Reports reports = (Message.Reports) links.get(frame.seat()).decode(frame.bytes());
+          owner.take(frame.seat(), reports.answers(), reports.statements());
+          counted += frame.counted();
+        }
+      }
+      owner.work(nowMs, nowMs % 1000 == 0);
+    }
+    Reading end = read(owner);
+    System.out.printf(
+        "%d records in the log; heap: %d MB live, %d MB by the owner's estimate%n",
+        owner.records(), (liveHeapBytes() - idleHeapBytes) >> 20, owner.heldBytes() >> 20);
+    System.out.printf(
+        "%d statements measured, each: %d bytes allocated, %.1f bytes logged, %.2f us%n",
+        counted,
+        (end.allocatedBytes() - start.allocatedBytes()) / counted,
+        (double) (end.logBytes() - start.logBytes()) / counted,
+        (end.cpuNanos() - start.cpuNanos()) / 1000.0 / counted);
+    Reference.reachabilityFence(List.of(owner, frames, links));
+  }
+
+  private static Reading read(Owner owner) {
+    return new Reading(
+        ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getProcessCpuTime(),
+        ((ThreadMXBean) ManagementFactory.getThreadMXBean()).getCurrentThreadAllocatedBytes(),
+        owner.logBytes());
+  }
+
+  private static long liveHeapBytes() {
+    ManagementFactory.getMemoryMXBean().gc();
+    return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
+  }
+}
