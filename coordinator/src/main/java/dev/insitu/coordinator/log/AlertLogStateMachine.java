@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.log;
 
+import dev.insitu.coordinator.marks.SentKeys;
 import static dev.insitu.coordinator.log.KeyValueStore.Table.STATE;
 
 import dev.insitu.coordinator.alerts.AlertHandler;
@@ -269,7 +270,11 @@ public final class AlertLogStateMachine {
     return pending.knownEvents();
   }
 
-  public SentMarks marks() {
+  public SentKeys sentKeys() {
+ return pending.sentKeys();
+ }
+
+ public SentMarks marks() {
     return pending.marks();
   }
 

@@ -92,6 +92,12 @@ public final class KnownEvents {
     return cursor;
   }
 
+  Cursor ofShard(int shard, String site) {
+    Cursor cursor = new Cursor();
+    cursor.prefixes.add(Rows.of(prefixOf(site, shard)));
+    return cursor;
+  }
+
   /** They may not fit the heap, so this is only for checks. */
   public Collection<Command.Known> all() {
     List<Command.Known> found = new ArrayList<>();

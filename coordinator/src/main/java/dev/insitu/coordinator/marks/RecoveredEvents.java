@@ -150,10 +150,27 @@ public final class RecoveredEvents {
     return context.positionOf(site).changedMs() / context.beatMs();
   }
 
+  /** False only if no unheard site is known to have sent an event of the key. It reads no store. */
+  public boolean mayHaveEvents(EvaluationContext context, String key) {
+    // A mark leaves the proposer only once the log has it, so that is asked first.
+    return !context.unheard().isEmpty()
+        && (hasUnloggedMark(context, key) || alertLog.sentKeys().mayHave(key, context.unheard()));
+  }
+
+  private boolean hasUnloggedMark(EvaluationContext context, String key) {
+    for (Command.Mark mark : environment.proposer().marks().of(key)) {
+      SiteId site = environment.sites().named(mark.site());
+      if (site != null && !context.hears(site)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** The marks of unheard sites on the key that meet a span, whether or not they are logged yet. */
   public List<Command.Mark> marksOf(
       EvaluationContext context, LaneRule rule, String key, Span span, Supplier<KeyState> state) {
-    if (context.unheard().isEmpty()) {
+ if (!mayHaveEvents(context, key)) {
       return List.of();
     }
     List<Command.Mark> marks = marksUnder(rule.relevance().digest(), context, rule, key, span);
@@ -479,7 +496,7 @@ public final class RecoveredEvents {
 
   /** The events of the key in a span that the log places at unheard sites, and the state lacks. */
   public List<PushedEvent> of(EvaluationContext context, KeyState state, Span span) {
-    if (context.unheard().isEmpty()) {
+ if (!mayHaveEvents(context, state.key)) {
       return List.of();
     }
     Lane lane = context.lane();

@@ -237,10 +237,11 @@ public final class SentMarks {
     setPeriods(batch, later);
   }
 
-  /** Forgets the periods that were over before this instant. */
-  public void expire(Batch batch, long beforeMs) {
+  /** Forgets the periods that were over before this instant, and returns whether there were any. */
+  public boolean expire(Batch batch, long beforeMs) {
     long firstKept = periodOf(beforeMs);
-    if (!periods.headSet(firstKept, false).isEmpty()) {
+    boolean any = !periods.headSet(firstKept, false).isEmpty();
+    if (any) {
       batch.deleteRange(MARKS, Rows.of(periods.first()), Rows.of(firstKept));
       setPeriods(batch, new TreeSet<>(periods.tailSet(firstKept, true)));
       Map<Long, Map<Integer, Long>> kept = copyOfGaps();
@@ -248,6 +249,7 @@ public final class SentMarks {
       kept.values().removeIf(Map::isEmpty);
       setGaps(batch, kept);
     }
+    return any;
   }
 
   private void noteGap(Batch batch, Relevance relevance, long period) {

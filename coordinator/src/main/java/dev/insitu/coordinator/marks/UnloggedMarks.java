@@ -1,8 +1,15 @@
 package dev.insitu.coordinator.marks;
 
+import java.util.ArrayDeque;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Command.Mark;
+import it.unimi.dsi.fastutil.longs.Long2IntAVLTreeMap;
+import it.unimi.dsi.fastutil.longs.Long2IntSortedMap;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.util.Deque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -32,16 +39,20 @@ public final class UnloggedMarks {
   /** Some marks of one key, which reach the log together. */
   static final class OfKey {
     final String key;
+    final int shard;
 
     final List<CompletableFuture<Void>> waiters = new ArrayList<>(0);
 
     List<Mark> marks = List.of();
+
+    boolean isQueued = true;
 
     /** A replay from this beat would bring their events again. */
     long sinceBeat = Long.MAX_VALUE;
 
     OfKey(String key) {
       this.key = key;
+      this.shard = Shards.of(key);
     }
 
     CompletableFuture<Void> whenLogged() {
@@ -59,15 +70,20 @@ public final class UnloggedMarks {
   /** The parts that depend on one entry, and the command that it must hold. */
   public record Taken(List<OfKey> parts, Optional<Command> command) {}
 
-  private final Map<String, OfKey> queued = new LinkedHashMap<>();
-  private final Map<String, List<OfKey>> inFlight = new HashMap<>();
+  /** By key, the parts in flight and then the queued one. A list is replaced, and never changed. */
+  private final Map<String, List<OfKey>> parts = new ConcurrentHashMap<>();
 
-  /** The queued keys for which an answer to a client waits. They go first. */
-  private final Set<String> awaited = new LinkedHashSet<>();
+  /** It may also hold parts that have been taken out of their turn. */
+  private final Deque<OfKey> queue = new ArrayDeque<>();
 
-  /** How many marks are queued, by shard and site. */
-  private final List<Map<String, Integer>> counts =
-      Stream.<Map<String, Integer>>generate(HashMap::new).limit(Shards.COUNT).toList();
+  /** How many parts have each {@link OfKey#sinceBeat}. */
+  private final Long2IntSortedMap sinceBeats = new Long2IntAVLTreeMap();
+
+  /** How many marks are queued, by shard and site. There are no zeros. */
+  private final List<Object2IntOpenHashMap<String>> counts =
+      Stream.<Object2IntOpenHashMap<String>>generate(Object2IntOpenHashMap::new)
+          .limit(Shards.COUNT)
+          .toList();
 
   private int count;
   private long bytesInFlight;
@@ -85,13 +101,20 @@ public final class UnloggedMarks {
   }
 
   /** A mark leaves here only once the state machine has it, so ask here first. */
-  public synchronized List<Mark> of(String key) {
-    return partsOf(key).stream().flatMap(part -> part.marks.stream()).toList();
+  public List<Mark> of(String key) {
+    // Most keys have none, and the shards need no lock to find that out.
+    if (!parts.containsKey(key)) {
+      return List.of();
+    }
+    synchronized (this) {
+      return marksOf(partsOf(key));
+    }
   }
 
   /** Completes when the log has all the marks that these keys have now. */
   public synchronized CompletableFuture<Void> whenLogged(Collection<String> keys) {
-    keys.stream().filter(queued::containsKey).forEach(awaited::add);
+    // What a client waits for goes first.
+    queuedOf(keys).filter(part -> part.waiters.isEmpty()).forEach(queue::addFirst);
     return CompletableFuture.allOf(
         keys.stream()
             .flatMap(key -> partsOf(key).stream())
@@ -101,9 +124,7 @@ public final class UnloggedMarks {
 
   /** A replay from this beat would bring the events of all marks again. */
   public synchronized long sinceBeat() {
-    return Stream.concat(queued.values().stream(), inFlight.values().stream().flatMap(List::stream))
-        .mapToLong(part -> part.sinceBeat)
-        .reduce(Long.MAX_VALUE, Math::min);
+    return sinceBeats.isEmpty() ? Long.MAX_VALUE : sinceBeats.firstLongKey();
   }
 
   public synchronized int queued() {
@@ -116,15 +137,18 @@ public final class UnloggedMarks {
 
   /** Tells how many of a shard's marks are queued for each site. */
   public synchronized void countBySite(int shard, ObjIntConsumer<String> visitor) {
-    counts.get(shard).forEach(visitor::accept);
+    counts.get(shard).object2IntEntrySet().fastForEach(it -> visitor.accept(it.getKey(), it.getIntValue()));
   }
 
   /** The next for an entry of about this size, unless so many bytes are in flight already. */
   public synchronized Taken takeNext(int entryBytes, int mostInFlight) {
     List<OfKey> taken = new ArrayList<>(0);
     long untilBytes = Math.min(mostInFlight, bytesInFlight + entryBytes);
-    while (!queued.isEmpty() && bytesInFlight < untilBytes) {
-      taken.add(take((awaited.isEmpty() ? queued.keySet() : awaited).iterator().next()));
+    while (!queue.isEmpty() && bytesInFlight < untilBytes) {
+      OfKey next = queue.remove();
+      if (next.isQueued) {
+        taken.add(take(next));
+      }
     }
     return new Taken(taken, commandFor(taken));
   }
@@ -134,7 +158,7 @@ public final class UnloggedMarks {
    * may be lost while a later one is not.
    */
   public synchronized Taken takeAll(Collection<String> keys) {
-    List<OfKey> taken = keys.stream().filter(queued::containsKey).map(this::take).toList();
+    List<OfKey> taken = queuedOf(keys).map(this::take).toList();
     return new Taken(
         taken, commandFor(keys.stream().flatMap(key -> partsOf(key).stream()).toList()));
   }
@@ -147,49 +171,83 @@ public final class UnloggedMarks {
     }
   }
 
-  private OfKey take(String key) {
-    OfKey part = Objects.requireNonNull(queued.remove(key));
-    awaited.remove(key);
+  private OfKey take(OfKey part) {
+    part.isQueued = false;
     count(part, -1);
-    inFlight.computeIfAbsent(key, unused -> new ArrayList<>(1)).add(part);
     bytesInFlight += part.bytes();
     return part;
   }
 
-  private Optional<Command> commandFor(List<OfKey> parts) {
-    List<Mark> marks = parts.stream().flatMap(part -> part.marks.stream()).toList();
-    return marks.isEmpty() ? Optional.empty() : Optional.of(new Command.Sent(latestBeat, marks));
+  private Optional<Command> commandFor(List<OfKey> some) {
+    return some.isEmpty()
+        ? Optional.empty()
+        : Optional.of(new Command.Sent(latestBeat, marksOf(some)));
   }
 
-  private synchronized void leaveFlight(List<OfKey> parts, boolean applied) {
-    for (OfKey part : parts) {
-      inFlight.computeIfPresent(
-          part.key, (key, own) -> own.remove(part) && own.isEmpty() ? null : own);
-      bytesInFlight -= part.bytes();
+  private static List<Mark> marksOf(List<OfKey> some) {
+    List<Mark> marks = new ArrayList<>(some.size());
+    some.forEach(part -> marks.addAll(part.marks));
+    return marks;
+  }
+
+  private synchronized void leaveFlight(List<OfKey> landed, boolean applied) {
+    for (OfKey part : landed) {
       if (!applied) {
         enqueue(part.key, part.marks, part.sinceBeat).waiters.addAll(part.waiters);
       }
+      parts.computeIfPresent(
+          part.key,
+          (key, own) -> own.size() == 1 ? null : own.stream().filter(it -> it != part).toList());
+      bytesInFlight -= part.bytes();
+      forgetSinceBeat(part);
     }
   }
 
   private OfKey enqueue(String key, List<Mark> marks, long sinceBeat) {
-    OfKey part = queued.computeIfAbsent(key, OfKey::new);
-    count(part, -1);
-    part.marks = Mark.joined(Stream.concat(part.marks.stream(), marks.stream()).toList());
+    List<OfKey> own = partsOf(key);
+    OfKey part = queuedAmong(own);
+    if (part == null) {
+      part = new OfKey(key);
+      part.marks = Mark.joined(marks);
+      queue.add(part);
+      parts.put(
+          key, own.isEmpty() ? List.of(part) : Stream.concat(own.stream(), Stream.of(part)).toList());
+    } else {
+      count(part, -1);
+      forgetSinceBeat(part);
+      part.marks = Mark.joined(Stream.concat(part.marks.stream(), marks.stream()).toList());
+    }
     part.sinceBeat = Math.min(part.sinceBeat, sinceBeat);
+    sinceBeats.put(part.sinceBeat, sinceBeats.get(part.sinceBeat) + 1);
     count(part, 1);
     return part;
   }
 
+  private void forgetSinceBeat(OfKey part) {
+    if (sinceBeats.put(part.sinceBeat, sinceBeats.get(part.sinceBeat) - 1) == 1) {
+      sinceBeats.remove(part.sinceBeat);
+    }
+  }
+
   private List<OfKey> partsOf(String key) {
-    List<OfKey> parts = new ArrayList<>(inFlight.getOrDefault(key, List.of()));
-    Stream.ofNullable(queued.get(key)).forEach(parts::add);
-    return parts;
+    return parts.getOrDefault(key, List.of());
+  }
+
+  private Stream<OfKey> queuedOf(Collection<String> keys) {
+    return keys.stream().flatMap(key -> Stream.ofNullable(queuedAmong(partsOf(key))));
+  }
+
+  private static @Nullable OfKey queuedAmong(List<OfKey> own) {
+    return own.isEmpty() || !own.get(own.size() - 1).isQueued ? null : own.get(own.size() - 1);
   }
 
   private void count(OfKey part, int sign) {
-    Map<String, Integer> bySite = counts.get(Shards.of(part.key));
-    part.marks.forEach(mark -> bySite.merge(mark.site(), sign, Integer::sum));
+    Object2IntOpenHashMap<String> bySite = counts.get(part.shard);
+    for (Mark mark : part.marks) {
+      if (bySite.addTo(mark.site(), sign) == -sign) {
+        bySite.removeInt(mark.site());
+      }
+    }
     count += sign * part.marks.size();
   }
 }

@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.pending;
 
+import dev.insitu.coordinator.marks.SentKeys;
 import dev.insitu.coordinator.catalog.CatalogState;
 import dev.insitu.coordinator.log.CommandRouter;
 import dev.insitu.coordinator.log.KeyValueStore;
@@ -15,30 +16,54 @@ public final class PendingHandler implements StateHandler {
   private final PendingRows pending;
   private final KnownEvents knownEvents;
   private final SentMarks marks;
+  private final SentKeys sentKeys;
+
+  /** Tells {@link #sentKeys} of the command that is being applied. */
+  private Runnable onceWritten = () -> {};
 
   public PendingHandler(KeyValueStore store, CatalogState catalog) {
     this.catalog = catalog;
     pending = new PendingRows(store);
     knownEvents = new KnownEvents(store);
     marks = new SentMarks(store);
+    sentKeys = new SentKeys(marks, knownEvents);
   }
 
   @Override
   public void register(CommandRouter router) {
     router.on(Command.Pending.class, pending::add);
-    router.on(Command.Known.class, knownEvents::add);
-    router.on(Command.Sent.class, marks::add);
+    router.on(Command.Known.class, this::add);
+    router.on(Command.Sent.class, this::add);
+  }
+
+  private void add(Batch batch, Command.Known known) {
+    knownEvents.add(batch, known);
+    onceWritten = () -> sentKeys.onWritten(known.event().site(), known.key());
+  }
+
+  private void add(Batch batch, Command.Sent sent) {
+    marks.add(batch, sent);
+    onceWritten = () -> sent.marks().forEach(mark -> sentKeys.onWritten(mark.site(), mark.key()));
+  }
+
+  @Override
+  public void onCommandWritten() {
+    onceWritten.run();
+    onceWritten = () -> {};
   }
 
   @Override
   public void load() {
     knownEvents.load();
     marks.load();
+    sentKeys.clear();
   }
 
   @Override
   public void expire(Batch batch, long horizonMs) {
-    marks.expire(batch, horizonMs - longestHeldWindowMs());
+    if (marks.expire(batch, horizonMs - longestHeldWindowMs())) {
+ sentKeys.clear();
+ }
   }
 
   public PendingRows pending() {
@@ -49,7 +74,11 @@ public final class PendingHandler implements StateHandler {
     return knownEvents;
   }
 
-  public SentMarks marks() {
+  public SentKeys sentKeys() {
+ return sentKeys;
+ }
+
+ public SentMarks marks() {
     return marks;
   }
 

@@ -295,7 +295,9 @@ public final class LaneState {
 
   List<LaneRule> rulesInDoubt(KeyState state, Span ends, List<LaneRule> rules) {
     Span span = ends.events(lane().withinMs());
-    boolean told = !recovered.of(context, state, span).isEmpty();
+    boolean traced = recovered.mayHaveEvents(context, state.key);
+    boolean told = traced && !recovered.of(context, state, span).isEmpty();
+    boolean mayBeMarked = traced && isAnyAbsent(state.key);
     state.noteSharedClaims(lane(), span.firstMs());
     List<LaneRule> doubted = new ArrayList<>(0);
     for (LaneRule rule : rules) {
@@ -303,8 +305,7 @@ public final class LaneState {
       if (!own.isEmpty()
           && (!state.isPlainlyClear(lane(), rule, own, context.allowedPartOfHit(rule))
               || told
-              || isAnyAbsent(state.key)
-                  && isMarked(state.key, rule, own.events(rule.withinMs())))) {
+              || mayBeMarked && isMarked(state.key, rule, own.events(rule.withinMs())))) {
         doubted.add(rule);
       }
     }

@@ -15,20 +15,27 @@ public final class Shards {
 
   private static ShardSecret secret = ShardSecret.NONE;
 
+  private static boolean isKeyed;
+
   private Shards() {}
 
   /** A node's process calls this once, before it starts any thread that sees a key. */
   public static void useSecret(ShardSecret clusters) {
     secret = clusters;
+    isKeyed = !clusters.equals(ShardSecret.NONE);
   }
 
   public static int of(String key) {
-    return (int) (hash(key) & COUNT - 1);
+    return ofHash(hash(key));
+  }
+
+  public static int ofHash(long hash) {
+    return (int) (hash & COUNT - 1);
   }
 
   /** A hash that every node computes alike. Its lowest bits are the key's shard. */
   public static long hash(String key) {
-    if (!secret.equals(ShardSecret.NONE)) {
+    if (isKeyed) {
       return KeyedHash.of(key, secret.low(), secret.high());
     }
     long hash = key.length();

@@ -380,6 +380,9 @@ public sealed interface Command {
 
     /** As few marks as say the same as these, which are all of one key. */
     public static List<Mark> joined(List<Mark> marks) {
+      if (marks.size() == 1) {
+        return List.of(marks.get(0));
+      }
       List<Mark> joined = new ArrayList<>(1);
       for (Mark mark : marks.stream().sorted(ORDER).toList()) {
         int last = joined.size() - 1;
