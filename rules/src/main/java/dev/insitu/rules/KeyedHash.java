@@ -56,7 +56,12 @@ public final class KeyedHash {
 
   /** Of the array's first bytes. */
   public static long of(byte[] bytes, int count) {
-    return withSecret().digest(count, Byte.BYTES, i -> bytes[i] & 0xFF);
+    KeyedHash hash = withSecret();
+    long word = 0;
+    for (int i = 0; i < count; i++) {
+      word = hash.append(word, bytes[i] & 0xFF, i, Byte.BYTES);
+    }
+    return hash.finish(word, count);
   }
 
   /**
@@ -69,26 +74,27 @@ public final class KeyedHash {
 
   /** Under a secret that the caller has. */
   public static long of(String text, long low, long high) {
-    return new KeyedHash(low, high).digest(text.length(), Character.BYTES, text::charAt);
+    KeyedHash hash = new KeyedHash(low, high);
+    long word = 0;
+    for (int i = 0; i < text.length(); i++) {
+      word = hash.append(word, text.charAt(i), i * Character.BYTES, Character.BYTES);
+    }
+    return hash.finish(word, text.length() * Character.BYTES);
   }
 
   private static KeyedHash withSecret() {
     return new KeyedHash(Secret.OF_PROCESS.low, Secret.OF_PROCESS.high);
   }
 
-  private long digest(int count, int bytesEach, IntUnaryOperator items) {
-    long word = 0;
-    int bits = 0;
-    for (int i = 0; i < count; i++) {
-      word |= (long) items.applyAsInt(i) << bits;
-      bits += Byte.SIZE * bytesEach;
-      if (bits == Long.SIZE) {
-        add(word);
-        word = 0;
-        bits = 0;
-      }
+  /** Puts an item at this byte of the message, and returns the word that is not yet full. */
+  private long append(long word, long item, int at, int bytes) {
+    // A shift counts only its lowest six bits.
+    long longer = word | item << Byte.SIZE * at;
+    if ((at + bytes) % Long.BYTES != 0) {
+      return longer;
     }
-    return finish(word, count * bytesEach);
+    add(longer);
+    return 0;
   }
 
   private void add(long word) {

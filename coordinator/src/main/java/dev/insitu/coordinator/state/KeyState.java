@@ -53,6 +53,9 @@ public final class KeyState {
     /** Whether the site has pushed an event or raised its ceiling. */
     boolean contributes;
 
+    /** As how many ordinary events its pushed ones count. */
+    long eventUnits;
+
     Party(SiteId site) {
       this.site = site;
     }
@@ -67,6 +70,10 @@ public final class KeyState {
 
     public boolean contributes() {
       return contributes;
+    }
+
+    private long units() {
+      return eventUnits + KeyStateStore.unitsOf(terms);
     }
 
     /** Whether something that the site has said of this instant or a later one must be fetched. */
@@ -108,7 +115,13 @@ public final class KeyState {
     }
   }
 
+  static final Runnable UNWATCHED = () -> {};
+
   public final String key;
+  final KeyName name;
+
+  /** Is told when the heap that it takes may have changed. */
+  Runnable onChange = UNWATCHED;
 
   /** Null unless it has undecided windows although it is closed. */
   public @Nullable Parked parked;
@@ -135,17 +148,19 @@ public final class KeyState {
    */
   private int unmerged;
 
-  // What the events count for, and how many there were then. Any removal has them counted anew.
-  private long countedUnits;
-  private int countedEvents;
+  /** As how many ordinary events all of the parties' count. It has no meaning for a paged key. */
+  private long eventUnits;
 
-  /**
-   * Null until it is asked for, and after each change. Every tick asks for that of each open key.
-   */
-  private @Nullable SiteId chargedSite;
+  /** The one that has brought the most. Null until it is asked for, and after any has shrunk. */
+  private @Nullable Party heaviest;
 
   KeyState(String key) {
+    this(key, KeyName.of(key));
+  }
+
+  KeyState(String key, KeyName name) {
     this.key = key;
+    this.name = name;
   }
 
   /** In the order in which the sites first spoke of the key. */
@@ -179,6 +194,7 @@ public final class KeyState {
    * @param mostHeld how many ordinary events one evaluation may then hold
    */
   public boolean page(PageStore store, int mostHeld) {
+ onChange.run();
     settle();
     if (pages == null) {
       pages = new PagedEvents(key, events, mostHeld);
@@ -239,11 +255,7 @@ public final class KeyState {
       settle();
       return (int) Math.min(pages.heldUnits(), Integer.MAX_VALUE / 2);
     }
-    if (countedEvents != events.size()) {
-      countedEvents = events.size();
-      countedUnits = events.stream().mapToLong(PushedEvent::units).sum();
-    }
-    return (int) Math.min(countedUnits, Integer.MAX_VALUE / 2);
+    return (int) Math.min(eventUnits, Integer.MAX_VALUE / 2);
   }
 
   /** About how much heap it takes as an object. */
@@ -259,32 +271,49 @@ public final class KeyState {
   }
 
   /**
-   * The site that has brought the most of it, so that none can run up another's count. The events
-   * of a large key are sampled. There must be a party.
+   * The site that has brought the most of it, so that none can run up another's count. There must
+   * be a party.
    */
   public SiteId chargedSite() {
-    if (parties.size() == 1) {
-      return parties.get(0).site;
+    if (heaviest == null) {
+      heaviest = parties.get(0);
+      for (int i = 1; i < parties.size(); i++) {
+        heaviest = parties.get(i).units() > heaviest.units() ? parties.get(i) : heaviest;
+      }
     }
-    if (chargedSite == null) {
-      chargedSite = heaviestSite();
-    }
-    return chargedSite;
+    return heaviest.site;
   }
 
-  private SiteId heaviestSite() {
-    Map<SiteId, Long> units = new LinkedHashMap<>();
-    parties.forEach(party -> units.put(party.site, KeyStateStore.unitsOf(party.terms)));
+  private void count(Party party, long units) {
+    party.eventUnits += units;
+    eventUnits += units;
+  }
+
+  /** Counts what each party has anew. The events in pages count as ordinary ones. */
+  void recount() {
+    onShrunk();
+    eventUnits = 0;
+    parties.forEach(party -> party.eventUnits = 0);
+    events.forEach(event -> count(partyOf(event.site()), event.units()));
     if (pages != null) {
       pages
           .countBySite(Span.from(Time.MIN_TIME))
-          .forEach((site, count) -> units.merge(site, (long) count, Long::sum));
+          .forEach((site, count) -> count(partyOf(site), count));
     }
-    int stride = 1 + events.size() / MOST_WEIGHED;
-    for (int i = 0; i < events.size(); i += stride) {
-      units.merge(events.get(i).site(), (long) stride * events.get(i).roughUnits(), Long::sum);
+  }
+
+  private void onShrunk() {
+    heaviest = null;
+    onChange.run();
+  }
+
+  private void remove(List<PushedEvent> stretch, Predicate<PushedEvent> chosen) {
+    for (PushedEvent event : stretch) {
+      if (chosen.test(event)) {
+        count(partyOf(event.site()), -event.units());
+      }
     }
-    return Collections.max(units.entrySet(), Map.Entry.comparingByValue()).getKey();
+    stretch.removeIf(chosen);
   }
 
   /** The last beat in which one of its events was saved, or 0 if it has none. */
@@ -314,7 +343,7 @@ public final class KeyState {
 
   /** Takes a site's statement. */
   public void apply(Lane lane, SiteId site, Statement.OfKey statement) {
-    chargedSite = null;
+    onChange.run();
     Party party = partyOf(site);
     if (statement instanceof Statement.Push push) {
       PushedEvent pushed =
@@ -330,14 +359,16 @@ public final class KeyState {
           unmerged++;
         }
         events.add(pushed);
-        countedEvents++;
-        countedUnits += pushed.units();
+        count(party, pushed.units());
       }
       newUnits += pages == null ? 0 : pushed.units();
     } else if (statement instanceof Statement.Resend resend) {
       forget(party, resend);
     } else {
       party.terms = party.terms.after(statement);
+    }
+    if (heaviest != null && party.units() > heaviest.units()) {
+      heaviest = party;
     }
     party.contributes |=
         statement.raisesFromMs() < Time.MAX_TIME
@@ -353,10 +384,11 @@ public final class KeyState {
     if (fromMs < resend.untilMs() && pages != null) {
       settle();
       pages.remove(party.site, new Span(fromMs, resend.untilMs() - 1));
+ recount();
     } else if (fromMs < resend.untilMs()) {
-      PushedEvent.between(events(), fromMs, resend.untilMs() - 1)
-          .removeIf(event -> event.site().equals(party.site));
+      remove(PushedEvent.between(events(), fromMs, resend.untilMs() - 1), event -> event.site().equals(party.site));
     }
+    onShrunk();
     party.terms = Terms.SILENT;
     if (resend.cutShort()
         || resend.untilMs() >= party.knownFromMs && resend.fromMs() < party.knownFromMs) {
@@ -386,7 +418,7 @@ public final class KeyState {
       PushedEvent earlier = events.get(i);
       if (isEarlier.test(earlier)) {
         events.set(i, later);
-        countedUnits += later.units() - earlier.units();
+        count(partyOf(later.site()), later.units() - earlier.units());
         return true;
       }
     }
@@ -449,11 +481,11 @@ public final class KeyState {
 
   /** Returns the sites of the events that it has dropped. */
   private Set<SiteId> dropBefore(long timeMs) {
-    chargedSite = null;
+    onShrunk();
     Span old = new Span(Time.MIN_TIME, timeMs - 1);
     Set<SiteId> sites = sitesIn(old);
     if (pages == null) {
-      events.subList(0, PushedEvent.indexOf(events, timeMs)).clear();
+      remove(events.subList(0, PushedEvent.indexOf(events, timeMs)), event -> true);
     } else {
       for (SiteId site : sites) {
         pages.remove(site, old);
@@ -466,9 +498,9 @@ public final class KeyState {
   private void unpageIfFew(PagedEvents paged) {
     if (paged.isFew()) {
       events.addAll(paged.list());
-      countedEvents = Integer.MIN_VALUE;
       pages = null;
-    }
+ }
+ recount();
   }
 
   /**
@@ -481,7 +513,7 @@ public final class KeyState {
 
   /** The same, but the events after this instant stay. */
   public Set<SiteId> evictMostUntil(long lastMs) {
-    chargedSite = null;
+    
     if (pages != null) {
       return evictMostOf(pages, new Span(Time.MIN_TIME, lastMs));
     }
@@ -502,6 +534,7 @@ public final class KeyState {
       }
     }
     events.trimToSize();
+    recount();
     return bySite.keySet();
   }
 
@@ -566,8 +599,9 @@ public final class KeyState {
             party.terms.equals(Terms.SILENT)
                 && !party.isMissing(timeMs)
                 && !pushers.contains(party.site));
-    if (notable) {
-      notable = false;
+    heaviest = null;
+ if (notable) {
+ notable = false;
       noteNearness(lane, timeMs);
     }
   }
@@ -585,13 +619,14 @@ public final class KeyState {
 
   /** Has the site count as one that has spoken of the key, if only to say nothing. */
   public void addParty(SiteId site) {
+ onChange.run();
     partyOf(site);
   }
 
   Party partyOf(SiteId site) {
-    for (Party party : parties) {
-      if (party.site.equals(site)) {
-        return party;
+    for (int i = 0; i < parties.size(); i++) {
+      if (parties.get(i).site.seat() == site.seat()) {
+        return parties.get(i);
       }
     }
     parties.add(new Party(site));

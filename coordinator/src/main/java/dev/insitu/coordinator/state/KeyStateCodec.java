@@ -34,13 +34,20 @@ final class KeyStateCodec {
   private static final int CONTRIBUTOR = 1;
   private static final int BYSTANDER = 2;
 
+  /** Most parties and events take no more. */
+  private static final int USUAL_BYTES = 24;
+
   private static final Projection NO_COLUMNS = Projection.of(List.of());
 
   private KeyStateCodec() {}
 
   /** The start of the key's packed state, by which it is found. */
   static byte[] prefix(String key) {
-    return begin(key).toByteArray();
+    ByteWriter text = new ByteWriter(key.length() + 2);
+    text.writeKey(key);
+    ByteWriter out = new ByteWriter(text.size() + 2 * Long.BYTES);
+    out.writeBytes(text.toByteArray());
+    return out.toByteArray();
   }
 
   static byte[] prefixOf(byte[] packed) {
@@ -93,7 +100,9 @@ final class KeyStateCodec {
   }
 
   static byte[] pack(KeyState state) {
-    ByteWriter out = begin(state.key);
+    ByteWriter out =
+        new ByteWriter(state.name.prefix.length + USUAL_BYTES * (1 + state.parties.size() + state.events.size()));
+    out.writeRaw(state.name.prefix, 0, state.name.prefix.length);
     if (state.parties.isEmpty()) {
       return out.toByteArray();
     }
@@ -125,7 +134,7 @@ final class KeyStateCodec {
       out.writeSignedLong(pushed.savedBeat() - beat);
       out.writeSignedLong(pushed.seq());
       boolean differs = !pushed.columns().equals(columns);
-      out.writeBoolean(differs);
+      out.writeVarLong(2L * pushed.units() + (differs ? 1 : 0));
       if (differs) {
         Plain.writeProjection(out, pushed.columns());
       }
@@ -138,9 +147,14 @@ final class KeyStateCodec {
 
   /** What a site that this coordinator does not know has said is left out. */
   static KeyState unpack(String key, byte[] packed, SiteIds sites) {
-    KeyState state = new KeyState(key);
-    ByteReader in = new ByteReader(packed, prefixLength(packed));
-    state.notable = (in.readByte() & NOTABLE) != 0;
+    return unpack(new KeyState(key), packed, sites);
+  }
+
+  /** The same into the key's blank state. */
+  static KeyState unpack(KeyState state, byte[] packed, SiteIds sites) {
+    ByteReader in = new ByteReader(packed, state.name.prefix.length);
+    int flags = in.readByte();
+    state.notable = (flags & NOTABLE) != 0;
     long beat = in.readSignedLong();
     int parties = in.readCount();
     if (parties > 1) {
@@ -152,8 +166,9 @@ final class KeyStateCodec {
           site == null ? new KeyState.Party(new SiteId(0, "")) : state.partyOf(site);
       readParty(in, party);
     }
-    readEvents(in, key, beat, sites::atSeat, state.events);
-    state.parked = (flagsOf(packed) & PARKED) == 0 ? null : readParked(in);
+    readEvents(in, state.key, beat, sites::atSeat, state.events);
+    state.recount();
+    state.parked = (flags & PARKED) == 0 ? null : readParked(in);
     return state;
   }
 
@@ -173,8 +188,9 @@ final class KeyStateCodec {
       timeMs += in.readSignedLong();
       beat += in.readSignedLong();
       long seq = in.readSignedLong();
-      columns = in.readBoolean() ? Plain.readProjection(in) : columns;
-      List<Value> values = new PackedValues(keyValue, in.readBytes());
+      int unitsAndFlag = in.readVarInt();
+      columns = unitsAndFlag % 2 == 1 ? Plain.readProjection(in) : columns;
+      List<Value> values = new PackedValues(keyValue, in.readBytes(), unitsAndFlag / 2);
       if (site != null) {
         events.add(
             new PushedEvent(new Event(timeMs, site.name(), values), site, beat, seq, columns));
@@ -208,13 +224,7 @@ final class KeyStateCodec {
         in.readVarInt());
   }
 
-  private static ByteWriter begin(String key) {
-    ByteWriter text = new ByteWriter(key.length() + 2);
-    text.writeKey(key);
-    ByteWriter out = new ByteWriter();
-    out.writeBytes(text.toByteArray());
-    return out;
-  }
+  
 
   private static void writeParty(ByteWriter out, KeyState.Party party) {
     out.writeVarLong(party.site.seat());

@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.state;
 
+import java.util.ArrayList;
 import dev.insitu.protocol.bounds.Terms;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.clock.Time;
@@ -66,7 +67,7 @@ public final class KeyStateStore {
 
   private final SiteIds sites;
   private final PackedKeys packed = new PackedKeys();
-  private final Map<String, KeyState> objects = new HashMap<>();
+  private final KeyObjects objects = new KeyObjects();
   private final SpilledKeys spilled;
   private int nextSpilledPart;
 
@@ -85,12 +86,14 @@ public final class KeyStateStore {
 
   /** The key's state, to be changed and then closed. */
   public KeyState open(String key) {
-    return objects.computeIfAbsent(key, this::take);
-  }
-
-  private KeyState take(String key) {
-    byte[] bytes = packed.remove(KeyStateCodec.prefix(key));
-    return read(key, bytes != null ? bytes : spilled.take(key));
+    KeyState state = objects.get(key);
+    if (state == null) {
+      KeyName name = KeyName.of(key);
+      byte[] bytes = packed.remove(name);
+      state = read(key, name, bytes != null ? bytes : spilled.take(key));
+      objects.add(state);
+    }
+    return state;
   }
 
   /** The key's state, to be read and not changed. */
@@ -99,8 +102,9 @@ public final class KeyStateStore {
     if (state != null) {
       return state;
     }
-    byte[] bytes = packed.get(KeyStateCodec.prefix(key));
-    return read(key, bytes != null ? bytes : spilled.get(key));
+    KeyName name = KeyName.of(key);
+    byte[] bytes = packed.get(name);
+    return read(key, name, bytes != null ? bytes : spilled.get(key));
   }
 
   /** Puts a key away. Its events before an instant may be evicted. */
@@ -112,10 +116,10 @@ public final class KeyStateStore {
       // A paged key is too large to pack, and is not as it was when it was spilled.
       byte[] bytes = state.isPaged() ? new byte[0] : KeyStateCodec.pack(state);
       if (spilled.putBackIfUnchanged(state.key, bytes)) {
-        objects.remove(state.key);
+        objects.remove(state);
       } else if (isSmall(state)) {
-        objects.remove(state.key);
-        packed.put(bytes);
+        objects.remove(state);
+        packed.add(state.name, bytes);
       }
     }
   }
@@ -152,10 +156,18 @@ public final class KeyStateStore {
   }
 
   private long spillPart(int part, long beforeBeat, long bytes) {
+    List<byte[]> old = new ArrayList<>();
+    packed.forEachIn(
+        part,
+        one -> {
+          if (KeyStateCodec.lastBeatOf(one) < beforeBeat) {
+            old.add(one);
+          }
+        });
     long freed = 0;
-    for (byte[] one : List.copyOf(packed.part(part))) {
-      if (freed < bytes && KeyStateCodec.lastBeatOf(one) < beforeBeat && spilled.add(one)) {
-        packed.remove(one);
+    for (byte[] one : old) {
+      if (freed < bytes && spilled.add(one)) {
+        packed.remove(new KeyName(KeyStateCodec.prefixOf(one)));
         freed += PackedKeys.heapBytes(one);
       }
     }
@@ -164,14 +176,13 @@ public final class KeyStateStore {
 
   private long spillObjects(Spill wanted, Predicate<KeyState> busy, long bytes) {
     long freed = 0;
-    for (Iterator<KeyState> each = objects.values().iterator(); each.hasNext() && freed < bytes; ) {
-      KeyState state = each.next();
-      if (!busy.test(state)
+    for (KeyState state : objects.all().filter(busy.negate()).toList()) {
+      if (freed < bytes
           && !state.parties.isEmpty()
           && !state.isPaged()
           && state.lastBeat() < wanted.beforeBeat()
           && spilled.add(KeyStateCodec.pack(state))) {
-        each.remove();
+        objects.remove(state);
         freed += state.heapBytes();
       }
     }
@@ -185,19 +196,8 @@ public final class KeyStateStore {
 
   /** Adds about how much heap each site's statements take to an array that is indexed by seat. */
   public void addHeldBytes(long[] bySeat) {
-    packed
-        .bytesBySeat()
-        .forEach(
-            (seat, bytes) -> {
-              if (seat < bySeat.length) {
-                bySeat[seat] += bytes;
-              }
-            });
-    for (KeyState state : objects.values()) {
-      if (!state.parties.isEmpty()) {
-        bySeat[state.chargedSite().seat()] += state.heapBytes();
-      }
-    }
+    packed.addHeldBytes(bySeat);
+    objects.addHeldBytes(bySeat);
   }
 
   /** As how many ordinary events a party with these terms counts in memory. */
@@ -213,8 +213,9 @@ public final class KeyStateStore {
     return !state.isPaged() && state.events.size() + state.parties.size() <= MOST_PACKED;
   }
 
-  private KeyState read(String key, byte @Nullable [] bytes) {
-    return bytes == null ? new KeyState(key) : KeyStateCodec.unpack(key, bytes, sites);
+  private KeyState read(String key, KeyName name, byte @Nullable [] bytes) {
+    KeyState state = new KeyState(key, name);
+    return bytes == null ? state : KeyStateCodec.unpack(state, bytes, sites);
   }
 
   /** Reads a part's spilled keys a page at a time, each with the heap's keys of the same range. */
@@ -253,19 +254,18 @@ public final class KeyStateStore {
       reached = null;
       pageBytes = 0;
       spilled.scan(part, after, this::addSpilled);
-      for (byte[] one : packed.part(part)) {
-        if (selection.admits(KeyStateCodec.flagsOf(one)) && isOnPage(one, after)) {
-          page.add(KeyStateCodec.keyOf(one));
-        }
-      }
-      for (KeyState state : objects.values()) {
-        if (selection.admits(KeyStateCodec.flagsOf(state))) {
-          byte[] prefix = KeyStateCodec.prefix(state.key);
-          if (PackedKeys.partOf(prefix) == part && isOnPage(prefix, after)) {
-            page.add(state.key);
-          }
-        }
-      }
+      packed.forEachIn(
+          part,
+          one -> {
+            if (selection.admits(KeyStateCodec.flagsOf(one)) && isOnPage(one, after)) {
+              page.add(KeyStateCodec.keyOf(one));
+            }
+          });
+      objects
+          .all()
+          .filter(state -> state.name.part == part && isOnPage(state.name.prefix, after))
+          .filter(state -> selection.admits(KeyStateCodec.flagsOf(state)))
+          .forEach(state -> page.add(state.key));
     }
 
     private boolean addSpilled(byte[] one) {

@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.state;
 
+import java.util.function.Consumer;
 import dev.insitu.rules.KeyedHash;
 import it.unimi.dsi.fastutil.Hash;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
@@ -21,44 +22,22 @@ public final class PackedKeys {
   /** The set is cut into parts, so that growing or scanning one is never a noticeable pause. */
   public static final int PARTS = 64;
 
-  /** An array's header, and its slot in a set. */
-  private static final int OVERHEAD_BYTES = 28;
-
-  private static final Hash.Strategy<byte[]> BY_KEY =
-      new Hash.Strategy<>() {
-        @Override
-        public int hashCode(byte[] packed) {
-          return (int) KeyedHash.of(packed, KeyStateCodec.prefixLength(packed));
-        }
-
-        @Override
-        public boolean equals(byte @Nullable [] one, byte @Nullable [] other) {
-          return one == null || other == null
-              ? one == other
-              : Arrays.equals(
-                  one,
-                  0,
-                  KeyStateCodec.prefixLength(one),
-                  other,
-                  0,
-                  KeyStateCodec.prefixLength(other));
-        }
-      };
-
-  private final Map<Integer, ObjectOpenCustomHashSet<byte[]>> parts = new HashMap<>();
+  private final @Nullable PackedPart[] parts = new PackedPart[PARTS];
 
   /** Each key counts for its {@link KeyState#chargedSite}. */
-  private final Int2LongOpenHashMap bytesBySeat = new Int2LongOpenHashMap(0);
+  private final SeatBytes bytes = new SeatBytes();
 
   private int size;
 
-  /** Stores a key's state in place of any other. A blank one removes the key. */
-  void put(byte[] packed) {
-    remove(packed);
-    if (!KeyStateCodec.isBlank(packed)) {
-      parts
-          .computeIfAbsent(partOf(packed), unused -> new ObjectOpenCustomHashSet<>(0, BY_KEY))
-          .add(packed);
+  /** Stores the state of a key that is not here, unless it is blank. */
+  void add(KeyName name, byte[] packed) {
+    if (packed.length > name.prefix.length) {
+      PackedPart part = parts[name.part];
+      if (part == null) {
+        part = new PackedPart();
+        parts[name.part] = part;
+      }
+      part.add(name, packed);
       count(packed, 1);
     }
   }
@@ -67,30 +46,34 @@ public final class PackedKeys {
     return size;
   }
 
-  Int2LongMap bytesBySeat() {
-    return bytesBySeat;
+  void addHeldBytes(long[] bySeat) {
+    bytes.addTo(bySeat);
   }
 
-  byte @Nullable [] get(byte[] prefix) {
-    ObjectOpenCustomHashSet<byte[]> part = parts.get(partOf(prefix));
-    return part == null ? null : part.get(prefix);
+  byte @Nullable [] get(KeyName name) {
+    PackedPart part = parts[name.part];
+    return part == null ? null : part.get(name);
   }
 
-  byte @Nullable [] remove(byte[] prefix) {
-    byte[] packed = get(prefix);
+  byte @Nullable [] remove(KeyName name) {
+    PackedPart part = parts[name.part];
+    byte[] packed = part == null ? null : part.remove(name);
     if (packed != null) {
-      Objects.requireNonNull(parts.get(partOf(prefix))).remove(prefix);
       count(packed, -1);
     }
     return packed;
   }
 
-  Collection<byte[]> part(int part) {
-    return parts.containsKey(part) ? parts.get(part) : List.of();
+  /** The visitor must not add or remove keys. */
+  void forEachIn(int number, Consumer<byte[]> visitor) {
+    PackedPart part = parts[number];
+    if (part != null) {
+      part.forEach(visitor);
+    }
   }
 
   static long heapBytes(byte[] packed) {
-    return OVERHEAD_BYTES + (long) packed.length;
+    return PackedPart.heapBytes(packed);
   }
 
   static int partOf(byte[] prefix) {
@@ -99,7 +82,7 @@ public final class PackedKeys {
 
   private void count(byte[] packed, int sign) {
     size += sign;
-    bytesBySeat.addTo(KeyStateCodec.chargedSeatOf(packed), sign * heapBytes(packed));
+    bytes.add(KeyStateCodec.chargedSeatOf(packed), sign * heapBytes(packed));
   }
 
   /** All coordinators compute it alike. It only chooses the part. */

@@ -16,10 +16,14 @@ final class PackedValues extends AbstractList<Value> {
   private final Value key;
   private final byte[] bytes;
 
+ /** See {@link PushedEvent#units}. */
+ final int units;
+
   /** The list is immutable, so threads that race to decode it do no harm. */
   private @Nullable List<Value> decoded;
 
-  PackedValues(Value key, byte[] bytes) {
+  PackedValues(Value key, byte[] bytes, int units) {
+ this.units = units;
     this.key = key;
     this.bytes = bytes;
   }
@@ -41,9 +45,7 @@ final class PackedValues extends AbstractList<Value> {
     return out.toByteArray();
   }
 
-  int packedBytes() {
-    return bytes.length;
-  }
+  
 
   @Override
   public Value get(int column) {

@@ -114,15 +114,10 @@ public record PushedEvent(Event event, SiteId site, long savedBeat, long seq, Pr
 
   /** As how many ordinary events it counts in memory. */
   public int units() {
-    return unitsOf(event.values());
+    return event.values() instanceof PackedValues packed ? packed.units : unitsOf(event.values());
   }
 
-  /** About the same, without unpacking its values. */
-  int roughUnits() {
-    return event.values() instanceof PackedValues packed
-        ? 1 + packed.packedBytes() / KeyStateStore.OBJECT_BYTES
-        : units();
-  }
+  
 
   /** As how many ordinary events one with these values counts in memory. */
   public static int unitsOf(List<Value> values) {

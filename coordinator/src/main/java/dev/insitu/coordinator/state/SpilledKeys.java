@@ -47,12 +47,12 @@ final class SpilledKeys {
   }
 
   boolean isTaken(String key) {
-    return taken.containsKey(key);
+    return !taken.isEmpty() && taken.containsKey(key);
   }
 
   /** Lets a taken key's row count again if it is still true, and otherwise deletes it. */
   boolean putBackIfUnchanged(String key, byte[] packed) {
-    byte[] row = taken.get(key);
+    byte[] row = taken.isEmpty() ? null : taken.get(key);
     boolean unchanged = Arrays.equals(row, packed);
     if (unchanged) {
       count(packed, 1);

@@ -100,9 +100,14 @@ public final class ByteWriter {
   /** Writes the length, then the bytes. */
   public void writeBytes(byte[] value) {
     writeVarLong(value.length);
-    reserve(value.length);
-    System.arraycopy(value, 0, bytes, size, value.length);
-    size += value.length;
+    writeRaw(value, 0, value.length);
+  }
+
+  /** Writes a range of bytes as they are. */
+  public void writeRaw(byte[] source, int from, int until) {
+    reserve(until - from);
+    System.arraycopy(source, from, bytes, size, until - from);
+    size += until - from;
   }
 
   /** Writes the count, then the items, each of which must take at least a byte. */

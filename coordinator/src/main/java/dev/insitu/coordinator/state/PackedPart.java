@@ -1,0 +1,190 @@
+package dev.insitu.coordinator.state;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
+
+/**
+ * A hash table of packed keys. Most are short, and lie side by side in one array, so that the
+ * collector has neither objects to copy nor references to track for them.
+ *
+ * <p>A slot has the key's hash in its high half. The low half is 0 if the slot is free, the offset
+ * of a short key's bytes, which follow their length, or the complement of a long key's index.
+ */
+final class PackedPart {
+  private static final int LONGEST_SHORT = 255;
+
+  // A key's slot and its share of the free ones; and for a long key its array's header too.
+  private static final int SLOT_BYTES = 16;
+  private static final int ARRAY_BYTES = 24;
+
+  private static final int LEAST_SLOTS = 4;
+  private static final double FULLEST = 0.8;
+
+  /** When the short keys are moved together, room is left for this share of them. */
+  private static final double SPARE = 0.25;
+
+  private long[] slots = new long[LEAST_SLOTS];
+  private int size;
+
+  private byte[] shorts = ByteArrays.EMPTY_ARRAY;
+  private int usedBytes;
+  private int liveBytes;
+
+  private final List<byte[]> longs = new ArrayList<>(0);
+  private final IntArrayList freeLongs = new IntArrayList(0);
+
+  /** About how much heap a key takes here. */
+  static long heapBytes(byte[] packed) {
+    long length = packed.length;
+    return SLOT_BYTES + length + (length > LONGEST_SHORT ? ARRAY_BYTES : (long) (SPARE / 2 * length));
+  }
+
+  byte @Nullable [] get(KeyName name) {
+    int slot = slotOf(name);
+    return slot < 0 ? null : bytesAt((int) slots[slot]);
+  }
+
+  /** The key must not be here. */
+  void add(KeyName name, byte[] packed) {
+    if (size + 1 > FULLEST * slots.length) {
+      resize(2 * slots.length);
+    }
+    int place = packed.length > LONGEST_SHORT ? addLong(packed) : addShort(packed);
+    insert((long) name.hash << Integer.SIZE | Integer.toUnsignedLong(place));
+    size++;
+  }
+
+  byte @Nullable [] remove(KeyName name) {
+    int slot = slotOf(name);
+    if (slot < 0) {
+      return null;
+    }
+    int place = (int) slots[slot];
+    byte[] packed = bytesAt(place);
+    free(slot);
+    size--;
+    if (place < 0) {
+      longs.set(~place, ByteArrays.EMPTY_ARRAY);
+      freeLongs.add(~place);
+    } else {
+      liveBytes -= 1 + packed.length;
+    }
+    if (size < slots.length / 8) {
+      resize(slots.length / 2);
+    }
+    if (liveBytes < usedBytes / 2 - LONGEST_SHORT) {
+      compact(0);
+    }
+    return packed;
+  }
+
+  /** The visitor must not change the table. */
+  void forEach(Consumer<byte[]> visitor) {
+    for (long slot : slots) {
+      if (slot != 0) {
+        visitor.accept(bytesAt((int) slot));
+      }
+    }
+  }
+
+  private int slotOf(KeyName name) {
+    int mask = slots.length - 1;
+    for (int slot = name.hash & mask; slots[slot] != 0; slot = slot + 1 & mask) {
+      if (hashOf(slots[slot]) == name.hash && startsWith((int) slots[slot], name.prefix)) {
+        return slot;
+      }
+    }
+    return -1;
+  }
+
+  private static int hashOf(long slot) {
+    return (int) (slot >>> Integer.SIZE);
+  }
+
+  private boolean startsWith(int place, byte[] prefix) {
+    byte[] bytes = place < 0 ? longs.get(~place) : shorts;
+    int from = Math.max(0, place);
+    int until = Math.min(bytes.length, from + prefix.length);
+    return Arrays.equals(bytes, from, until, prefix, 0, prefix.length);
+  }
+
+  private byte[] bytesAt(int place) {
+    return place < 0
+        ? longs.get(~place)
+        : Arrays.copyOfRange(shorts, place, place + Byte.toUnsignedInt(shorts[place - 1]));
+  }
+
+  private int addLong(byte[] packed) {
+    if (freeLongs.isEmpty()) {
+      longs.add(packed);
+      return ~(longs.size() - 1);
+    }
+    int index = freeLongs.popInt();
+    longs.set(index, packed);
+    return ~index;
+  }
+
+  private int addShort(byte[] packed) {
+    if (usedBytes + 1 + packed.length > shorts.length) {
+      compact(1 + packed.length);
+    }
+    int place = usedBytes + 1;
+    shorts[usedBytes] = (byte) packed.length;
+    System.arraycopy(packed, 0, shorts, place, packed.length);
+    usedBytes += 1 + packed.length;
+    liveBytes += 1 + packed.length;
+    return place;
+  }
+
+  private void compact(int moreBytes) {
+    byte[] moved = new byte[(int) ((1 + SPARE) * (liveBytes + moreBytes))];
+    usedBytes = 0;
+    for (int slot = 0; slot < slots.length; slot++) {
+      int place = (int) slots[slot];
+      if (place > 0) {
+        int length = 1 + Byte.toUnsignedInt(shorts[place - 1]);
+        System.arraycopy(shorts, place - 1, moved, usedBytes, length);
+        slots[slot] += usedBytes + 1 - place;
+        usedBytes += length;
+      }
+    }
+    shorts = moved;
+  }
+
+  private void resize(int length) {
+    long[] before = slots;
+    slots = new long[length];
+    for (long slot : before) {
+      if (slot != 0) {
+        insert(slot);
+      }
+    }
+  }
+
+  private void insert(long entry) {
+    int mask = slots.length - 1;
+    int slot = hashOf(entry) & mask;
+    while (slots[slot] != 0) {
+      slot = slot + 1 & mask;
+    }
+    slots[slot] = entry;
+  }
+
+  /** Moves up the keys that had been pushed past the slot (Knuth's Algorithm 6.4 R). */
+  private void free(int slot) {
+    int mask = slots.length - 1;
+    int hole = slot;
+    for (int next = slot + 1 & mask; slots[next] != 0; next = next + 1 & mask) {
+      if ((next - hashOf(slots[next]) & mask) >= (next - hole & mask)) {
+        slots[hole] = slots[next];
+        hole = next;
+      }
+    }
+    slots[hole] = 0;
+  }
+}
