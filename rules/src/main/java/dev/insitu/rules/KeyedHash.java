@@ -1,7 +1,5 @@
 package dev.insitu.rules;
 
-import java.util.function.IntUnaryOperator;
-
 /**
  * Hashes what a caller can choose, such as keys and values. Texts with one {@link String#hashCode}
  * are easy to find, and a few thousand of them make a hash table as slow as a list.

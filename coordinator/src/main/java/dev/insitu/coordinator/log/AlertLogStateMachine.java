@@ -1,6 +1,5 @@
 package dev.insitu.coordinator.log;
 
-import dev.insitu.coordinator.marks.SentKeys;
 import static dev.insitu.coordinator.log.KeyValueStore.Table.STATE;
 
 import dev.insitu.coordinator.alerts.AlertHandler;
@@ -17,6 +16,7 @@ import dev.insitu.coordinator.gaps.SettleHandler;
 import dev.insitu.coordinator.gaps.SettledBeats;
 import dev.insitu.coordinator.log.KeyValueStore.Batch;
 import dev.insitu.coordinator.marks.KnownEvents;
+import dev.insitu.coordinator.marks.SentKeys;
 import dev.insitu.coordinator.marks.SentMarks;
 import dev.insitu.coordinator.pending.PendingHandler;
 import dev.insitu.coordinator.pending.PendingRows;
@@ -271,10 +271,10 @@ public final class AlertLogStateMachine {
   }
 
   public SentKeys sentKeys() {
- return pending.sentKeys();
- }
+    return pending.sentKeys();
+  }
 
- public SentMarks marks() {
+  public SentMarks marks() {
     return pending.marks();
   }
 

@@ -170,7 +170,7 @@ public final class RecoveredEvents {
   /** The marks of unheard sites on the key that meet a span, whether or not they are logged yet. */
   public List<Command.Mark> marksOf(
       EvaluationContext context, LaneRule rule, String key, Span span, Supplier<KeyState> state) {
- if (!mayHaveEvents(context, key)) {
+    if (!mayHaveEvents(context, key)) {
       return List.of();
     }
     List<Command.Mark> marks = marksUnder(rule.relevance().digest(), context, rule, key, span);
@@ -496,7 +496,7 @@ public final class RecoveredEvents {
 
   /** The events of the key in a span that the log places at unheard sites, and the state lacks. */
   public List<PushedEvent> of(EvaluationContext context, KeyState state, Span span) {
- if (!mayHaveEvents(context, state.key)) {
+    if (!mayHaveEvents(context, state.key)) {
       return List.of();
     }
     Lane lane = context.lane();

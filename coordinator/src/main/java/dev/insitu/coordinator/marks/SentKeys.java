@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Tells without reading the store that the log has nothing of a key at some unheard sites: no mark,
  * no known event, and so no evidence either. That holds for nearly all keys.

@@ -1,28 +1,23 @@
 package dev.insitu.coordinator.marks;
 
-import java.util.ArrayDeque;
-import java.util.concurrent.ConcurrentHashMap;
-import org.jspecify.annotations.Nullable;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Command.Mark;
 import it.unimi.dsi.fastutil.longs.Long2IntAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2IntSortedMap;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
-import java.util.Deque;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The marks that this coordinator has made, and has yet to see in the log. They are sent again
@@ -137,7 +132,10 @@ public final class UnloggedMarks {
 
   /** Tells how many of a shard's marks are queued for each site. */
   public synchronized void countBySite(int shard, ObjIntConsumer<String> visitor) {
-    counts.get(shard).object2IntEntrySet().fastForEach(it -> visitor.accept(it.getKey(), it.getIntValue()));
+    counts
+        .get(shard)
+        .object2IntEntrySet()
+        .fastForEach(it -> visitor.accept(it.getKey(), it.getIntValue()));
   }
 
   /** The next for an entry of about this size, unless so many bytes are in flight already. */
@@ -211,7 +209,8 @@ public final class UnloggedMarks {
       part.marks = Mark.joined(marks);
       queue.add(part);
       parts.put(
-          key, own.isEmpty() ? List.of(part) : Stream.concat(own.stream(), Stream.of(part)).toList());
+          key,
+          own.isEmpty() ? List.of(part) : Stream.concat(own.stream(), Stream.of(part)).toList());
     } else {
       count(part, -1);
       forgetSinceBeat(part);

@@ -1,12 +1,12 @@
 package dev.insitu.coordinator.pending;
 
-import dev.insitu.coordinator.marks.SentKeys;
 import dev.insitu.coordinator.catalog.CatalogState;
 import dev.insitu.coordinator.log.CommandRouter;
 import dev.insitu.coordinator.log.KeyValueStore;
 import dev.insitu.coordinator.log.KeyValueStore.Batch;
 import dev.insitu.coordinator.log.StateHandler;
 import dev.insitu.coordinator.marks.KnownEvents;
+import dev.insitu.coordinator.marks.SentKeys;
 import dev.insitu.coordinator.marks.SentMarks;
 import dev.insitu.protocol.message.Command;
 
@@ -62,8 +62,8 @@ public final class PendingHandler implements StateHandler {
   @Override
   public void expire(Batch batch, long horizonMs) {
     if (marks.expire(batch, horizonMs - longestHeldWindowMs())) {
- sentKeys.clear();
- }
+      sentKeys.clear();
+    }
   }
 
   public PendingRows pending() {
@@ -75,10 +75,10 @@ public final class PendingHandler implements StateHandler {
   }
 
   public SentKeys sentKeys() {
- return sentKeys;
- }
+    return sentKeys;
+  }
 
- public SentMarks marks() {
+  public SentMarks marks() {
     return marks;
   }
 

@@ -1,6 +1,7 @@
 package dev.insitu.coordinator.state;
 
 import dev.insitu.rules.KeyedHash;
+
 /** A key as the stores find it. It is encoded and hashed once for each visit. */
 final class KeyName {
   /** The start of its packed state. */

@@ -6,9 +6,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+
 /**
- * The keys of a store that are objects, and the heap that they take. A key is counted again only
- * if it has changed.
+ * The keys of a store that are objects, and the heap that they take. A key is counted again only if
+ * it has changed.
  */
 final class KeyObjects {
   private final Map<String, Entry> byKey = new HashMap<>();

@@ -10,9 +10,7 @@ import dev.insitu.protocol.message.Statement;
 import dev.insitu.rules.PagedList;
 import dev.insitu.rules.WorkBudget;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -194,7 +192,7 @@ public final class KeyState {
    * @param mostHeld how many ordinary events one evaluation may then hold
    */
   public boolean page(PageStore store, int mostHeld) {
- onChange.run();
+    onChange.run();
     settle();
     if (pages == null) {
       pages = new PagedEvents(key, events, mostHeld);
@@ -384,9 +382,11 @@ public final class KeyState {
     if (fromMs < resend.untilMs() && pages != null) {
       settle();
       pages.remove(party.site, new Span(fromMs, resend.untilMs() - 1));
- recount();
+      recount();
     } else if (fromMs < resend.untilMs()) {
-      remove(PushedEvent.between(events(), fromMs, resend.untilMs() - 1), event -> event.site().equals(party.site));
+      remove(
+          PushedEvent.between(events(), fromMs, resend.untilMs() - 1),
+          event -> event.site().equals(party.site));
     }
     onShrunk();
     party.terms = Terms.SILENT;
@@ -499,8 +499,8 @@ public final class KeyState {
     if (paged.isFew()) {
       events.addAll(paged.list());
       pages = null;
- }
- recount();
+    }
+    recount();
   }
 
   /**
@@ -513,7 +513,7 @@ public final class KeyState {
 
   /** The same, but the events after this instant stay. */
   public Set<SiteId> evictMostUntil(long lastMs) {
-    
+
     if (pages != null) {
       return evictMostOf(pages, new Span(Time.MIN_TIME, lastMs));
     }
@@ -600,8 +600,8 @@ public final class KeyState {
                 && !party.isMissing(timeMs)
                 && !pushers.contains(party.site));
     heaviest = null;
- if (notable) {
- notable = false;
+    if (notable) {
+      notable = false;
       noteNearness(lane, timeMs);
     }
   }
@@ -619,7 +619,7 @@ public final class KeyState {
 
   /** Has the site count as one that has spoken of the key, if only to say nothing. */
   public void addParty(SiteId site) {
- onChange.run();
+    onChange.run();
     partyOf(site);
   }
 

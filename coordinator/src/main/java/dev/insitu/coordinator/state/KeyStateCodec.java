@@ -101,7 +101,9 @@ final class KeyStateCodec {
 
   static byte[] pack(KeyState state) {
     ByteWriter out =
-        new ByteWriter(state.name.prefix.length + USUAL_BYTES * (1 + state.parties.size() + state.events.size()));
+        new ByteWriter(
+            state.name.prefix.length
+                + USUAL_BYTES * (1 + state.parties.size() + state.events.size()));
     out.writeRaw(state.name.prefix, 0, state.name.prefix.length);
     if (state.parties.isEmpty()) {
       return out.toByteArray();
@@ -223,8 +225,6 @@ final class KeyStateCodec {
         KeyState.Parked.Awaited.values()[in.readByte()],
         in.readVarInt());
   }
-
-  
 
   private static void writeParty(ByteWriter out, KeyState.Party party) {
     out.writeVarLong(party.site.seat());

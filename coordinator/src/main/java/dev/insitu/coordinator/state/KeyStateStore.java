@@ -1,15 +1,13 @@
 package dev.insitu.coordinator.state;
 
-import java.util.ArrayList;
 import dev.insitu.protocol.bounds.Terms;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.clock.Time;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Queue;
 import java.util.function.Predicate;

@@ -1,12 +1,12 @@
 package dev.insitu.coordinator.state;
 
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import it.unimi.dsi.fastutil.bytes.ByteArrays;
 
 /**
  * A hash table of packed keys. Most are short, and lie side by side in one array, so that the
@@ -41,7 +41,9 @@ final class PackedPart {
   /** About how much heap a key takes here. */
   static long heapBytes(byte[] packed) {
     long length = packed.length;
-    return SLOT_BYTES + length + (length > LONGEST_SHORT ? ARRAY_BYTES : (long) (SPARE / 2 * length));
+    return SLOT_BYTES
+        + length
+        + (length > LONGEST_SHORT ? ARRAY_BYTES : (long) (SPARE / 2 * length));
   }
 
   byte @Nullable [] get(KeyName name) {

@@ -16,14 +16,14 @@ final class PackedValues extends AbstractList<Value> {
   private final Value key;
   private final byte[] bytes;
 
- /** See {@link PushedEvent#units}. */
- final int units;
+  /** See {@link PushedEvent#units}. */
+  final int units;
 
   /** The list is immutable, so threads that race to decode it do no harm. */
   private @Nullable List<Value> decoded;
 
   PackedValues(Value key, byte[] bytes, int units) {
- this.units = units;
+    this.units = units;
     this.key = key;
     this.bytes = bytes;
   }
@@ -44,8 +44,6 @@ final class PackedValues extends AbstractList<Value> {
     }
     return out.toByteArray();
   }
-
-  
 
   @Override
   public Value get(int column) {

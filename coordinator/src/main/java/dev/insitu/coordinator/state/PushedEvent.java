@@ -117,8 +117,6 @@ public record PushedEvent(Event event, SiteId site, long savedBeat, long seq, Pr
     return event.values() instanceof PackedValues packed ? packed.units : unitsOf(event.values());
   }
 
-  
-
   /** As how many ordinary events one with these values counts in memory. */
   public static int unitsOf(List<Value> values) {
     int bytes = 0;
