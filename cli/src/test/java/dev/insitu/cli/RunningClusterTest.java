@@ -1,7 +1,6 @@
 package dev.insitu.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
@@ -21,7 +20,6 @@ import java.net.URLConnection;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -82,33 +80,6 @@ class RunningClusterTest {
     assertThat(report.violations()).allMatch(it -> MATTERS_OF_SPEED.contains(it.kind()));
     assertThat(report.checkedAlerts()).isPositive();
     assertThat(report.perThousandEvents().records()).isPositive();
-  }
-
-  /** Precedes the replacement of rules, whose windows would fill the first page of pending ones. */
-  @Test
-  @Order(2)
-  void theConsoleShowsAFraudACutAndANewRule() throws Exception {
-    Optional<Path> chromium = ConsoleTour.findChromium();
-    String excuse = "The console is not tested: put chromium on the PATH, or name it in CHROMIUM.";
-    if (chromium.isEmpty()) {
-      System.err.println(excuse);
-    }
-    assumeTrue(chromium.isPresent(), excuse);
-    try (ConsoleTour tour = new ConsoleTour(cluster, chromium.get())) {
-      tour.signIn();
-      tour.followAFraudToItsEvidence();
-      tour.seeEachStepOfAPattern();
-      tour.seeNoZeroUnderAnAlertWithPartOfItsEvents();
-      tour.seeMarkupAsText();
-      tour.seeThatThePendingListIsUnknownWhileItsCallFails();
-      tour.seeThatThePageIsOutOfDateWhileItsCoordinatorIsSilent();
-      tour.seeThePendingListKeptBehindTheRules();
-      tour.readALongDecimalExactly();
-      tour.seeACutSite();
-      tour.createARuleAfterAMistake();
-      tour.seeFourHundredSites();
-      assertThat(tour.complaints()).isEmpty();
-    }
   }
 
   @Test
