@@ -59,12 +59,15 @@ final class Cores {
   /** Leaves out the JIT compilers, whose work does not shrink with the number of phones. */
   void confine(long pid, Share share) throws IOException, InterruptedException {
     taskset("-apc", listOf(share), Long.toString(pid));
-    File[] threads = new File("/proc/" + pid + "/task").listFiles();
-    for (File thread : threads == null ? new File[0] : threads) {
-      if (nameOf(thread.toPath()).contains("Compiler")) {
-        taskset("-pc", listOf(Share.SHARED), thread.getName());
-      }
+    for (Path thread : compilersOf(pid)) {
+      taskset("-pc", listOf(Share.SHARED), thread.getFileName().toString());
     }
+  }
+
+  /** The folders in which the kernel describes these threads. */
+  static List<Path> compilersOf(long pid) {
+    File[] threads = new File("/proc/" + pid + "/task").listFiles();
+    return threads == null ? List.of() : Stream.of(threads).map(File::toPath).filter(it -> nameOf(it).contains("Compiler")).toList();
   }
 
   private static String nameOf(Path thread) {

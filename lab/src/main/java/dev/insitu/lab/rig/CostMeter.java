@@ -1,5 +1,9 @@
 package dev.insitu.lab.rig;
 
+import java.nio.file.Files;
+import java.util.Objects;
+import java.nio.file.Path;
+
 import dev.insitu.lab.cluster.LocalCluster;
 import dev.insitu.lab.cluster.LocalNode;
 import java.io.IOException;
@@ -15,6 +19,7 @@ final class CostMeter {
   private final Coordinators coordinators;
   private final List<Long> otherPids;
   private final Map<Long, Long> processorMs = new HashMap<>();
+  private final Map<Path, Long> compilerMs = new HashMap<>();
   private long readMs;
 
   CostMeter(LocalCluster cluster, Coordinators coordinators, List<Long> otherPids) {
@@ -29,8 +34,10 @@ final class CostMeter {
     long otherMs = otherPids.stream().mapToLong(this::takeProcessorMs).sum();
     for (LocalNode node : coordinators.nodes) {
       long spentMs = takeProcessorMs(coordinators.pid(node));
+      long compilingMs = takeCompilingMs(coordinators.pid(node));
       if (isActive.test(node)) {
-        activeMs += spentMs;
+        activeMs += spentMs - compilingMs;
+        otherMs += compilingMs;
       } else {
         otherMs += spentMs;
       }
@@ -38,6 +45,20 @@ final class CostMeter {
     long spanMs = Math.max(1, nowMs - readMs);
     readMs = nowMs;
     return new Row.Spent(spanMs, cluster.resetTraffic().wireBytes(), activeMs, otherMs);
+  }
+
+  /** The first figure of a thread's {@code schedstat} is its processor time in nanoseconds. */
+  private long takeCompilingMs(long pid) {
+    long spentMs = 0;
+    for (Path thread : Cores.compilersOf(pid)) {
+      try {
+        long totalMs = Long.parseLong(Files.readString(thread.resolve("schedstat")).split(" ", 2)[0]) / 1_000_000;
+        spentMs += totalMs - Objects.requireNonNullElse(compilerMs.put(thread, totalMs), 0L);
+      } catch (IOException justKilled) {
+        // It has compiled nothing since.
+      }
+    }
+    return spentMs;
   }
 
   private long takeProcessorMs(long pid) {

@@ -26,7 +26,7 @@ import java.util.function.Supplier;
 
 /**
  * A site of one member, with a real core, clock and links. Its log is not replicated or stored: an
- * entry is applied in the thread's next turn. Other sites share that thread.
+ * entry is applied in the thread's next turn. Other sites share that thread. It sends the console no figures, since working those out for 400 sites would take a core.
  */
 final class HostedSite implements Network {
   private static final long NEWEST_PAGES_BYTES = 2 << 20;
@@ -38,7 +38,6 @@ final class HostedSite implements Network {
   private final Supplier<SiteNews> news;
   private final Links links;
   private final ClusterClock clock;
-  private final SiteStatsReporter statsReporter;
   private final WitnessFile witness;
   private final Site site;
   private long index;
@@ -54,7 +53,6 @@ final class HostedSite implements Network {
     links = new Links(config, thread, this::receive, this::answerProbe);
     clock =
         new ClusterClock(config.name(), config.topology(), links, machine.read(), Optional.empty());
-    statsReporter = new SiteStatsReporter(links, links.distant());
     witness = new WitnessFile(config.data().resolve("witness"));
     ScratchPages pages = new ScratchPages(config.data().resolve("scratch"), NEWEST_PAGES_BYTES);
     site = new Site(config.name(), config.topology(), pages, this, this::append);
@@ -73,7 +71,6 @@ final class HostedSite implements Network {
     clock.compare(monotonicMs);
     if (clock.isSet()) {
       site.poll(clock, monotonicMs);
-      statsReporter.poll(site, leading, monotonicMs, 0);
     }
     if (!ready && site.isReady() && site.catalog().version() > 0 && !site.awaitsRollbackCheck()) {
       ready = true;
@@ -140,7 +137,7 @@ final class HostedSite implements Network {
     } else if (message instanceof Message.Restatements restated) {
       news.get().count(SiteNews.Count.RESTATED, restated.statements().size());
     }
-    statsReporter.send(node, message);
+    links.send(node, message);
   }
 
   private void count(Message.Reports reports) {

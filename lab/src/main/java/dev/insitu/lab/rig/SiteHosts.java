@@ -32,7 +32,9 @@ final class SiteHosts implements AutoCloseable {
       List<String> command = new ArrayList<>(cores.onShared());
       command.add(Daemon.JAVA);
       command.addAll(JavaOptions.OPTIMIZED);
-      command.add("-XX:ActiveProcessorCount=" + Math.max(2, threads));
+      // Each site's links make two threads for each processor that they see.
+      command.addAll(List.of("-XX:ActiveProcessorCount=1", "-XX:ParallelGCThreads=" + threads));
+      command.addAll(List.of("-XX:MaxGCPauseMillis=80", "-XX:+UseTransparentHugePages"));
       command.add("-Xmx%dm".formatted(heapMb(spec.calls()) / hosts));
       command.add("-Xms%dm".formatted(heapMb(spec.calls()) / hosts / 2));
       spec.machines().siteOptions().forEach(it -> command.add(it.replace("{node}", name)));
