@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * One site's calls, made ahead on other threads. Sites take turns within a slice, since a pause of
  * all at once would look like an outage.
  *
- * <p>Before the measured part, only one in eight of the harmless calls is kept. That leaves nearly
+ * <p>Of the history, only one in eight of the harmless calls is kept. That leaves nearly
  * all that coordinators hold, a claim on each phone and the pushed events, for far less work.
  */
 final class CallFeed {
@@ -22,7 +22,7 @@ final class CallFeed {
 
   private final Traffic traffic;
   private final int site;
-  private final long pastMs;
+  private final long wholeFromMs;
   private final long turnMs;
   private final Executor makers;
   private List<Event> slice = List.of();
@@ -33,7 +33,7 @@ final class CallFeed {
   CallFeed(Timetable timetable, Traffic traffic, int site, Executor makers) {
     this.traffic = traffic;
     this.site = site;
-    this.pastMs = timetable.pastMs();
+    this.wholeFromMs = timetable.wholeFromMs();
     this.turnMs = traffic.sliceLengthMs() * 4 / 5 * site / traffic.sites().size();
     this.makers = makers;
   }
@@ -46,7 +46,7 @@ final class CallFeed {
       if (call.time() > untilMs) {
         break;
       }
-      if (taken++ % HARMLESS_ONE_IN == 0 || call.time() >= pastMs || !isHarmless(call)) {
+      if (taken++ % HARMLESS_ONE_IN == 0 || call.time() >= wholeFromMs || !isHarmless(call)) {
         calls.add(call);
       }
     }

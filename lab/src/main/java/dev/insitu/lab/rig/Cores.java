@@ -1,5 +1,8 @@
 package dev.insitu.lab.rig;
 
+import java.util.Arrays;
+import java.util.Set;
+
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -47,6 +50,18 @@ final class Cores {
     HALF_OF_RESERVED
   }
 
+  /** For how long all the cores together have been busy, with any program. */
+  long busyMs() throws IOException {
+    Set<String> names = all.stream().map(core -> "cpu" + core).collect(Collectors.toSet());
+    // After the name come hundredths of a second: user, nice, system, and then those that are idle.
+    return Files.readAllLines(Path.of("/proc/stat")).stream()
+        .map(line -> line.split(" +"))
+        .filter(words -> names.contains(words[0]))
+        .flatMap(words -> Arrays.stream(words, 1, 4))
+        .mapToLong(ticks -> 10 * Long.parseLong(ticks))
+        .sum();
+  }
+
   int sharedCount() {
     return shared.size();
   }
@@ -67,7 +82,12 @@ final class Cores {
   /** The folders in which the kernel describes these threads. */
   static List<Path> compilersOf(long pid) {
     File[] threads = new File("/proc/" + pid + "/task").listFiles();
-    return threads == null ? List.of() : Stream.of(threads).map(File::toPath).filter(it -> nameOf(it).contains("Compiler")).toList();
+    return threads == null
+        ? List.of()
+        : Stream.of(threads)
+            .map(File::toPath)
+            .filter(it -> nameOf(it).contains("Compiler"))
+            .toList();
   }
 
   private static String nameOf(Path thread) {

@@ -1,30 +1,32 @@
 package dev.insitu.lab.rig;
 
-import java.nio.file.Files;
-import java.util.Objects;
-import java.nio.file.Path;
-
 import dev.insitu.lab.cluster.LocalCluster;
 import dev.insitu.lab.cluster.LocalNode;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 
 /** Reads the bytes that crossed the shaped lines, and the processor time of all processes. */
 final class CostMeter {
   private final LocalCluster cluster;
   private final Coordinators coordinators;
+  private final Cores cores;
   private final List<Long> otherPids;
   private final Map<Long, Long> processorMs = new HashMap<>();
   private final Map<Path, Long> compilerMs = new HashMap<>();
   private long readMs;
+  private long busyMs;
 
-  CostMeter(LocalCluster cluster, Coordinators coordinators, List<Long> otherPids) {
+  CostMeter(LocalCluster cluster, Coordinators coordinators, Cores cores, List<Long> otherPids) {
     this.cluster = cluster;
     this.coordinators = coordinators;
+    this.cores = cores;
     this.otherPids = otherPids;
   }
 
@@ -44,7 +46,10 @@ final class CostMeter {
     }
     long spanMs = Math.max(1, nowMs - readMs);
     readMs = nowMs;
-    return new Row.Spent(spanMs, cluster.resetTraffic().wireBytes(), activeMs, otherMs);
+    long earlierBusyMs = busyMs;
+    busyMs = cores.busyMs();
+    long foreignMs = Math.max(0, busyMs - earlierBusyMs - activeMs - otherMs);
+    return new Row.Spent(spanMs, cluster.resetTraffic().wireBytes(), activeMs, otherMs, foreignMs);
   }
 
   /** The first figure of a thread's {@code schedstat} is its processor time in nanoseconds. */
@@ -52,7 +57,9 @@ final class CostMeter {
     long spentMs = 0;
     for (Path thread : Cores.compilersOf(pid)) {
       try {
-        long totalMs = Long.parseLong(Files.readString(thread.resolve("schedstat")).split(" ", 2)[0]) / 1_000_000;
+        long totalMs =
+            Long.parseLong(Files.readString(thread.resolve("schedstat")).split(" ", 2)[0])
+                / 1_000_000;
         spentMs += totalMs - Objects.requireNonNullElse(compilerMs.put(thread, totalMs), 0L);
       } catch (IOException justKilled) {
         // It has compiled nothing since.

@@ -1,6 +1,5 @@
 package dev.insitu.lab.rig;
 
-import dev.insitu.api.console.SiteStatsReporter;
 import dev.insitu.host.clock.MachineClocks;
 import dev.insitu.host.config.NodeConfig;
 import dev.insitu.lab.traffic.Traffic;
@@ -26,7 +25,8 @@ import java.util.function.Supplier;
 
 /**
  * A site of one member, with a real core, clock and links. Its log is not replicated or stored: an
- * entry is applied in the thread's next turn. Other sites share that thread. It sends the console no figures, since working those out for 400 sites would take a core.
+ * entry is applied in the thread's next turn. Other sites share that thread. It sends the console
+ * no figures, since working those out for 400 sites would take a core.
  */
 final class HostedSite implements Network {
   private static final long NEWEST_PAGES_BYTES = 2 << 20;

@@ -26,7 +26,7 @@ public final class Rig implements AutoCloseable {
   private static final int LOCATIONS = 3;
   private static final long READY_LIMIT_MS = 300_000;
   private static final long CALM_LIMIT_MS = 30_000;
-  private static final double CALM_CORES = 0.35;
+  private static final double CALM_SHARE = 0.3;
   private static final long ROW_MS = 5_000;
   private static final long JUDGE_MS = 250;
   private static final int ROWS_PER_HEADER = 25;
@@ -82,8 +82,8 @@ public final class Rig implements AutoCloseable {
   public RigReport run(boolean stopsAtFailure) throws IOException, InterruptedException {
     startAll();
     List<Long> otherPids = new ArrayList<>(sites.pids());
-    otherPids.add(cluster.networkPid());
-    CostMeter meter = new CostMeter(cluster, coordinators, otherPids);
+    otherPids.addAll(List.of(cluster.networkPid(), ProcessHandle.current().pid()));
+    CostMeter meter = new CostMeter(cluster, coordinators, cores, otherPids);
     awaitCalm(meter);
     Timetable timetable = Timetable.beginningAt(Clock.nowMs() + NOTICE_MS, spec);
     Findings findings = new Findings(timetable.startMs(), out);
@@ -141,7 +141,7 @@ public final class Rig implements AutoCloseable {
     for (long limitMs = Clock.nowMs() + CALM_LIMIT_MS; Clock.nowMs() < limitMs; ) {
       crew.sleep(NOTICE_MS);
       Row.Spent spent = meter.take(Clock.nowMs(), node -> true);
-      if (spent.coordinatorMs() < CALM_CORES * coordinators.nodes.size() * spent.spanMs()) {
+      if (spent.otherMs() < CALM_SHARE * cores.sharedCount() * spent.spanMs()) {
         return;
       }
     }

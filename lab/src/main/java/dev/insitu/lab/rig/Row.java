@@ -20,7 +20,7 @@ record Row(
     int overdue,
     long pendingMs) {
   private static final String FORMAT =
-      "%6s %8s %7s %7s %7s %8s %7s | %5s %6s %8s %7s %6s %7s %7s | %6s %6s %7s %7s %7s | %6s %5s";
+      "%6s %8s %7s %7s %7s %8s %7s | %5s %6s %8s %7s %6s %7s %7s | %6s %6s %7s %7s %7s | %6s %7s %5s";
 
   static final String HEADER =
       FORMAT.formatted(
@@ -43,16 +43,17 @@ record Row(
           "overdue",
           "pending",
           "refused",
-          "others",
+          "others", "foreign",
           "lag");
 
   /**
    * What was used.
    *
-   * @param coordinatorMs the processor time of the active coordinators
-   * @param otherMs that of the other locations, the sites and the network
+   * @param coordinatorMs the processor time of the active coordinators, without their compilers
+   * @param otherMs that of those, the other locations, the sites and the network
+   * @param foreignMs that of all other programs on the same cores
    */
-  record Spent(long spanMs, long wireBytes, long coordinatorMs, long otherMs) {}
+  record Spent(long spanMs, long wireBytes, long coordinatorMs, long otherMs, long foreignMs) {}
 
   /** The latest readings of the active coordinators. */
   record Gauges(
@@ -87,7 +88,7 @@ record Row(
         overdue,
         pendingMs,
         news.get(SiteNews.Count.REFUSED_BATCHES),
-        cores(spent.otherMs()),
+        cores(spent.otherMs()), cores(spent.foreignMs()),
         news.slowestMs());
   }
 

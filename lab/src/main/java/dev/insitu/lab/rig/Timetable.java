@@ -53,6 +53,11 @@ record Timetable(RigSpec spec, long startMs) {
     return spec.calls().historyMs() + WARM_UP_MS;
   }
 
+  /** The traffic's time from which no call is left out. A cold start has its first claims ahead. */
+  long wholeFromMs() {
+    return spec.calls().historyMs() == 0 ? pastMs() : spec.calls().historyMs();
+  }
+
   /** The traffic's time up to which calls are due at this instant. */
   long playedMs(long nowMs) {
     long toWarmUpMs = Math.max(0, startMs - WARM_UP_MS - nowMs);
