@@ -1,5 +1,6 @@
 package dev.insitu.connectors;
 
+import dev.insitu.coordinator.liveness.Assignment;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.routes.SiteApi;
 import dev.insitu.host.config.KafkaSettings;

@@ -7,7 +7,7 @@ import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.coordinator.log.AlertProposer;
 import dev.insitu.coordinator.overload.LateBacklogs;
-import dev.insitu.coordinator.shard.PostponedWork;
+import dev.insitu.coordinator.shard.OwedWork;
 import dev.insitu.coordinator.shard.ShardOutput;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.protocol.catalog.LaneRule;
@@ -130,11 +130,12 @@ public final class RuleSupervisor {
     List<EvaluationContext> lanes = lead ? shards.contexts(nowMs) : List.of();
     expiredEvents.poll(lanes);
     backlogSinceMs.clear();
-    PostponedWork.ofAll(shards.stats())
+    OwedWork.ofAll(shards.stats())
         .forEach((name, work) -> backlogSinceMs.put(name, nowMs - work.lagMs()));
     lanes.forEach(this::noteRetiredLags);
-    lateBacklogs.poll(
-        lanes, nowMs, (name, sinceMs) -> backlogSinceMs.merge(name, sinceMs, Math::min));
+    lateBacklogs
+        .poll(lanes, nowMs)
+        .forEach((name, sinceMs) -> backlogSinceMs.merge(name, sinceMs, Math::min));
     for (EvaluationContext context : lanes) {
       for (LaneRule member : context.lane().members()) {
         NamedRule rule = rules.get(member.rule().name());

@@ -1,6 +1,7 @@
 package dev.insitu.coordinator.gaps;
 
 import dev.insitu.coordinator.shard.LaneState;
+import dev.insitu.coordinator.shard.Obligation;
 import dev.insitu.coordinator.shard.OpenKey;
 import dev.insitu.coordinator.shard.ShardEnvironment;
 import dev.insitu.coordinator.state.KeyState;
@@ -23,11 +24,11 @@ public final class DeletedRuleGaps {
     this.environment = environment;
   }
 
-  public boolean mayGiveUp(OpenKey key, OpenKey.Background costly) {
+  public boolean mayGiveUp(OpenKey key, Obligation.Background costly) {
     return isAbandoned(costly) && isCoveredByGaps(key, costly);
   }
 
-  private boolean isAbandoned(OpenKey.Background costly) {
+  private boolean isAbandoned(Obligation.Background costly) {
     long nowMs = state.context().nowMs();
     return nowMs - costly.sinceMs > PATIENCE_MS
         && nowMs - costly.member.untilMs() > Time.LATEST_MS + PATIENCE_MS;
@@ -37,7 +38,7 @@ public final class DeletedRuleGaps {
    * Whether the log has a gap for these windows at each site that may take part. If not, it
    * proposes one. The bounds are rough, so that the rule's other keys mostly need no further gap.
    */
-  private boolean isCoveredByGaps(OpenKey key, OpenKey.Background costly) {
+  private boolean isCoveredByGaps(OpenKey key, Obligation.Background costly) {
     if (costly.gapTicket != null && !costly.gapTicket.isDone()) {
       return false;
     }

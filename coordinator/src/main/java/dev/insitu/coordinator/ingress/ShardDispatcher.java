@@ -4,7 +4,6 @@ import dev.insitu.coordinator.evaluation.Allowances;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.SitePosition;
 import dev.insitu.coordinator.liveness.Timeouts;
-import dev.insitu.coordinator.shard.OverdueKeys;
 import dev.insitu.coordinator.shard.RescanRequest;
 import dev.insitu.coordinator.shard.Shard;
 import dev.insitu.coordinator.shard.ShardBatch;
@@ -29,7 +28,6 @@ import dev.insitu.protocol.message.Statement;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -100,6 +98,8 @@ public final class ShardDispatcher {
 
   private long watermark;
   private long beat;
+  private long polledMs;
+  private long acquiredMs = Time.MIN_TIME;
 
   public ShardDispatcher(Topology topology, ShardEnvironment environment, SiteStreams sites) {
     this.topology = topology;
@@ -152,21 +152,8 @@ public final class ShardDispatcher {
 
   public List<ShardStats> stats() {
     List<ShardStats> stats = new ArrayList<>();
-    Shards.forEach(owned, id -> stats.add(shards.get(id).stats()));
+    Shards.forEach(owned, id -> stats.add(shards.get(id).stats(polledMs)));
     return stats;
-  }
-
-  /** By the name of the rule, as of the shards' last ticks. */
-  public Map<String, OverdueKeys> overdueKeys() {
-    Map<String, OverdueKeys> byRule = new HashMap<>();
-    Shards.forEach(
-        owned,
-        id ->
-            shards
-                .get(id)
-                .overdueKeys()
-                .forEach((rule, own) -> byRule.merge(rule, own, OverdueKeys::plus)));
-    return byRule;
   }
 
   /** Whether there is a catalog, and every shard has what it needs of every heard site. */
@@ -199,6 +186,11 @@ public final class ShardDispatcher {
     return sites.all().stream().mapToLong(site -> site.changedMs).reduce(Time.MIN_TIME, Math::max);
   }
 
+  /** When it last took a shard over. */
+  public long acquiredMs() {
+    return acquiredMs;
+  }
+
   /** The lanes as they are now. */
   public List<EvaluationContext> contexts(long nowMs) {
     return contexts(sites.positions(), nowMs);
@@ -222,6 +214,7 @@ public final class ShardDispatcher {
         new ShardBatch(List.of(), IntList.of(), known, contexts(known.positions(), nowMs), false);
     for (Command.Checkpoint start : starts) {
       owned |= start.shards();
+      acquiredMs = nowMs;
       Shards.forEach(start.shards(), id -> shards.get(id).acquire(start, first));
     }
   }
@@ -272,6 +265,7 @@ public final class ShardDispatcher {
    * a takeover has delayed do not wait for those.
    */
   public void poll(long nowMs) {
+    polledMs = nowMs;
     long nowBeat = topology.beatOf(nowMs) - 1;
     if (owned == Shards.NONE) {
       return;

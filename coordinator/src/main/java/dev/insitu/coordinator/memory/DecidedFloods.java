@@ -32,7 +32,7 @@ public final class DecidedFloods {
       KeyState state = entry.getKey();
       OpenKey open = lane.openKey(state.key);
       if (state.events().size() > entry.getValue().events()
-          || open != null && (open.backlog.hasDelays() || !open.background.isEmpty())
+          || open != null && (open.backlog.hasDelays() || open.isInBackground())
           || !lane.context().unheard().isEmpty()) {
         entry.setValue(new Seen(state.events().size(), nowMs));
       } else if (nowMs - entry.getValue().sinceMs() > IDLE_MS) {

@@ -3,22 +3,24 @@ package dev.insitu.coordinator.overload;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.ingress.ShardDispatcher;
 import dev.insitu.coordinator.liveness.Timeouts;
-import dev.insitu.coordinator.shard.OverdueKeys;
+import dev.insitu.coordinator.shard.OwedWork;
 import dev.insitu.coordinator.shard.ShardOutput;
+import dev.insitu.coordinator.shard.ShardStats;
+import dev.insitu.coordinator.shard.Wait;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
-import dev.insitu.protocol.cluster.Shards;
+import dev.insitu.protocol.cluster.Topology;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.ObjLongConsumer;
 
 /**
- * Finds the rules whose alerts are late because the shards are still working off what an outage has
- * left them. A long replay alone does not show that, as the last owner has mostly decided its keys.
- * So it also takes several keys whose alerts have come late, or that there was no room for.
+ * Finds the rules whose alerts are late for the coordinators' own reasons. A long replay alone does
+ * not show that, as the last owner has mostly decided its keys. It takes a queue that is longer
+ * than an alert's deadline, or several keys whose verdicts are past it or whose alerts have come
+ * late.
  */
 public final class LateBacklogs {
   /** The matches that an outage has held back are due so long after it. */
@@ -27,94 +29,87 @@ public final class LateBacklogs {
   /** Those of an outage that has lasted so long get as long again. */
   private static final long LONG_OUTAGE_MS = 60_000;
 
-  /** Work is noticed only about so long after it has begun. */
-  private static final long NOTICE_MS = 1_000;
-
-  /** Fewer keys than this are only listed as evaluating, and do not make their rule lag. */
-  private static final int SEVERAL_KEYS = 8;
-
-  private static final class Backlog {
-    final long sinceMs;
-
-    /** When the outage ended that it began with, if it did. */
-    final long backMs;
-
-    final Set<String> lateKeys = new HashSet<>();
-    long longOutageEndMs = Time.MIN_TIME;
-    boolean isLate;
-
-    Backlog(long nowMs, boolean isReplay) {
-      this.sinceMs = nowMs - NOTICE_MS;
-      this.backMs = isReplay ? sinceMs : Time.MIN_TIME;
-    }
+  /** The late alerts of one rule since the last poll. */
+  private static final class LateAlerts {
+    final Set<String> keys = new HashSet<>();
+    long sinceMs = Time.MAX_TIME;
   }
 
   private final ShardDispatcher shards;
 
-  /** By the name of the rule, for as long as there is such work without a break. */
-  private final Map<String, Backlog> backlogs = new HashMap<>();
+  // By the name of the rule.
+  private final Map<String, LateAlerts> lateAlerts = new HashMap<>();
+  private Map<String, Long> lateSinceMs = Map.of();
+
+  private long longOutageEndMs = Time.MIN_TIME;
 
   public LateBacklogs(ShardDispatcher shards) {
     this.shards = shards;
   }
 
   public void onAlert(ShardOutput.Alerted alert, long nowMs) {
-    Backlog backlog = backlogs.get(alert.rule());
-    if (backlog == null || alert.latencyMs() <= CATCH_UP_MS) {
+    if (alert.latencyMs() <= Timeouts.ALERT_DEADLINE_MS + Topology.DEFAULT_BEAT_MS) {
       return;
     }
     long savedMs = nowMs - alert.latencyMs();
-    if (savedMs < lastOutageEndMs(backlog) - LONG_OUTAGE_MS
-        && backlog.longOutageEndMs == Time.MIN_TIME) {
-      backlog.longOutageEndMs = lastOutageEndMs(backlog);
+    long backMs = outageEndMs();
+    if (savedMs < backMs - LONG_OUTAGE_MS) {
+      longOutageEndMs = backMs;
     }
-    if (mayTurnLate(backlog, nowMs)
-        && (savedMs > backlog.longOutageEndMs
-            || nowMs > backlog.longOutageEndMs + LONG_OUTAGE_MS)) {
-      backlog.lateKeys.add(alert.key());
-      backlog.isLate = backlog.lateKeys.size() >= SEVERAL_KEYS;
+    if (savedMs > backMs || !isCatchingUp(backMs, nowMs)) {
+      LateAlerts late = lateAlerts.computeIfAbsent(alert.rule(), unused -> new LateAlerts());
+      late.sinceMs = Math.min(late.sinceMs, Math.max(savedMs, backMs));
+      if (late.keys.size() < OwedWork.SEVERAL_KEYS) {
+        late.keys.add(alert.key());
+      }
     }
   }
 
-  /** Passes on each such rule, and since when it has been behind. Call it about once a second. */
-  public void poll(List<EvaluationContext> lanes, long nowMs, ObjLongConsumer<String> late) {
-    Map<String, OverdueKeys> overdue = shards.overdueKeys();
-    Set<String> busy = new HashSet<>();
+  /** By name, each such rule and since when it has been behind. Call it about once a second. */
+  public Map<String, Long> poll(List<EvaluationContext> lanes, long nowMs) {
+    List<ShardStats> stats = shards.stats();
+    Map<String, OwedWork> owed = OwedWork.ofAll(stats);
+    long delayMs = stats.stream().mapToLong(ShardStats::delayMs).max().orElse(0);
+    long backMs = outageEndMs();
+    Map<String, Long> late = new HashMap<>();
     for (EvaluationContext lane : lanes) {
-      boolean naming = shards.isReplaying() || (lane.recovering() & shards.owned()) != Shards.NONE;
       for (LaneRule rule : lane.lane().members()) {
         String name = rule.rule().name();
-        OverdueKeys keys = overdue.getOrDefault(name, OverdueKeys.NONE);
-        if (!rule.isPreparing()
-            && (naming
-                || keys.all() >= SEVERAL_KEYS
-                || shards.isRescanning(lane.lane().id(), rule.id()))) {
-          busy.add(name);
-          Backlog backlog = backlogs.computeIfAbsent(name, unused -> new Backlog(nowMs, naming));
-          backlog.isLate |= keys.parked() >= SEVERAL_KEYS && mayTurnLate(backlog, nowMs);
-          if (backlog.isLate) {
-            late.accept(name, backlog.sinceMs);
-          }
+        OwedWork own = owed.getOrDefault(name, OwedWork.NONE);
+        long sinceMs = delayMs > Timeouts.ALERT_DEADLINE_MS ? nowMs - delayMs : Time.MAX_TIME;
+        if (own.lateKeys() >= OwedWork.SEVERAL_KEYS && !isCatchingUp(backMs, nowMs)) {
+          sinceMs =
+              Math.min(sinceMs, nowMs - Math.max(own.longest().ms(), Timeouts.ALERT_DEADLINE_MS));
+        }
+        LateAlerts alerts = lateAlerts.get(name);
+        if (alerts != null && alerts.keys.size() >= OwedWork.SEVERAL_KEYS) {
+          sinceMs = Math.min(sinceMs, alerts.sinceMs);
+        }
+        // Once some matches of a replay were late, any key that is left of it may be another.
+        if (shards.isReplaying() || own.longest().cause() == Wait.Cause.OVERDUE_KEYS) {
+          sinceMs = Math.min(sinceMs, lateSinceMs.getOrDefault(name, Time.MAX_TIME));
+        }
+        if (sinceMs < Time.MAX_TIME && !rule.isPreparing()) {
+          late.put(name, sinceMs);
         }
       }
     }
-    backlogs.keySet().retainAll(busy);
+    lateAlerts.clear();
+    lateSinceMs = late;
+    return late;
   }
 
   public boolean isLate(String rule) {
-    Backlog backlog = backlogs.get(rule);
-    return backlog != null && backlog.isLate;
+    return lateSinceMs.containsKey(rule);
   }
 
-  private boolean mayTurnLate(Backlog backlog, long nowMs) {
-    // Any lag is shown only from the deadline of an alert on, and this one begins when they are
-    // due.
-    return !backlog.isLate
-        && nowMs - backlog.sinceMs > CATCH_UP_MS
-        && nowMs - lastOutageEndMs(backlog) > CATCH_UP_MS + Timeouts.ALERT_DEADLINE_MS;
+  /** Any lag is shown only from the deadline of an alert on, counted from when it was due. */
+  private boolean isCatchingUp(long backMs, long nowMs) {
+    long allowedMs = backMs == longOutageEndMs ? LONG_OUTAGE_MS : CATCH_UP_MS;
+    return nowMs - backMs <= allowedMs + Timeouts.ALERT_DEADLINE_MS;
   }
 
-  private long lastOutageEndMs(Backlog backlog) {
-    return Math.max(backlog.backMs, shards.sitesChangedMs());
+  private long outageEndMs() {
+    return Math.max(shards.acquiredMs(), shards.sitesChangedMs());
   }
 }

@@ -3,7 +3,7 @@ package dev.insitu.coordinator.overload;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.ingress.ShardDispatcher;
 import dev.insitu.coordinator.log.AlertProposer;
-import dev.insitu.coordinator.shard.PostponedWork;
+import dev.insitu.coordinator.shard.OwedWork;
 import dev.insitu.coordinator.shard.ShardStats;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.protocol.catalog.LaneRule;
@@ -38,7 +38,7 @@ public final class RulePauser {
    */
   private static final long SPARED_MS = 2 * RETURN_MS;
 
-  /** Sites stop feeding the rules that lag once their keys wait so long for an idle worker. */
+  /** Sites stop feeding the rules that lag once their keys wait so long for their turn. */
   private static final long MOST_POSTPONED_MS = 500;
 
   /**
@@ -71,9 +71,13 @@ public final class RulePauser {
     boolean recovering = loading || shards.sitesChangedMs() > nowMs - RETURN_MS;
     roundsBehind = overload.behind() && !recovering ? roundsBehind + 1 : 0;
     List<ShardStats> stats = shards.stats();
-    Map<String, PostponedWork> postponed = PostponedWork.ofAll(stats);
+    Map<String, OwedWork> postponed = OwedWork.ofAll(stats);
     double meanQueued =
-        postponed.values().stream().mapToLong(PostponedWork::queuedKeys).average().orElse(0);
+        postponed.values().stream()
+            .filter(own -> own.queuedKeys() > 0 || own.lagMs() > 0)
+            .mapToLong(OwedWork::queuedKeys)
+            .average()
+            .orElse(0);
     boolean shortOfMemory = overload.memoryShare() > MOST_MEMORY;
     Optional<String> cause =
         costliest(stats).filter(rule -> shortOfMemory || roundsBehind >= LASTING_ROUNDS);
@@ -86,7 +90,7 @@ public final class RulePauser {
         String name = rule.rule().name();
         boolean lags = context.lags(rule);
         boolean isCause = proposer.isFull(name) || cause.filter(name::equals).isPresent();
-        PostponedWork own = postponed.getOrDefault(name, PostponedWork.NONE);
+        OwedWork own = postponed.getOrDefault(name, OwedWork.NONE);
         boolean behind =
             roundsBehind >= LASTING_ROUNDS
                 || (rule.isPreparing() || own.queuedKeys() > FEW_KEYS_PER_SHARD * stats.size())

@@ -16,14 +16,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reopens the keys of the {@link ListedWindows}, for a new owner and whenever the unheard sites
  * change, so that each window is brought up to date or removed. A storm leaves tens of thousands of
- * those. They are listed meanwhile, so they are opened a few at a time while the shard is otherwise
- * idle, and are looked up as bulk work. A first pass takes only the hits among them, whose alerts
- * are due as soon as their sites are back.
+ * those. They are listed meanwhile, so they are opened a few at a time as overdue work, and are
+ * looked up as bulk work. A first pass takes only the hits among them, whose alerts are due as soon
+ * as their sites are back.
  */
 public final class ListedKeyScan {
   private static final int WINDOWS_PER_TURN = 16;
 
-  /** Each beat looks at all open keys, so the scan stays only so far ahead of the lookups. */
+  /** Open keys take heap, so the scan stays only so far ahead of the lookups. */
   private static final int MOST_LOOKUPS = 128;
 
   private static final int CALM_TICKS_BETWEEN_PASSES = 10;
@@ -96,7 +96,7 @@ public final class ListedKeyScan {
         if (rule != null && !window.waitingFor().isEmpty() && ListedWindows.isHit(rule, window)) {
           hits += lane.openKey(window.key()) == null ? 1 : 0;
           reopen(window);
-          putFirst(lane.openKey(window.key()));
+          putFirst(lane, lane.openKey(window.key()));
         }
       }
     }
@@ -104,9 +104,10 @@ public final class ListedKeyScan {
     hitsAfter = isOver ? null : windows.get(windows.size() - 1).cursor();
   }
 
-  private void putFirst(@Nullable OpenKey key) {
+  private void putFirst(LaneState lane, @Nullable OpenKey key) {
     if (key != null) {
-      key.rules.holdsHit = true;
+      key.holdsHit = true;
+      lane.open().wake(key);
       coverage.putFirst(key.state.key);
     }
   }
@@ -118,14 +119,9 @@ public final class ListedKeyScan {
       LaneRule rule = lane.answeringFor(window.rule(), window.endMs());
       if (rule != null && window.endMs() >= lane.context().horizonMs()) {
         OpenKey key = lane.openKey(window.key());
-        if (key == null
-            || !key.listedRules.contains(rule.id())
-            || key.pending == null
-            || !key.pending.contains(end)) {
-          boolean onlyListed = key == null || key.isOnlyListed;
-          key = lane.reopen(window.key(), end, OpenKey.NO_BEAT);
-          key.isOnlyListed = onlyListed;
-          key.listedRules.add(rule.id());
+        Span pending = key == null ? null : key.pendingUnder(rule);
+        if (pending == null || !pending.contains(end)) {
+          lane.open().relist(window.key(), rule, end);
         }
         return true;
       }

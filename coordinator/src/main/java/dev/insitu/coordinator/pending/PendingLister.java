@@ -5,6 +5,7 @@ import dev.insitu.coordinator.evaluation.KeyEvaluation;
 import dev.insitu.coordinator.shard.BackgroundWork;
 import dev.insitu.coordinator.shard.LaneEvaluator;
 import dev.insitu.coordinator.shard.LaneState;
+import dev.insitu.coordinator.shard.Obligation;
 import dev.insitu.coordinator.shard.OpenKey;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps one lane's part of the {@link ListedWindows} in step with the evaluations of its keys. No
- * alert depends on that, so it is done in small steps and only when no key is due.
+ * alert depends on that, so it is done in small steps , as overdue work.
  */
 public final class PendingLister {
   private static final int WINDOWS_PER_STEP = 16;
@@ -67,7 +68,7 @@ public final class PendingLister {
   public void onEvaluated(OpenKey key, @Nullable Span ends) {
     String name = key.state.key;
     if (ends != null) {
-      key.listedRules.forEach(rule -> noteChange(rule, name, ends));
+      key.listedRules.forEach((int rule) -> noteChange(rule, name, ends));
     }
     Map<Integer, Span> earlier = awaited.remove(name);
     if (earlier != null) {
@@ -121,7 +122,7 @@ public final class PendingLister {
     long lastMs = before.size() < ROWS_PER_STEP ? ends.lastMs() : lastOf(before).endMs();
     OpenKey key = lane.openKey(name);
     List<PendingWindow> found = List.of();
-    if (key == null ? isParked(name) : key.background.containsKey(rule.id())) {
+    if (key == null ? isParked(name) : isInBackground(key, rule)) {
       // It will be evaluated again. One that was parked before its turn here must not wait for
       // room.
       lane.parked().resume(name);
@@ -132,7 +133,7 @@ public final class PendingLister {
     } else if (key != null && !lane.context().unheard().isEmpty()) {
       try {
         found = find(rule, key, new Span(ends.firstMs(), lastMs));
-        key.rules.holdsHit |= found.stream().anyMatch(window -> ListedWindows.isHit(rule, window));
+        key.holdsHit |= found.stream().anyMatch(window -> ListedWindows.isHit(rule, window));
       } catch (WorkBudget.Exceeded overrun) {
         listAsEvaluating(rule, key, ends);
         return ends.lastMs();
@@ -150,10 +151,15 @@ public final class PendingLister {
 
   /** A window whose site has returned stays listed until it has its alert, or is ruled out. */
   private boolean isInProgress(LaneRule rule, OpenKey key, PendingWindow window) {
-    Span ends = Span.hull(key.fresh, key.waiting);
+    Span ends = key.inProgressUnder(rule);
     return ends != null
         && ends.contains(new Span(window.endMs(), window.endMs()))
         && evaluator.isUndecided(rule, window);
+  }
+
+  private static boolean isInBackground(OpenKey key, LaneRule rule) {
+    Obligation owed = key.of(rule.id());
+    return owed != null && owed.background != null;
   }
 
   private boolean isParked(String key) {
@@ -182,12 +188,13 @@ public final class PendingLister {
    */
   private void listAsEvaluating(LaneRule rule, OpenKey key, Span costly) {
     Span live = Span.from(lane.context().horizonMs());
-    if (key.pending == null
+    Span pending = key.pendingUnder(rule);
+    if (pending == null
         || read(rule, key.state.key, live, ROWS_PER_STEP).stream()
             .anyMatch(window -> window.evaluating() && evaluator.isUndecided(rule, window))) {
       return;
     }
-    Span ends = costly.within(key.pending.firstMs(), key.pending.lastMs());
+    Span ends = costly.within(pending.firstMs(), pending.lastMs());
     List<PushedEvent> events =
         ends.isEmpty()
             ? List.of()

@@ -6,7 +6,9 @@ import dev.insitu.coordinator.pull.LargeKeyTransfer;
 import dev.insitu.coordinator.pull.PullRound;
 import dev.insitu.coordinator.shard.LaneEvaluator;
 import dev.insitu.coordinator.shard.LaneState;
+import dev.insitu.coordinator.shard.Obligation;
 import dev.insitu.coordinator.shard.OpenKey;
+import dev.insitu.coordinator.shard.WorkClass;
 import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.coordinator.state.PackedKeys;
 import dev.insitu.coordinator.state.PushedEvent;
@@ -99,15 +101,16 @@ public final class PendingWindowScan {
       return false;
     } else if (isLate()) {
       return true;
-    } else if (lanes.stream().anyMatch(lane -> lane.state.open().due().size() > 0)) {
+    } else if (lanes.stream()
+        .anyMatch(lane -> lane.hasDue(WorkClass.LIVE) || lane.hasDue(WorkClass.OVERDUE))) {
       return false;
     }
     if (fetching == null) {
       fetching = new ArrayList<>();
       for (LaneEvaluator lane : lanes) {
         boolean anyUnheard = !lane.state.context().unheard().isEmpty();
-        keysIn(lane).stream()
-            .filter(key -> isRestated(key) && (anyUnheard || key.urgent))
+        keysIn(lane)
+            .filter(key -> isRestated(key) && (anyUnheard || key.isUrgent()))
             .forEach(fetching::add);
         if (anyUnheard && lane.state.openKey(page.key()) != null) {
           lane.state.coverage().require(page.key(), true);
@@ -115,7 +118,7 @@ public final class PendingWindowScan {
       }
     }
     long nowMs = nowMs();
-    fetching.removeIf(key -> !isRestated(key) || key.isOverdue(nowMs));
+    fetching.removeIf(key -> !isRestated(key) || key.any(owed -> owed.isOverdue(nowMs)));
     return fetching.isEmpty()
         && lanesWithUnheard().stream().noneMatch(lane -> lane.lister.hasDue());
   }
@@ -164,10 +167,11 @@ public final class PendingWindowScan {
     return lanes.stream().filter(lane -> !lane.state.context().unheard().isEmpty()).toList();
   }
 
-  private Collection<OpenKey> keysIn(LaneEvaluator lane) {
+  /** The page's open keys that may wait for more than unheard sites. */
+  private Stream<OpenKey> keysIn(LaneEvaluator lane) {
     return page.key().isEmpty()
-        ? lane.state.open().all()
-        : Stream.ofNullable(lane.state.openKey(page.key())).toList();
+        ? lane.state.open().inProgress()
+        : Stream.ofNullable(lane.state.openKey(page.key()));
   }
 
   /** In the order of the list. */
@@ -217,22 +221,22 @@ public final class PendingWindowScan {
         lane.state.context().unheard().isEmpty()
             ? Set.of()
             : lane.lister.dueKeys().collect(Collectors.toSet());
-    List<String> keys = keysInProgress(lane.state, keysIn(lane), unlisted);
+    Set<String> keys = keysInProgress(lane, unlisted);
     for (LaneRule rule : lane.state.lane().members()) {
       String name = rule.rule().name();
-      for (String key : rule.isPreparing() ? List.<String>of() : keys) {
+      for (String key : rule.isPreparing() ? Set.<String>of() : keys) {
         Cursor first = new Cursor(name, key, Time.MIN_TIME);
         // Its end moves, so it must not come again on the page that follows it.
-        if (first.compareTo(page.after()) <= 0) {
+        if (first.compareTo(page.after()) <= 0
+            || found.size() == page.limit() && found.lastKey().compareTo(first) < 0) {
           continue;
-        } else if (found.size() == page.limit() && found.higherKey(first) == null) {
-          break;
         }
         OpenKey open = lane.state.openKey(key);
         long endMs =
             open == null
                 ? parkedEndMs(lane, rule, key, unlisted.contains(key))
-                : overdueEndMs(lane, rule, open, open.pending != null && unlisted.contains(key));
+                : overdueEndMs(
+                    lane, rule, open, open.pendingUnder(rule) != null && unlisted.contains(key));
         if (endMs < Time.MAX_TIME) {
           PendingWindow window = new PendingWindow(name, key, endMs, 0, List.of(), true);
           found.put(window.cursor(), window);
@@ -242,24 +246,20 @@ public final class PendingWindowScan {
     }
   }
 
-  /** Those that may be overdue, in the order of the list. */
-  private List<String> keysInProgress(
-      LaneState lane, Collection<OpenKey> open, Set<String> unlisted) {
+  /** Those that may be overdue. */
+  private Set<String> keysInProgress(LaneEvaluator evaluator, Set<String> unlisted) {
+    LaneState lane = evaluator.state;
     Set<String> keys = new HashSet<>(unlisted);
     keys.removeIf(key -> !page.key().isEmpty() && !key.equals(page.key()));
-    for (OpenKey key : open) {
-      if (!key.isOnlyPending() || key.backlog.hasDelays() || lane.open().due().isDue(key)) {
-        keys.add(key.state.key);
-      }
-    }
-    if (page.key().isEmpty() && lane.parked().counts().overdue() > 0) {
+    keysIn(evaluator).forEach(key -> keys.add(key.state.key));
+    if (page.key().isEmpty() && lane.parked().overdue() > 0) {
       for (int part = 0; part < PackedKeys.PARTS; part++) {
-        lane.keysOf(part, lane.parked().counts().overdueSelection()).forEach(keys::add);
+        lane.keysOf(part, lane.parked().overdueSelection()).forEach(keys::add);
       }
-    } else if (!page.key().isEmpty() && open.isEmpty() && !lane.parked().isEmpty()) {
+    } else if (!page.key().isEmpty() && !lane.parked().isEmpty()) {
       keys.add(page.key());
     }
-    return keys.stream().sorted().toList();
+    return keys;
   }
 
   private void dropSurplus() {
@@ -273,7 +273,7 @@ public final class PendingWindowScan {
     KeyState.Parked parked = lane.state.peek(key).parked;
     return parked != null
             && (isUnlisted
-                || lane.state.parked().counts().isOverdue(parked)
+                || lane.state.parked().isOverdue(parked)
                 || !page.key().isEmpty() && parked.awaited() == KeyState.Parked.Awaited.REPLAY)
             && !hasListedWindow(lane, rule, key)
         ? firstEndMs(lane.state, rule, key, parked.ends())
@@ -294,7 +294,8 @@ public final class PendingWindowScan {
       LaneEvaluator evaluator, LaneRule rule, OpenKey key, boolean isUnlisted) {
     LaneState lane = evaluator.state;
     EvaluationContext context = lane.context();
-    OpenKey.Background costly = key.background.get(rule.id());
+    Obligation owed = key.of(rule.id());
+    Obligation.Background costly = owed == null ? null : owed.background;
     LargeKeyTransfer.Delay delay = key.backlog.delayOf(rule.id());
     if (delay != null && delay.isLong(context.nowMs())) {
       // The first end may be that of an event which is still at its site.
@@ -308,22 +309,32 @@ public final class PendingWindowScan {
           ? lastKnownEndMs(key, own(rule, costly.ends))
           : Time.MAX_TIME;
     }
-    if (isUnlisted || lane.open().due().isDue(key) && !key.isOnlyListed) {
+    Span waiting = key.inProgressUnder(rule);
+    if (isUnlisted || awaitsTurn(lane, key, owed)) {
       // The page can't wait for its turn.
-      Span open = Span.hull(Span.hull(key.fresh, key.waiting), key.pending);
-      return open == null || !key.hasNews() && !key.rules.ids().contains(rule.id())
+      Span open = Span.hull(waiting, key.pendingUnder(rule));
+      return open == null
+              || !isUnlisted && waiting == null && hasListedWindow(evaluator, rule, key.state.key)
           ? Time.MAX_TIME
           : firstEndMs(lane, rule, key.state.key, open);
-    } else if (key.waiting == null) {
+    } else if (waiting == null) {
       return Time.MAX_TIME;
     }
-    Span ends = own(rule, key.waiting).within(context.horizonMs(), Time.MAX_TIME - 1);
-    if (awaitsSlowPull(context, rule, key, ends)) {
+    Span ends = own(rule, waiting).within(context.horizonMs(), Time.MAX_TIME - 1);
+    if (awaitsSlowPull(context, rule, owed, ends)) {
       return ends.firstMs();
     }
     return isHeldUp(evaluator, rule, key, ends) && !hasListedWindow(evaluator, rule, key.state.key)
         ? firstEndMs(lane, rule, key.state.key, ends)
         : Time.MAX_TIME;
+  }
+
+  /** A key of a replay that has yet to ask for its lookup counts as one that waits for that. */
+  private static boolean awaitsTurn(LaneState lane, OpenKey key, @Nullable Obligation owed) {
+    return key.origin != OpenKey.Origin.LIST
+        && (key.isUrgent() || lane.coverage().isComplete(key.state.key))
+        && (key.ofAllRules.isDue()
+            || owed != null && owed.isDue() && !owed.isPostponed(lane.context()));
   }
 
   /**
@@ -333,24 +344,25 @@ public final class PendingWindowScan {
    */
   private boolean isHeldUp(LaneEvaluator lane, LaneRule rule, OpenKey key, Span ends) {
     long nowMs = lane.state.context().nowMs();
-    if (ends.isEmpty() || key.isOnlyListed) {
+    if (ends.isEmpty() || key.origin == OpenKey.Origin.LIST) {
       return false;
     }
+    Obligation owed = key.of(rule.id());
     // A key that a replay has only just named may have waited long for that.
     boolean overdue =
-        key.isOverdue(nowMs) || isLate() && isRestated(key) || !key.urgent && !page.key().isEmpty();
-    BooleanSupplier mayBeHeld = () -> lane.state.mayWaitForASite(key.state.key, rule, ends);
-    if (key.awaitsLookup) {
-      return overdue && (key.urgent || !page.key().isEmpty() || mayBeHeld.getAsBoolean());
-    } else if (!key.rules.ids().contains(rule.id())) {
-      return false;
-    } else if (key.fetch != null) {
-      return overdue;
+        key.ofAllRules.isOverdue(nowMs)
+            || owed != null && owed.isOverdue(nowMs)
+            || isLate() && isRestated(key)
+            || !key.isUrgent() && !page.key().isEmpty();
+    boolean isComplete = lane.state.coverage().isComplete(key.state.key);
+    boolean isOld = nowMs - ends.firstMs() > PATIENCE_MS;
+    if ((isOld || !isComplete) && lane.state.mayWaitForASite(key.state.key, rule, ends)) {
+      return true;
     }
-    // The events of a key that was restated or postponed are older than its wait.
-    boolean inherited = !key.loaded.isEmpty() || lane.state.open().due().isPostponed(key);
-    return nowMs - ends.firstMs() > PATIENCE_MS
-        && (overdue || inherited && mayBeHeld.getAsBoolean());
+    return overdue
+        && (isComplete
+            ? owed != null && (isOld || key.fetch != null)
+            : key.isUrgent() || !page.key().isEmpty());
   }
 
   /**
@@ -358,8 +370,8 @@ public final class PendingWindowScan {
    * The pulls of a rule that lags are slow too, but the rule's status tells of those.
    */
   private static boolean awaitsSlowPull(
-      EvaluationContext context, LaneRule rule, OpenKey key, Span ends) {
-    PullRound pull = key.pulls.get(rule.id());
+      EvaluationContext context, LaneRule rule, @Nullable Obligation owed, Span ends) {
+    PullRound pull = owed == null ? null : owed.pull;
     return pull != null
         && pull.isSlow(context.nowMs())
         && context.keepsUp(rule)
@@ -385,14 +397,16 @@ public final class PendingWindowScan {
 
   /** Whether the key waits for the sites to say again what they have said of it. */
   private static boolean isFetching(OpenKey key) {
-    return (key.awaitsLookup || key.fetch != null)
-        && !key.isOnlyListed
+    return (key.awaitsLookup() || key.fetch != null)
+        && key.origin != OpenKey.Origin.LIST
         && key.openFromMs() < Time.MAX_TIME;
   }
 
   /** The same, or whether it has been restated and its verdict is still in progress. */
   private static boolean isRestated(OpenKey key) {
     return isFetching(key)
-        || !key.loaded.isEmpty() && !key.isOnlyListed && key.waiting != null && key.hasUrgentPull();
+        || !key.loaded.isEmpty()
+            && key.origin != OpenKey.Origin.LIST
+            && key.any(owed -> owed.ends != null && owed.hasUrgentPull());
   }
 }

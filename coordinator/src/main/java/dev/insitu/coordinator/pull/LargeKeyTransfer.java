@@ -7,7 +7,6 @@ import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.memory.MemoryBudget;
 import dev.insitu.coordinator.shard.ShardEnvironment;
 import dev.insitu.coordinator.shard.ShardOutput;
-import dev.insitu.coordinator.shard.ShardStats;
 import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
@@ -22,7 +21,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -115,20 +113,6 @@ public final class LargeKeyTransfer {
     return delays.get(rule);
   }
 
-  /**
-   * Adds the rules that have waited long, other than those that are evaluated in the background.
-   */
-  public void addCostly(Set<Integer> inBackground, long nowMs, List<ShardStats.CostlyKey> costly) {
-    delays.forEach(
-        (id, delay) -> {
-          if (delay.isLong(nowMs) && !inBackground.contains(id)) {
-            costly.add(
-                new ShardStats.CostlyKey(
-                    delay.rule(), state.key, state.events().size(), delay.sinceMs()));
-          }
-        });
-  }
-
   /** Whether the key's fetches are bulk work, which the sites serve after all that is urgent. */
   public boolean fetchesInBulk() {
     return fetchesAll;
@@ -142,9 +126,9 @@ public final class LargeKeyTransfer {
     return nowMs - owedGapMs < GAP_AHEAD_MS && hasDelays();
   }
 
-  /** Forgets the delays of all other rules, which it knows by their ids. */
-  public void retain(Predicate<Integer> isUndecided) {
-    delays.keySet().removeIf(isUndecided.negate());
+  /** The rule with this id has no undecided ends any more. */
+  public void forget(int rule) {
+    delays.remove(rule);
   }
 
   /**

@@ -108,6 +108,15 @@ public final class RequestRound {
     return isAnswered() ? 0 : earlierTries + (timedOut ? 1 : 0);
   }
 
+  /** The first instant at which it can time out. */
+  public long timeoutMs(EvaluationContext context) {
+    return askedMs + allowedMs(context) + 1;
+  }
+
+  private long allowedMs(EvaluationContext context) {
+    return queuedFor != null && context.lags(queuedFor) ? 2 * Request.LINGER_MS : timeoutMs;
+  }
+
   /** Whether a site has yet to answer, and may still be expected to. */
   public boolean isUnderWay(EvaluationContext context) {
     unanswered.removeIf(site -> !context.hears(site));
@@ -120,10 +129,9 @@ public final class RequestRound {
    * that.
    */
   private boolean mayBeLost(SitePosition site, EvaluationContext context) {
-    long allowedMs =
-        queuedFor != null && context.lags(queuedFor) ? 2 * Request.LINGER_MS : timeoutMs;
+
     long queuedMs = Math.min(Math.max(0, site.busyMs() - askedMs), Timeouts.ALERT_DEADLINE_MS);
-    timedOut |= Math.abs(context.nowMs() - askedMs) > queuedMs + allowedMs;
+    timedOut |= Math.abs(context.nowMs() - askedMs) > queuedMs + allowedMs(context);
     return timedOut || site.reconnectedMs() > askedMs;
   }
 }

@@ -5,6 +5,7 @@ import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeyEvaluation;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.shard.LaneState;
+import dev.insitu.coordinator.shard.Obligation;
 import dev.insitu.coordinator.shard.OpenKey;
 import dev.insitu.coordinator.shard.ShardOutput;
 import dev.insitu.coordinator.state.PushedEvent;
@@ -37,16 +38,17 @@ public final class SiteRequests {
 
   /** Begins, keeps or ends the rule's round of pulls for the key. */
   public void follow(
-      OpenKey key, KeyEvaluation.Input input, Decision decision, EvaluationContext context) {
+      Obligation owed, KeyEvaluation.Input input, Decision decision, EvaluationContext context) {
+    OpenKey key = owed.key;
     LaneRule rule = input.key().rule();
     PullPlan plan = decision.pull();
     if (plan != null && key.backlog.beginFetching(plan, context)) {
-      state.open().wake(key);
+      state.open().wake(owed);
     }
-    PullRound pull = key.pulls.get(rule.id());
+    PullRound pull = owed.pull;
     if (plan != null && (pull == null || !pull.serves(plan, context))) {
       pull = new PullRound(key.state, rule, plan, pull, context, output);
-      key.pulls.put(rule.id(), pull);
+      owed.pull = pull;
       // Claims alone call for pulls that allowances would have spared, and not spread.
       pulls.merge(
           rule.id(),
@@ -54,16 +56,15 @@ public final class SiteRequests {
           Long::sum);
     } else if (plan == null && !decision.cutShort() && decision.exhibits().isEmpty()) {
       // An evaluation that goes on at once keeps its round, or each part would pull evidence anew.
-      key.pulls.remove(rule.id());
+      owed.pull = null;
     }
-    key.noteExhibits(rule, decision, context);
+    owed.noteExhibits(decision, context);
     askForExhibits(key, rule, decision.exhibits());
     if (pull != null) {
       pull.settlesAll =
-          !decision.needsBeat() && decision.pending() == null && key.proposed.isEmpty();
+          !decision.needsBeat() && decision.pending() == null && !key.hasProposed(rule);
     }
-    if (key.proposed.stream().noneMatch(alert -> alert.rule().equals(rule.rule().name()))
-        && (plan == null || !plan.urgent())) {
+    if (!key.hasProposed(rule) && (plan == null || !plan.urgent())) {
       rebalancer.rest(key.state, rule, decision.quietUntilMs(), context);
     }
   }
@@ -76,10 +77,10 @@ public final class SiteRequests {
     if (!key.state.isPaged() || key.backlog.isPaused()) {
       return;
     }
-    for (OpenKey.Background costly : key.background.values()) {
-      key.pulls.computeIfPresent(
-          costly.member.id(),
-          (id, last) -> last.continued(key.state, costly.member, state.context(), output));
+    for (Obligation owed : key.obligations) {
+      if (owed.background != null && owed.pull != null) {
+        owed.pull = owed.pull.continued(key.state, owed.background.member, state.context(), output);
+      }
     }
   }
 

@@ -21,13 +21,9 @@ import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
-/**
- * Answers clients' questions about one shard's keys, in small steps and when no key is due. Only a
- * page that has waited too long for that goes first.
- */
+/** Answers clients' questions about one shard's keys, in small steps. */
 public final class QueryExecutor {
-  /** Enough for the largest page. */
-  private static final int STEPS_WHEN_LATE = 1024;
+  private static final int WINDOWS_PER_STEP = 2;
 
   private static final class KeyQuestion {
 
@@ -105,35 +101,24 @@ public final class QueryExecutor {
   }
 
   public boolean hasDue() {
-    return !due.isEmpty() || firstReadyPage().isPresent();
+    return !due.isEmpty() || !pages.isEmpty() && firstReadyPage().isPresent();
   }
 
   private Optional<PageQuestion> firstReadyPage() {
     return pages.stream().filter(question -> question.scan().isReady()).findFirst();
   }
 
-  public boolean hasLatePage() {
-    return !pages.isEmpty() && pages.stream().anyMatch(question -> question.scan().isLate());
-  }
-
-  public void finishLatePage() {
-    pages.stream()
-        .filter(question -> question.scan().isLate() && question.scan().isReady())
-        .findFirst()
-        .ifPresent(
-            question -> {
-              for (int step = 0; step < STEPS_WHEN_LATE && !question.answer().isDone(); step++) {
-                question.scan().advance().ifPresent(question.answer()::complete);
-              }
-              pages.removeIf(other -> other.answer().isDone());
-            });
+  public boolean hasPages() {
+    return !pages.isEmpty();
   }
 
   public void advanceNext() {
     if (due.isEmpty()) {
       PageQuestion question = firstReadyPage().orElseThrow();
       pages.remove(question);
-      question.scan().advance().ifPresent(question.answer()::complete);
+      for (int step = 0; step < WINDOWS_PER_STEP && !question.answer().isDone(); step++) {
+        question.scan().advance().ifPresent(question.answer()::complete);
+      }
       if (!question.answer().isDone()) {
         pages.add(question);
       }

@@ -5,9 +5,11 @@ import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeyEvaluation;
 import dev.insitu.coordinator.evaluation.PausedKeySplitter;
 import dev.insitu.coordinator.gaps.DeletedRuleGaps;
+import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.memory.DecidedFloods;
 import dev.insitu.coordinator.pending.ListedWindows;
 import dev.insitu.coordinator.pending.PendingLister;
+import dev.insitu.coordinator.pull.LargeKeyTransfer;
 import dev.insitu.coordinator.pull.PullRound;
 import dev.insitu.coordinator.pull.RequestRound;
 import dev.insitu.coordinator.pull.SiteRequests;
@@ -20,13 +22,12 @@ import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.PendingWindow;
 import dev.insitu.rules.PagedList;
 import dev.insitu.rules.WorkBudget;
+import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.Executor;
-import java.util.function.Predicate;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +57,8 @@ public final class LaneEvaluator {
   private final SiteRequests requests;
   private final DeletedRuleGaps deletedRules;
   private final ProposedAlerts proposals;
+  private final OpenKeys open;
+  private final IntPredicate mayWorkOff = this::hasRoomForAlerts;
   private final DecidedFloods floods = new DecidedFloods();
 
   /** All lanes of the shard. A rule that was replaced may have ended in any of them. */
@@ -76,6 +79,7 @@ public final class LaneEvaluator {
     this.requests = new SiteRequests(state, environment.output());
     this.deletedRules = new DeletedRuleGaps(state, environment);
     this.proposals = new ProposedAlerts(state, environment);
+    this.open = state.open();
     this.lanes = lanes;
   }
 
@@ -83,40 +87,49 @@ public final class LaneEvaluator {
     return requests.pulls();
   }
 
-  void collectWaits(Map<String, Wait> byRule) {
-    Wait.collect(state, byRule);
-    proposals.collectWaits(byRule);
-    for (LaneRule rule : state.lane().members()) {
-      if (state.context().keepsUp(rule) && isShownLagging(rule)) {
-        String name = rule.rule().name();
-        Wait logged = new Wait(Wait.Cause.OVERDUE_KEYS, environment.alertLog().lagMsOf(name));
-        byRule.merge(name, logged, Wait::longer);
-      }
-    }
-  }
-
   boolean hasProposals() {
     return !proposals.isEmpty();
   }
 
-  /** Takes the lane's latest context, and wakes the keys that it may let go on. */
+  /** Takes the lane's latest context, and wakes the obligations that it may let go on. */
   void update(EvaluationContext later) {
     EvaluationContext before = state.context();
     state.update(later);
-    if (before.lane() != later.lane()) {
-      // Work for a rule whose span has changed could answer for windows that are no longer its own.
-      state.open().all().forEach(key -> key.cancelBackground(rule -> !isUnchanged(rule)));
-    }
     if (before.lane() != later.lane()
         || !before.unheard().equals(later.unheard())
-        || !later.allowances().leavesOutSameSites(before.allowances())) {
-      state.open().all().forEach(key -> key.hasStalePending = true);
-      state.open().all().forEach(state.open()::wake);
+        || !later.allowances().leavesOutSameSites(before.allowances())
+        || later.nowMs() < before.nowMs() - Timeouts.ALERT_DEADLINE_MS) {
+      open.all().forEach(this::reconsider);
+      open.table.forgetEndedRules();
+    } else if (!before.hasWatermark() && later.hasWatermark()) {
+      open.table.waitingFor(Blocker.BEAT, Blocker.BACKLOG).toList().forEach(open::wake);
     }
     if (endsSuspension(before, later)) {
-      state.open().all().stream().filter(OpenKey::resume).forEach(state.open()::wake);
+      open.all().forEach(this::resume);
     }
     proposals.wakeAnswered();
+  }
+
+  /** The rules, the sites that count or the clock have changed, which bears on every verdict. */
+  private void reconsider(OpenKey key) {
+    for (Obligation owed : key.obligations) {
+      // Work for a rule whose span has changed could answer for windows that are no longer its own.
+      if (owed.background != null && !isUnchanged(owed.background.member)) {
+        owed.ends = Span.hull(owed.cancelBackground(), owed.ends);
+        owed.awaits = Blocker.TURN;
+      }
+      owed.isListed = false;
+    }
+    open.wake(key);
+  }
+
+  private void resume(OpenKey key) {
+    Span suspended = key.hull(owed -> owed.suspended);
+    if (suspended != null) {
+      key.obligations.forEach(owed -> owed.suspended = null);
+      key.fresh = suspended.hull(key.fresh);
+      open.wake(key);
+    }
   }
 
   /** Whether a preparing rule has been activated, has left, or has got a watermark. */
@@ -136,46 +149,72 @@ public final class LaneEvaluator {
     return now != null && now.spec().equals(rule.spec());
   }
 
-  /**
-   * Wakes the keys that wait for the watermark, or for a request that may be lost, and those whose
-   * costly verdict is given up.
-   */
-  void wakeWaiting() {
-    EvaluationContext context = state.context();
-    for (OpenKey key : state.open().all()) {
-      if (key.abandonBackground(costly -> deletedRules.mayGiveUp(key, costly))) {
-        state.open().wake(key);
-      }
-      if (key.waiting != null && !key.awaitsLookup && key.mayGoOn(context)) {
-        state.open().wake(key);
+  /** Wakes what waited for this move of the beat or a watermark, or for a request that is lost. */
+  void onMoved(boolean hasReconnected) {
+    open.table.wakeExpected(open::wake);
+    if (hasReconnected) {
+      for (Obligation owed : open.table.waitingFor(Blocker.ANSWER, Blocker.COSTLY_KEY).toList()) {
+        open.table.checkTimer(owed, open::wake);
       }
     }
   }
 
   void tick() {
     floods.poll(state, environment.memory());
+    for (Obligation owed : open.table.waitingFor(Blocker.COSTLY_KEY).toList()) {
+      if (owed.background != null && deletedRules.mayGiveUp(owed.key, owed.background)) {
+        owed.cancelBackground();
+        open.wake(owed);
+      }
+    }
+  }
+
+  /** Adds the keys whose verdicts wait for their own cost, and counts their work so far. */
+  void collectCostly(List<ShardStats.CostlyKey> costly) {
+    for (Obligation owed : open.table.waitingFor(Blocker.COSTLY_KEY).toList()) {
+      KeyState key = owed.key.state;
+      LargeKeyTransfer.Delay delay = owed.key.backlog.delayOf(owed.rule);
+      if (owed.background != null) {
+        String rule = owed.background.ruleName();
+        workByRule.merge(rule, owed.background.work.takeSpent(), Long::sum);
+        costly.add(
+            new ShardStats.CostlyKey(rule, key.key, key.events().size(), owed.background.sinceMs));
+      } else if (delay != null && delay.isLong(state.context().nowMs())) {
+        costly.add(
+            new ShardStats.CostlyKey(delay.rule(), key.key, key.events().size(), delay.sinceMs()));
+      }
+    }
   }
 
   void cancelBackground() {
-    state.open().all().forEach(key -> key.cancelBackground(rule -> true));
+    open.table.waitingFor(Blocker.COSTLY_KEY).forEach(Obligation::cancelBackground);
   }
 
-  /**
-   * Evaluates the key that has waited longest, and returns the units of work that this took. Its
-   * rules that lag or are preparing are postponed.
-   */
-  long evaluateNext() {
-    return evaluate(state.open().due().take(), false);
+  public boolean hasDue(WorkClass workClass) {
+    return open.table.next(workClass, mayWorkOff, false) != null;
   }
 
-  /** The same for a postponed key, with all its rules. It takes no work if there is none. */
-  long evaluatePostponed() {
-    OpenKey key = state.open().due().takePostponed(this::hasRoomForAlerts);
-    return key == null ? 0 : evaluate(key, true);
-  }
-
-  boolean hasPostponed() {
-    return state.open().due().hasPostponed(this::hasRoomForAlerts);
+  /** Evaluates the key of the class's next obligation, if any, and returns the work that took. */
+  long evaluateNext(WorkClass workClass) {
+    Obligation next = open.table.next(workClass, mayWorkOff, true);
+    if (next == null) {
+      return 0;
+    }
+    OpenKey key = next.key;
+    EvaluationContext context = state.context();
+    key.takeRecheckIfDue(context.nowMs());
+    if (key.backlog.keepWithin(
+        environment.memory(), key.openFromMs(), state.evictBeforeMs(), context)) {
+      open.table.take(next);
+      open.wake(next);
+      return UNITS_PER_WRITING;
+    }
+    floods.watch(key, environment.memory(), context.nowMs());
+    oweGapIfExpired(key, context);
+    key.forgetAnsweredProposals();
+    long units = evaluate(key, workClass, next.isPostponed(context));
+    file(key);
+    return units;
   }
 
   /** A backlog rests while its alerts wait for the log, since it could raise no more. */
@@ -184,72 +223,128 @@ public final class LaneEvaluator {
     return rule == null || rule.isPreparing() || !environment.proposer().isFull(rule.rule().name());
   }
 
-  private long evaluate(OpenKey key, boolean idle) {
+  /**
+   * Evaluates the key's obligations that are due, and all of them if it has ends that are
+   * unweighed.
+   *
+   * @param worksOff whether that includes those that are postponed
+   */
+  private long evaluate(OpenKey key, WorkClass workClass, boolean worksOff) {
     EvaluationContext context = state.context();
-    takeRecheckIfDue(key);
-    if (key.backlog.keepWithin(
-        environment.memory(), key.openFromMs(), state.evictBeforeMs(), context)) {
-      state.open().wake(key);
-      return UNITS_PER_WRITING;
-    }
-    floods.watch(key, environment.memory(), context.nowMs());
     Span fresh = key.fresh;
-    key.background.values().forEach(costly -> costly.defer(fresh));
-    Span news = Span.hull(fresh, key.waiting);
-    Span pending = key.pending;
-    Span ends = takeUndecided(key, context);
-    if (ends != null && !state.coverage().require(key.state.key, key.urgent)) {
-      key.waiting = ends;
-      key.rules.setInDoubt(List.of());
-      awaitLookup(key);
-      return UNITS_PER_KEY;
-    }
-    long units = UNITS_PER_KEY + UNITS_PER_RULE * state.lane().members().size();
-    List<LaneRule> doubted = ends == null ? List.of() : state.rulesInDoubt(key.state, ends);
-    Predicate<Integer> isUndecided =
-        id ->
-            doubted.stream().anyMatch(rule -> rule.id() == id)
-                || key.state.isPaged() && key.background.containsKey(id);
-    key.pulls.keySet().removeIf(isUndecided.negate());
-    key.backlog.retain(isUndecided.or(key.background::containsKey));
-    requests.pullOn(key);
-    key.rules.setInDoubt(doubted);
-    doubted.forEach(rule -> joinBacklog(key, rule));
-    if (ends != null && !doubted.isEmpty()) {
-      long withinMs = doubted.stream().mapToLong(LaneRule::withinMs).max().orElseThrow();
-      long fromMs = ends.events(withinMs).firstMs();
-      key.fetch =
-          RequestRound.fetch(
-              key.fetch,
-              key.state,
-              party -> key.backlog.fetches(party, doubted, fromMs),
-              fromMs,
-              !key.backlog.fetchesInBulk(),
-              context,
-              environment.output());
-      if (key.fetch == null) {
-        units += evaluate(key, ends, fresh, doubted, idle);
-      } else {
-        key.waiting = ends;
+    Span unweighed = Span.hull(fresh, key.ofAllRules.ends);
+    long sinceMs = Math.min(key.ofAllRules.sinceMs, context.nowMs());
+    key.fresh = null;
+    List<Obligation> taken = new ArrayList<>(key.obligations.size());
+    Span ends = unweighed;
+    for (Obligation owed : key.obligations) {
+      if (unweighed != null || owed.isDue() && (worksOff || !owed.isPostponed(context))) {
+        taken.add(owed);
+        ends = Span.hull(ends, Span.hull(owed.ends, owed.pending));
+      }
+      if (owed.background != null) {
+        owed.background.defer(fresh);
       }
     }
-    if (key.fetch == null || doubted.isEmpty()) {
-      relist(key, news, pending);
+    ends = unexpired(ends);
+    if (ends != null && !state.coverage().require(key.state.key, key.isUrgent())) {
+      awaitLookup(key, taken, ends);
+      return UNITS_PER_KEY;
     }
-    closeIfDecided(key);
+
+    List<LaneRule> weighed = unweighed != null ? state.lane().members() : rulesOf(taken);
+    List<LaneRule> doubted =
+        ends == null ? List.of() : state.rulesInDoubt(key.state, ends, weighed);
+    long units = UNITS_PER_KEY + UNITS_PER_RULE * weighed.size();
+    Span changed = unweighed;
+    for (Obligation owed : taken) {
+      if (!isAmong(owed, doubted)) {
+        changed = Span.hull(changed, drop(owed));
+      }
+    }
+    requests.pullOn(key);
+    if (ends != null && !doubted.isEmpty()) {
+      fetch(key, doubted, ends);
+      long budget =
+          BackgroundWork.INLINE_UNITS
+              / Math.min(LEAST_SHARE, doubted.size() + open.table.due(workClass) / 4);
+      for (LaneRule member : doubted) {
+        Obligation owed = key.owe(member.id());
+        owed.sinceMs = Math.min(owed.sinceMs, sinceMs);
+        joinBacklog(owed, member);
+        Span news = Span.hull(unweighed, owed.ends);
+        Span wasPending = owed.pending;
+        units += evaluate(owed, member, unweighed, fresh, worksOff, budget);
+        changed =
+            Span.hull(
+                changed, isStillListed(owed, wasPending) ? news : Span.hull(news, wasPending));
+        owed.isListed = true;
+      }
+    } else if (!key.any(owed -> owed.ends != null)) {
+      key.fetch = null;
+    }
+    if (key.fetch == null || doubted.isEmpty()) {
+      lister.onEvaluated(key, changed);
+    }
     return units;
   }
 
+  private @Nullable Span unexpired(@Nullable Span ends) {
+    Span left = ends == null ? null : ends.within(state.context().horizonMs(), Time.MAX_TIME - 1);
+    return left == null || left.isEmpty() ? null : left;
+  }
+
+  private List<LaneRule> rulesOf(List<Obligation> some) {
+    return state.lane().members().stream()
+        .filter(rule -> some.stream().anyMatch(owed -> owed.rule == rule.id()))
+        .toList();
+  }
+
+  private static boolean isAmong(Obligation owed, List<LaneRule> rules) {
+    for (LaneRule rule : rules) {
+      if (rule.id() == owed.rule) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Ends an obligation's waits, but for its work in the background. Returns the ends it had. */
+  private @Nullable Span drop(Obligation owed) {
+    open.table.take(owed);
+    Span ends = owed.takeUndecided();
+    owed.behindSinceMs = Time.MAX_TIME;
+    if (owed.background == null || !owed.key.state.isPaged()) {
+      owed.pull = null;
+    }
+    if (owed.background == null && owed != owed.key.ofAllRules) {
+      owed.key.backlog.forget(owed.rule);
+      owed.awaits = Blocker.ACTIVATION;
+    }
+    return ends;
+  }
+
+  private void fetch(OpenKey key, List<LaneRule> doubted, Span ends) {
+    long withinMs = doubted.stream().mapToLong(LaneRule::withinMs).max().orElseThrow();
+    long fromMs = ends.events(withinMs).firstMs();
+    key.fetch =
+        RequestRound.fetch(
+            key.fetch,
+            key.state,
+            party -> key.backlog.fetches(party, doubted, fromMs),
+            fromMs,
+            !key.backlog.fetchesInBulk(),
+            state.context(),
+            environment.output());
+  }
+
   /** Ends that were pending before need no new look, unless something has changed for them. */
-  private void relist(OpenKey key, @Nullable Span news, @Nullable Span wasPending) {
-    boolean same =
-        !key.hasStalePending
-            && wasPending != null
-            && key.pending != null
-            && key.pending.contains(wasPending)
-            && key.pending.firstMs() == wasPending.firstMs();
-    lister.onEvaluated(key, same ? news : Span.hull(news, wasPending));
-    key.hasStalePending = false;
+  private static boolean isStillListed(Obligation owed, @Nullable Span wasPending) {
+    return owed.isListed
+        && wasPending != null
+        && owed.pending != null
+        && owed.pending.contains(wasPending)
+        && owed.pending.firstMs() == wasPending.firstMs();
   }
 
   /** Whether a window that was listed has neither expired nor got an alert that stands for it. */
@@ -266,104 +361,122 @@ public final class LaneEvaluator {
         && (nearMs == null || nearMs - window.endMs() >= quietMs);
   }
 
-  private boolean isShownLagging(LaneRule rule) {
-    return environment.alertLog().lagMsOf(rule.rule().name()) > 0;
-  }
-
   /** What a replay reopens under a rule that the log shows lagging is the last owner's backlog. */
-  private void joinBacklog(OpenKey key, LaneRule rule) {
+  private void joinBacklog(Obligation owed, LaneRule rule) {
     EvaluationContext context = state.context();
-    if (rule.isPreparing() || key.background.containsKey(rule.id())) {
+    if (rule.isPreparing() || owed.background != null) {
       return;
     }
+    long loggedLagMs = owed.key.isUrgent() ? 0 : environment.alertLog().lagMsOf(rule.rule().name());
     if (context.lags(rule)) {
-      key.rules.joinBacklog(
+      owed.joinBacklog(
           rule, context.allowances().laggingBeat(rule, context.unheard()) * context.beatMs());
-    } else if (!key.urgent && isShownLagging(rule)) {
-      key.rules.joinBacklog(
-          rule, Math.min(key.sinceBeat, context.nowMs() / context.beatMs()) * context.beatMs());
+    } else if (loggedLagMs > 0) {
+      owed.joinBacklog(rule, context.nowMs() - Timeouts.ALERT_DEADLINE_MS);
     }
   }
 
-  /** Another lane is done with the key for now. By the next beat it may well be busy again. */
-  private void wakeHeld(String name) {
-    OpenKey key = state.openKey(name);
-    if (key != null && key.awaitsOtherLane && key.waiting != null) {
-      key.awaitsOtherLane = false;
-      state.open().wake(key);
+  /** No rule can weigh the key before it has been looked up. */
+  private void awaitLookup(OpenKey key, List<Obligation> taken, Span ends) {
+    Obligation all = key.ofAllRules;
+    for (Obligation owed : taken) {
+      all.sinceMs = Math.min(all.sinceMs, owed.sinceMs);
+      drop(owed);
     }
-  }
-
-  private void awaitLookup(OpenKey key) {
-    if (!key.awaitsLookup) {
-      key.awaitsLookup = true;
+    all.ends = ends;
+    if (!key.awaitsLookup()) {
       // Only its name is kept, since the key may be parked meanwhile.
       String name = key.state.key;
       state.coverage().await(name, () -> onLookedUp(name));
     }
+    all.awaits =
+        switch (key.origin) {
+          case LIST -> Blocker.RELISTING;
+          case REPLAY -> Blocker.REPLAY;
+          case BULK, SHORT_REPORT -> Blocker.LOOKUP;
+        };
   }
 
   private void onLookedUp(String name) {
-    OpenKey key = state.openKey(name);
-    if (key != null && key.awaitsLookup) {
-      key.awaitsLookup = false;
-      state.open().wake(key);
+    OpenKey key = open.get(name);
+    if (key != null && key.awaitsLookup()) {
+      key.ofAllRules.awaits = Blocker.TURN;
+      open.wake(key);
     }
   }
 
-  /** The fresh ends are those that new statements bear on. */
+  /**
+   * Evaluates one rule's ends, or notes why it can't yet.
+   *
+   * @param fresh those of the unweighed ends that new statements bear on
+   */
   private long evaluate(
-      OpenKey key, Span ends, @Nullable Span fresh, List<LaneRule> doubted, boolean idle) {
-    long budget =
-        BackgroundWork.INLINE_UNITS
-            / Math.min(LEAST_SHARE, doubted.size() + state.open().due().size() / 4);
-    long units = 0;
-    Set<String> undecided = new HashSet<>();
-    for (LaneRule member : doubted) {
-      String rule = member.rule().name();
-      Span own = ends.within(member.fromMs(), member.untilMs() - 1);
-      PullRound pull = key.pulls.get(member.id());
-      if (key.background.containsKey(member.id())) {
-        continue;
-      }
-      // The versions of a rule take turns to raise alerts. One that is preparing raises none.
-      Set<String> ahead = member.isPreparing() ? new HashSet<>() : undecided;
-      WorkBudget extra = WorkBudget.of(BackgroundWork.INLINE_UNITS);
-      boolean goesOn = !ahead.contains(rule) && goOnWithoutLeftOut(key, member, own, extra);
-      key.rules.setGoingOn(member, goesOn);
-      units += extra.spent();
-      if (goesOn) {
-        ahead.add(rule);
-      } else if (pull != null && OpenKey.awaitsAnswers(pull, fresh, state.context())) {
-        key.waiting = own.hull(key.waiting);
-        ahead.add(rule);
-      } else if (!idle && key.rules.isPostponed(member, state.context())) {
-        key.waiting = own.hull(key.waiting);
-        key.awaitedBeats.put(member.id(), OpenKey.NO_BEAT);
-        state.open().due().postpone(key, member.id(), state.context().nowMs());
-        ahead.add(rule);
-      } else {
-        KeyEvaluation.Input input =
-            input(
-                key,
-                member,
-                own,
-                member.isPreparing() || !ahead.contains(rule) && mayRaise(key, member));
-        WorkBudget work = WorkBudget.of(budget);
-        try {
-          Decision decision = PausedKeySplitter.decide(input, resumedMs(key, member), work);
-          act(key, input, decision, state.context());
-          if (decision.waiting() != null) {
-            ahead.add(rule);
-          }
-        } catch (WorkBudget.Exceeded overrun) {
-          moveToBackground(key, input);
-        }
-        units += work.spent();
-        workByRule.merge(rule, work.spent(), Long::sum);
+      Obligation owed,
+      LaneRule member,
+      @Nullable Span unweighed,
+      @Nullable Span fresh,
+      boolean worksOff,
+      long budget) {
+    EvaluationContext context = state.context();
+    Span all = unexpired(Span.hull(unweighed, owed.takeUndecided()));
+    Span ends = all == null ? null : all.within(member.fromMs(), member.untilMs() - 1);
+    if (owed.background != null || ends == null || ends.isEmpty()) {
+      open.table.take(owed);
+      return 0;
+    } else if (owed.key.fetch != null) {
+      awaitAnswers(owed, ends);
+      return 0;
+    }
+    boolean isNext = member.isPreparing() || !followsUndecidedVersion(owed.key, member);
+    WorkBudget extra = WorkBudget.of(BackgroundWork.INLINE_UNITS);
+    owed.goesOn = false;
+    if (isNext && goOnWithoutLeftOut(owed, member, ends, extra)) {
+      return extra.spent();
+    } else if (owed.awaitsAnswers(fresh, context)) {
+      awaitAnswers(owed, ends);
+      return extra.spent();
+    } else if (!worksOff && owed.isPostponed(context)) {
+      owed.ends = ends;
+      open.wake(owed);
+      return extra.spent();
+    }
+    open.table.take(owed);
+    KeyEvaluation.Input input =
+        input(owed.key, member, ends, member.isPreparing() || isNext && mayRaise(owed.key, member));
+    WorkBudget work = WorkBudget.of(budget);
+    try {
+      act(owed, input, PausedKeySplitter.decide(input, resumedMs(owed.key, member), work), context);
+    } catch (WorkBudget.Exceeded overrun) {
+      moveToBackground(owed, input);
+    }
+    workByRule.merge(member.rule().name(), work.spent(), Long::sum);
+    return extra.spent() + work.spent();
+  }
+
+  private void awaitAnswers(Obligation owed, Span ends) {
+    open.table.take(owed);
+    owed.ends = ends;
+    owed.awaits =
+        owed.key.backlog.delayOf(owed.rule) != null
+                || owed.key.fetch != null && owed.key.backlog.fetchesInBulk()
+            ? Blocker.COSTLY_KEY
+            : Blocker.ANSWER;
+  }
+
+  /** The versions of a rule take turns to raise alerts. One that is preparing raises none. */
+  private boolean followsUndecidedVersion(OpenKey key, LaneRule member) {
+    for (Obligation owed : key.obligations) {
+      LaneRule earlier =
+          owed.rule < member.id() && owed.ends != null && owed.awaits != Blocker.COMMIT
+              ? state.lane().member(owed.rule)
+              : null;
+      if (earlier != null
+          && !earlier.isPreparing()
+          && earlier.rule().name().equals(member.rule().name())) {
+        return true;
       }
     }
-    return units;
+    return false;
   }
 
   /**
@@ -371,7 +484,8 @@ public final class LaneEvaluator {
    * there is any such thing. If not, the key is evaluated with all sites, as of the rule's
    * watermark, so that the backlog is worked off in order. So is a key that is costly.
    */
-  private boolean goOnWithoutLeftOut(OpenKey key, LaneRule member, Span ends, WorkBudget work) {
+  private boolean goOnWithoutLeftOut(Obligation owed, LaneRule member, Span ends, WorkBudget work) {
+    OpenKey key = owed.key;
     EvaluationContext context = state.context().withoutLeftOut(member);
     if (context == null
         || key.state.parties().stream().noneMatch(party -> context.hears(party.site))
@@ -386,7 +500,9 @@ public final class LaneEvaluator {
       return false;
     }
     if (decision.isUrgent()) {
-      act(key, input, decision.withoutPending(), context);
+      owed.goesOn = true;
+      open.table.take(owed);
+      act(owed, input, decision.withoutPending(), context);
     }
     return decision.isUrgent();
   }
@@ -396,10 +512,11 @@ public final class LaneEvaluator {
   }
 
   private boolean mayRaise(OpenKey key, LaneRule member) {
-    boolean held =
-        lanes.stream().anyMatch(other -> other != this && other.holdsUp(key.state.key, member));
-    key.awaitsOtherLane |= held;
-    return !held && !environment.proposer().isFull(member.rule().name());
+    return !isHeldUpElsewhere(key, member) && !environment.proposer().isFull(member.rule().name());
+  }
+
+  private boolean isHeldUpElsewhere(OpenKey key, LaneRule member) {
+    return lanes.stream().anyMatch(other -> other != this && other.holdsUp(key.state.key, member));
   }
 
   public KeyEvaluation.Input input(OpenKey key, LaneRule member, Span ends, boolean mayRaise) {
@@ -409,7 +526,8 @@ public final class LaneEvaluator {
   private KeyEvaluation.Input input(
       OpenKey key, LaneRule member, Span ends, boolean mayRaise, EvaluationContext context) {
     String rule = member.rule().name();
-    PullRound pull = key.pulls.get(member.id());
+    Obligation owed = key.of(member.id());
+    PullRound pull = owed == null ? null : owed.pull;
     return new KeyEvaluation.Input(
         state.snapshot(key.state, member, ends, context),
         ends,
@@ -421,37 +539,38 @@ public final class LaneEvaluator {
         pull == null ? null : pull.plan,
         PullRound.answeredRounds(pull),
         state.marker().catchUp(key.state.key, member) && mayRaise,
-        key.mayAwaitExhibits(member, state.context().nowMs()));
+        owed == null || owed.mayAwaitExhibits(state.context().nowMs()));
   }
 
-  private void moveToBackground(OpenKey key, KeyEvaluation.Input input) {
+  private void moveToBackground(Obligation owed, KeyEvaluation.Input input) {
     LaneRule member = input.key().rule();
-    OpenKey.Background costly =
-        new OpenKey.Background(member, input.ends(), state.context().nowMs());
-    key.background.put(member.id(), costly);
-    key.rules.leaveBacklog(member);
-    long resumedMs = resumedMs(key, member);
+    Obligation.Background costly =
+        new Obligation.Background(member, input.ends(), state.context().nowMs());
+    owed.background = costly;
+    owed.awaits = Blocker.COSTLY_KEY;
+    owed.behindSinceMs = Time.MAX_TIME;
+    long resumedMs = resumedMs(owed.key, member);
     costly.work.start(
         member.rule(),
         work -> PausedKeySplitter.decide(input, resumedMs, work),
-        decision -> finish(key, costly, input, decision),
+        decision -> finish(owed, costly, input, decision),
         environment.workers(),
         shard);
   }
 
   /** A decision that left sites out is dropped if the unheard sites have changed since. */
   private void finish(
-      OpenKey key, OpenKey.Background costly, KeyEvaluation.Input input, Decision decision) {
-    key.background.remove(costly.member.id());
+      Obligation owed, Obligation.Background costly, KeyEvaluation.Input input, Decision decision) {
+    owed.background = null;
     workByRule.merge(costly.ruleName(), costly.work.takeSpent(), Long::sum);
     EvaluationContext then = input.key().context();
     Span again = costly.deferred;
     if (then.unheard().isEmpty() || then.unheard().equals(state.context().unheard())) {
       if (decision.cutShort()) {
-        key.backlog.noteUnfinished(costly.member, costly.ends, key.unblockedMs);
+        owed.key.backlog.noteUnfinished(costly.member, costly.ends, owed.sinceMs);
       }
-      act(key, input, decision, state.context());
-      lister.onEvaluated(key, input.ends());
+      act(owed, input, decision, state.context());
+      lister.onEvaluated(owed.key, input.ends());
       again =
           decision.needsBeat()
                   && then.asOfBeat() != state.context().forRule(costly.member).asOfBeat()
@@ -461,70 +580,111 @@ public final class LaneEvaluator {
       again = input.ends().hull(again);
     }
     if (again != null) {
-      // These ends are no news to the other rules. Two costly ones would else wake each other for
-      // ever.
-      key.waiting = again.hull(key.waiting);
-      key.rules.add(costly.member);
-      state.open().wake(key);
-    } else if (key.fresh == null) {
-      closeIfDecided(key);
+      owed.ends = again.hull(owed.ends);
+      open.wake(owed);
     }
+    file(owed.key);
   }
 
   private void act(
-      OpenKey key, KeyEvaluation.Input input, Decision decision, EvaluationContext context) {
-    EvaluationContext then = input.key().context();
+      Obligation owed, KeyEvaluation.Input input, Decision decision, EvaluationContext context) {
+    OpenKey key = owed.key;
     LaneRule rule = input.key().rule();
     Span ends = input.ends();
     decision.alerts().forEach(alert -> proposals.propose(key, rule.rule(), alert));
-    key.rules.onDecision(rule, decision, key.hasProposed(rule), then);
-    key.waiting = Span.hull(decision.waiting(), key.waiting);
-    key.pending = Span.hull(decision.pending(), key.pending);
-    key.suspended = Span.hull(decision.suspended(), key.suspended);
-    long awaitedBeat =
-        decision.needsBeat() && input.mayRaise() && !context.keepsUp(rule)
-            ? nextBeatOf(input)
-            : OpenKey.NO_BEAT;
-    if (awaitedBeat == OpenKey.NO_BEAT) {
-      key.needsBeat |= decision.needsBeat();
-    } else {
-      key.awaitedBeats.put(rule.id(), awaitedBeat);
-    }
-    if (decision.cutShort()) {
-      state.open().wake(key);
-    }
+    owed.ends = decision.waiting();
+    owed.pending = decision.pending();
+    owed.suspended = Span.hull(decision.suspended(), owed.suspended);
     for (OpenKey.Proposed alert : key.proposed) {
-      key.waiting =
-          new Span(alert.endMs(), Math.max(alert.endMs(), ends.lastMs())).hull(key.waiting);
-      key.needsBeat = true;
-    }
-    if (!then.hasWatermark() && rule.isPreparing()) {
-      key.suspended = ends.hull(key.suspended);
-    } else if (!then.hasWatermark()) {
-      key.waiting = ends.hull(key.waiting);
-      key.awaitedBeats.put(rule.id(), EvaluationContext.NOT_YET + 1);
-      key.needsWatermark |= !context.hasWatermark();
-    }
-    if (key.pending != null && decision.pending() != null) {
-      long fromMs = state.owedFromMs(key.state, key.pending);
-      long eventMs = state.firstEventMs(key.state, key.pending);
-      for (SiteId site : context.unheard()) {
-        environment.output().accept(new ShardOutput.Pending(site, fromMs, eventMs, key.sinceBeat));
+      if (alert.rule().equals(rule.rule().name())) {
+        owed.ends = new Span(alert.endMs(), Math.max(alert.endMs(), ends.lastMs())).hull(owed.ends);
       }
-      state.recordPending(key.state, key.pending);
-      key.hasStalePending |= key.listedRules.add(rule.id());
     }
-    key.backlog.note(input, decision, key.unblockedMs, environment, context);
-    if (key.backlog.delayOf(rule.id()) != null) {
-      key.rules.leaveBacklog(rule);
+    if (!input.key().context().hasWatermark() && rule.isPreparing()) {
+      owed.suspended = ends.hull(owed.suspended);
+    } else if (!input.key().context().hasWatermark()) {
+      owed.ends = ends.hull(owed.ends);
     }
-    requests.follow(key, input, decision, context);
+    if (owed.pending != null) {
+      recordPending(owed, owed.pending, context);
+    }
+    key.backlog.note(
+        input, decision, Math.min(owed.sinceMs, context.nowMs()), environment, context);
+    requests.follow(owed, input, decision, context);
+    noteLag(owed, input, decision);
+    block(owed, input, decision, context);
   }
 
-  /**
-   * The first beat after the watermark in which one of the known events was saved. A lagging rule
-   * may have very many keys that wait, and they must not be evaluated on every beat.
-   */
+  private void recordPending(Obligation owed, Span pending, EvaluationContext context) {
+    OpenKey key = owed.key;
+    long fromMs = state.owedFromMs(key.state, pending);
+    long eventMs = state.firstEventMs(key.state, pending);
+    for (SiteId site : context.unheard()) {
+      environment.output().accept(new ShardOutput.Pending(site, fromMs, eventMs, key.sinceBeat));
+    }
+    state.recordPending(key.state, pending);
+    owed.isListed &= !key.listedRules.add(owed.rule);
+  }
+
+  /** A verdict leaves its rule's backlog once it is on time, or waits for its own cost. */
+  private static void noteLag(Obligation owed, KeyEvaluation.Input input, Decision decision) {
+    EvaluationContext then = input.key().context();
+    LaneRule rule = input.key().rule();
+    Span waiting = decision.waiting();
+    long onTimeFromMs = then.nowMs() - (then.lags(rule) ? 0 : Timeouts.ALERT_DEADLINE_MS);
+    if (owed.key.backlog.delayOf(owed.rule) != null) {
+      owed.behindSinceMs = Time.MAX_TIME;
+    } else if (!owed.key.hasProposed(rule) && then.hasWatermark()) {
+      owed.behindSinceMs =
+          waiting == null || waiting.firstMs() > onTimeFromMs
+              ? Time.MAX_TIME
+              : Math.max(owed.behindSinceMs, waiting.firstMs());
+    }
+  }
+
+  /** Notes what a decision has left the obligation waiting for, and what is to wake it. */
+  private void block(
+      Obligation owed, KeyEvaluation.Input input, Decision decision, EvaluationContext context) {
+    LaneRule rule = input.key().rule();
+    Blocker forBeat = context.keepsUp(rule) ? Blocker.BEAT : Blocker.BACKLOG;
+    boolean isDue = decision.cutShort();
+    if (owed.ends == null) {
+      owed.awaits = owed.pending != null ? Blocker.SITE : Blocker.ACTIVATION;
+      owed.sinceMs = Time.MAX_TIME;
+    } else if (!input.key().context().hasWatermark() && !rule.isPreparing()) {
+      owed.awaits = forBeat;
+      owed.wakeBeat = EvaluationContext.NOT_YET + 1;
+    } else if (decision.needsBeat() && !input.mayRaise()) {
+      owed.awaits = isHeldUpElsewhere(owed.key, rule) ? Blocker.VERSION : Blocker.COMMIT;
+      owed.wakeBeat = Obligation.NEXT_MOVE;
+      if (!hasRoomForAlerts(rule.id())) {
+        // A backlog's turns rest until the log has room, whereas each beat would wake it.
+        owed.joinBacklog(rule, context.nowMs());
+        isDue |= owed.isPostponed(context);
+      }
+    } else if (decision.needsBeat()) {
+      // A request for an exhibit may be lost, and the watermark that counts may not be the lane's.
+      boolean polls = owed.goesOn || !decision.exhibits().isEmpty() && forBeat == Blocker.BEAT;
+      owed.awaits = forBeat;
+      owed.wakeBeat = polls ? Obligation.NEXT_MOVE : nextBeatOf(input);
+    } else if (owed.key.hasProposed(rule) && !owed.hasUrgentPull()) {
+      owed.awaits = Blocker.COMMIT;
+    } else if (owed.pull != null) {
+      owed.awaits = Blocker.ANSWER;
+      owed.sinceMs = owed.hasUrgentPull() ? owed.sinceMs : Time.MAX_TIME;
+    } else {
+      owed.awaits = forBeat;
+      owed.wakeBeat = Obligation.NEXT_MOVE;
+    }
+    if (owed.key.backlog.delayOf(owed.rule) != null) {
+      owed.awaits = Blocker.COSTLY_KEY;
+    }
+    if (isDue) {
+      open.wake(owed);
+    }
+  }
+
+  /** The first beat after the watermark in which one of the known events was saved. */
   private static long nextBeatOf(KeyEvaluation.Input input) {
     long asOfBeat = input.key().context().asOfBeat();
     if (input.key().events() instanceof PagedList) {
@@ -533,44 +693,43 @@ public final class LaneEvaluator {
     return input.key().events().stream()
         .mapToLong(PushedEvent::savedBeat)
         .filter(beat -> beat > asOfBeat)
-        .reduce(OpenKey.NO_BEAT, Math::min);
+        .min()
+        .orElse(Obligation.NEXT_MOVE);
   }
 
-  private boolean takeRecheckIfDue(OpenKey key) {
-    boolean due = key.recheck != null && !key.defersRecheck(state.context());
-    if (due) {
-      key.fresh = Span.hull(key.fresh, key.recheck);
-      key.recheck = null;
+  /** Indexes what the key still owes, or closes it. */
+  private void file(OpenKey key) {
+    if (key.takeRecheckIfDue(state.context().nowMs())) {
+      open.wake(key);
     }
-    return due;
-  }
-
-  private void closeIfDecided(OpenKey key) {
-    if (takeRecheckIfDue(key)) {
-      state.open().wake(key);
-    } else if (key.openFromMs() == Time.MAX_TIME) {
+    if (open.file(key)) {
       requests.onDecided(key);
-      state.open().close(key);
-    } else {
-      state.open().charge(key);
+      open.close(key);
     }
-    if (key.waiting == null && key.fresh == null && key.background.isEmpty()) {
-      key.wasPutOff = false;
-      lanes.forEach(other -> other.wakeHeld(key.state.key));
+    if (lanes.size() > 1 && key.inProgressFromMs() == Time.MAX_TIME) {
+      lanes.forEach(other -> other.wakeLaterVersions(key.state.key));
+    }
+  }
+
+  /** Another lane has decided the key. By the next beat it may have new ends open again. */
+  private void wakeLaterVersions(String name) {
+    OpenKey key = open.get(name);
+    if (key != null && key.any(owed -> owed.blocker() == Blocker.VERSION)) {
+      open.wake(key);
     }
   }
 
   /**
-   * Takes all the ends that the key has open, or null if there are none. If it has waited for the
-   * log or for a lagging rule for so long that some grew too old, they are owed a gap record.
+   * Ends that grew too old while they waited for the log or a lagging rule are owed a gap record.
    */
-  private @Nullable Span takeUndecided(OpenKey key, EvaluationContext context) {
+  private void oweGapIfExpired(OpenKey key, EvaluationContext context) {
     // A site that comes and goes makes the same ends pending for a while, but they still need the
     // rule that lags.
+    Span pending = key.hull(owed -> owed.pending);
     Span blocked =
         Span.hull(
-            key.pending == null ? null : context.endsOfLaggingRules(key.pending), key.waiting);
-    key.unblockedMs = blocked == null ? context.nowMs() : key.unblockedMs;
+            pending == null ? null : context.endsOfLaggingRules(pending),
+            key.hull(owed -> owed.ends));
     // A wait for young ends loses nothing, and must not count against old ones that join it.
     if (blocked == null || blocked.firstMs() >= context.nowMs() - Time.EVALUATED_MS) {
       key.safeFromExpiryMs = context.nowMs();
@@ -585,10 +744,6 @@ public final class LaneEvaluator {
             .accept(new ShardOutput.Pending(party.site, blocked.firstMs(), eventMs, key.sinceBeat));
       }
     }
-    Span ends = key.takeUndecided();
-
-    ends = ends == null ? null : ends.within(context.horizonMs(), Time.MAX_TIME - 1);
-    return ends == null || ends.isEmpty() ? null : ends;
   }
 
   /**
@@ -599,10 +754,10 @@ public final class LaneEvaluator {
     if (!state.parked().isEmpty() && replacedBy(later).findAny().isPresent()) {
       state.parked().resume(key);
     }
-    OpenKey open = state.openKey(key);
-    return open != null
-        && open.inProgressFromMs() < later.fromMs()
-        && replacedBy(later).anyMatch(open::mayBeUndecided);
+    OpenKey own = open.get(key);
+    return own != null
+        && own.inProgressFromMs() < later.fromMs()
+        && replacedBy(later).anyMatch(own::mayBeUndecided);
   }
 
   private Stream<LaneRule> replacedBy(LaneRule later) {

@@ -69,7 +69,7 @@ public final class LaneState {
   void update(EvaluationContext later) {
     Lane before = lane();
     if (!context.unheard().equals(later.unheard())) {
-      parked.counts().onUnheardChanged(!context.unheard().containsAll(later.unheard()));
+      parked.onUnheardChanged(!context.unheard().containsAll(later.unheard()));
     }
     context = later;
     if (before != later.lane()) {
@@ -164,7 +164,7 @@ public final class LaneState {
     DeferredClaims deferred = coverage.deferred();
     if (deferred.mayContain(head.key()) && !rulesInDoubt(state, deferred.ends()).isEmpty()) {
       key = open.reopen(head.key(), deferred.ends(), deferred.sinceBeat());
-      key.urgent = true;
+      open.hurry(key);
     }
     if (key != null || head.changedFromMs() < Time.MAX_TIME) {
       open.onLoaded(site, head);

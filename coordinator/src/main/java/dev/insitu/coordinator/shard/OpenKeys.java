@@ -1,30 +1,38 @@
 package dev.insitu.coordinator.shard;
 
-import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.memory.HeapUse;
-import dev.insitu.coordinator.pull.PullRound;
 import dev.insitu.coordinator.state.KeyStateStore;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.Span;
+import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.Statement;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The keys of one lane in one shard that have undecided windows. */
+/** The keys of one lane in one shard that have undecided windows, and what wakes them. */
 public final class OpenKeys {
+  /** What they owe. */
+  public final Obligations table;
+
   private final LaneState lane;
   private final KeyStateStore store;
   private final Map<String, OpenKey> open = new LinkedHashMap<>();
-  private final DueKeys due = new DueKeys();
+
+  // Each key is in one of these, by its sinceBeat.
+  final SortedQueue<OpenKey> inProgress = new SortedQueue<>();
+  final SortedQueue<OpenKey> onlyPending = new SortedQueue<>();
+
   private int[] countBySeat = new int[0];
 
   OpenKeys(LaneState lane, KeyStateStore store) {
     this.lane = lane;
     this.store = store;
+    this.table = new Obligations(lane);
   }
 
   public int size() {
@@ -39,8 +47,20 @@ public final class OpenKeys {
     return open.containsKey(key);
   }
 
-  public Collection<OpenKey> all() {
+  /** It is for rare changes that concern every key. */
+  Collection<OpenKey> all() {
     return open.values();
+  }
+
+  /** Those that wait for more than unheard sites, lazily. */
+  public Stream<OpenKey> inProgress() {
+    return inProgress.all();
+  }
+
+  /** A replay from this beat would reopen them all. */
+  long sinceBeat() {
+    long beat = Math.min(inProgress.firstAt(), onlyPending.firstAt());
+    return beat >= Time.MAX_TIME ? OpenKey.NO_BEAT : beat;
   }
 
   /** Adds the heap that the keys take for being open, to an array that is indexed by seat. */
@@ -50,12 +70,173 @@ public final class OpenKeys {
     }
   }
 
+  /** Opens the key of a statement that has been applied to its state. */
+  void onStatement(ShardBatch.Statements from, Statement.OfKey statement) {
+    ShardBatch.Kind kind = from.kind();
+    OpenKey key = open(statement.key(), OpenKey.Origin.REPLAY);
+    key.sinceBeat = Math.min(key.sinceBeat, from.sinceBeat());
+    if (statement instanceof Statement.Resend resend) {
+      addFresh(key, Span.from(resend.changedFromMs()));
+      if (key.fetch != null) {
+        key.fetch.answeredBy(from.site());
+      }
+    } else if (kind != ShardBatch.Kind.RESTATED) {
+      addNews(key, from, statement);
+    }
+    // A short report that closes a beat also carries the answers to a flood's pulls.
+    boolean isShortNews =
+        kind == ShardBatch.Kind.NEWS && !from.inBulk() && !(statement instanceof Statement.Limit);
+    if (isShortNews || kind == ShardBatch.Kind.RECENT) {
+      key.origin = OpenKey.Origin.SHORT_REPORT;
+    } else if (kind != ShardBatch.Kind.REPLAYED && key.origin == OpenKey.Origin.REPLAY) {
+      key.origin = OpenKey.Origin.BULK;
+    }
+    wake(key);
+  }
+
+  private void addNews(OpenKey key, ShardBatch.Statements from, Statement.OfKey statement) {
+    if (statement instanceof Statement.Push push) {
+      Span ends = lane.endsHolding(push.timeMs());
+      if (from.kind() == ShardBatch.Kind.ANSWERS && key.isWaiting()) {
+        key.recheckSinceMs = key.recheck == null ? lane.context().nowMs() : key.recheckSinceMs;
+        key.recheck = ends.hull(key.recheck);
+      } else {
+        addFresh(key, ends);
+      }
+    } else if (statement instanceof Statement.Lift lift) {
+      addFresh(key, new Span(lift.fromMs(), lift.untilMs() + lane.lane().withinMs()));
+    } else {
+      addFresh(key, Span.from(statement.raisesFromMs()));
+      Obligation owed = statement instanceof Statement.Limit limit ? key.of(limit.rule()) : null;
+      if (owed != null && owed.pull != null) {
+        owed.pull.requests.answeredBy(from.site());
+      }
+    }
+  }
+
+  /** The same for a site's part of a lookup or a snapshot. */
+  void onLoaded(SiteId site, Statement.Resend head) {
+    OpenKey key = reopen(head.key(), Span.from(head.changedFromMs()), OpenKey.NO_BEAT);
+    if (!key.loaded.contains(site)) {
+      key.loaded.add(site);
+    }
+  }
+
+  /** Has the key's windows with these ends evaluated. A replay from the beat would do the same. */
+  OpenKey reopen(String name, Span ends, long sinceBeat) {
+    OpenKey key = open(name, OpenKey.Origin.REPLAY);
+    key.sinceBeat = Math.min(key.sinceBeat, sinceBeat);
+    addFresh(key, ends);
+    wake(key);
+    return key;
+  }
+
+  /** The same for ends that are listed as pending under a rule. */
+  public void relist(String name, LaneRule rule, Span ends) {
+    OpenKey key = open(name, OpenKey.Origin.LIST);
+    key.listedRules.add(rule.id());
+    key.fresh = ends.hull(key.fresh);
+    wake(key);
+  }
+
+  /** Makes a deadline depend on a key that is open. */
+  void hurry(OpenKey key) {
+    key.origin = key.isUrgent() ? key.origin : OpenKey.Origin.BULK;
+    wake(key);
+  }
+
+  private static void addFresh(OpenKey key, Span ends) {
+    if (ends.firstMs() < Time.MAX_TIME) {
+      key.fresh = ends.hull(key.fresh);
+      key.origin = key.origin == OpenKey.Origin.LIST ? OpenKey.Origin.REPLAY : key.origin;
+    }
+  }
+
+  private OpenKey open(String name, OpenKey.Origin origin) {
+    OpenKey key = open.get(name);
+    if (key == null) {
+      key = new OpenKey(store.open(name), origin);
+      open.put(name, key);
+      charge(key);
+    }
+    if (key.state.parked != null) {
+      key.fresh = lane.parked().unpark(key, key.state.parked).hull(key.fresh);
+    }
+    return key;
+  }
+
+  /** Opens a key that is parked. */
+  void resume(String name) {
+    wake(open(name, OpenKey.Origin.REPLAY));
+  }
+
+  /** Has all that the key owes evaluated, unless it has been closed. */
+  public void wake(OpenKey key) {
+    if (open.get(key.state.key) != key) {
+      return;
+    }
+    boolean any = false;
+    for (Obligation owed : key.obligations) {
+      if (owed.isInProgress() || owed.pending != null) {
+        table.wake(owed);
+        any = true;
+      }
+    }
+    if (!any || key.fresh != null || key.recheck != null) {
+      table.wake(key.ofAllRules);
+    }
+    place(key, inProgress);
+  }
+
+  /** Has one obligation of an open key evaluated. */
+  public void wake(Obligation owed) {
+    table.wake(owed);
+    place(owed.key, inProgress);
+  }
+
+  /**
+   * Indexes a key that has been evaluated, and returns whether it is decided and must be closed.
+   */
+  boolean file(OpenKey key) {
+    for (int i = key.obligations.size() - 1; i >= 0; i--) {
+      Obligation owed = key.obligations.get(i);
+      boolean isOfAll = owed == key.ofAllRules;
+      if (!owed.isDecided() || isOfAll && owed.isDue() && key.fresh != null) {
+        table.file(owed);
+      } else {
+        table.remove(owed);
+        owed.sinceMs = Time.MAX_TIME;
+        if (!isOfAll) {
+          key.obligations.remove(i);
+        }
+      }
+    }
+    if (key.openFromMs() == Time.MAX_TIME) {
+      return true;
+    }
+    place(key, key.isOnlyPending() ? onlyPending : inProgress);
+    charge(key);
+    return false;
+  }
+
+  void close(OpenKey key) {
+    open.remove(key.state.key);
+    key.obligations.forEach(table::remove);
+    place(key, null);
+    discharge(key);
+    store.close(key.state, lane.evictBeforeMs());
+  }
+
+  private static void place(OpenKey key, @Nullable SortedQueue<OpenKey> queue) {
+    key.bySinceBeat = SortedQueue.move(key.bySinceBeat, queue, key.sinceBeat, key);
+  }
+
   /** Charges the key to the site that now has the most of it. */
-  void charge(OpenKey key) {
+  private void charge(OpenKey key) {
     if (!key.state.parties().isEmpty()) {
       discharge(key);
       key.chargedSeat = key.state.chargedSite().seat();
-      countBySeat = IntArrays.ensureCapacity(countBySeat, key.chargedSeat + 1);
+      countBySeat = IntArrays.grow(countBySeat, key.chargedSeat + 1);
       countBySeat[key.chargedSeat]++;
     }
   }
@@ -64,94 +245,5 @@ public final class OpenKeys {
     if (key.chargedSeat >= 0) {
       countBySeat[key.chargedSeat]--;
     }
-  }
-
-  /** Opens the key of a statement that has been applied to its state. */
-  void onStatement(ShardBatch.Statements from, Statement.OfKey statement) {
-    SiteId site = from.site();
-    ShardBatch.Kind kind = from.kind();
-    EvaluationContext context = lane.context();
-    OpenKey key = open(statement.key());
-    // A short report that closes a beat also carries the answers to a flood's pulls.
-    boolean isShortNews =
-        kind == ShardBatch.Kind.NEWS && !from.inBulk() && !(statement instanceof Statement.Limit);
-    key.onlyInBulk &= kind != ShardBatch.Kind.RECENT && !isShortNews;
-    key.urgent |= kind != ShardBatch.Kind.REPLAYED;
-    key.sinceBeat = Math.min(key.sinceBeat, from.sinceBeat());
-    if (statement instanceof Statement.Resend resend) {
-      reopen(key, Span.from(resend.changedFromMs()));
-      if (key.fetch != null) {
-        key.fetch.answeredBy(site);
-      }
-    } else if (kind == ShardBatch.Kind.RESTATED) {
-      return;
-    } else if (kind == ShardBatch.Kind.ANSWERS
-        && key.waiting != null
-        && statement instanceof Statement.Push push) {
-      key.recheckSinceMs = key.recheck == null ? context.nowMs() : key.recheckSinceMs;
-      key.recheck = lane.endsHolding(push.timeMs()).hull(key.recheck);
-      wake(key);
-    } else if (statement instanceof Statement.Push push) {
-      reopen(key, lane.endsHolding(push.timeMs()));
-    } else if (statement instanceof Statement.Lift lift) {
-      reopen(key, new Span(lift.fromMs(), lift.untilMs() + lane.lane().withinMs()));
-    } else {
-      reopen(key, Span.from(statement.raisesFromMs()));
-      PullRound pull =
-          statement instanceof Statement.Limit limit ? key.pulls.get(limit.rule()) : null;
-      if (pull != null) {
-        pull.requests.answeredBy(site);
-      }
-    }
-  }
-
-  /** The same for a site's part of a lookup or a snapshot. */
-  void onLoaded(SiteId site, Statement.Resend head) {
-    OpenKey key = open(head.key());
-    if (!key.loaded.contains(site)) {
-      key.loaded.add(site);
-    }
-    reopen(key, Span.from(head.changedFromMs()));
-  }
-
-  OpenKey reopen(String name, Span ends, long sinceBeat) {
-    OpenKey key = open(name);
-    key.sinceBeat = Math.min(key.sinceBeat, sinceBeat);
-    reopen(key, ends);
-    return key;
-  }
-
-  private void reopen(OpenKey key, Span ends) {
-    key.isOnlyListed &= ends.firstMs() == Time.MAX_TIME;
-    key.fresh = ends.firstMs() == Time.MAX_TIME ? key.fresh : ends.hull(key.fresh);
-    wake(key);
-  }
-
-  public void wake(OpenKey key) {
-    if (open.get(key.state.key) == key) {
-      due.add(key, lane.context());
-    }
-  }
-
-  public DueKeys due() {
-    return due;
-  }
-
-  void close(OpenKey decided) {
-    open.remove(decided.state.key);
-    due.forget(decided);
-    discharge(decided);
-    store.close(decided.state, lane.evictBeforeMs());
-  }
-
-  OpenKey open(String name) {
-    OpenKey key = open.computeIfAbsent(name, unused -> new OpenKey(store.open(name)));
-    if (key.chargedSeat < 0) {
-      charge(key);
-    }
-    if (key.state.parked != null) {
-      reopen(key, lane.parked().unpark(key, key.state.parked));
-    }
-    return key;
   }
 }

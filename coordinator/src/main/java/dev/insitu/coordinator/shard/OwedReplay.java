@@ -40,15 +40,19 @@ final class OwedReplay {
     }
   }
 
+  /** When it was first asked for, or {@link Time#MAX_TIME} if none is under way. */
+  long sinceMs() {
+    return sinceMs;
+  }
+
   boolean isOverdue(long nowMs) {
     return sinceMs < nowMs - CATCH_UP_MS;
   }
 
   private static boolean awaitsLookups(LaneState lane) {
-    return lane.parked().counts().inProgress() > lane.parked().counts().overdue()
-        || lane.open().all().stream()
-            .anyMatch(
-                key ->
-                    !key.urgent && !key.isOnlyListed && !lane.coverage().isComplete(key.state.key));
+    Obligations table = lane.open().table;
+    return lane.parked().awaitsReplay()
+        || table.waitingFor(Blocker.REPLAY, Obligation.ALL_RULES).size() > 0
+        || lane.coverage().isLoading() && table.hasUnweighed(WorkClass.OVERDUE);
   }
 }

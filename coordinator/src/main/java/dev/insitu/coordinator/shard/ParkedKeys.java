@@ -1,7 +1,11 @@
 package dev.insitu.coordinator.shard;
 
+import dev.insitu.coordinator.evaluation.EvaluationContext;
+import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.memory.MemoryBudget;
-import dev.insitu.coordinator.state.KeyState;
+import dev.insitu.coordinator.state.KeyState.Parked;
+import dev.insitu.coordinator.state.KeyState.Parked.Awaited;
+import dev.insitu.coordinator.state.KeyStateStore;
 import dev.insitu.coordinator.state.Span;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
@@ -12,8 +16,14 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** The undecided keys of one lane in one shard that are closed for want of heap. */
+/**
+ * The undecided keys of one lane in one shard that are closed for want of heap. Their ends are kept
+ * with their state, and whatever opens one next has them evaluated again. Here they are only
+ * counted. A key is <em>overdue</em> if it waited for its verdict, or if the unheard sites have
+ * changed in a way that may concern it.
+ */
 public final class ParkedKeys {
   /** The kinds of open keys that can be parked, from the cheapest to the dearest. */
   public enum Tier {
@@ -23,7 +33,7 @@ public final class ParkedKeys {
     BACKLOG,
     /** It waits only for unheard sites. */
     PENDING,
-    /** It waits for its turn in a backlog that no site holds back. */
+    /** It waits for its turn in a replay, or in a backlog that no site holds back. */
     POSTPONED,
     /** It waits for sites that are heard. */
     WAITING,
@@ -34,12 +44,26 @@ public final class ParkedKeys {
   private final LaneState lane;
 
   /** How many there are, by their {@link OpenKey#sinceBeat}. */
-  private final NavigableMap<Long, Integer> parked = new TreeMap<>();
+  private final NavigableMap<Long, Integer> bySinceBeat = new TreeMap<>();
 
-  /** By the id of the rule, the least {@link OpenRules#behindSinceMs} of the parked keys. */
-  private final Map<Integer, Long> parkedBehindMs = new HashMap<>();
+  /** By the id of the rule, the least {@link Obligation#behindSinceMs} that any has had. */
+  private final Map<Integer, Long> behindSinceMs = new HashMap<>();
 
-  private final ParkedCounts parkedCounts = new ParkedCounts();
+  /** It grows whenever the unheard sites change. */
+  private int epoch;
+
+  /** The last epoch that began with the loss of a site. */
+  private int lossEpoch;
+
+  private int size;
+
+  // These leave out the keys that a change has made overdue.
+  private int forSites;
+  private int forReplay;
+  private int forVerdict;
+
+  /** Since when some key has been parked that waits for more than the unheard sites. */
+  private long inProgressSinceMs = Time.MAX_TIME;
 
   ParkedKeys(LaneState lane) {
     this.lane = lane;
@@ -47,159 +71,226 @@ public final class ParkedKeys {
 
   /** The open keys of a tier. The stream is lazy, and must end before any of them is parked. */
   public Stream<OpenKey> candidates(Tier tier, MemoryBudget memory) {
-    return lane.open().all().stream().filter(key -> isIn(tier, key, memory));
+    return obligationsIn(tier)
+        .map(owed -> owed.key)
+        .filter(key -> isIn(tier, key) && onlyWaits(key) && !memory.isLarge(key.state))
+        .distinct();
   }
 
-  private boolean isIn(Tier tier, OpenKey key, MemoryBudget memory) {
+  private Stream<Obligation> obligationsIn(Tier tier) {
+    Obligations table = lane.open().table;
     return switch (tier) {
-      case REPLAYED ->
-          key.awaitsLookup
-              && !key.urgent
-              && !key.isOnlyListed
-              && key.loaded.isEmpty()
-              && mayParkAsLastResort(key, memory);
-      case BACKLOG -> mayPark(key, memory) && key.onlyWaitsForBacklogs(lane.context());
-      case PENDING -> key.isOnlyPending() && mayPark(key, memory);
-      case POSTPONED -> mayParkPostponed(key, memory);
-      case WAITING -> mayPark(key, memory);
-      case LOOKUP -> mayParkAsLastResort(key, memory);
+      case REPLAYED -> table.waitingFor(Blocker.REPLAY);
+      case BACKLOG -> table.waitingFor(Blocker.BACKLOG, Blocker.BEAT, Blocker.ANSWER);
+      case PENDING -> table.waitingFor(Blocker.SITE);
+      case POSTPONED -> table.waitingFor(Blocker.TURN);
+      case WAITING -> table.waitingFor(Blocker.SITE, Blocker.BACKLOG, Blocker.BEAT, Blocker.ANSWER);
+      case LOOKUP -> table.waitingFor(Blocker.values());
     };
   }
 
-  /** Whether an open key only waits for the sites, and only its ends need be kept meanwhile. */
-  private boolean mayPark(OpenKey key, MemoryBudget memory) {
-    return key.onlyWaitsForSites() && mayParkAsLastResort(key, memory);
+  private boolean isIn(Tier tier, OpenKey key) {
+    EvaluationContext context = lane.context();
+    if (tier == Tier.POSTPONED) {
+      return !key.any(
+          owed ->
+              owed == key.ofAllRules
+                  ? owed.isDue() && (key.isUrgent() || key.holdsHit) || key.awaitsLookup()
+                  : !owed.isPostponed(context) || !isLiveAtAllSites(owed.rule));
+    }
+    return key.fresh == null
+        && !key.any(Obligation::isDue)
+        && switch (tier) {
+          case REPLAYED -> key.origin == OpenKey.Origin.REPLAY && key.loaded.isEmpty();
+          case BACKLOG ->
+              !key.any(
+                  owed -> owed.pending != null || owed.ends != null && !owed.isPostponed(context));
+          case PENDING -> key.isOnlyPending();
+          default -> tier == Tier.LOOKUP || !key.awaitsLookup();
+        };
   }
 
-  /** The same, but it may wait for its lookup, before which its pending windows are not known. */
-  private boolean mayParkAsLastResort(OpenKey key, MemoryBudget memory) {
-    return key.onlyWaitsForSitesOrLookup()
-        && !lane.open().due().contains(key)
-        && isParkable(key, memory);
+  private boolean isLiveAtAllSites(int id) {
+    LaneRule rule = lane.lane().member(id);
+    return rule != null && !rule.isPreparing() && lane.context().keepsUp(rule);
   }
 
-  /**
-   * Whether a key only waits for an idle worker, in a backlog that is the coordinator's own. No
-   * site holds such keys back, and a busy coordinator may have no idle worker for a long time.
-   */
-  private boolean mayParkPostponed(OpenKey key, MemoryBudget memory) {
-    return lane.open().due().isPostponed(key)
-        && !lane.open().due().isDue(key)
-        && key.waiting != null
-        && key.onlyWaitsForSites()
-        && key.rules.areAllPostponed(lane.context())
-        && lane.lane().members().stream()
-            .filter(rule -> key.rules.ids().contains(rule.id()))
-            .allMatch(rule -> !rule.isPreparing() && lane.context().keepsUp(rule))
-        && isParkable(key, memory);
+  /** Whether its ends are all that must be kept of it. */
+  private static boolean onlyWaits(OpenKey key) {
+    return key.recheck == null
+        && undecidedEnds(key) != null
+        && !key.any(owed -> owed.suspended != null || owed.background != null)
+        && key.proposed.isEmpty()
+        && !key.backlog.hasDelays()
+        && !key.backlog.isPaused()
+        && !key.state.parties().isEmpty();
   }
 
-  private static boolean isParkable(OpenKey key, MemoryBudget memory) {
-    return !key.state.parties().isEmpty() && !memory.isLarge(key.state);
+  private static @Nullable Span undecidedEnds(OpenKey key) {
+    return Span.hull(key.fresh, key.hull(owed -> Span.hull(owed.ends, owed.pending)));
   }
 
-  /** Closes one of the {@link #candidates}. Whatever opens it next has its ends evaluated again. */
+  /** Closes one of the {@link #candidates}. */
   public void park(OpenKey key) {
-    if (key.awaitsLookup) {
+    if (key.awaitsLookup()) {
       lane.coverage().onParked(key.state.key);
     }
-    KeyState.Parked.Awaited awaited = awaitedBy(key);
-    int rule =
-        lane.open().due().isPostponed(key) ? KeyState.Parked.ANY_RULE : key.soleAwaitedRule();
-    long awaitedBeat = key.awaitedBeats.getOrDefault(rule, 0L);
-    Span ends = Objects.requireNonNull(key.takeUndecided());
+    Span ends = Objects.requireNonNull(undecidedEnds(key));
+    Obligation last = key.obligations.get(key.obligations.size() - 1);
+    boolean awaitsOneWatermark =
+        key.obligations.size() == 2
+            && !key.awaitsLookup()
+            && last.blocker() == Blocker.BACKLOG
+            && last.pull == null
+            && last.pending == null;
     key.state.parked =
-        new KeyState.Parked(
+        new Parked(
             ends,
             key.sinceBeat,
             lane.owedFromMs(key.state, ends),
-            rule,
-            awaitedBeat,
+            awaitsOneWatermark ? last.rule : Parked.ANY_RULE,
+            awaitsOneWatermark ? last.wakeBeat : 0,
             List.copyOf(key.listedRules),
-            awaited,
-            parkedCounts.epoch());
-    parkedCounts.add(key.state.parked, 1);
-    parked.merge(key.sinceBeat, 1, Integer::sum);
-    key.rules.ids().forEach(id -> parkedBehindMs.merge(id, key.rules.behindSinceMs(id), Math::min));
+            awaitedBy(key, ends),
+            epoch);
+    count(key.state.parked, 1);
+    for (Obligation owed : key.obligations.subList(1, key.obligations.size())) {
+      behindSinceMs.merge(owed.rule, owed.behindSinceMs, Math::min);
+    }
     lane.open().close(key);
   }
 
-  private KeyState.Parked.Awaited awaitedBy(OpenKey key) {
-    if (key.isOnlyPending() || key.isOnlyListed) {
-      return KeyState.Parked.Awaited.SITES;
+  private Awaited awaitedBy(OpenKey key, Span ends) {
+    if (key.isOnlyPending() || key.origin == OpenKey.Origin.LIST) {
+      return Awaited.SITES;
     }
-    Span ends = Objects.requireNonNull(Span.hull(key.waiting, key.pending));
-    return key.awaitsLookup
-            && !key.urgent
+    return !lane.coverage().isComplete(key.state.key)
+            && !key.isUrgent()
             && lane.lane().members().stream()
                 .noneMatch(rule -> lane.mayWaitForASite(key.state.key, rule, ends))
-        ? KeyState.Parked.Awaited.REPLAY
-        : KeyState.Parked.Awaited.VERDICT;
+        ? Awaited.REPLAY
+        : Awaited.VERDICT;
   }
 
   /** Opens a key, if it is still parked. */
   public void resume(String key) {
-    if (lane.peek(key).parked != null) {
-      lane.open().open(key);
+    if (size > 0 && lane.peek(key).parked != null) {
+      lane.open().resume(key);
     }
   }
 
   /** The same, unless it would only go on waiting for its lookup or a rule's watermark. */
   public void resumeIfDue(String key) {
-    KeyState.Parked was = lane.peek(key).parked;
+    EvaluationContext context = lane.context();
+    Parked was = lane.peek(key).parked;
     LaneRule rule = was == null ? null : lane.lane().member(was.rule());
     if (was != null
-        && (!lane.coverage().isUnderWay(key) || was.owedFromMs() < lane.context().horizonMs())
-        && (rule == null
-            || lane.context().forRule(rule).asOfBeat() >= was.awaitedBeat()
-            || lane.context().keepsUp(rule)
-            || lane.context().withoutLeftOut(rule) != null
-            || was.owedFromMs() < lane.context().horizonMs())) {
-      lane.open().open(key);
+        && (was.owedFromMs() < context.horizonMs()
+            || !lane.coverage().isUnderWay(key)
+                && (rule == null
+                    || context.forRule(rule).asOfBeat() >= was.awaitedBeat()
+                    || context.keepsUp(rule)
+                    || context.withoutLeftOut(rule) != null))) {
+      lane.open().resume(key);
     }
   }
 
-  int size() {
-    return parked.values().stream().mapToInt(Integer::intValue).sum();
+  /** Returns the ends that a key which has just been opened was parked with. */
+  Span unpark(OpenKey key, Parked was) {
+    key.state.parked = null;
+    key.sinceBeat = was.sinceBeat();
+    key.listedRules.addAll(was.listedRules());
+    if (isOverdue(was)) {
+      key.origin = OpenKey.Origin.REPLAY;
+      key.ofAllRules.sinceMs = lane.context().nowMs() - Timeouts.ALERT_DEADLINE_MS;
+    }
+    if (was.owedFromMs() < lane.context().horizonMs()) {
+      // The evaluation finds that these have expired while they waited, and has their gap written.
+      key.ofAllRules.ends = new Span(was.owedFromMs(), was.ends().lastMs());
+    }
+    count(was, -1);
+    return was.ends();
   }
 
-  public ParkedCounts counts() {
-    return parkedCounts;
+  void onUnheardChanged(boolean lost) {
+    epoch++;
+    forSites = 0;
+    if (lost) {
+      lossEpoch = epoch;
+      forReplay = 0;
+    }
+    noteProgress();
+  }
+
+  /** The step is 1 for a key that is parked, and -1 for one that is opened. */
+  private void count(Parked key, int step) {
+    size += step;
+    bySinceBeat.merge(key.sinceBeat(), step, (count, more) -> count == -more ? null : count + more);
+    if (key.awaited() == Awaited.VERDICT) {
+      forVerdict += step;
+    } else if (!isOverdue(key)) {
+      forSites += key.awaited() == Awaited.SITES ? step : 0;
+      forReplay += key.awaited() == Awaited.REPLAY ? step : 0;
+    }
+    if (size == 0) {
+      behindSinceMs.clear();
+    }
+    noteProgress();
+  }
+
+  private void noteProgress() {
+    inProgressSinceMs =
+        size == forSites ? Time.MAX_TIME : Math.min(inProgressSinceMs, lane.context().nowMs());
+  }
+
+  public boolean isOverdue(Parked key) {
+    return switch (key.awaited()) {
+      case SITES -> key.epoch() != epoch;
+      case REPLAY -> key.epoch() < lossEpoch;
+      case VERDICT -> true;
+    };
+  }
+
+  public int size() {
+    return size;
   }
 
   public boolean isEmpty() {
-    return parked.isEmpty();
+    return size == 0;
+  }
+
+  public int overdue() {
+    return size - forSites - forReplay;
+  }
+
+  /** The narrowest selection that has all the overdue keys. */
+  public KeyStateStore.Selection overdueSelection() {
+    return overdue() == forVerdict
+        ? KeyStateStore.Selection.AWAITS_VERDICT
+        : KeyStateStore.Selection.PARKED;
+  }
+
+  /** Whether some wait for their lookups in a replay. */
+  boolean awaitsReplay() {
+    return forReplay > 0;
+  }
+
+  long inProgressSinceMs() {
+    return inProgressSinceMs;
   }
 
   /** Whether a key may be parked that was weighed, and that this rule was then in doubt about. */
   boolean hasKeysOf(LaneRule rule) {
-    return parkedBehindMs.containsKey(rule.id());
+    return behindSinceMs.containsKey(rule.id());
   }
 
   /** No parked key has been part of the rule's backlog for longer. */
   long behindSinceMs(LaneRule rule) {
-    return parkedBehindMs.getOrDefault(rule.id(), Time.MAX_TIME);
+    return behindSinceMs.getOrDefault(rule.id(), Time.MAX_TIME);
   }
 
-  /** A replay from this beat would reopen all parked keys. */
+  /** A replay from this beat would reopen them all. */
   long sinceBeat() {
-    return parked.isEmpty() ? OpenKey.NO_BEAT : parked.firstKey();
-  }
-
-  Span unpark(OpenKey key, KeyState.Parked was) {
-    key.state.parked = null;
-    parked.merge(was.sinceBeat(), -1, (count, less) -> count == 1 ? null : count + less);
-    if (parked.isEmpty()) {
-      parkedBehindMs.clear();
-    }
-    key.wasPutOff = parkedCounts.isOverdue(was);
-    parkedCounts.add(was, -1);
-    key.sinceBeat = was.sinceBeat();
-    key.listedRules.addAll(was.listedRules());
-    if (was.owedFromMs() < lane.context().horizonMs()) {
-      // The evaluation finds that these have expired while they waited, and has their gap written.
-      key.waiting = new Span(was.owedFromMs(), was.ends().lastMs());
-    }
-    return was.ends();
+    return size == 0 ? OpenKey.NO_BEAT : bySinceBeat.firstKey();
   }
 }

@@ -33,15 +33,6 @@ final class ProposedAlerts {
     proposals.values().removeIf(this::wakeAnswered);
   }
 
-  /** Merges the wait of each rule's oldest proposal into the map. */
-  void collectWaits(Map<String, Wait> byRule) {
-    proposals.forEach(
-        (rule, queue) -> {
-          long waitMs = state.context().nowMs() - queue.element().raised().alert().raisedAtMs();
-          byRule.merge(rule, new Wait(Wait.Cause.ALERT_LOG, waitMs), Wait::longer);
-        });
-  }
-
   void propose(OpenKey key, Rule rule, Decision.Raised raised) {
     Command.Alert alert = raised.alert();
     raised.counted().forEach(environment.proposer()::propose);

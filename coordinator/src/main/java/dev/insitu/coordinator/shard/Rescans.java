@@ -165,8 +165,7 @@ final class Rescans {
     return false;
   }
 
-  private boolean isInProgress(OpenKey key) {
-    return key.isInProgress()
-        || lanes.values().stream().anyMatch(lane -> lane.open().due().isPostponed(key));
+  private static boolean isInProgress(OpenKey key) {
+    return key.any(owed -> owed.isDue() || owed.ends != null && owed.hasUrgentPull());
   }
 }

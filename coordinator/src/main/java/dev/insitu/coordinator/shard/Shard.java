@@ -7,7 +7,6 @@ import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.KeyStatus;
 import dev.insitu.protocol.message.PendingWindow;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -27,9 +26,11 @@ public final class Shard {
   private final int id;
   private final ShardEnvironment environment;
   private final Queue<Runnable> mailbox = new ConcurrentLinkedQueue<>();
-  private final AtomicBoolean scheduled = new AtomicBoolean();
-  private final AtomicBoolean awaitsIdleWorker = new AtomicBoolean();
 
+  /** Whether a worker has the shard, or has been asked for it with the priority of live work. */
+  private final AtomicBoolean scheduled = new AtomicBoolean();
+
+  private final AtomicBoolean awaitsDeferredTurn = new AtomicBoolean();
   private final AtomicInteger postedTicks = new AtomicInteger();
 
   /** When each batch in the mailbox was delivered. */
@@ -42,9 +43,9 @@ public final class Shard {
   private volatile List<RescanRequest.Scope> rescanning = List.of();
 
   private volatile Interest interest = Interest.STATEMENTS;
-  private volatile long dueSinceMs = Time.MAX_TIME;
+  private volatile long urgentSinceMs = Time.MAX_TIME;
+  private volatile long liveSinceMs = Time.MAX_TIME;
   private volatile ShardStats stats = ShardStats.NONE;
-  private volatile Map<String, OverdueKeys> overdueKeys = Map.of();
 
   /** When the shard wants a batch even if there are no statements for it. */
   public enum Interest {
@@ -70,14 +71,14 @@ public final class Shard {
     return stats;
   }
 
-  /** By the name of the rule, as of the last {@link #tick}. */
-  public Map<String, OverdueKeys> overdueKeys() {
-    return overdueKeys;
+  /** The same, with the delay that the shard has now. */
+  public ShardStats stats(long nowMs) {
+    return stats.delayedBy(nowMs - Math.min(liveSinceMs, mailboxSinceMs()));
   }
 
   /** Since when a batch or an urgent key has been waiting, or {@link Time#MAX_TIME}. */
   public long waitingSinceMs() {
-    return Math.min(dueSinceMs, mailboxSinceMs());
+    return Math.min(urgentSinceMs, mailboxSinceMs());
   }
 
   /** When the oldest batch was delivered that has yet to be applied, or {@link Time#MAX_TIME}. */
@@ -97,7 +98,6 @@ public final class Shard {
           owned.close();
           processor = null;
           stats = ShardStats.NONE;
-          overdueKeys = Map.of();
         });
   }
 
@@ -130,18 +130,10 @@ public final class Shard {
     return postedRescans.stream().anyMatch(covers) || rescanning.stream().anyMatch(covers);
   }
 
-  /** Does the slow chores. Call it about once a second. Of the calls that wait, the last counts. */
+  /** Does the slow chores. Call it about once a second. Calls that wait together count once. */
   public void tick() {
     postedTicks.incrementAndGet();
-    whileOwned(
-        owned -> {
-          if (postedTicks.get() == 1) {
-            owned.tick();
-            stats = owned.stats();
-          }
-          overdueKeys = owned.overdueKeys();
-        });
-    post(postedTicks::decrementAndGet);
+    schedule();
   }
 
   /** Whether a {@link #tick} has yet to be done. */
@@ -213,31 +205,37 @@ public final class Shard {
     }
   }
 
-  /** If the shard has a turn just now, that one will ask for an idle worker again. */
-  private void takeIdleTurn() {
-    awaitsIdleWorker.set(false);
+  /** If the shard has a live turn just now, its other work gets its share of that. */
+  private void takeDeferredTurn() {
+    awaitsDeferredTurn.set(false);
     if (scheduled.compareAndSet(false, true)) {
-      if (processor != null) {
-        processor.workWhileIdle();
-      }
       takeTurn();
     }
   }
 
   private void takeTurn() {
+    int ticks = postedTicks.get();
     for (int left = mailbox.size(); left > 0; left--) {
       mailbox.remove().run();
     }
-    boolean more = processor != null && processor.work();
-    interest = processor == null ? Interest.STATEMENTS : processor.interest();
-    dueSinceMs = processor == null ? Time.MAX_TIME : processor.urgentSinceMs();
-    rescanning = processor == null ? List.of() : processor.unfinishedRescans();
-    boolean postponed = processor != null && processor.hasPostponed();
+    ShardProcessor owned = processor;
+    if (owned != null && ticks > 0) {
+      owned.tick();
+    }
+    WorkClass next = owned == null ? null : owned.work();
+    if (owned != null && ticks > 0) {
+      stats = owned.stats();
+    }
+    postedTicks.addAndGet(-ticks);
+    interest = owned == null ? Interest.STATEMENTS : owned.interest();
+    urgentSinceMs = owned == null ? Time.MAX_TIME : owned.liveSinceMs(false);
+    liveSinceMs = owned == null ? Time.MAX_TIME : owned.liveSinceMs(true);
+    rescanning = owned == null ? List.of() : owned.unfinishedRescans();
     scheduled.set(false);
-    if (more || !mailbox.isEmpty()) {
+    if (next == WorkClass.LIVE || !mailbox.isEmpty() || isTicking()) {
       schedule();
-    } else if (postponed && awaitsIdleWorker.compareAndSet(false, true)) {
-      environment.workers().executeWhenIdle(this::takeIdleTurn);
+    } else if (next != null && awaitsDeferredTurn.compareAndSet(false, true)) {
+      environment.workers().executeDeferred(this::takeDeferredTurn);
     }
   }
 }

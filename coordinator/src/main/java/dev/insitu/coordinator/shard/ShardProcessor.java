@@ -1,6 +1,7 @@
 package dev.insitu.coordinator.shard;
 
 import dev.insitu.coordinator.evaluation.EvaluationContext;
+import dev.insitu.coordinator.evaluation.SitePosition;
 import dev.insitu.coordinator.marks.EarlierEventMarker;
 import dev.insitu.coordinator.marks.KnownEventScan;
 import dev.insitu.coordinator.marks.RecoveredEvents;
@@ -30,17 +31,18 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A shard that this coordinator owns. Each turn does a bounded amount of work: first the due keys,
- * with the lanes taking turns, and only then revisions, clients' questions and scans.
+ * A shard that this coordinator owns. It applies the sites' statements, and its {@link Scheduler}
+ * shares each turn's bounded work among the jobs that {@link #addJobs} lists.
  */
 final class ShardProcessor {
   /** An urgent key waits for a turn of every other busy shard, so turns are a few keys long. */
   private static final long TURN_UNITS = BackgroundWork.INLINE_UNITS / 16;
 
-  /** A turn takes so many steps of revisions and of questions, and scans so many keys. */
-  private static final int STEPS_PER_TURN = 8;
+  /** About what one step of a revision, a question, a listing or a scan costs. */
+  private static final long STEP_UNITS = TURN_UNITS / 4;
 
-  private static final int SCANNED_PER_TURN = 256;
+  /** A step of a scan visits so many keys. */
+  private static final int SCANNED_PER_STEP = 16;
 
   /**
    * A lost site's events are written to the log while fewer than so many are on their way. A large
@@ -51,16 +53,8 @@ final class ShardProcessor {
   /** Every key sheds what has expired once in so many ticks. */
   private static final int EXPIRY_ROUNDS = 600;
 
-  /**
-   * A batch or a tick looks at every open key, and earns the turn this much work for each.
-   * Otherwise those chores would grow with a backlog until no time was left to work it off. A turn
-   * does each chore only once, however long it has waited, or late turns would make each other
-   * longer.
-   */
-  private static final long UNITS_PER_OPEN_KEY = 500;
-
-  /** A backlog that has had no idle worker for so many ticks takes a turn at each further one. */
-  private static final int MOST_BUSY_TICKS = 5;
+  /** About what it costs to apply a statement. */
+  private static final long UNITS_PER_STATEMENT = 2_000;
 
   private final int id;
   private final ShardEnvironment environment;
@@ -81,13 +75,16 @@ final class ShardProcessor {
   private final Revisions revisions;
   private final QueryExecutor queries;
   private final KeySpiller spiller;
+  private final Scheduler scheduler = new Scheduler();
 
   private Set<String> unheard = Set.of();
   private long nowMs;
-  private long earnedUnits;
+  private long mailboxUnits;
 
-  /** How many ticks in a row have found postponed keys, with no idle worker in between. */
-  private long busyTicks;
+  /** The last instant at which some site had a new leader or path. */
+  private long reconnectedMs = Time.MIN_TIME;
+
+  private List<SitePosition> positions = List.of();
 
   /** Whether the watermark or the beat has moved since the last turn. */
   private boolean moved;
@@ -129,6 +126,7 @@ final class ShardProcessor {
             environment,
             mailbox);
     this.spiller = new KeySpiller(id, environment, lanes);
+    addJobs();
     first.contexts().forEach(this::addLane);
     for (Command.Checkpoint.OpenKey open : start.openKeys()) {
       LaneState lane = lanes.get(open.lane());
@@ -181,6 +179,7 @@ final class ShardProcessor {
     progress.onOpened(rescans.sinceBeat());
     if (batch.moved()) {
       moved = true;
+      positions = batch.sites().positions();
       revisions.wake();
       recovered.retry(unheard);
       listed.retry();
@@ -191,6 +190,7 @@ final class ShardProcessor {
   private void apply(ShardBatch.Statements statements) {
     progress.onOpened(statements.sinceBeat());
     List<Statement.OfKey> list = statements.list();
+    mailboxUnits += UNITS_PER_STATEMENT * list.size();
     long unneededBytes = 0;
     for (int first = 0, end; first < list.size(); first = end) {
       Statement.OfKey head = list.get(first);
@@ -230,70 +230,95 @@ final class ShardProcessor {
     spiller.close();
   }
 
-  /** Takes one turn, and returns whether there is more to do at once. */
-  boolean work() {
+  private void addJobs() {
+    for (WorkClass workClass : WorkClass.values()) {
+      scheduler.add(workClass, () -> hasDue(workClass), () -> evaluateNext(workClass));
+    }
+    scheduler.add(WorkClass.LIVE, queries::hasDue, () -> step(queries::advanceNext));
+    scheduler.addScan(WorkClass.LIVE, STEP_UNITS, () -> mark(turnUnits()));
+
+    scheduler.add(WorkClass.OVERDUE, revisions::hasDue, () -> step(revisions::advanceNext));
+    scheduler.add(WorkClass.OVERDUE, this::hasUnlisted, this::listNext);
+    scheduler.addScan(
+        WorkClass.OVERDUE,
+        STEP_UNITS,
+        () -> knownScan.advance(environment.limits(), coverage, environment.memory()));
+    scheduler.addScan(
+        WorkClass.OVERDUE,
+        STEP_UNITS,
+        () ->
+            isOverdueQueueShort()
+                && spiller.hasRoomToOpen()
+                && listedScan.advance(environment.limits()));
+    scheduler.addScan(
+        WorkClass.OVERDUE,
+        STEP_UNITS,
+        () -> rescans.advance(environment.limits(), coverage.isLoading(), nowMs));
+    scheduler.addScan(WorkClass.OVERDUE, STEP_UNITS, this::recordLostSite);
+
+    scheduler.addScan(WorkClass.UPKEEP, TURN_UNITS, () -> earlier.advance(turnUnits()));
+    scheduler.add(WorkClass.UPKEEP, () -> expiryCredit >= 1, () -> step(this::expireSome));
+  }
+
+  /** Takes one turn. Returns the first class that has more to do at once, or null if none has. */
+  @Nullable WorkClass work() {
     if (moved) {
       moved = false;
-      evaluators.values().forEach(LaneEvaluator::wakeWaiting);
-      earnWork();
-    }
-    long units = -earnedUnits;
-    earnedUnits = 0;
-    boolean marking = mark(turnUnits());
-    for (boolean due = true; due; ) {
-      due = false;
-      for (LaneEvaluator lane : evaluators.values()) {
-        units += lane.state.open().due().size() > 0 ? lane.evaluateNext() : 0;
-        due |= lane.state.open().due().size() > 0;
+      long before = reconnectedMs;
+      for (SiteId site : environment.sites().all()) {
+        reconnectedMs = Math.max(reconnectedMs, positions.get(site.seat()).reconnectedMs());
       }
-      if (due && units >= turnUnits()) {
-        answerLatePage();
+      evaluators.values().forEach(lane -> lane.onMoved(reconnectedMs > before));
+    }
+    long applied = Math.min(mailboxUnits, environment.limits().mostTurnUnits());
+    mailboxUnits = 0;
+    return scheduler.run(turnUnits(), applied);
+  }
+
+  private static long step(Runnable step) {
+    step.run();
+    return STEP_UNITS;
+  }
+
+  private boolean hasDue(WorkClass workClass) {
+    for (LaneEvaluator lane : evaluators.values()) {
+      if (lane.hasDue(workClass)) {
         return true;
       }
     }
-    for (int step = 0; step < items(STEPS_PER_TURN) && revisions.hasDue(); step++) {
-      revisions.advanceNext();
-    }
-    boolean sharing = hasPostponed() && queries.hasDue();
-    if (revisions.hasDue() || sharing) {
-      // Revisions that wait for a rule that lags, or a client that asks without a pause, would else
-      // leave no worker idle for a backlog.
-      workOnPostponed();
-    }
-    boolean listing = list();
-    answerLatePage();
-    for (int step = 0; step < items(STEPS_PER_TURN) && queries.hasDue(); step++) {
-      queries.advanceNext();
-    }
-    return marking
-        | listing
-        | sharing
-        | scan()
-        | earlier.advance(turnUnits())
-        | knownScan.advance(environment.limits(), coverage, environment.memory())
-        | (spiller.hasRoomToOpen() && listedScan.advance(environment.limits()))
-        | revisions.hasDue()
-        | queries.hasDue();
+    return false;
   }
 
-  /** Under lasting load some key is always due, and a page must not wait for that to end. */
-  private void answerLatePage() {
-    if (queries.hasLatePage()) {
-      knownScan.advance(environment.limits(), coverage, environment.memory());
-      queries.finishLatePage();
-    }
-  }
-
-  /** Brings some pending windows up to date, and returns whether there are more. */
-  private boolean list() {
-    boolean more = false;
+  /** Each lane evaluates one key. */
+  private long evaluateNext(WorkClass workClass) {
+    long units = 0;
     for (LaneEvaluator lane : evaluators.values()) {
-      for (int step = 0; step < items(STEPS_PER_TURN) && lane.lister.hasDue(); step++) {
-        lane.lister.advanceNext();
-      }
-      more |= lane.lister.hasDue();
+      units += lane.evaluateNext(workClass);
     }
-    return more;
+    return units;
+  }
+
+  /** A scan that opens keys stays only a little ahead of their first turns. */
+  private boolean isOverdueQueueShort() {
+    return lanes.values().stream()
+        .noneMatch(lane -> lane.open().table.hasUnweighed(WorkClass.OVERDUE));
+  }
+
+  private boolean hasUnlisted() {
+    for (LaneEvaluator lane : evaluators.values()) {
+      if (lane.lister.hasDue()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private long listNext() {
+    long units = 0;
+    for (LaneEvaluator lane : evaluators.values()) {
+      units += lane.lister.hasDue() ? step(lane.lister::advanceNext) : 0;
+    }
+    return units;
   }
 
   private boolean hasAllKeys() {
@@ -309,24 +334,6 @@ final class ShardProcessor {
     return more;
   }
 
-  boolean hasPostponed() {
-    return evaluators.values().stream().anyMatch(LaneEvaluator::hasPostponed);
-  }
-
-  void workWhileIdle() {
-    busyTicks = 0;
-    workOnPostponed();
-  }
-
-  /** Takes a turn for the rules that lag or are preparing. */
-  private void workOnPostponed() {
-    for (long units = 0; units < turnUnits() && hasPostponed(); ) {
-      for (LaneEvaluator lane : evaluators.values()) {
-        units += lane.evaluatePostponed();
-      }
-    }
-  }
-
   Shard.Interest interest() {
     boolean waits =
         !queries.isIdle()
@@ -335,30 +342,24 @@ final class ShardProcessor {
             || !listed.isLogged()
             || lostSiteScan != null;
     for (LaneEvaluator lane : evaluators.values()) {
-      if (lane.hasProposals() || !earlier.isDone()) {
+      if (lane.hasProposals() || !earlier.isDone() || queries.hasPages()) {
         return Shard.Interest.POLLS;
       }
-      waits |= !lane.state.open().all().isEmpty();
+      waits |= lane.state.open().size() > 0;
     }
     return waits ? Shard.Interest.BEATS : Shard.Interest.STATEMENTS;
   }
 
   void tick() {
-    expireSome();
+    earnExpiry();
     lanes.values().forEach(lane -> lane.leftovers().evictSome());
     evaluators.values().forEach(LaneEvaluator::tick);
-    busyTicks = hasPostponed() ? busyTicks + 1 : 0;
-    if (busyTicks > MOST_BUSY_TICKS) {
-      // On slow processors, the chores for a backlog's own keys can keep all workers busy.
-      workOnPostponed();
-    }
     spiller.tick();
     owedReplay.tick(hasAllKeys(), nowMs);
     listedScan.tick(
         unheard.isEmpty()
-            && !hasPostponed()
+            && evaluators.values().stream().noneMatch(lane -> lane.hasDue(WorkClass.OVERDUE))
             && lanes.values().stream().noneMatch(lane -> !lane.parked().isEmpty()));
-    earnWork();
   }
 
   Command.Checkpoint checkpoint(Command.Checkpoint received) {
@@ -379,10 +380,11 @@ final class ShardProcessor {
         .collect(Collectors.toSet());
   }
 
-  long urgentSinceMs() {
+  /** Since when the first live key has waited for its turn, or {@link Time#MAX_TIME}. */
+  long liveSinceMs(boolean countsBulk) {
     long sinceMs = Time.MAX_TIME;
     for (LaneState lane : lanes.values()) {
-      sinceMs = Math.min(sinceMs, lane.open().due().urgentSinceMs());
+      sinceMs = Math.min(sinceMs, lane.open().table.liveSinceMs(countsBulk));
     }
     return sinceMs;
   }
@@ -390,30 +392,17 @@ final class ShardProcessor {
   ShardStats stats() {
     long keys = 0;
     long openKeys = 0;
-    long delayMs = 0;
-    Map<String, PostponedWork> postponed = new HashMap<>();
     long[] heldBytes = new long[environment.sites().seats()];
     Map<Integer, Map<Integer, Long>> pulls = new HashMap<>();
     List<ShardStats.CostlyKey> costlyKeys = new ArrayList<>();
-    Map<String, Wait> waits = new HashMap<>();
+    Map<String, OwedWork> owed = new HashMap<>();
     for (LaneEvaluator lane : evaluators.values()) {
       keys += lane.state.size();
       openKeys += lane.state.open().size() + lane.state.parked().size();
-      delayMs = Math.max(delayMs, lane.state.open().due().delayMs(lane.state.context().nowMs()));
-      PostponedWork.collect(lane.state, postponed);
-      lane.collectWaits(waits);
+      OwedWork.collect(lane.state, owedReplay.sinceMs(), owed);
       lane.state.addHeldBytes(heldBytes);
       pulls.put(lane.state.id(), lane.pulls());
-      for (OpenKey key : lane.state.open().all()) {
-        key.backlog.addCostly(key.background.keySet(), nowMs, costlyKeys);
-        for (OpenKey.Background costly : key.background.values()) {
-          String rule = costly.ruleName();
-          workByRule.merge(rule, costly.work.takeSpent(), Long::sum);
-          costlyKeys.add(
-              new ShardStats.CostlyKey(
-                  rule, key.state.key, key.state.events().size(), costly.sinceMs));
-        }
-      }
+      lane.collectCostly(costlyKeys);
     }
     addUnloggedMarks(heldBytes);
     if (workByRule.size()
@@ -428,15 +417,8 @@ final class ShardProcessor {
         pulls,
         Map.copyOf(workByRule),
         costlyKeys,
-        delayMs,
-        postponed,
-        waits);
-  }
-
-  Map<String, OverdueKeys> overdueKeys() {
-    Map<String, OverdueKeys> byRule = new HashMap<>();
-    lanes.values().forEach(lane -> OverdueKeys.collect(lane, byRule));
-    return byRule;
+        Math.max(0, nowMs - liveSinceMs(true)),
+        owed);
   }
 
   /** Marks that wait for the log count as their events do, so that they can't fill the heap. */
@@ -460,10 +442,6 @@ final class ShardProcessor {
 
   private int items(int usual) {
     return environment.limits().items(usual);
-  }
-
-  private void earnWork() {
-    lanes.values().forEach(lane -> earnedUnits += UNITS_PER_OPEN_KEY * lane.open().size());
   }
 
   private void updateLanes(List<EvaluationContext> contexts) {
@@ -522,30 +500,33 @@ final class ShardProcessor {
             : unheard.isEmpty() ? null : lostSiteScan;
   }
 
-  /** Goes on with the scans, and returns whether one could go further at once. */
-  private boolean scan() {
-    boolean rescanned = rescans.advance(environment.limits(), coverage.isLoading(), nowMs);
-    for (int keys = 0; keys < items(SCANNED_PER_TURN) && lostSiteScan != null; keys++) {
+  /** Goes on with writing a lost site's events to the log, and returns whether it can at once. */
+  private boolean recordLostSite() {
+    for (int keys = 0; keys < items(SCANNED_PER_STEP) && lostSiteScan != null; keys++) {
       if (recovered.unloggedUnits() >= items(MOST_UNLOGGED)) {
-        return rescanned;
+        return false;
       } else if (lostSiteScan.advance(
           lanes, 1, (lane, key) -> lane.recordPending(lane.peek(key), Span.from(nowMs)))) {
         lostSiteScan = null;
       }
     }
-    return rescanned || lostSiteScan != null;
+    return lostSiteScan != null;
   }
 
-  private void expireSome() {
+  private void earnExpiry() {
     // A scan pays for each key twice, to pass over it and to visit it, and keeps its pace as keys
     // go.
     expiryKeys = Math.max(expiryKeys, lanes.values().stream().mapToLong(LaneState::size).sum());
     expiryCredit += 2.0 * expiryKeys / EXPIRY_ROUNDS;
-    long visits = (long) expiryCredit;
+  }
+
+  private void expireSome() {
+    long visits = (long) Math.min(expiryCredit, SCANNED_PER_STEP);
     expiryCredit -= visits;
-    if (visits > 0 && expiry.advance(lanes, visits, LaneState::expire)) {
+    if (expiry.advance(lanes, visits, LaneState::expire)) {
       expiry = new KeyScan(KeyStateStore.Selection.EXPIRABLE);
       expiryKeys = 0;
+      expiryCredit %= 1;
     }
   }
 }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Keeps track of what a shard has yet to decide, in terms that a replay can reopen. That is what
@@ -27,9 +28,6 @@ final class ShardProgress {
   private static final int LISTED_BYTES = 1024;
 
   private static final int BYTES_PER_KEY = 8;
-
-  /** An open key, and the unheard sites if nothing but the return of one can decide it. */
-  private record Undecided(Checkpoint.OpenKey key, Set<SiteId> awaited) {}
 
   private final int shard;
   private final ShardEnvironment environment;
@@ -63,7 +61,7 @@ final class ShardProgress {
             .filter(site -> Shards.contains(sites.positions().get(site.seat()).loading(), shard))
             .toList();
     if (!before.containsAll(absent)) {
-      lanes.forEach(lane -> lane.open().all().forEach(key -> onOpened(key.sinceBeat)));
+      lanes.forEach(lane -> onOpened(lane.open().sinceBeat()));
       lanes.forEach(lane -> onOpened(lane.parked().sinceBeat()));
       lanes.forEach(lane -> onOpened(lane.coverage().deferred().sinceBeat()));
     }
@@ -116,47 +114,76 @@ final class ShardProgress {
             .mapToLong(
                 lane -> Math.min(lane.parked().sinceBeat(), lane.coverage().deferred().sinceBeat()))
             .reduce(Math.min(received.beat(), rescanSinceBeat), Math::min);
-    List<Checkpoint.OpenKey> listed = new ArrayList<>();
     Map<String, Long> laggards = new TreeMap<>(received.laggards());
     owedSinceBeat.forEach((site, since) -> laggards.merge(site.name(), since, Math::min));
-    int bytes = 0;
-    for (Undecided open : openedBefore(beat, unlisted)) {
-      Checkpoint.OpenKey key = open.key();
-      bytes += BYTES_PER_KEY + key.key().length();
-      if (bytes <= environment.limits().bytes(LISTED_BYTES)) {
-        listed.add(key);
-      } else if (open.awaited().isEmpty()) {
-        beat = Math.min(beat, key.sinceBeat());
-      } else {
-        // Holding the beat back for as long as a site is away would make every takeover replay that
-        // long.
-        open.awaited().forEach(site -> laggards.merge(site.name(), key.sinceBeat(), Math::min));
+    List<Checkpoint.OpenKey> inProgress = new ArrayList<>();
+    for (LaneState lane : lanes) {
+      inProgress.addAll(entriesOf(lane, lane.open().inProgress.upTo(beat - 1)));
+      inProgress.addAll(
+          entriesOf(
+              lane,
+              unlisted.stream()
+                  .map(lane::openKey)
+                  .filter(key -> key != null && key.isOnlyPending())
+                  .sorted(
+                      Comparator.<OpenKey>comparingLong(key -> key.sinceBeat)
+                          .thenComparing(key -> key.state.key))));
+    }
+    inProgress.sort(Comparator.comparingLong(Checkpoint.OpenKey::sinceBeat));
+
+    Listing listing = new Listing(beat, environment.limits().bytes(LISTED_BYTES));
+    long heldBackBeat = listing.add(inProgress);
+    for (LaneState lane : lanes) {
+      // Holding the beat back for as long as a site is away would make every takeover replay that
+      // long. Its return brings a replay of the keys that only wait for it.
+      Stream<OpenKey> pending =
+          lane.open().onlyPending.upTo(beat - 1).filter(key -> !unlisted.contains(key.state.key));
+      long leftOutBeat = listing.add(entriesOf(lane, pending));
+      if (leftOutBeat < beat) {
+        lane.context()
+            .unheard()
+            .forEach(site -> laggards.merge(site.name(), leftOutBeat, Math::min));
       }
     }
-    return new Checkpoint(Shards.only(shard), beat, laggards, listed, received.seats());
+    return new Checkpoint(
+        Shards.only(shard), heldBackBeat, laggards, listing.keys, received.seats());
   }
 
-  /** The oldest first, but those that only wait for unheard sites last. */
-  private List<Undecided> openedBefore(long beat, Set<String> unlisted) {
-    List<Undecided> keys = new ArrayList<>();
-    for (LaneState lane : lanes) {
-      for (OpenKey key : lane.open().all()) {
-        if (key.sinceBeat < beat && key.openFromMs() < Time.MAX_TIME) {
-          keys.add(
-              new Undecided(
-                  new Checkpoint.OpenKey(
-                      lane.id(), key.state.key, Time.floor(key.openFromMs()), key.sinceBeat),
-                  key.isOnlyPending()
-                          && !lane.open().due().contains(key)
-                          && !unlisted.contains(key.state.key)
-                      ? lane.context().unheard()
-                      : Set.of()));
-        }
-      }
+  /** Of the first keys, which are more than a checkpoint can list if there are that many. */
+  private static List<Checkpoint.OpenKey> entriesOf(LaneState lane, Stream<OpenKey> keys) {
+    return keys.filter(key -> key.openFromMs() < Time.MAX_TIME)
+        .limit(LISTED_BYTES / BYTES_PER_KEY + 1)
+        .map(
+            key ->
+                new Checkpoint.OpenKey(
+                    lane.id(), key.state.key, Time.floor(key.openFromMs()), key.sinceBeat))
+        .toList();
+  }
+
+  /** The keys of a checkpoint that a replay from its beat would miss. */
+  private static final class Listing {
+    final List<Checkpoint.OpenKey> keys = new ArrayList<>();
+    final long beat;
+    int bytesLeft;
+
+    Listing(long beat, int bytes) {
+      this.beat = beat;
+      this.bytesLeft = bytes;
     }
-    keys.sort(
-        Comparator.comparing((Undecided open) -> !open.awaited().isEmpty())
-            .thenComparingLong(open -> open.key().sinceBeat()));
-    return keys;
+
+    /** Adds the oldest that fit. A replay from the beat that it returns would reopen the others. */
+    long add(List<Checkpoint.OpenKey> oldestFirst) {
+      for (Checkpoint.OpenKey key : oldestFirst) {
+        if (key.sinceBeat() >= beat) {
+          break;
+        }
+        bytesLeft -= BYTES_PER_KEY + key.key().length();
+        if (bytesLeft < 0) {
+          return key.sinceBeat();
+        }
+        keys.add(key);
+      }
+      return beat;
+    }
   }
 }

@@ -13,9 +13,7 @@ import java.util.Map;
  * @param heldBytes about how much heap each site's statements take, indexed by seat
  * @param pulls by lane and rule, how many pulls were made since the shard was taken over
  * @param workByRule the units of a {@link WorkBudget} that each rule has spent since then
- * @param delayMs how long the key that has waited longest for its turn has waited
- * @param postponedByRule the work of the rules that lag or are preparing
- * @param waitByRule the longest that a verdict of each rule has waited in the shard
+ * @param delayMs for how long the oldest batch or live key has been waiting for its turn
  */
 public record ShardStats(
     long keys,
@@ -26,10 +24,33 @@ public record ShardStats(
     Map<String, Long> workByRule,
     List<CostlyKey> costlyKeys,
     long delayMs,
-    Map<String, PostponedWork> postponedByRule,
-    Map<String, Wait> waitByRule) {
+    Map<String, OwedWork> owedByRule) {
   public static final ShardStats NONE =
-      new ShardStats(0, 0, 0, new long[0], Map.of(), Map.of(), List.of(), 0, Map.of(), Map.of());
+      new ShardStats(0, 0, 0, new long[0], Map.of(), Map.of(), List.of(), 0, Map.of());
+
+  /** The same with a longer delay. A shard that gets no turn can't tell of that itself. */
+  ShardStats delayedBy(long waitMs) {
+    return waitMs <= delayMs
+        ? this
+        : new ShardStats(
+            keys,
+            openKeys,
+            parkedKeys,
+            heldBytes,
+            pulls,
+            workByRule,
+            costlyKeys,
+            waitMs,
+            owedByRule);
+  }
+
+  /** The longest that a verdict of the rule has waited in the shard. */
+  public Wait waitOf(String rule) {
+    return owedByRule
+        .getOrDefault(rule, OwedWork.NONE)
+        .longest()
+        .longer(new Wait(Wait.Cause.TURN, delayMs));
+  }
 
   public long totalHeldBytes() {
     return Arrays.stream(heldBytes).sum();

@@ -1,7 +1,6 @@
 package dev.insitu.coordinator.shard;
 
-import dev.insitu.protocol.catalog.LaneRule;
-import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** For how long a verdict has been waiting, and for what. Only monitoring reads it. */
 public record Wait(Cause cause, long ms) {
@@ -31,43 +30,17 @@ public record Wait(Cause cause, long ms) {
     return other.ms > ms ? other : this;
   }
 
-  /** Merges the longest wait of each of a lane's rules into the map. */
-  static void collect(LaneState lane, Map<String, Wait> byRule) {
-    long nowMs = lane.context().nowMs();
-    Wait ofAllRules = new Wait(Cause.TURN, lane.open().due().delayMs(lane.context().nowMs()));
-    for (OpenKey key : lane.open().all()) {
-      for (OpenKey.Background costly : key.background.values()) {
-        if (!costly.member.isPreparing()) {
-          Wait wait = new Wait(Cause.COSTLY_KEY, nowMs - costly.sinceMs);
-          byRule.merge(costly.ruleName(), wait, Wait::longer);
-        }
-      }
-      if (key.waiting == null || !key.urgent) {
-        continue;
-      }
-      // A hot key always waits for something, but it keeps up if its first open end moves on.
-      Wait answers =
-          new Wait(Cause.ANSWERS, nowMs - Math.max(key.unblockedMs, key.waiting.firstMs()));
-      if (key.fetch != null && !key.backlog.fetchesInBulk() || key.awaitsLookup) {
-        ofAllRules = ofAllRules.longer(answers);
-      }
-      key.pulls.forEach(
-          (id, pull) -> {
-            LaneRule rule = lane.lane().member(id);
-            if (rule != null
-                && !rule.isPreparing()
-                && pull.plan.urgent()
-                && !key.background.containsKey(id)) {
-              Wait wait =
-                  key.backlog.delayOf(id) == null
-                      ? answers
-                      : new Wait(Cause.COSTLY_KEY, answers.ms);
-              byRule.merge(rule.rule().name(), wait, Wait::longer);
-            }
-          });
-    }
-    for (LaneRule rule : lane.lane().members()) {
-      byRule.merge(rule.rule().name(), ofAllRules, Wait::longer);
-    }
+  /** Null if no deadline runs meanwhile. */
+  static @Nullable Cause causeOf(Blocker blocker) {
+    return switch (blocker) {
+      case TURN -> Cause.TURN;
+      case BEAT -> Cause.WATERMARK;
+      case BACKLOG, VERSION -> Cause.BACKLOG;
+      case ANSWER, LOOKUP -> Cause.ANSWERS;
+      case REPLAY -> Cause.OVERDUE_KEYS;
+      case COSTLY_KEY -> Cause.COSTLY_KEY;
+      case COMMIT -> Cause.ALERT_LOG;
+      case RELISTING, SITE, ACTIVATION -> null;
+    };
   }
 }

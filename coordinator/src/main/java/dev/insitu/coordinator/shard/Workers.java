@@ -19,8 +19,11 @@ public interface Workers {
   /** Runs a turn of a shard, first come, first served. Each takes some milliseconds at most. */
   void execute(Runnable turn);
 
-  /** Runs a turn on which no deadline depends. It should wait while any other turn does. */
-  default void executeWhenIdle(Runnable turn) {
+  /**
+   * Runs the turn of a shard that has no live work. While other turns wait, such turns together get
+   * the share that {@link WorkClass#LIVE} leaves.
+   */
+  default void executeDeferred(Runnable turn) {
     execute(turn);
   }
 

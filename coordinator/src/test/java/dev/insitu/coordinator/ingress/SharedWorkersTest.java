@@ -8,14 +8,16 @@ import dev.insitu.coordinator.log.InMemoryStore;
 import dev.insitu.coordinator.memory.MemoryBudget;
 import dev.insitu.coordinator.overload.OverloadDetector;
 import dev.insitu.coordinator.overload.RulePauser;
-import dev.insitu.coordinator.shard.PostponedWork;
+import dev.insitu.coordinator.shard.OwedWork;
 import dev.insitu.coordinator.shard.ShardBatch;
 import dev.insitu.coordinator.shard.ShardEnvironment;
 import dev.insitu.coordinator.shard.Workers;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.SiteIds;
 import dev.insitu.protocol.bounds.Steps;
+import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.codec.CommandCodec;
@@ -97,7 +99,7 @@ class SharedWorkersTest implements Workers {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aBacklogStaysOnIdleWorkersWhenNoHeardSiteLagsAnyMore(boolean cutOff) {
+  void aBacklogKeepsToItsShareWhenNoHeardSiteLagsAnyMore(boolean cutOff) {
     announce(S1, BROAD, new RuleWatermark(beat - 10, 50, 0));
     call(KEYS, 1, beat);
     closeBeat();
@@ -113,7 +115,7 @@ class SharedWorkersTest implements Workers {
     closeBeat();
     run(false);
 
-    assertThat(alerted).containsExactly("narrow");
+    assertThat(alerted).startsWith("narrow").hasSizeLessThan(KEYS / 10);
     assertThat(postponed().get("broad").lagMs()).isPositive();
     run(true);
     assertThat(alerted).hasSize(KEYS + 1);
@@ -166,10 +168,17 @@ class SharedWorkersTest implements Workers {
     closeBeat();
     run(true);
     int crowded = put("crowded", "n < 5");
+    // Each of its keys then waits for a pull, which nobody answers.
+    Steps any = Steps.NONE.raise(Time.MIN_TIME, Time.MAX_TIME, WeightLevel.WHOLE + 1);
+    say(S1, new Statement.Allowance(0, crowded, any, RuleWatermark.CURRENT));
+    closeBeat();
     run(false);
 
     int cheap = put("cheap", "n = 20");
     run(false);
+    while (dispatcher.isRescanning(0, cheap)) {
+      idleTurns.remove().run();
+    }
 
     assertThat(dispatcher.isRescanning(0, crowded)).isTrue();
     assertThat(dispatcher.isRescanning(0, cheap)).isFalse();
@@ -210,7 +219,7 @@ class SharedWorkersTest implements Workers {
       closeBeat();
       run(false);
     }
-    assertThat(postponed().get("broad").queuedMs()).isGreaterThan(1_000);
+    assertThat(postponed().get("broad").queuedMs() > 1_000).isEqualTo(waiting == KEYS);
     List<Request> pauses = new ArrayList<>();
 
     new RulePauser(proposer)
@@ -265,10 +274,10 @@ class SharedWorkersTest implements Workers {
     }
   }
 
-  private Map<String, PostponedWork> postponed() {
+  private Map<String, OwedWork> postponed() {
     dispatcher.shard(0).tick();
     run(false);
-    return PostponedWork.ofAll(dispatcher.stats());
+    return OwedWork.ofAll(dispatcher.stats());
   }
 
   private long nowMs() {
@@ -294,7 +303,7 @@ class SharedWorkersTest implements Workers {
   }
 
   @Override
-  public void executeWhenIdle(Runnable turn) {
+  public void executeDeferred(Runnable turn) {
     idleTurns.add(turn);
   }
 

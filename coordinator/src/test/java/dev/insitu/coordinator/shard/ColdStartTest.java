@@ -355,8 +355,7 @@ class ColdStartTest implements Workers {
     shard.tick();
     takeTurns();
 
-    assertThat(shard.stats().waitByRule())
-        .containsEntry("busy", new Wait(Wait.Cause.ANSWERS, 74_000));
+    assertThat(shard.stats().waitOf("busy")).isEqualTo(new Wait(Wait.Cause.ANSWERS, 74_000));
   }
 
   private static List<Statement.OfKey> claims(int level) {

@@ -149,7 +149,7 @@ class ParkedWindowsTest implements Workers {
   }
 
   @Override
-  public void executeWhenIdle(Runnable turn) {
+  public void executeDeferred(Runnable turn) {
     turns.add(turn);
   }
 

@@ -80,7 +80,7 @@ class PostponedBacklogTest implements Workers {
         new Command.Checkpoint(Shards.only(0), 0, Map.of(), List.of()),
         batch(List.of(new ShardBatch.Statements(SITE, ShardBatch.Kind.REPLAYED, true, 0, calls))));
     takeTurns(false);
-    assertThat(alerted).isEmpty();
+    assertThat(alerted).hasSizeLessThan(KEYS.size() / 10);
   }
 
   @Test
@@ -89,7 +89,8 @@ class PostponedBacklogTest implements Workers {
       passASecond(false);
     }
     assertThat(memory.use().totalBytes()).isLessThan(BUDGET_BYTES * 3 / 2);
-    assertThat(shard.stats().openKeys()).isEqualTo(KEYS.size());
+    assertThat(shard.stats().openKeys())
+        .isBetween((long) KEYS.size() - alerted.size(), (long) KEYS.size());
 
     for (int second = 0; second < 200 && alerted.size() < KEYS.size(); second++) {
       passASecond(true);
@@ -125,6 +126,7 @@ class PostponedBacklogTest implements Workers {
 
   @Test
   void choresThatLeaveNoWorkerIdleDoNotHoldUpTheAlerts() {
+    alerted.clear();
     for (int second = 0; second < 20; second++) {
       passASecond(false);
     }
@@ -188,7 +190,7 @@ class PostponedBacklogTest implements Workers {
   }
 
   @Override
-  public void executeWhenIdle(Runnable turn) {
+  public void executeDeferred(Runnable turn) {
     idleTurns.add(turn);
   }
 

@@ -76,10 +76,10 @@ class ShardProgressTest {
         EvaluationContext.of(
             0, TOPOLOGY, heard.lane(), SITES.all(), heard.allowances(), ABSENT.positions()));
     for (int i = 0; i < 500; i++) {
-      lane.reopen("k" + i, Span.from(0), i);
-      OpenKey key = lane.open().due().take();
-      key.pending = key.fresh;
+      OpenKey key = lane.reopen("k" + i, Span.from(0), i);
+      key.owe(0).pending = key.fresh;
       key.fresh = null;
+      lane.open().file(key);
     }
     lane.reopen("busy", Span.from(0), 600);
     Checkpoint checkpoint = checkpoint();

@@ -86,7 +86,7 @@ final class LagMonitor {
       Wait wait =
           new Wait(cause, nowMs - lastMs).longer(new Wait(Wait.Cause.TURN, progress.delayMs()));
       for (ShardStats shard : stats) {
-        wait = wait.longer(shard.waitByRule().getOrDefault(rule, Wait.NONE));
+        wait = wait.longer(shard.waitOf(rule));
       }
       ruleLags.put(rule, wait);
     }

@@ -1,6 +1,7 @@
 package dev.insitu.server.coordinator;
 
 import dev.insitu.coordinator.liveness.Timeouts;
+import dev.insitu.coordinator.shard.WorkClass;
 import dev.insitu.coordinator.shard.Workers;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.ArrayDeque;
@@ -30,15 +31,19 @@ final class WorkerPool implements Workers, AutoCloseable {
   /** Tasks under this share of the memory are not counted: the number of threads bounds them. */
   private static final int SMALL_SHARE = 32;
 
+  /** Shards without live work get the share of the turns that the live class leaves. */
+  private static final int DEFERRED_ONE_IN = 1 + WorkClass.LIVE.share / WorkClass.sharesOfOthers();
+
   private final int cores;
   private final int allPermits;
   private final Semaphore memory;
   private final Consumer<Throwable> onBug;
   private final ExecutorService turns;
   private final Queue<Runnable> dueTurns = new ConcurrentLinkedQueue<>();
-  private final Queue<Runnable> idleTurns = new ConcurrentLinkedQueue<>();
+  private final Queue<Runnable> deferredTurns = new ConcurrentLinkedQueue<>();
   private final ExecutorService background =
       Executors.newCachedThreadPool(new DefaultThreadFactory("costly", true));
+  private long turnsTaken;
   private final BlockedThreads blocked = new BlockedThreads();
   private final Map<Integer, Level> levels = new ConcurrentHashMap<>();
 
@@ -109,8 +114,8 @@ final class WorkerPool implements Workers, AutoCloseable {
   }
 
   @Override
-  public void executeWhenIdle(Runnable turn) {
-    idleTurns.add(turn);
+  public void executeDeferred(Runnable turn) {
+    deferredTurns.add(turn);
     submit(turns, this::takeTurn);
   }
 
@@ -130,7 +135,10 @@ final class WorkerPool implements Workers, AutoCloseable {
   private void takeTurn() {
     Runnable next;
     synchronized (dueTurns) {
-      next = dueTurns.isEmpty() ? idleTurns.remove() : dueTurns.remove();
+      turnsTaken++;
+      boolean defers =
+          !dueTurns.isEmpty() && (turnsTaken % DEFERRED_ONE_IN != 0 || deferredTurns.isEmpty());
+      next = defers ? dueTurns.remove() : deferredTurns.remove();
     }
     next.run();
   }

@@ -48,8 +48,7 @@ class CostMonitorTest {
 
   private static ShardStats shard(long workMs, long delayMs, ShardStats.CostlyKey... keys) {
     Map<String, Long> work = Map.of("busy", workMs * WorkBudget.UNITS_PER_MILLISECOND);
-    return new ShardStats(
-        0, 0, 0, new long[0], Map.of(), work, List.of(keys), delayMs, Map.of(), Map.of());
+    return new ShardStats(0, 0, 0, new long[0], Map.of(), work, List.of(keys), delayMs, Map.of());
   }
 
   @Test

@@ -3,11 +3,13 @@ package dev.insitu.server.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.coordinator.ingress.Progress;
+import dev.insitu.coordinator.shard.OwedWork;
 import dev.insitu.coordinator.shard.ShardStats;
 import dev.insitu.coordinator.shard.Wait;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Topology;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -63,15 +65,15 @@ class LagMonitorTest {
   }
 
   private void sample(long closedMs, long watermarkMs, Map<String, Wait> waits, long nowMs) {
+    Map<String, OwedWork> owed = new HashMap<>();
+    waits.forEach((rule, wait) -> owed.put(rule, new OwedWork(0, 0, 0, 0, wait)));
     monitor.sample(
         new Progress(
             Map.of("s0", closedMs),
             Map.of("busy", watermarkMs, "deleted", watermarkMs),
             Set.of(),
             0),
-        List.of(
-            new ShardStats(
-                0, 0, 0, new long[0], Map.of(), Map.of(), List.of(), 0, Map.of(), waits)),
+        List.of(new ShardStats(0, 0, 0, new long[0], Map.of(), Map.of(), List.of(), 0, owed)),
         List.of("busy"),
         nowMs);
   }

@@ -65,7 +65,6 @@ class ListedBacklogTest {
     stage.pass(2_000);
 
     assertThat(missingFromPages(stage, held, 10_000)).isNotEmpty().containsOnly(0);
-    stage.pass(3_000);
 
     Coordinator owner = stage.active().coordinator();
     CompletableFuture<List<PendingWindow>> page =
@@ -90,7 +89,7 @@ class ListedBacklogTest {
     for (int second = 0; second < 60 && stage.alerts().size() < phones.size(); second++) {
       assertThat(status(stage).state()).isEqualTo(RuleStatus.State.LAGGING);
       assertThat(owner.stats())
-          .flatMap(shard -> shard.waitByRule().values())
+          .map(shard -> shard.waitOf("busy"))
           .map(Wait::ms)
           .anyMatch(waitMs -> waitMs > 5_000);
       answers.add(owner.keyStatus("busy", unlisted(stage, phones, List.of()).get(0), now(stage)));

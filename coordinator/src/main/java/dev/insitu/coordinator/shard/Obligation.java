@@ -1,0 +1,244 @@
+package dev.insitu.coordinator.shard;
+
+import dev.insitu.coordinator.evaluation.Decision;
+import dev.insitu.coordinator.evaluation.EvaluationContext;
+import dev.insitu.coordinator.liveness.Timeouts;
+import dev.insitu.coordinator.log.AlertProposer;
+import dev.insitu.coordinator.pull.PullRound;
+import dev.insitu.coordinator.pull.RequestRound;
+import dev.insitu.coordinator.state.Span;
+import dev.insitu.protocol.catalog.LaneRule;
+import dev.insitu.protocol.clock.Time;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The verdicts that one key owes under one rule, and what they wait for. Until a key has been
+ * weighed, one obligation stands for {@linkplain #ALL_RULES all rules}.
+ */
+public final class Obligation {
+  static final int ALL_RULES = -1;
+
+  /** As a {@link #wakeBeat}: the next move of the clock's beat or of any watermark. */
+  static final long NEXT_MOVE = Long.MIN_VALUE;
+
+  /** An evaluation that has overrun its budget. */
+  public static final class Background {
+    public final LaneRule member;
+    public final Span ends;
+    public final long sinceMs;
+    final BackgroundWork work = new BackgroundWork();
+
+    /** The ends that new statements have borne on since it began. */
+    public @Nullable Span deferred;
+
+    /** The last gap that was proposed in place of its verdict. */
+    public AlertProposer.@Nullable Ticket gapTicket;
+
+    Background(LaneRule member, Span ends, long sinceMs) {
+      this.member = member;
+      this.ends = ends;
+      this.sinceMs = sinceMs;
+    }
+
+    String ruleName() {
+      return member.rule().name();
+    }
+
+    /** Has those of these ends that its member answers for evaluated again once it is done. */
+    void defer(@Nullable Span more) {
+      Span own = more == null ? null : more.within(member.fromMs(), member.untilMs() - 1);
+      if (own != null && !own.isEmpty()) {
+        deferred = own.hull(deferred);
+      }
+    }
+  }
+
+  public final OpenKey key;
+
+  /** The id of the lane's member, since several versions of a rule share its name. */
+  final int rule;
+
+  /** The ends that are in progress. */
+  public @Nullable Span ends;
+
+  /** The ends that only an unheard site can decide. */
+  public @Nullable Span pending;
+
+  /** The ends that only the activation of the rule, or its first watermark, can decide. */
+  @Nullable Span suspended;
+
+  /** What its last evaluation left it waiting for. */
+  Blocker awaits = Blocker.TURN;
+
+  /** It is woken when its rule's watermark has reached this beat. */
+  long wakeBeat = OpenKey.NO_BEAT;
+
+  /** Since when it has had ends in progress without a break, or {@link Time#MAX_TIME}. */
+  long sinceMs = Time.MAX_TIME;
+
+  /**
+   * Since when it has been part of its rule's backlog, or {@link Time#MAX_TIME}. It joins that
+   * while the rule lags, and stays until it is decided or on time. So a backlog stays out of the
+   * other rules' way, and shows as a lag, also once the sites have caught up.
+   */
+  long behindSinceMs = Time.MAX_TIME;
+
+  /** Whether it goes on without the sites that are left out for its rule. */
+  boolean goesOn;
+
+  /** Whether its pending ends were listed under the rules and unheard sites that there are now. */
+  boolean isListed;
+
+  public @Nullable PullRound pull;
+  public @Nullable Background background;
+
+  /** From the first until the last instant at which its next alert has lacked exhibits. */
+  private @Nullable Span lackedExhibits;
+
+  // Its places in the indexes of the table.
+  SortedQueue.@Nullable Place<Obligation> byBlocker;
+  SortedQueue.@Nullable Place<Obligation> byTurn;
+  SortedQueue.@Nullable Place<Obligation> byBeat;
+  SortedQueue.@Nullable Place<Obligation> byTimer;
+  SortedQueue.@Nullable Place<Obligation> byLag;
+
+  Obligation(OpenKey key, int rule) {
+    this.key = key;
+    this.rule = rule;
+  }
+
+  /** Whether it waits for its turn. */
+  public boolean isDue() {
+    return byTurn != null;
+  }
+
+  Blocker blocker() {
+    return isDue() && awaits != Blocker.COSTLY_KEY ? Blocker.TURN : awaits;
+  }
+
+  boolean isInProgress() {
+    return ends != null || background != null;
+  }
+
+  boolean isDecided() {
+    return !isInProgress() && pending == null && suspended == null;
+  }
+
+  /** Whether it has had ends in progress for longer than a verdict should take. */
+  public boolean isOverdue(long nowMs) {
+    return sinceMs < nowMs - Timeouts.ALERT_DEADLINE_MS / 2;
+  }
+
+  /** A hot key always waits for something, but it keeps up if its first open end moves on. */
+  long owedSinceMs() {
+    return background != null
+        ? background.sinceMs
+        : Math.max(sinceMs, ends == null ? Time.MIN_TIME : ends.firstMs());
+  }
+
+  /** Whether it belongs to a rule's backlog or preparation, which must not delay live verdicts. */
+  public boolean isPostponed(EvaluationContext context) {
+    LaneRule member = rule == ALL_RULES || goesOn ? null : context.lane().member(rule);
+    return member != null
+        && (member.isPreparing()
+            || behindSinceMs < Time.MAX_TIME && !key.holdsHit
+            || context.lags(member));
+  }
+
+  public boolean hasUrgentPull() {
+    return pull != null && pull.plan.urgent();
+  }
+
+  /** Hands over the ends that an evaluation is to decide, and forgets what they waited for. */
+  @Nullable Span takeUndecided() {
+    Span all = Span.hull(ends, pending);
+    ends = null;
+    pending = null;
+    wakeBeat = OpenKey.NO_BEAT;
+    return all;
+  }
+
+  void joinBacklog(LaneRule member, long lagsSinceMs) {
+    behindSinceMs = Math.min(behindSinceMs, Math.max(lagsSinceMs, member.fromMs()));
+  }
+
+  /** Stops the work in the background, and returns the ends that it leaves undecided. */
+  @Nullable Span cancelBackground() {
+    Background costly = background;
+    if (costly == null) {
+      return null;
+    }
+    costly.work.cancel();
+    background = null;
+    return costly.ends.hull(costly.deferred);
+  }
+
+  /** When it must be evaluated again if nothing else wakes it, or {@link Time#MAX_TIME}. */
+  long wakeAtMs(EvaluationContext context) {
+    long nowMs = context.nowMs();
+    if (ends == null || background != null) {
+      return Time.MAX_TIME;
+    } else if (wakeBeat == NEXT_MOVE) {
+      return nowMs;
+    }
+    // Only an evaluation has the gap record written for ends that expire.
+    long expiryMs =
+        wakeBeat == OpenKey.NO_BEAT
+            ? Time.MAX_TIME
+            : ends.firstMs() + nowMs - context.horizonMs() + 1;
+    RequestRound round = key.fetch != null ? key.fetch : pull == null ? null : pull.requests;
+    if (round == null) {
+      return expiryMs;
+    } else if (round.isUnderWay(context)) {
+      return Math.min(expiryMs, Math.max(nowMs + 1, round.timeoutMs(context)));
+    }
+    return key.fetch == null && round.isAnswered() && key.backlog.isDormant(nowMs)
+        ? nowMs + 1
+        : nowMs;
+  }
+
+  /** Whether nothing but the answers to its urgent pull can decide these new ends and its own. */
+  boolean awaitsAnswers(@Nullable Span fresh, EvaluationContext context) {
+    if (pull == null
+        || !pull.plan.urgent()
+        || !pull.settlesAll
+        || !pull.requests.isUnderWay(context)) {
+      return false;
+    }
+    Span pulled = pull.plan.events();
+    return fresh == null
+        || fresh.firstMs() >= Time.floor(pulled.firstMs()) && fresh.firstMs() <= pulled.lastMs();
+  }
+
+  /**
+   * Notes whether the latest decision has held an alert back for its evidence. The wait begins anew
+   * while an asked site's reports are behind, as no answer can pass them. A site that stays behind
+   * is left out.
+   */
+  public void noteExhibits(Decision decision, EvaluationContext context) {
+    long nowMs = context.nowMs();
+    boolean behind =
+        decision.exhibits().stream()
+            .anyMatch(
+                event ->
+                    context.positionOf(event.site()).closedBeat() < nowMs / context.beatMs() - 2);
+    lackedExhibits = behind || !decision.alerts().isEmpty() ? null : lackOfExhibits(nowMs);
+    if (!decision.exhibits().isEmpty()) {
+      lackedExhibits = new Span(nowMs, nowMs).hull(lackedExhibits);
+    }
+  }
+
+  /**
+   * An alert that shows too little is better than none, so a site that can't help is not awaited.
+   */
+  boolean mayAwaitExhibits(long nowMs) {
+    Span lack = lackOfExhibits(nowMs);
+    return lack == null || lack.lastMs() - lack.firstMs() < Timeouts.ALERT_DEADLINE_MS;
+  }
+
+  /** A lack from before some other wait, such as for a site's return, does not count. */
+  private @Nullable Span lackOfExhibits(long nowMs) {
+    Span lack = lackedExhibits;
+    return lack != null && nowMs - lack.lastMs() < 5 * Timeouts.ALERT_DEADLINE_MS ? lack : null;
+  }
+}
