@@ -114,14 +114,7 @@ public record PushedEvent(Event event, SiteId site, long savedBeat, long seq, Pr
 
   /** As how many ordinary events it counts in memory. */
   public int units() {
-    return unitsOf(event.values());
-  }
-
-  /** About the same, without unpacking its values. */
-  int roughUnits() {
-    return event.values() instanceof PackedValues packed
-        ? 1 + packed.packedBytes() / KeyStateStore.OBJECT_BYTES
-        : units();
+    return event.values() instanceof PackedValues packed ? packed.units : unitsOf(event.values());
   }
 
   /** As how many ordinary events one with these values counts in memory. */
