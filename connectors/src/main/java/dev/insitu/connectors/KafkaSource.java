@@ -1,8 +1,8 @@
 package dev.insitu.connectors;
 
-import dev.insitu.coordinator.liveness.Assignment;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.routes.SiteApi;
+import dev.insitu.coordinator.liveness.Assignment;
 import dev.insitu.host.config.KafkaSettings;
 import dev.insitu.ingest.Intake;
 import dev.insitu.rules.Schema;
