@@ -4,7 +4,7 @@ import dev.insitu.reference.trace.TimeColumn;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** The {@code --time-unit} option, for any command that reads events to mix in. */
+/** The options that say how times are written, for any command that reads events to mix in. */
 public final class TimeUnitOption {
   @Option(
       names = "--time-unit",
@@ -12,12 +12,21 @@ public final class TimeUnitOption {
       description = "Of times that are numbers: s, ms, us or ns. Default: ms.")
   private TimeColumn.@Nullable Unit unit;
 
+  @Option(
+      names = "--time-format",
+      paramLabel = "PATTERN",
+      description = "Of times that are dates but not ISO 8601, such as yyyyMMddHHmmss.")
+  private @Nullable String format;
+
   public boolean isGiven() {
-    return unit != null;
+    return unit != null || format != null;
   }
 
   /** A reader for one pass over one file. */
   public TimeColumn newColumn() {
-    return new TimeColumn(unit);
+    if (unit != null && format != null) {
+      throw new IllegalArgumentException("give --time-unit or --time-format, but not both");
+    }
+    return format == null ? new TimeColumn(unit) : TimeColumn.ofFormat(format);
   }
 }

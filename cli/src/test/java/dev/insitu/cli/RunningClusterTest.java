@@ -1,5 +1,6 @@
 package dev.insitu.cli;
 
+import dev.insitu.cli.client.Nodes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -210,6 +211,56 @@ class RunningClusterTest {
     assertThat(sendToS0(seconds, "--end-now").err()).contains("epoch seconds");
     assertThat(sendToS0(both, "--only-site", "s0", "--json").json().at("/saved/s0").asInt())
         .isOne();
+  }
+
+  @Test
+  void aFileWithTimesIsSavedOnceHoweverOftenItIsSent() throws Exception {
+    String header = "time,site,caller,callee,duration,premium,abroad\n";
+    String row = System.currentTimeMillis() + ",%s,again,b,1,%s,0\n";
+    String twins = row.formatted("s0", 0).repeat(2);
+    cluster.attempt("send", cluster.file("again.csv", header + twins + row.formatted("s1", 7)));
+    Path mended = cluster.file("again.csv", header + twins + row.formatted("s1", 0));
+    cluster.run("send", mended);
+    cluster.run("send", mended);
+    assertThat(savedAtS0("again")).isEqualTo(2);
+
+    Path grown = cluster.file("again.csv", header + twins + row.formatted("s0", 0));
+    cluster.run("send", grown);
+    cluster.run("send", grown);
+    assertThat(savedAtS0("again")).isEqualTo(3);
+
+    Path other = cluster.file("again.csv", header + row.formatted("s0", 0) + row.formatted("s0", 1));
+    assertThat(cluster.run("send", other).err()).contains("another file was the same up to line 2");
+    cluster.run("send", other);
+    assertThat(savedAtS0("again")).isEqualTo(5);
+  }
+
+  @Test
+  void eventsWithoutTimesAreNewInEveryRunAndAreNotDatedByMistake() throws Exception {
+    String header = "site,caller,callee,duration,premium,abroad";
+    Path untimed = cluster.file("untimed.csv", header + "\ns0,untimed,b,1,0,0\n");
+    Path begun =
+        cluster.file("begun.csv", header + ",begun\ns0,untimed,b,1,0,0,2027-01-04 09:00:00\n");
+
+    assertThat(cluster.run("send", untimed).err()).contains("dated by its arrival");
+    cluster.run("send", untimed);
+    assertThat(cluster.attempt("send", begun).err()).contains("'begun' but no 'time'");
+    assertThat(savedAtS0("untimed")).isEqualTo(2);
+  }
+
+  private static long savedAtS0(String caller) throws Exception {
+    Nodes site =
+        new Nodes(
+            List.of(cluster.processes().node("s0a").url()), cluster.processes().token(), null);
+    long count = 0;
+    for (long from = 0; ; ) {
+      JsonNode page = site.get("/v1/streams/calls/events?limit=5000&from=" + from);
+      if (page.get("events").isEmpty()) {
+        return count;
+      }
+      count += page.findValuesAsText("caller").stream().filter(caller::equals).count();
+      from = page.get("next").asLong();
+    }
   }
 
   private static Run sendToS0(Object... arguments) throws IOException {

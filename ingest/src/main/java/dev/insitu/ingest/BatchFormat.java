@@ -1,5 +1,7 @@
 package dev.insitu.ingest;
 
+import java.util.Objects;
+import java.util.function.Consumer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.insitu.rules.Event;
@@ -32,10 +34,32 @@ public enum BatchFormat {
 
   /** Every event of the body, with times in cluster time, or else a {@link BadBatch}. */
   public List<Event> decode(byte[] body, Intake intake) {
+    return build(
+        intake,
+        events -> {
+          switch (this) {
+            case NDJSON -> new JsonDecoder(events).decodeLines(text(body));
+            case CSV -> new CsvDecoder(events).decode(text(body));
+          }
+        });
+  }
+
+  /**
+   * The events of a record from a topic, whose producer has other readers too and gets no answer.
+   * Its JSON objects may be laid out in any way, and may have fields that the stream lacks.
+   *
+   * @param leftOut gets the names of those fields
+   */
+  public static List<Event> decodeRecord(byte[] value, Intake intake, Consumer<String> leftOut) {
+    return build(intake, events -> new JsonDecoder(events).decodeRecord(text(value), leftOut));
+  }
+
+  private static List<Event> build(Intake intake, Consumer<EventBuilder> decoder) {
     EventBuilder events = new EventBuilder(intake);
-    switch (this) {
-      case NDJSON -> new NdjsonDecoder(events).decode(text(body));
-      case CSV -> new CsvDecoder(events).decode(text(body));
+    try {
+      decoder.accept(events);
+    } catch (BadValue bad) {
+      throw events.bad(Objects.requireNonNull(bad.getMessage()));
     }
     return events.finish();
   }

@@ -8,41 +8,30 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 
-/** Gathers a batch's events cell by cell, and makes the checks that all formats share. */
+/** Gathers a batch's events row by row, and checks their times and the size of the batch. */
 final class EventBuilder {
   /** Stands for the event's time wherever a column's position is expected. */
   static final int TIME = -1;
 
+  static final int UNKNOWN = -2;
+
   static final int MAX_EVENTS = 50_000;
-  static final int MAX_TEXT_BYTES = 1024;
-
-  /** For one event's texts and outcomes, so that any message which holds it stays small. */
-  private static final int MAX_EVENT_BYTES = 256 << 10;
-
-  private static final int OUTCOME_BYTES = 16;
 
   /** Values that a sender leaves out take no room in the body, but they do in memory. */
   private static final int MAX_FILLED_BYTES = 2 << 20;
 
-  /** How far from 1 the probabilities of a column's outcomes may sum. */
-  private static final double SUM_TOLERANCE = 1e-9;
-
-  private static final int QUOTED_CHARACTERS = 40;
-
   private final Intake intake;
   private final List<Schema.Column> columns;
   private final List<Event> events = new ArrayList<>();
+  private final RowReader row;
   private long line = 1;
-  private Value[] values;
-  private long filledBytes;
-  private long eventBytes;
   private boolean timed;
   private long timeMs;
 
   EventBuilder(Intake intake) {
     this.intake = intake;
     this.columns = intake.stream().columns();
-    this.values = new Value[columns.size()];
+    this.row = new RowReader(intake.stream());
   }
 
   /** Names the line that errors are blamed on from now on. */
@@ -54,14 +43,36 @@ final class EventBuilder {
     return columns;
   }
 
+  /** The position of the named column, or {@link #TIME}, or {@link #UNKNOWN}. */
+  int find(String name) {
+    int column = intake.stream().indexOf(name);
+    return column >= 0 ? column : name.equals("time") ? TIME : UNKNOWN;
+  }
+
   /** The position of the named column, or {@link #TIME}. */
   int column(String name) {
-    int column = intake.stream().indexOf(name);
-    if (column < 0 && !name.equals("time")) {
-      String known = columns.stream().map(Schema.Column::name).collect(Collectors.joining(", "));
-      throw bad("unknown column " + quote(name) + "; the stream has time, " + known);
+    int column = find(name);
+    if (column == UNKNOWN) {
+      throw unknown(name);
     }
-    return column < 0 ? TIME : column;
+    return column;
+  }
+
+  /** Refuses a field that may be meant for a column for which the event has given no value. */
+  void checkIsExtra(String name) {
+    boolean misspelt = !timed && ColumnNames.isMisspelling(name, "time");
+    for (int column = 0; column < columns.size(); column++) {
+      misspelt |=
+          !row.isGiven(column) && ColumnNames.isMisspelling(name, columns.get(column).name());
+    }
+    if (misspelt) {
+      throw unknown(name);
+    }
+  }
+
+  private BadBatch unknown(String name) {
+    String known = columns.stream().map(Schema.Column::name).collect(Collectors.joining(", "));
+    return bad("unknown column " + BadValue.quote(name) + "; the stream has time, " + known);
   }
 
   void setTime(long sentMs) {
@@ -82,28 +93,14 @@ final class EventBuilder {
     return (intake.nowMs() - intake.shiftMs()) + " in epoch milliseconds";
   }
 
-  void set(int column, Value value) {
-    if (values[column] != null) {
-      throw bad(column, "is given twice");
-    }
-    values[column] = value;
+  RowReader row() {
+    return row;
   }
 
   void endEvent() {
-    for (int column = 0; column < values.length; column++) {
-      if (values[column] == null || values[column] instanceof Value.Absent) {
-        if (columns.get(column).isRequired()) {
-          throw bad(column, "is missing, and is not declared NULL or with a DEFAULT");
-        }
-        values[column] = columns.get(column).whenMissing();
-        filledBytes += values[column] instanceof Value.Text text ? 1 + text.text().length() : 1;
-      }
-    }
-    if (filledBytes > MAX_FILLED_BYTES) {
+    List<Value> values = row.endRow();
+    if (row.filledBytes() > MAX_FILLED_BYTES) {
       throw tooLarge("the batch is too large with its NULL and DEFAULT values: send it in parts");
-    }
-    if (eventBytes > MAX_EVENT_BYTES) {
-      throw bad("the event is too large: its texts and outcomes may take 256 KiB together");
     }
     if (events.size() == MAX_EVENTS) {
       throw tooLarge("the batch is too large: send at most " + MAX_EVENTS + " events at a time");
@@ -111,10 +108,8 @@ final class EventBuilder {
     if (!timed) {
       setTime(intake.untimedMs() - intake.shiftMs());
     }
-    events.add(new Event(timeMs, intake.site(), List.of(values)));
-    values = new Value[values.length];
+    events.add(new Event(timeMs, intake.site(), values));
     timed = false;
-    eventBytes = 0;
   }
 
   List<Event> finish() {
@@ -122,66 +117,6 @@ final class EventBuilder {
       throw bad("the batch holds no events");
     }
     return events;
-  }
-
-  Value text(int column, String text) {
-    int bytes = 0;
-    for (int i = 0; i < text.length(); ) {
-      int point = text.codePointAt(i);
-      if (point >= Character.MIN_SURROGATE && point <= Character.MAX_SURROGATE) {
-        throw bad(column, "holds half of a surrogate pair");
-      }
-      bytes += point < 0x80 ? 1 : point < 0x800 ? 2 : point < 0x10000 ? 3 : 4;
-      i += Character.charCount(point);
-    }
-    if (bytes > MAX_TEXT_BYTES) {
-      throw bad(column, "is longer than " + MAX_TEXT_BYTES + " bytes");
-    }
-    eventBytes += bytes;
-    return new Value.Text(text);
-  }
-
-  /** Reads ASCII digits after an optional minus, where Java would take those of any script. */
-  long wholeNumber(int column, String text) {
-    boolean plain = true;
-    for (int i = text.startsWith("-") ? 1 : 0; i < text.length(); i++) {
-      plain &= text.charAt(i) >= '0' && text.charAt(i) <= '9';
-    }
-    try {
-      if (plain) {
-        return Long.parseLong(text);
-      }
-    } catch (NumberFormatException emptyOrTooLong) {
-      // Reported below, like any other text that is no number.
-    }
-    throw bad(column, "must be a whole number of at most 64 bits, not " + quote(text));
-  }
-
-  /** Reads a BOOLEAN or a DECIMAL. Nothing is rounded. */
-  Value exact(int column, String text) {
-    Schema.Column declared = columns.get(column);
-    return declared
-        .parse(text)
-        .orElseThrow(() -> bad(column, "must be " + declared.expected() + ", not " + quote(text)));
-  }
-
-  double probability(int column, double probability) {
-    if (!(probability >= 0 && probability <= 1)) {
-      throw bad(column, "needs a probability from 0 to 1, not " + probability);
-    }
-    return Math.abs(probability); // -0.0 passes the test above
-  }
-
-  Value choice(int column, List<Value.Outcome> outcomes) {
-    if (outcomes.stream().map(Value.Outcome::value).distinct().count() < outcomes.size()) {
-      throw bad(column, "names an outcome twice");
-    }
-    double sum = outcomes.stream().mapToDouble(Value.Outcome::probability).sum();
-    if (Math.abs(sum - 1) > SUM_TOLERANCE) {
-      throw bad(column, "has probabilities that sum to " + sum + ", not 1");
-    }
-    eventBytes += (long) OUTCOME_BYTES * outcomes.size();
-    return new Value.Choice(List.copyOf(outcomes));
   }
 
   private BadBatch tooLarge(String reason) {
@@ -194,10 +129,5 @@ final class EventBuilder {
 
   BadBatch bad(int column, String complaint) {
     return bad((column == TIME ? "time" : columns.get(column).name()) + " " + complaint);
-  }
-
-  static String quote(String text) {
-    boolean cut = text.length() > QUOTED_CHARACTERS;
-    return "'" + (cut ? text.substring(0, QUOTED_CHARACTERS) + "..." : text) + "'";
   }
 }

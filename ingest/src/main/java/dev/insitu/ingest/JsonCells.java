@@ -21,10 +21,10 @@ final class JsonCells {
           .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
           .build();
 
-  private final EventBuilder events;
+  private final RowReader row;
 
-  JsonCells(EventBuilder events) {
-    this.events = events;
+  JsonCells(RowReader row) {
+    this.row = row;
   }
 
   Value read(JsonParser json, int column) throws IOException {
@@ -32,7 +32,7 @@ final class JsonCells {
       return Value.ABSENT;
     }
     boolean uncertain = json.currentToken() == JsonToken.START_OBJECT;
-    return switch (events.columns().get(column).type()) {
+    return switch (row.column(column).type()) {
       case TEXT -> text(json, column);
       case INT -> number(json, column);
       case BOOLEAN, DECIMAL -> exact(json, column);
@@ -42,31 +42,31 @@ final class JsonCells {
     };
   }
 
-  long wholeNumber(JsonParser json, int column) throws IOException {
+  static long wholeNumber(JsonParser json, String name) throws IOException {
     if (json.currentToken() != JsonToken.VALUE_NUMBER_INT
         || json.getNumberType() == JsonParser.NumberType.BIG_INTEGER) {
-      throw mismatch(json, column, "a whole number of at most 64 bits");
+      throw mismatch(json, name, "a whole number of at most 64 bits");
     }
     return json.getLongValue();
   }
 
   private Value number(JsonParser json, int column) throws IOException {
-    return new Value.Int(wholeNumber(json, column));
+    return new Value.Int(wholeNumber(json, row.column(column).name()));
   }
 
   /** Takes a number's own digits, so that it never passes through a double. */
   private Value exact(JsonParser json, int column) throws IOException {
     if (json.currentToken() == JsonToken.VALUE_STRING) {
-      throw mismatch(json, column, events.columns().get(column).expected());
+      throw mismatch(json, row.column(column).name(), row.column(column).expected());
     }
-    return events.exact(column, json.getText());
+    return row.exact(column, json.getText());
   }
 
   private Value text(JsonParser json, int column) throws IOException {
     if (json.currentToken() != JsonToken.VALUE_STRING) {
-      throw mismatch(json, column, "text in quotes");
+      throw mismatch(json, row.column(column).name(), "text in quotes");
     }
-    return events.text(column, json.getText());
+    return row.text(column, json.getText());
   }
 
   private double chance(JsonParser json, int column) throws IOException {
@@ -78,34 +78,34 @@ final class JsonCells {
 
   private double probability(JsonParser json, int column) throws IOException {
     if (!json.currentToken().isNumeric()) {
-      throw mismatch(json, column, "a probability");
+      throw mismatch(json, row.column(column).name(), "a probability");
     }
-    return events.probability(column, json.getDoubleValue());
+    return row.probability(column, json.getDoubleValue());
   }
 
   private Value choice(JsonParser json, int column) throws IOException {
-    boolean numbers = events.columns().get(column).type() == Schema.Type.UNCERTAIN_INT;
+    boolean numbers = row.column(column).type() == Schema.Type.UNCERTAIN_INT;
     List<Value.Outcome> outcomes = new ArrayList<>();
     while (json.nextToken() == JsonToken.FIELD_NAME) {
       if (outcomes.size() == Value.Choice.MOST_OUTCOMES) {
-        throw events.bad(column, "has more than " + Value.Choice.MOST_OUTCOMES + " outcomes");
+        throw row.bad(column, "has more than " + Value.Choice.MOST_OUTCOMES + " outcomes");
       }
       Value value =
           numbers
-              ? new Value.Int(events.wholeNumber(column, json.currentName()))
-              : events.text(column, json.currentName());
+              ? row.number(column, json.currentName())
+              : row.text(column, json.currentName());
       json.nextToken();
       outcomes.add(new Value.Outcome(value, probability(json, column)));
     }
-    return events.choice(column, outcomes);
+    return row.choice(column, outcomes);
   }
 
-  private BadBatch mismatch(JsonParser json, int column, String expected) throws IOException {
+  private static BadValue mismatch(JsonParser json, String name, String expected) throws IOException {
     String found =
         json.currentToken() == JsonToken.VALUE_STRING
-            ? "the text " + EventBuilder.quote(json.getText())
-            : EventBuilder.quote(json.getText());
-    return events.bad(column, "must be " + expected + ", not " + found);
+            ? "the text " + BadValue.quote(json.getText())
+            : BadValue.quote(json.getText());
+    return new BadValue(name + " must be " + expected + ", not " + found);
   }
 
   /** The start of the parser's complaint; the rest is advice for programmers. */

@@ -206,6 +206,12 @@ class BatchFormatTest {
   }
 
   @Test
+  void aNullTimeIsAMissingOne() {
+    assertThat(decode(NDJSON, OBJECT.replace("{", "{\"time\":null,")))
+        .isEqualTo(decode(NDJSON, OBJECT));
+  }
+
+  @Test
   void refusesBadHeaders() {
     assertRefused(CSV, "who,cell,odd,land\n", 1, "cost is missing from the header");
     assertRefused(CSV, "who," + HEADER, 1, "who is in the header twice");

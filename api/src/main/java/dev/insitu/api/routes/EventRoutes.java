@@ -124,6 +124,7 @@ final class EventRoutes {
               events,
               correction.sender());
       return site.save(batch, request.header("Source").orElse(request.connection()))
+          .thenCompose(receipt -> withCount(receipt, identity))
           .thenApply(this::answer)
           .thenApplyAsync(
               saved -> {
@@ -143,6 +144,12 @@ final class EventRoutes {
       return site.receiptFor(identity.orElseThrow(() -> problem))
           .thenApply(receipt -> answer(receipt.orElseThrow(() -> problem)));
     }
+  }
+
+  private CompletableFuture<Receipt> withCount(Receipt receipt, Optional<Batch.Identity> identity) {
+    return receipt instanceof Receipt.KeyReused
+        ? site.receiptFor(identity.orElseThrow()).thenApply(found -> found.orElse(receipt))
+        : CompletableFuture.completedFuture(receipt);
   }
 
   private static Batch.Identity identify(String key, Schema stream, byte[] body) {
@@ -166,8 +173,9 @@ final class EventRoutes {
             json.writeNumberField("shift", saved.shiftMs());
           });
     }
-    if (receipt instanceof Receipt.KeyReused) {
-      throw new Problem(422, "another body was saved under this Idempotency-Key");
+    if (receipt instanceof Receipt.KeyReused reused) {
+      throw new Problem(422, "another body was saved under this Idempotency-Key")
+          .with("count", reused.count());
     }
     throw receipt instanceof Receipt.TooOld
         ? Problem.badRequest("an event is too old: it passed an hour while it waited to be saved")

@@ -11,6 +11,9 @@ import dev.insitu.cli.TimeUnitOption;
 import dev.insitu.cli.client.Target;
 import dev.insitu.cli.rules.StreamsCommand;
 import dev.insitu.ingest.BatchFormat;
+import dev.insitu.reference.trace.EventFile;
+import java.util.stream.IntStream;
+import com.fasterxml.jackson.core.JsonProcessingException;
 import dev.insitu.ingest.CsvRow;
 import dev.insitu.ingest.TextFile;
 import dev.insitu.reference.trace.TimeColumn;
@@ -81,12 +84,12 @@ public final class SendCommand implements Callable<Integer> {
     return 0;
   }
 
-  /** Whatever stops it, the user learns what is saved already, as a second run saves that again. */
+  /** Whatever stops it, the user learns what is saved already. */
   private Map<String, Long> send(Schema stream) throws IOException, InterruptedException {
-    boolean isJson = file.toString().matches(".*\\.(ndjson|jsonl)");
+    boolean isJson = file.toString().matches("(?i).*\\.(ndjson|jsonl)");
     Shipment shipment =
         new Shipment(
-            file, target, stream.name(), isJson ? BatchFormat.NDJSON : BatchFormat.CSV, "");
+            file, target, stream.name(), isJson ? BatchFormat.NDJSON : BatchFormat.CSV, output::note);
     try {
       if (isJson) {
         sendLines(shipment);
@@ -118,48 +121,48 @@ public final class SendCommand implements Callable<Integer> {
   private void sendLines(Shipment shipment) throws IOException, InterruptedException {
     if (endNow || timeUnit.isGiven() || onlySite != null || (site == null && target.isLocal())) {
       throw new IllegalArgumentException(
-          "JSON is sent as it is, to one site: give --site, and no --end-now, --time-unit or --only-site");
+          "JSON is sent as it is, to one site: give --site, and no --end-now, --time-unit, --time-format or --only-site");
     }
     try (BufferedReader lines = new BufferedReader(new TextFile(file))) {
       long number = 0;
       for (String line; (line = lines.readLine()) != null; ) {
         number++;
         if (!line.isBlank()) {
-          shipment.add(site == null ? "" : site, number, line + "\n");
+          shipment.add(site == null ? "" : site, number, line + "\n", hasTime(line));
         }
       }
     }
   }
 
-  /** Only the stream's columns are sent, so a file may have others. */
-  private static List<String> header(List<Schema.Column> columns) {
-    List<String> header = new ArrayList<>(List.of("time"));
-    columns.forEach(column -> header.add(column.name()));
-    return header;
+  /** The site says what is wrong with a line that is not JSON. */
+  private static boolean hasTime(String line) {
+    try {
+      return line.contains("time") && Output.JSON.readTree(line).hasNonNull("time");
+    } catch (JsonProcessingException malformed) {
+      return false;
+    }
   }
 
   private void sendRows(Schema stream, Shipment shipment) throws IOException, InterruptedException {
-    List<Schema.Column> sent = new ArrayList<>();
-    long shiftMs = endNow ? System.currentTimeMillis() - latestMs() : 0;
-    TimeColumn times = timeUnit.newColumn();
-    try (Progress progress = new Progress("send", Files.size(file) >> 20, " MB")) {
-      eachRow(
-          row -> {
-            if (onlySite != null && !onlySite.equals(row.get("site"))) {
-              return;
-            }
-            if (shipment.characters() == 0) {
-              checkLeftOut(row.header(), header(stream.columns()));
-              sent.addAll(columnsToSend(stream, row.header()));
-              shipment.setHeader(line(header(sent)));
-            }
-            List<@Nullable String> cells = new ArrayList<>();
-            String time = row.find("time").orElse("");
-            cells.add(time.isEmpty() ? null : Long.toString(times.read(time) + shiftMs));
-            sent.forEach(column -> cells.add(row.cell(column)));
-            shipment.add(siteOf(row), row.line(), line(cells));
-            progress.reach(shipment.characters() >> 20);
-          });
+    long shiftMs = endNow ? System.currentTimeMillis() - latestMs(stream) : 0;
+    try (EventFile rows = EventFile.open(file, stream, timeUnit.newColumn(), output::note);
+        Progress progress = new Progress("send", Files.size(file) >> 20, " MB")) {
+      if (onlySite != null || (site == null && target.isLocal())) {
+        rows.require("site");
+      }
+      List<Integer> sent = columnsToSend(stream, rows);
+      List<@Nullable String> cells = new ArrayList<>(List.of("time"));
+      sent.forEach(column -> cells.add(stream.columns().get(column).name()));
+      shipment.setHeader(line(cells));
+      while (rows.advance()) {
+        if (onlySite == null || onlySite.equals(rows.site())) {
+          cells.clear();
+          cells.add(rows.hasTime() ? Long.toString(rows.timeMs() + shiftMs) : null);
+          sent.forEach(column -> cells.add(rows.cell(column)));
+          shipment.add(siteOf(rows), rows.line(), line(cells), rows.hasTime());
+          progress.reach(rows.charactersRead() >> 20);
+        }
+      }
     }
   }
 
@@ -167,72 +170,29 @@ public final class SendCommand implements Callable<Integer> {
    * A site that is cut off may not know a column yet, so none is named without need. The first is
    * always sent, or a row without values would be an empty line.
    */
-  private static List<Schema.Column> columnsToSend(Schema stream, List<String> inFile) {
-    return stream.columns().stream()
-        .filter(
-            column ->
-                column.isRequired()
-                    || inFile.contains(column.name())
-                    || column.equals(stream.columns().get(0)))
+  private static List<Integer> columnsToSend(Schema stream, EventFile rows) {
+    return IntStream.range(0, stream.columns().size())
+        .filter(column -> column == 0 || rows.has(stream.columns().get(column).name()))
+        .boxed()
         .toList();
   }
 
-  /** A misspelt time or site would be replaced by a default, and no error would show it. */
-  private void checkLeftOut(List<String> inFile, List<String> sent) {
-    List<String> leftOut =
-        inFile.stream().filter(name -> !sent.contains(name) && !name.equals("site")).toList();
-    for (String name : leftOut) {
-      String plain = name.strip().toLowerCase(Locale.ROOT);
-      String meant = plain.matches(".*(time|date).*|ts") ? "time" : plain;
-      if (!inFile.contains(meant) && (sent.contains(meant) || meant.equals("site"))) {
-        throw new IllegalArgumentException(
-            "the header has '%s' but no '%s'; rename or remove it".formatted(name, meant));
-      }
-    }
-    if (!leftOut.isEmpty()) {
-      output.note("left out, as the stream has no such columns: " + String.join(", ", leftOut));
-    }
-  }
-
   /** Empty stands for whichever site is at the given addresses. */
-  private String siteOf(NamedRow row) {
-    if (site != null || !(target.isLocal() || row.find("site").isPresent())) {
-      return site == null ? "" : site;
-    }
-    if (row.get("site").isEmpty()) {
-      throw new IllegalArgumentException("the site is empty");
-    }
-    return row.get("site");
+  private String siteOf(EventFile row) {
+    return site != null ? site : row.has("site") ? row.site() : "";
   }
 
-  private long latestMs() throws IOException, InterruptedException {
-    long[] latestMs = {0};
-    TimeColumn times = timeUnit.newColumn();
-    // Rows of other sites count, so that all parts of one file keep their distances in time.
-    eachRow(row -> latestMs[0] = Math.max(latestMs[0], times.read(row.get("time"))));
-    return latestMs[0];
-  }
-
-  private interface RowAction {
-    void accept(NamedRow row) throws IOException, InterruptedException;
-  }
-
-  private void eachRow(RowAction action) throws IOException, InterruptedException {
-    long line = 1;
-    try (CsvReader<CsvRow> rows = CsvRow.reader().build(CsvRow.parser(), new TextFile(file))) {
-      for (NamedRow row : NamedRow.afterHeader(rows.iterator())) {
-        line = row.line();
-        action.accept(row);
+  /** Rows of other sites count, so that all parts of one file keep their distances in time. */
+  private long latestMs(Schema stream) throws IOException {
+    EventFile.requireRereadable(file);
+    long latestMs = 0;
+    try (EventFile rows = EventFile.open(file, stream, timeUnit.newColumn(), note -> {})) {
+      rows.require("time");
+      while (rows.advance()) {
+        latestMs = Math.max(latestMs, rows.timeMs());
       }
-    } catch (Shipment.Rejected placed) {
-      throw placed;
-    } catch (CsvParseException malformed) {
-      throw new IllegalArgumentException(
-          "%s, after line %d: a row does not fit the header".formatted(file, line));
-    } catch (IllegalArgumentException | NoSuchElementException mistake) {
-      throw new IllegalArgumentException(
-          "%s, line %d: %s".formatted(file, line, mistake.getMessage()));
     }
+    return latestMs;
   }
 
   /** An empty text is quoted, and a missing value is not. */

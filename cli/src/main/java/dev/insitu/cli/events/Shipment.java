@@ -1,5 +1,9 @@
 package dev.insitu.cli.events;
 
+import java.util.Set;
+import java.util.HashSet;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -17,8 +21,9 @@ import java.util.TreeMap;
 import java.util.UUID;
 
 /**
- * The rows of one file on their way to sites. Each batch has its own idempotency key, so it is
- * saved once however often it is tried. All sites' batches leave together, to stay near time order.
+ * The rows of one file on their way to sites. Each batch is saved once however often it is tried,
+ * and so is a file with times however often it is sent: see {@link BatchKeys}. All sites' batches
+ * leave together, to stay near time order.
  */
 final class Shipment {
   private static final int MOST_ROWS = 5_000;
@@ -36,24 +41,53 @@ final class Shipment {
   private final Target target;
   private final String path;
   private final BatchFormat format;
-  private String header;
-  private final Map<String, Batch> batches = new LinkedHashMap<>();
+  private final Consumer<String> notes;
+  private String header = "";
+  private final Map<String, Destination> destinations = new LinkedHashMap<>();
   private final Map<String, Long> saved = new TreeMap<>();
-  private long characters;
-  private long sentCharacters;
+  private long heldCharacters;
   private int heldRows;
   private boolean inDoubt;
 
-  private record Row(long fileLine, String text) {}
+  private boolean hasUntimedRow;
 
-  private record Batch(String site, Nodes members, List<Row> rows) {}
+  private record Row(long fileLine, String text, boolean timed) {}
 
-  Shipment(Path file, Target target, String stream, BatchFormat format, String header) {
+  /** One site, and the rows that wait for it. */
+  private static final class Destination {
+    final String site;
+    final Nodes members;
+    final BatchKeys keys;
+    final List<Row> rows = new ArrayList<>();
+
+    /** The most rows that the site takes at once. */
+    int mostRows = MOST_ROWS;
+
+    /** Names the last receipt, so that a site which has lost that batch notices. */
+    String seen = "";
+
+    Destination(String site, Nodes members, BatchKeys keys) {
+      this.site = site;
+      this.members = members;
+      this.keys = keys;
+    }
+  }
+
+  /** The site has saved another body under the key. It had so many events, or 0 if not known. */
+  private static final class KeyIsTaken extends Exception {
+    final int count;
+
+    KeyIsTaken(int count) {
+      this.count = count;
+    }
+  }
+
+  Shipment(Path file, Target target, String stream, BatchFormat format, Consumer<String> notes) {
     this.file = file;
     this.target = target;
     this.path = "/v1/streams/" + Nodes.segment(stream) + "/events";
     this.format = format;
-    this.header = header;
+    this.notes = notes;
   }
 
   /** For a header that is known only once the file is open. Call it before the first row. */
@@ -61,25 +95,35 @@ final class Shipment {
     this.header = header;
   }
 
-  void add(String site, long fileLine, String row) throws IOException, InterruptedException {
-    if (!batches.containsKey(site)) {
-      if (!target.isLocal() && !batches.isEmpty()) {
+  void add(String site, long fileLine, String row, boolean timed) throws IOException, InterruptedException {
+    if (!destinations.containsKey(site)) {
+      if (!target.isLocal() && !destinations.isEmpty()) {
         throw new Rejected(
             ("%s, line %d: the rows are of %s and of %s, but --url reaches one site;"
                     + " send each site's rows to it with --only-site")
-                .formatted(file, fileLine, batches.keySet().iterator().next(), site));
+                .formatted(file, fileLine, destinations.keySet().iterator().next(), site));
       }
-      batches.put(site, new Batch(site, target.nodesOf(site), new ArrayList<>()));
+      destinations.put(site, new Destination(site, membersOf(site, fileLine), new BatchKeys(path + header)));
     }
-    batches.get(site).rows.add(new Row(fileLine, row));
-    characters += row.length();
-    if (++heldRows == MOST_ROWS || characters - sentCharacters >= MOST_CHARACTERS) {
+    if (!timed && !hasUntimedRow) {
+      hasUntimedRow = true;
+      notes.accept(
+          "%s, line %d: the event has no time, so it is dated by its arrival, like any other without one"
+              .formatted(file, fileLine));
+    }
+    destinations.get(site).rows.add(new Row(fileLine, row, timed));
+    heldCharacters += row.length();
+    if (++heldRows == MOST_ROWS || heldCharacters >= MOST_CHARACTERS) {
       flush();
     }
   }
 
-  long characters() {
-    return characters;
+  private Nodes membersOf(String site, long fileLine) throws IOException {
+    try {
+      return target.nodesOf(site);
+    } catch (IllegalArgumentException unknown) {
+      throw new Rejected("%s, line %d: %s".formatted(file, fileLine, unknown.getMessage()));
+    }
   }
 
   /** Sends the rest, and returns how many events each site has saved. */
@@ -89,74 +133,103 @@ final class Shipment {
   }
 
   private void flush() throws IOException, InterruptedException {
-    for (Batch batch : batches.values()) {
-      if (!batch.rows.isEmpty()) {
-        send(batch);
-        batch.rows.clear();
+    for (Destination to : destinations.values()) {
+      while (!to.rows.isEmpty()) {
+        List<Row> done = to.rows.subList(0, saveFirstRows(to));
+        to.keys.onSaved(textOf(done));
+        done.clear();
       }
+      to.mostRows = MOST_ROWS;
     }
     heldRows = 0;
-    sentCharacters = characters;
+    heldCharacters = 0;
   }
 
-  private void send(Batch batch) throws IOException, InterruptedException {
-    try {
-      if (!send(batch, UUID.randomUUID().toString())) {
-        throw new IOException("the site has saved another batch under this one's key");
+  /** Returns how many of the waiting rows are saved now. */
+  private int saveFirstRows(Destination to) throws IOException, InterruptedException {
+    boolean repeatable = to.rows.stream().anyMatch(Row::timed);
+    for (int variant = 0; ; variant++) {
+      int count = saveUnder(to.keys.next(to.rows.get(0).text, repeatable, variant), to);
+      if (count > 0) {
+        if (variant > 0) {
+          notes.accept(
+              ("warning: %s: another file was the same up to line %d and differed later, so"
+                      + " rows that both have from there on are saved twice")
+                  .formatted(file, to.rows.get(0).fileLine));
+        }
+        return count;
       }
-    } catch (IOException unconfirmed) {
-      inDoubt = true;
-      throw unconfirmed;
     }
   }
 
   /**
-   * Returns false if another batch was saved under this key. A batch's first part has the batch's
-   * own key, so an unanswered try of the whole and its parts are never both saved.
+   * Every batch that starts at this row has this key, so only one of them is ever saved. That may
+   * be a try that was not answered, or a batch of another length from an earlier run.
+   *
+   * @return its number of rows, or 0 if it is of another file
    */
-  private boolean send(Batch batch, String key) throws IOException, InterruptedException {
-    try {
-      return post(batch, key);
-    } catch (Nodes.Overloaded tooCostly) {
-      int count = batch.rows.size();
-      int most = tooCostly.maxEvents;
-      if (most >= count) {
-        throw new Rejected(Objects.requireNonNull(tooCostly.getMessage()));
+  private int saveUnder(String key, Destination to) throws IOException, InterruptedException {
+    Set<Integer> ruledOut = new HashSet<>();
+    int count = Math.min(to.mostRows, to.rows.size());
+    while (true) {
+      try {
+        post(to, to.rows.subList(0, count), key);
+        return count;
+      } catch (Nodes.Overloaded tooCostly) {
+        if (tooCostly.maxEvents >= count) {
+          throw new Rejected(Objects.requireNonNull(tooCostly.getMessage()));
+        }
+        count = tooCostly.maxEvents;
+        to.mostRows = count;
+      } catch (KeyIsTaken taken) {
+        ruledOut.add(count);
+        count =
+            IntStream.of(taken.count, to.rows.size())
+                .filter(other -> other > 0 && other <= to.rows.size() && !ruledOut.contains(other))
+                .findFirst()
+                .orElse(0);
+        if (count == 0) {
+          return 0;
+        }
+      } catch (IOException unconfirmed) {
+        inDoubt = true;
+        throw unconfirmed;
       }
-      if (!send(new Batch(batch.site, batch.members, batch.rows.subList(0, most)), key)) {
-        return post(batch, key);
-      }
-      for (int from = most; from < count; from += most) {
-        send(
-            new Batch(
-                batch.site, batch.members, batch.rows.subList(from, Math.min(count, from + most))));
-      }
-      return true;
     }
   }
 
-  private boolean post(Batch batch, String key) throws IOException, InterruptedException {
-    String[] headers = {"Content-Type", format.mediaType(), "Idempotency-Key", key};
+  private void post(Destination to, List<Row> rows, String key)
+      throws IOException, InterruptedException, KeyIsTaken {
+    List<String> headers =
+        new ArrayList<>(List.of("Content-Type", format.mediaType(), "Idempotency-Key", key));
+    if (!to.seen.isEmpty()) {
+      headers.addAll(List.of("Last-Seen", to.seen));
+    }
     // If the file names no site, all of it must at least go where its first batch went.
-    String site = batch.site.isEmpty() ? saved.keySet().stream().findAny().orElse("") : batch.site;
+    String site = to.site.isEmpty() ? saved.keySet().stream().findAny().orElse("") : to.site;
     String query = site.isEmpty() ? "" : "?site=" + Nodes.segment(site);
-    String body = batch.rows.stream().map(Row::text).collect(joining("", header, ""));
     try {
-      JsonNode receipt = batch.members.call("POST", path + query, body, headers);
+      JsonNode receipt =
+          to.members.call(
+              "POST", path + query, header + textOf(rows), headers.toArray(String[]::new));
       saved.merge(receipt.get("site").asText(), receipt.get("count").asLong(), Long::sum);
-      return true;
+      to.seen = receipt.path("seen").asText(to.seen);
     } catch (Nodes.Refused refused) {
       if (refused.problem.path("status").asInt() == KEY_IS_TAKEN) {
-        return false;
+        throw new KeyIsTaken(refused.problem.path("count").asInt());
       }
-      throw new Rejected(describe(refused.problem, batch));
+      throw new Rejected(describe(refused.problem, rows));
     }
   }
 
-  private String describe(JsonNode problem, Batch batch) {
+  private static String textOf(List<Row> rows) {
+    return rows.stream().map(Row::text).collect(joining());
+  }
+
+  private String describe(JsonNode problem, List<Row> rows) {
     int index = problem.path("line").asInt() - 1 - (header.isEmpty() ? 0 : 1);
     List<Long> fileLines =
-        batch.rows.stream().flatMap(row -> row.text.lines().map(line -> row.fileLine)).toList();
+        rows.stream().flatMap(row -> row.text.lines().map(line -> row.fileLine)).toList();
     return index < 0 || index >= fileLines.size()
         ? problem.path("detail").asText()
         : "%s, line %d: %s".formatted(file, fileLines.get(index), problem.path("reason").asText());

@@ -1,5 +1,6 @@
 package dev.insitu.cli.rules;
 
+import java.util.function.Consumer;
 import dev.insitu.cli.Output;
 import dev.insitu.cli.RulesFile;
 import dev.insitu.cli.TimeUnitOption;
@@ -29,7 +30,7 @@ record ByteShares(String source, List<Share> rules) {
 
   record Share(String rule, long bytes, double share) {}
 
-  static ByteShares ofTrace(Script script, Plan plan, Path file, TimeUnitOption timeUnit)
+  static ByteShares ofTrace(Script script, Plan plan, Path file, TimeUnitOption timeUnit, Consumer<String> notes)
       throws IOException {
     Schema stream = RulesFile.onlyStream(script);
     Replay replay =
@@ -37,7 +38,7 @@ record ByteShares(String source, List<Share> rules) {
             script, stream, Trace.sites(file), Replay.Settings.of(plan).onAllCores(), record -> {});
     Map<String, Double> bytes = new TreeMap<>();
     script.rules().forEach(rule -> bytes.put(rule.name(), 0.0));
-    try (Trace trace = Trace.open(file, stream, timeUnit.newColumn())) {
+    try (Trace trace = Trace.open(file, stream, timeUnit.newColumn(), notes)) {
       Usage usage = Usage.sum(replay.play(trace).minutes());
       bytes.putAll(usage.rules);
       return of(String.format(Locale.ROOT, "simulated, for %,d events", usage.events), bytes);

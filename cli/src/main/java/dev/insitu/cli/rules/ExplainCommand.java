@@ -112,7 +112,7 @@ public final class ExplainCommand implements Callable<Integer> {
 
   private @Nullable ByteShares shares(Script script) throws IOException {
     if (trace != null) {
-      return ByteShares.ofTrace(script, plan, trace, timeUnit);
+      return ByteShares.ofTrace(script, plan, trace, timeUnit, output::note);
     }
     if (target.isGiven() && !target.isLocal()) {
       output.note("only the nodes that --url names are counted, and sites send most of the bytes");

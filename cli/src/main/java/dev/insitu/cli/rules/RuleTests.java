@@ -1,5 +1,9 @@
 package dev.insitu.cli.rules;
 
+import java.io.StringReader;
+import java.util.function.Consumer;
+import dev.insitu.reference.trace.EventFile;
+import dev.insitu.ingest.RowReader;
 import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -8,7 +12,6 @@ import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import dev.insitu.cli.RulesFile;
 import dev.insitu.cli.TimeUnitOption;
-import dev.insitu.cli.events.NamedRow;
 import dev.insitu.host.config.ConfigException;
 import dev.insitu.ingest.CsvRow;
 import dev.insitu.ingest.TextFile;
@@ -30,7 +33,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A file of tests for rules. Each is some events, and all the alerts that they are due. */
-record RuleTests(@Nullable String rules, @Nullable List<Case> tests) {
+final class RuleTests {
   private static final String SHAPE =
       "a file has rules and tests; a test has name, rule, events and alerts; an alert has key, end"
           + " and probability";
@@ -38,7 +41,13 @@ record RuleTests(@Nullable String rules, @Nullable List<Case> tests) {
   /** Expected probabilities are written by hand, to three places. */
   private static final double TOLERANCE = 0.0005;
 
-  record Case(String name, String rule, String events, @Nullable List<Alert> alerts) {}
+  private static final int MOST_COPIES = 1_000_000;
+
+  private static final Comparator<Alert> MOST_EXACT_FIRST =
+      Comparator.comparing((Alert alert) -> alert.end() == null)
+          .thenComparing(alert -> alert.probability() == null);
+
+  private RuleTests() {}
 
   /** What is left out is not compared. */
   record Alert(String key, @Nullable Long end, @Nullable Double probability) {
@@ -60,91 +69,112 @@ record RuleTests(@Nullable String rules, @Nullable List<Case> tests) {
   record Outcome(
       String file, String name, boolean passed, List<Alert> missing, List<Alert> unexpected) {}
 
-  static List<Outcome> run(Path file, TimeUnitOption timeUnit) throws IOException {
-    RuleTests suite = read(file);
-    List<Rule> rules = RulesFile.parse(file.resolveSibling(suite.rules)).rules();
+  static List<Outcome> run(Path file, TimeUnitOption timeUnit, Consumer<String> notes)
+      throws IOException {
     List<Outcome> outcomes = new ArrayList<>();
-    for (Case test : Objects.requireNonNull(suite.tests)) {
-      try {
-        outcomes.add(run(file, test, RulesFile.named(rules, test.rule), timeUnit.newColumn()));
-      } catch (IllegalArgumentException | CsvParseException mistake) {
-        throw new IllegalArgumentException(
-            "%s, test '%s': %s".formatted(file, test.name, mistake.getMessage()));
+    for (YamlNode suite : YamlNode.documents(file, SHAPE)) {
+      suite.allowOnly("rules", "tests");
+      List<Rule> rules = RulesFile.parse(file.resolveSibling(suite.get("rules").text())).rules();
+      for (YamlNode test : suite.get("tests").items()) {
+        test.allowOnly("name", "rule", "events", "alerts");
+        String name = test.find("name").map(YamlNode::text).orElse("test " + (outcomes.size() + 1));
+        String ruleName = test.get("rule").text();
+        String csv = test.get("events").text();
+        List<Alert> expected =
+            test.find("alerts").map(YamlNode::items).orElse(List.of()).stream()
+                .map(RuleTests::expected)
+                .toList();
+        try {
+          Rule rule = RulesFile.named(rules, ruleName);
+          List<Event> events = events(csv, rule.stream(), timeUnit.newColumn(), notes);
+          outcomes.add(compare(file, name, expected, new Reference(rule).alerts(events)));
+        } catch (IllegalArgumentException mistake) {
+          throw new IllegalArgumentException(
+              "%s, test '%s': %s".formatted(file, name, mistake.getMessage()));
+        }
       }
+    }
+    if (outcomes.isEmpty()) {
+      throw new ConfigException(file, 1, 1, "there are no tests", SHAPE);
     }
     return outcomes;
   }
 
-  private static RuleTests read(Path file) throws IOException {
+  private static Alert expected(YamlNode alert) {
+    alert.allowOnly("key", "end", "probability");
+    return new Alert(
+        alert.get("key").text(),
+        alert.find("end").map(RuleTests::endMs).orElse(null),
+        alert.find("probability").map(RuleTests::probability).orElse(null));
+  }
+
+  private static long endMs(YamlNode end) {
     try {
-      RuleTests suite =
-          new YAMLMapper()
-              .enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION)
-              .readValue(TextFile.readWhole(file), RuleTests.class);
-      if (suite == null
-          || suite.rules == null
-          || suite.tests == null
-          || suite.tests.isEmpty()
-          || suite.tests.stream().anyMatch(test -> test == null || test.events == null)) {
-        throw new ConfigException(file, 1, 1, "rules, tests or a test's events are missing", SHAPE);
-      }
-      return suite;
-    } catch (JsonProcessingException mistake) {
-      JsonLocation place = Objects.requireNonNullElse(mistake.getLocation(), JsonLocation.NA);
-      String reason =
-          mistake instanceof UnrecognizedPropertyException unknown
-              ? "there is no setting named " + unknown.getPropertyName()
-              : "this is not the YAML of a test";
-      throw new ConfigException(file, place.getLineNr(), place.getColumnNr(), reason, SHAPE);
+      return end.text().contains(":")
+          ? new TimeColumn(null).read(end.text())
+          : RowReader.wholeNumber("end", end.text());
+    } catch (IllegalArgumentException unreadable) {
+      throw end.mistake("end must be whole milliseconds, or a time like 2027-01-04T16:30:00Z");
     }
   }
 
-  private static Outcome run(Path file, Case test, Rule rule, TimeColumn times) {
-    List<Alert> unexpected = new ArrayList<>();
-    for (Match match : new Reference(rule).alerts(events(test.events, rule.stream(), times))) {
-      unexpected.add(new Alert(match.key(), match.endMs(), match.probability()));
+  private static double probability(YamlNode given) {
+    if (!given.text().matches("[01]|0?\\.\\d+|1\\.0*|\\d(\\.\\d+)?[eE]-\\d+")) {
+      throw given.mistake("probability must be a number from 0 to 1");
     }
+    return Double.parseDouble(given.text());
+  }
+
+  private static Outcome compare(Path file, String name, List<Alert> expected, List<Match> due) {
+    List<Alert> unexpected = new ArrayList<>();
+    due.forEach(
+        match -> unexpected.add(new Alert(match.key(), match.endMs(), match.probability())));
     List<Alert> missing = new ArrayList<>();
-    for (Alert expected : Objects.requireNonNullElse(test.alerts, List.<Alert>of())) {
+    // An alert that leaves out its end could take the match that another one names.
+    for (Alert alert : expected.stream().sorted(MOST_EXACT_FIRST).toList()) {
       unexpected.stream()
-          .filter(expected::admits)
+          .filter(alert::admits)
           .findFirst()
-          .ifPresentOrElse(unexpected::remove, () -> missing.add(expected));
+          .ifPresentOrElse(unexpected::remove, () -> missing.add(alert));
     }
     boolean passed = missing.isEmpty() && unexpected.isEmpty();
-    return new Outcome(file.toString(), test.name, passed, missing, unexpected);
+    return new Outcome(file.toString(), name, passed, missing, unexpected);
   }
 
-  private static List<Event> events(String csv, Schema stream, TimeColumn times) {
+  private static List<Event> events(
+      String csv, Schema stream, TimeColumn times, Consumer<String> notes) throws IOException {
+    if (csv.strip().lines().count() < 2) {
+      throw new IllegalArgumentException(
+          "it has no events; after 'events: |', give a header and then a line for each");
+    }
     List<Event> events = new ArrayList<>();
-    for (NamedRow row :
-        NamedRow.afterHeader(CsvRow.reader().build(CsvRow.parser(), csv).iterator())) {
-      try {
-        long copies = row.find("copies").map(Cells::wholeNumber).orElse(1L);
-        for (long copy = 0; copy < copies; copy++) {
-          events.add(event(row, copy, stream, times));
+    try (EventFile rows =
+        new EventFile(
+            "its events", new StringReader(csv), stream, List.of("copies"), times, notes)) {
+      rows.require("time");
+      rows.require("site");
+      while (rows.advance()) {
+        for (int copy = 0, copies = copiesOf(rows); copy < copies; copy++) {
+          String number = Integer.toString(copy);
+          rows.editCells(cell -> cell.replace("{n}", number));
+          events.add(rows.event());
         }
-      } catch (IllegalArgumentException | NoSuchElementException mistake) {
-        throw new IllegalArgumentException(
-            "line %d of its events: %s".formatted(row.line(), mistake.getMessage()));
       }
+    }
+    if (events.isEmpty()) {
+      throw new IllegalArgumentException("it has no events");
     }
     events.sort(Comparator.comparingLong(Event::time));
     return events;
   }
 
-  private static Event event(NamedRow row, long copy, Schema stream, TimeColumn times) {
-    List<Value> values =
-        stream.columns().stream()
-            .map(
-                column ->
-                    Cells.parse(
-                        column, row.cell(column) == null ? null : cell(row, column.name(), copy)))
-            .toList();
-    return new Event(times.read(cell(row, "time", copy)), cell(row, "site", copy), values);
-  }
-
-  private static String cell(NamedRow row, String column, long copy) {
-    return row.get(column).replace("{n}", Long.toString(copy));
+  private static int copiesOf(EventFile row) {
+    String copies = row.field("copies").strip();
+    if (copies.isEmpty()) {
+      return 1;
+    } else if (!copies.matches("[1-9]\\d{0,6}") || Integer.parseInt(copies) > MOST_COPIES) {
+      throw row.mistake("copies must be a whole number from 1 to %,d".formatted(MOST_COPIES));
+    }
+    return Integer.parseInt(copies);
   }
 }

@@ -27,7 +27,7 @@ final class RulesTestCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     List<RuleTests.Outcome> outcomes = new ArrayList<>();
     for (Path file : files) {
-      outcomes.addAll(RuleTests.run(file, timeUnit));
+      outcomes.addAll(RuleTests.run(file, timeUnit, output::note));
     }
     outcomes.forEach(outcome -> output.result(outcome, () -> print(outcome)));
     long passed = outcomes.stream().filter(RuleTests.Outcome::passed).count();

@@ -32,9 +32,10 @@ class ShipmentTest {
     try {
       String url = "http://localhost:" + site.getAddress().getPort();
       Target target = new Target(Map.of("INSITU_URL", url, "INSITU_TOKEN", "secret"));
-      Shipment shipment = new Shipment(Path.of("file"), target, "calls", BatchFormat.CSV, "n\n");
+      Shipment shipment = new Shipment(Path.of("file"), target, "calls", BatchFormat.CSV, note -> {});
+      shipment.setHeader("n\n");
       for (int row = 1; row <= 5; row++) {
-        shipment.add("s0", row + 1, row + "\n");
+        shipment.add("s0", row + 1, row + "\n", false);
       }
       assertThat(shipment.finish()).isEqualTo(Map.of("s0", 5L));
       assertThat(saved).containsExactly("n\n1\n2\n", "n\n3\n4\n", "n\n5\n");
@@ -82,9 +83,10 @@ class ShipmentTest {
     try {
       String url = "http://localhost:" + site.getAddress().getPort();
       Target target = new Target(Map.of("INSITU_URL", url, "INSITU_TOKEN", "secret"));
-      Shipment shipment = new Shipment(Path.of("file"), target, "calls", BatchFormat.CSV, "n\n");
+      Shipment shipment = new Shipment(Path.of("file"), target, "calls", BatchFormat.CSV, note -> {});
+      shipment.setHeader("n\n");
       for (int row = 1; row <= 5; row++) {
-        shipment.add("s0", row + 1, row + "\n");
+        shipment.add("s0", row + 1, row + "\n", false);
       }
       assertThat(shipment.finish()).isEqualTo(Map.of("s0", 5L));
       assertThat(bodies.values().stream().flatMap(body -> body.lines().skip(1)))

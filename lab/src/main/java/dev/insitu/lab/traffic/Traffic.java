@@ -110,7 +110,7 @@ public final class Traffic {
 
   /** The calls from this subscriber's number, at all sites. A flood's strangers are not known. */
   public Iterator<Event> byCaller(String number) {
-    long caller = Cells.wholeNumber(number);
+    long caller = Long.parseLong(number);
     long rank = caller - Population.FIRST_NUMBER;
     if (rank < 0 || rank >= spec.phones()) {
       return Collections.emptyIterator();

@@ -56,10 +56,10 @@ class TraceTest {
       delimiter = '|',
       textBlock =
           """
-          6,s0,a,1.5,1                | odd: '1.5' is not a probability
-          6,s0,a,NaN,1                | odd: 'NaN' is not a probability
-          6,s0,a,true,big             | size: 'big' is not a whole number
-          6,s0,a,1,"{""1"": 0.5}"     | size: the probabilities sum to 0.5
+          6,s0,a,1.5,1                | odd needs a probability from 0 to 1, not 1.5
+          6,s0,a,NaN,1                | odd must be a probability, not 'NaN'
+          6,s0,a,true,big             | size must be a whole number
+          6,s0,a,1,"{""1"": 0.5}"     | size has probabilities that sum to 0.5
           6,s0,a,1                    | 4 fields, but the header has 5
           4,s0,a,1,1                  | time falls from 5 to 4
           6,s0,"a,1,1                 | a quote is never closed

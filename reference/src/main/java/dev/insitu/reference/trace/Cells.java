@@ -11,38 +11,11 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Values as the text of CSV fields. A distribution is a JSON object. */
+/** Writes values as CSV cells. A distribution is a JSON object. */
 public final class Cells {
   private static final ObjectMapper JSON = new ObjectMapper();
 
   private Cells() {}
-
-  /**
-   * Reads a cell, which is null if it is missing. Throws an {@link IllegalArgumentException} that
-   * says what is wrong with it.
-   */
-  public static Value parse(Schema.Column column, @Nullable String text) {
-    if (text == null && column.isRequired()) {
-      throw new IllegalArgumentException(
-          "the value is missing, and the column is not declared NULL or with a DEFAULT");
-    }
-    return text == null ? column.whenMissing() : present(column, text);
-  }
-
-  private static Value present(Schema.Column column, String text) {
-    return switch (column.type()) {
-      case BOOLEAN, DECIMAL ->
-          column
-              .parse(text)
-              .orElseThrow(
-                  () -> new IllegalArgumentException("'" + text + "' is not " + column.expected()));
-      case TEXT -> new Value.Text(text);
-      case INT -> new Value.Int(wholeNumber(text));
-      case UNCERTAIN_BOOLEAN -> new Value.Chance(probability(text));
-      case UNCERTAIN_TEXT -> uncertain(new Schema.Column(column.name(), Schema.Type.TEXT), text);
-      case UNCERTAIN_INT -> uncertain(new Schema.Column(column.name(), Schema.Type.INT), text);
-    };
-  }
 
   public static void append(StringBuilder row, Value value) {
     if (value instanceof Value.Int number) {
@@ -83,51 +56,9 @@ public final class Cells {
     }
   }
 
-  public static long wholeNumber(String text) {
-    try {
-      return Long.parseLong(text);
-    } catch (NumberFormatException e) {
-      throw new IllegalArgumentException("'" + text + "' is not a whole number");
-    }
-  }
-
   private static String plain(Value value) {
     return value instanceof Value.Int number
         ? Long.toString(number.number())
         : ((Value.Text) value).text();
-  }
-
-  private static double probability(String text) {
-    double probability;
-    try {
-      probability = text.equals("true") ? 1 : text.equals("false") ? 0 : Double.parseDouble(text);
-    } catch (NumberFormatException e) {
-      probability = Double.NaN;
-    }
-    if (!(probability >= 0 && probability <= 1)) {
-      throw new IllegalArgumentException("'" + text + "' is not a probability from 0 to 1");
-    }
-    return probability;
-  }
-
-  private static Value uncertain(Schema.Column certain, String text) {
-    if (!text.startsWith("{")) {
-      return present(certain, text);
-    }
-    List<Value.Outcome> outcomes = new ArrayList<>();
-    try {
-      for (Map.Entry<String, JsonNode> entry : JSON.readTree(text).properties()) {
-        outcomes.add(
-            new Value.Outcome(
-                present(certain, entry.getKey()), probability(entry.getValue().asText())));
-      }
-    } catch (JsonProcessingException e) {
-      throw new IllegalArgumentException("'" + text + "' is not a JSON object");
-    }
-    double total = outcomes.stream().mapToDouble(Value.Outcome::probability).sum();
-    if (Math.abs(total - 1) > 1e-9) {
-      throw new IllegalArgumentException("the probabilities sum to " + total + ", not to 1");
-    }
-    return new Value.Choice(List.copyOf(outcomes));
   }
 }

@@ -1,5 +1,8 @@
 package dev.insitu.reference.trace;
 
+import java.io.Reader;
+import dev.insitu.ingest.TextFile;
+import java.util.function.Consumer;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Value;
@@ -17,55 +20,49 @@ import java.util.NoSuchElementException;
 import java.util.Set;
 
 /**
- * Streams the events of a CSV file in time order that has a {@code time} and a {@code site} column
- * beside its stream's. Those that are NULL or have a DEFAULT may be left out, and other columns are
- * ignored. A mistake is a {@link TraceException}.
+ * Streams the events of an {@link EventFile} in time order that has a {@code time} and a {@code
+ * site} column. A mistake is a {@link TraceException}.
  */
 public final class Trace implements Iterator<Event>, Closeable {
-  private final CsvRows rows;
-  private final List<Schema.Column> columns;
-  private final TimeColumn times;
-  private final int timeField;
-  private final int siteField;
-  private final int[] valueFields;
-  private final Map<String, String> sites = new HashMap<>();
+  private final EventFile rows;
   private long lastMs = Long.MIN_VALUE;
   private boolean hasRow;
 
-  private Trace(CsvRows rows, Schema schema, TimeColumn times) {
-    this.times = times;
+  private Trace(EventFile rows) {
     this.rows = rows;
-    this.columns = schema.columns();
-    this.timeField = rows.positionOf("time");
-    this.siteField = rows.positionOf("site");
-    this.valueFields = columns.stream().mapToInt(rows::positionOf).toArray();
+    rows.require("time");
+    rows.require("site");
     this.hasRow = rows.advance();
   }
 
   public static Trace open(Path file, Schema schema) throws IOException {
-    return open(file, schema, new TimeColumn(null));
+    return open(file, schema, new TimeColumn(null), note -> {});
   }
 
-  public static Trace open(Path file, Schema schema, TimeColumn times) throws IOException {
-    CsvRows rows = new CsvRows(file);
+  public static Trace open(Path file, Schema schema, TimeColumn times, Consumer<String> notes)
+      throws IOException {
+    EventFile rows = EventFile.open(file, schema, times, notes);
     try {
-      return new Trace(rows, schema, times);
+      return new Trace(rows);
     } catch (RuntimeException e) {
       rows.close();
       throw e;
     }
   }
 
-  /** The sites that the file names, with s2 before s10. */
+  /** The sites that the file names, with s2 before s10. The caller is about to read it again. */
   public static List<String> sites(Path file) throws IOException {
-    try (CsvRows rows = new CsvRows(file)) {
-      int field = rows.positionOf("site");
+    EventFile.requireRereadable(file);
+    try (Reader text = new TextFile(file);
+        CsvTable rows = new CsvTable(file.toString(), text, List.of("time", "site"))) {
+      int field = rows.require("site");
       Set<String> sites = new HashSet<>();
       while (rows.advance()) {
-        sites.add(site(rows, field));
+        if (!sites.contains(rows.field(field))) {
+          sites.add(EventFile.checkedSite(rows.field(field), rows));
+        }
       }
       return sites.stream()
-          .map(String::intern)
           .sorted(Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder()))
           .toList();
     }
@@ -105,7 +102,7 @@ public final class Trace implements Iterator<Event>, Closeable {
     if (!hasRow) {
       throw new NoSuchElementException();
     }
-    Event event = parse();
+    Event event = rows.event();
     if (event.time() < lastMs) {
       throw rows.mistake(
           "time falls from %d to %d; sort the trace by time".formatted(lastMs, event.time()));
@@ -113,31 +110,6 @@ public final class Trace implements Iterator<Event>, Closeable {
     lastMs = event.time();
     hasRow = rows.advance();
     return event;
-  }
-
-  private Event parse() {
-    String site = sites.computeIfAbsent(site(rows, siteField), String::intern);
-    String column = "time";
-    try {
-      long timeMs = times.read(rows.field(timeField));
-      Value[] values = new Value[valueFields.length];
-      for (int i = 0; i < values.length; i++) {
-        column = columns.get(i).name();
-        values[i] = Cells.parse(columns.get(i), rows.cell(valueFields[i]));
-      }
-      return new Event(timeMs, site, List.of(values));
-    } catch (IllegalArgumentException e) {
-      throw rows.mistake(column + ": " + e.getMessage());
-    }
-  }
-
-  /** A blank or padded name would count as one more site. */
-  private static String site(CsvRows rows, int field) {
-    String site = rows.field(field);
-    if (site.isEmpty() || !site.equals(site.strip())) {
-      throw rows.mistake("site: '" + site + "' is empty or has spaces around it");
-    }
-    return site;
   }
 
   @Override

@@ -4,7 +4,7 @@ import java.nio.file.Path;
 
 /** A mistake in a trace file, with its line and the reason. */
 public final class TraceException extends IllegalArgumentException {
-  TraceException(Path file, long line, String reason) {
-    super("%s, line %d: %s".formatted(file, line, reason));
+  TraceException(String source, long line, String reason) {
+    super("%s, line %d: %s".formatted(source, line, reason));
   }
 }

@@ -231,7 +231,7 @@ public final class EventStore {
         identity.equals(header.identity())
             ? new Receipt.Saved(
                 stored.firstPublicSeq(), stored.count(), stored.savedAtMs(), header.shiftMs())
-            : new Receipt.KeyReused());
+            : new Receipt.KeyReused(stored.count()));
   }
 
   /** The event with this number, unless it has expired. */

@@ -1,0 +1,61 @@
+package dev.insitu.reference.trace;
+
+import de.siegmar.fastcsv.reader.CsvParseException;
+import de.siegmar.fastcsv.reader.CsvReader;
+import dev.insitu.ingest.ColumnNames;
+import dev.insitu.ingest.CsvRow;
+import java.util.Iterator;
+import java.util.List;
+
+/**
+ * How a person or a spreadsheet has laid out a CSV file.
+ *
+ * @param headerLine counted from 1; the lines above it hold a title
+ * @param padded whether spaces follow the separators, as in a file that was typed
+ */
+record CsvLayout(char separator, long headerLine, boolean padded) {
+  private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
+  private static final int MOST_ROWS_OF_TITLE = 20;
+
+  /** The layout under which one of the first rows names the most of the expected columns. */
+  static CsvLayout of(String start, List<String> expected) {
+    CsvLayout best = new CsvLayout(',', 1, false);
+    long mostNamed = 0;
+    for (char separator : SEPARATORS) {
+      Iterator<CsvRow> rows =
+          new CsvLayout(separator, 1, true)
+              .reader()
+              .allowUnclosedQuote(true)
+              .build(CsvRow.parser(), start)
+              .iterator();
+      try {
+        for (int i = 0; i <= MOST_ROWS_OF_TITLE && rows.hasNext(); i++) {
+          CsvRow row = rows.next();
+          List<String> names = row.names();
+          long named = expected.stream().filter(column -> hasName(names, column)).count();
+          if (named > mostNamed) {
+            mostNamed = named;
+            best = new CsvLayout(separator, row.line(), isPadded(names));
+          }
+        }
+      } catch (CsvParseException otherSeparator) {
+        // The rows before the mistake have had their chance.
+      }
+    }
+    return best;
+  }
+
+  CsvReader.CsvReaderBuilder reader() {
+    return CsvRow.reader().fieldSeparator(separator).trimWhitespacesAroundQuotes(padded);
+  }
+
+  private static boolean hasName(List<String> names, String column) {
+    return names.stream().anyMatch(name -> ColumnNames.isSameWords(name, column));
+  }
+
+  private static boolean isPadded(List<String> names) {
+    return names.size() > 1
+        && (names.stream().skip(1).allMatch(name -> name.startsWith(" "))
+            || names.stream().filter(name -> !name.equals(name.strip())).count() > 1);
+  }
+}
