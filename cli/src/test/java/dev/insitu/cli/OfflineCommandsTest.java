@@ -43,7 +43,7 @@ class OfflineCommandsTest {
 
     assertThat(misspelt.exitCode()).isEqualTo(Failures.BAD_INPUT);
     assertThat(misspelt.err()).contains("there is no setting named alrets");
-    assertThat(badCell.err()).contains("line 5 of its events: '9' is not a probability");
+    assertThat(badCell.err()).contains("its events, line 5: premium needs a probability");
   }
 
   @Test

@@ -1,11 +1,11 @@
 package dev.insitu.cli;
 
-import dev.insitu.cli.client.Nodes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import dev.insitu.cli.client.Nodes;
 import dev.insitu.lab.bench.Bench;
 import dev.insitu.lab.bench.BenchReport;
 import dev.insitu.lab.bench.FaultPlan;
@@ -229,7 +229,8 @@ class RunningClusterTest {
     cluster.run("send", grown);
     assertThat(savedAtS0("again")).isEqualTo(3);
 
-    Path other = cluster.file("again.csv", header + row.formatted("s0", 0) + row.formatted("s0", 1));
+    Path other =
+        cluster.file("again.csv", header + row.formatted("s0", 0) + row.formatted("s0", 1));
     assertThat(cluster.run("send", other).err()).contains("another file was the same up to line 2");
     cluster.run("send", other);
     assertThat(savedAtS0("again")).isEqualTo(5);

@@ -1,7 +1,5 @@
 package dev.insitu.ingest;
 
-import java.util.Objects;
-import java.util.function.Consumer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.insitu.rules.Event;
@@ -9,7 +7,9 @@ import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /** The forms in which a batch of events may be sent. */
 public enum BatchFormat {

@@ -1,8 +1,6 @@
 package dev.insitu.ingest;
 
-import java.util.Locale;
 import java.util.Set;
-import java.util.regex.Pattern;
 
 /**
  * Tells a misspelt column from one that the stream does not have. If the first were left out, its

@@ -21,8 +21,7 @@ final class CsvCells {
       case INT -> row.number(column, cell);
       case BOOLEAN, DECIMAL -> row.exact(column, cell);
       case UNCERTAIN_BOOLEAN -> new Value.Chance(chance(column, cell));
-      case UNCERTAIN_TEXT ->
-          cell.startsWith("{") ? choice(column, cell) : row.text(column, cell);
+      case UNCERTAIN_TEXT -> cell.startsWith("{") ? choice(column, cell) : row.text(column, cell);
       case UNCERTAIN_INT -> cell.startsWith("{") ? choice(column, cell) : row.number(column, cell);
     };
   }

@@ -1,10 +1,6 @@
 package dev.insitu.ingest;
 
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.io.NumberInput;
 import de.siegmar.fastcsv.reader.CsvParseException;
-import dev.insitu.rules.Value;
-import java.io.IOException;
 import java.nio.CharBuffer;
 import java.util.HashSet;
 import java.util.Iterator;

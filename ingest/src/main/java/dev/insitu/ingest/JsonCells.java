@@ -91,16 +91,15 @@ final class JsonCells {
         throw row.bad(column, "has more than " + Value.Choice.MOST_OUTCOMES + " outcomes");
       }
       Value value =
-          numbers
-              ? row.number(column, json.currentName())
-              : row.text(column, json.currentName());
+          numbers ? row.number(column, json.currentName()) : row.text(column, json.currentName());
       json.nextToken();
       outcomes.add(new Value.Outcome(value, probability(json, column)));
     }
     return row.choice(column, outcomes);
   }
 
-  private static BadValue mismatch(JsonParser json, String name, String expected) throws IOException {
+  private static BadValue mismatch(JsonParser json, String name, String expected)
+      throws IOException {
     String found =
         json.currentToken() == JsonToken.VALUE_STRING
             ? "the text " + BadValue.quote(json.getText())

@@ -26,7 +26,6 @@ public final class RowReader {
   /** How far from 1 the probabilities of a column's outcomes may sum. */
   private static final double SUM_TOLERANCE = 1e-9;
 
-
   private final List<Schema.Column> columns;
   private final JsonCells jsonCells = new JsonCells(this);
   private final CsvCells csvCells = new CsvCells(this, jsonCells);
@@ -72,7 +71,8 @@ public final class RowReader {
       }
     }
     if (eventBytes > MAX_EVENT_BYTES) {
-      throw new BadValue("the event is too large: its texts and outcomes may take 256 KiB together");
+      throw new BadValue(
+          "the event is too large: its texts and outcomes may take 256 KiB together");
     }
     List<Value> row = List.of(values);
     Arrays.fill(values, null);

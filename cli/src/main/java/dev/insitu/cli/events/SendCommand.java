@@ -1,7 +1,6 @@
 package dev.insitu.cli.events;
 
-import de.siegmar.fastcsv.reader.CsvParseException;
-import de.siegmar.fastcsv.reader.CsvReader;
+import com.fasterxml.jackson.core.JsonProcessingException;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.QuoteStrategies;
 import dev.insitu.cli.Failures;
@@ -11,12 +10,8 @@ import dev.insitu.cli.TimeUnitOption;
 import dev.insitu.cli.client.Target;
 import dev.insitu.cli.rules.StreamsCommand;
 import dev.insitu.ingest.BatchFormat;
-import dev.insitu.reference.trace.EventFile;
-import java.util.stream.IntStream;
-import com.fasterxml.jackson.core.JsonProcessingException;
-import dev.insitu.ingest.CsvRow;
 import dev.insitu.ingest.TextFile;
-import dev.insitu.reference.trace.TimeColumn;
+import dev.insitu.reference.trace.EventFile;
 import dev.insitu.rules.Schema;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -25,10 +20,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
-import java.util.NoSuchElementException;
 import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -89,7 +83,11 @@ public final class SendCommand implements Callable<Integer> {
     boolean isJson = file.toString().matches("(?i).*\\.(ndjson|jsonl)");
     Shipment shipment =
         new Shipment(
-            file, target, stream.name(), isJson ? BatchFormat.NDJSON : BatchFormat.CSV, output::note);
+            file,
+            target,
+            stream.name(),
+            isJson ? BatchFormat.NDJSON : BatchFormat.CSV,
+            output::note);
     try {
       if (isJson) {
         sendLines(shipment);

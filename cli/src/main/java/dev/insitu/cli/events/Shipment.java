@@ -1,9 +1,5 @@
 package dev.insitu.cli.events;
 
-import java.util.Set;
-import java.util.HashSet;
-import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -13,12 +9,15 @@ import dev.insitu.ingest.BatchFormat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * The rows of one file on their way to sites. Each batch is saved once however often it is tried,
@@ -95,7 +94,8 @@ final class Shipment {
     this.header = header;
   }
 
-  void add(String site, long fileLine, String row, boolean timed) throws IOException, InterruptedException {
+  void add(String site, long fileLine, String row, boolean timed)
+      throws IOException, InterruptedException {
     if (!destinations.containsKey(site)) {
       if (!target.isLocal() && !destinations.isEmpty()) {
         throw new Rejected(
@@ -103,7 +103,8 @@ final class Shipment {
                     + " send each site's rows to it with --only-site")
                 .formatted(file, fileLine, destinations.keySet().iterator().next(), site));
       }
-      destinations.put(site, new Destination(site, membersOf(site, fileLine), new BatchKeys(path + header)));
+      destinations.put(
+          site, new Destination(site, membersOf(site, fileLine), new BatchKeys(path + header)));
     }
     if (!timed && !hasUntimedRow) {
       hasUntimedRow = true;

@@ -44,7 +44,12 @@ public final class ReferenceCommand implements Callable<Integer> {
         match -> command.commandLine().getOut().println(json.render(alerts++, match.toAlert()));
     RulebookMatcher matcher = new RulebookMatcher(script.rules(), print);
     long events = 0;
-    try (Trace trace = Trace.open(traceFile, RulesFile.onlyStream(script), timeUnit.newColumn(), command.commandLine().getErr()::println);
+    try (Trace trace =
+            Trace.open(
+                traceFile,
+                RulesFile.onlyStream(script),
+                timeUnit.newColumn(),
+                command.commandLine().getErr()::println);
         Progress progress = new Progress("reference", Files.size(traceFile) >> 20, " MB")) {
       while (trace.hasNext()) {
         matcher.accept(trace.next());

@@ -101,7 +101,9 @@ public final class SimulateCommand implements Callable<Integer> {
             record -> command.commandLine().getOut().println(json.render(records++, record)));
     replay.delay(delaysMs());
     Replay.Outcome outcome;
-    try (Trace trace = Trace.open(traceFile, stream, timeUnit.newColumn(), command.commandLine().getErr()::println);
+    try (Trace trace =
+            Trace.open(
+                traceFile, stream, timeUnit.newColumn(), command.commandLine().getErr()::println);
         Progress progress = new Progress("simulate", Files.size(traceFile) >> 20, " MB")) {
       outcome =
           replay.play(

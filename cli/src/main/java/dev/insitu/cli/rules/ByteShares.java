@@ -1,6 +1,5 @@
 package dev.insitu.cli.rules;
 
-import java.util.function.Consumer;
 import dev.insitu.cli.Output;
 import dev.insitu.cli.RulesFile;
 import dev.insitu.cli.TimeUnitOption;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -30,7 +30,8 @@ record ByteShares(String source, List<Share> rules) {
 
   record Share(String rule, long bytes, double share) {}
 
-  static ByteShares ofTrace(Script script, Plan plan, Path file, TimeUnitOption timeUnit, Consumer<String> notes)
+  static ByteShares ofTrace(
+      Script script, Plan plan, Path file, TimeUnitOption timeUnit, Consumer<String> notes)
       throws IOException {
     Schema stream = RulesFile.onlyStream(script);
     Replay replay =

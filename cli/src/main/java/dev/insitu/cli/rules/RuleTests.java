@@ -1,35 +1,24 @@
 package dev.insitu.cli.rules;
 
-import java.io.StringReader;
-import java.util.function.Consumer;
-import dev.insitu.reference.trace.EventFile;
-import dev.insitu.ingest.RowReader;
-import com.fasterxml.jackson.core.JsonLocation;
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
-import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
-import de.siegmar.fastcsv.reader.CsvParseException;
 import dev.insitu.cli.RulesFile;
 import dev.insitu.cli.TimeUnitOption;
 import dev.insitu.host.config.ConfigException;
-import dev.insitu.ingest.CsvRow;
-import dev.insitu.ingest.TextFile;
+import dev.insitu.ingest.RowReader;
 import dev.insitu.reference.Match;
 import dev.insitu.reference.Reference;
-import dev.insitu.reference.trace.Cells;
+import dev.insitu.reference.trace.EventFile;
 import dev.insitu.reference.trace.TimeColumn;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
-import dev.insitu.rules.Value;
 import java.io.IOException;
+import java.io.StringReader;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.NoSuchElementException;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A file of tests for rules. Each is some events, and all the alerts that they are due. */

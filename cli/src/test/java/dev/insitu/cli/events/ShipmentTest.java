@@ -32,7 +32,8 @@ class ShipmentTest {
     try {
       String url = "http://localhost:" + site.getAddress().getPort();
       Target target = new Target(Map.of("INSITU_URL", url, "INSITU_TOKEN", "secret"));
-      Shipment shipment = new Shipment(Path.of("file"), target, "calls", BatchFormat.CSV, note -> {});
+      Shipment shipment =
+          new Shipment(Path.of("file"), target, "calls", BatchFormat.CSV, note -> {});
       shipment.setHeader("n\n");
       for (int row = 1; row <= 5; row++) {
         shipment.add("s0", row + 1, row + "\n", false);
@@ -83,7 +84,8 @@ class ShipmentTest {
     try {
       String url = "http://localhost:" + site.getAddress().getPort();
       Target target = new Target(Map.of("INSITU_URL", url, "INSITU_TOKEN", "secret"));
-      Shipment shipment = new Shipment(Path.of("file"), target, "calls", BatchFormat.CSV, note -> {});
+      Shipment shipment =
+          new Shipment(Path.of("file"), target, "calls", BatchFormat.CSV, note -> {});
       shipment.setHeader("n\n");
       for (int row = 1; row <= 5; row++) {
         shipment.add("s0", row + 1, row + "\n", false);

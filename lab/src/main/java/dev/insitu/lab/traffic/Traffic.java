@@ -1,6 +1,5 @@
 package dev.insitu.lab.traffic;
 
-import dev.insitu.reference.trace.Cells;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Value;

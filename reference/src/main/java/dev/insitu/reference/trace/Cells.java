@@ -1,15 +1,8 @@
 package dev.insitu.reference.trace;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.insitu.rules.Schema;
 import dev.insitu.rules.Value;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /** Writes values as CSV cells. A distribution is a JSON object. */
 public final class Cells {

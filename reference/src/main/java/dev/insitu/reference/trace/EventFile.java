@@ -12,7 +12,6 @@ import java.io.Reader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -217,9 +216,7 @@ public final class EventFile implements Closeable {
     }
     try {
       // A program that quotes every cell writes a missing number as "".
-      return cell.isBlank()
-          ? null
-          : NumberCells.plain(declared, cell, table.layout().separator());
+      return cell.isBlank() ? null : NumberCells.plain(declared, cell, table.layout().separator());
     } catch (IllegalArgumentException ambiguous) {
       throw mistake(Objects.requireNonNull(ambiguous.getMessage()));
     }

@@ -1,23 +1,20 @@
 package dev.insitu.reference.trace;
 
-import java.io.Reader;
 import dev.insitu.ingest.TextFile;
-import java.util.function.Consumer;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Schema;
-import dev.insitu.rules.Value;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.Reader;
 import java.io.Writer;
 import java.nio.file.Path;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * Streams the events of an {@link EventFile} in time order that has a {@code time} and a {@code

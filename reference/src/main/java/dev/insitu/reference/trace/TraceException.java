@@ -1,7 +1,5 @@
 package dev.insitu.reference.trace;
 
-import java.nio.file.Path;
-
 /** A mistake in a trace file, with its line and the reason. */
 public final class TraceException extends IllegalArgumentException {
   TraceException(String source, long line, String reason) {
