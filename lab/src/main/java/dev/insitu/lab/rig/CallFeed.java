@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * One site's calls, made ahead on other threads. Sites take turns within a slice, since a pause of
  * all at once would look like an outage.
  *
- * <p>Of the history, only one in eight of the harmless calls is kept. That leaves nearly
- * all that coordinators hold, a claim on each phone and the pushed events, for far less work.
+ * <p>Of the history, only one in eight of the harmless calls is kept. That leaves nearly all that
+ * coordinators hold, a claim on each phone and the pushed events, for far less work.
  */
 final class CallFeed {
   static final int HARMLESS_ONE_IN = 8;

@@ -1,13 +1,12 @@
 package dev.insitu.lab.rig;
 
-import java.util.Arrays;
-import java.util.Set;
-
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;

@@ -60,7 +60,9 @@ public final class RigReport {
     add(
         "the sites lagged by at most %,d ms%s",
         lagMs, lagMs > TOLERABLE_LAG_MS ? ", so this machine was too busy for the run" : "");
-    double foreignCores = (double) sum(rows, row -> row.spent().foreignMs()) / Math.max(1, sum(rows, row -> row.spent().spanMs()));
+    double foreignCores =
+        (double) sum(rows, row -> row.spent().foreignMs())
+            / Math.max(1, sum(rows, row -> row.spent().spanMs()));
     add("other programs took %.2f of the same cores", foreignCores);
     failures = new ArrayList<>(seenFailures);
     verdict.violations().stream()

@@ -43,7 +43,8 @@ record Row(
           "overdue",
           "pending",
           "refused",
-          "others", "foreign",
+          "others",
+          "foreign",
           "lag");
 
   /**
@@ -88,7 +89,8 @@ record Row(
         overdue,
         pendingMs,
         news.get(SiteNews.Count.REFUSED_BATCHES),
-        cores(spent.otherMs()), cores(spent.foreignMs()),
+        cores(spent.otherMs()),
+        cores(spent.foreignMs()),
         news.slowestMs());
   }
 
