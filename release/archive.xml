@@ -28,6 +28,8 @@
         <include>README.md</include>
         <include>CHANGELOG.md</include>
         <include>journal/**</include>
+        <include>api/src/main/resources/dev/insitu/api/console/openapi.yaml</include>
+        <include>lab/src/test/scenarios/**</include>
         <include>benchmarks/README.md</include>
         <include>docs/**</include>
         <include>examples/**</include>

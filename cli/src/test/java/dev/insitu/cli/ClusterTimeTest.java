@@ -1,5 +1,6 @@
 package dev.insitu.cli;
 
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The cluster is founded on this machine's clock, so cluster time can be held against that. */
 @EnabledOnOs(OS.LINUX)
+@Tag("slow")
 class ClusterTimeTest {
   private static final List<String> MEMBERS = List.of("s0a", "s0b", "s0c");
   private static final long TOLERANCE_MS = 1_000;

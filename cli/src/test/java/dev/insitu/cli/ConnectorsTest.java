@@ -1,5 +1,6 @@
 package dev.insitu.cli;
 
+import org.junit.jupiter.api.Tag;
 import static dev.insitu.cli.Caller.JSON;
 import static dev.insitu.cli.Caller.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -34,6 +35,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Kafka in, Kafka out and the webhook, with real processes and a real broker. */
+@Tag("slow")
 class ConnectorsTest {
   /** Each round kills both leaders, and then pauses their successors until they are deposed. */
   private static final int ROUNDS = Integer.getInteger("insitu.rounds", 1);

@@ -1,5 +1,6 @@
 package dev.insitu.cli;
 
+import org.junit.jupiter.api.Tag;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -58,6 +59,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A backlog in a real topic, read into a site that takes only so much at once. */
 @Timeout(60)
+@Tag("slow")
 class KafkaBacklogTest implements SiteApi, Connector.Assignment {
   enum Failover {
     NONE,

@@ -1,5 +1,6 @@
 package dev.insitu.cli;
 
+import org.junit.jupiter.api.Tag;
 import static dev.insitu.cli.Caller.JSON;
 import static dev.insitu.cli.Caller.await;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -32,6 +33,7 @@ import org.junit.jupiter.api.io.TempDir;
  * An operator puts back an older copy of the alert log, and later empties it. No rule ever changes.
  * The readers come back only when the log has more records than they had read.
  */
+@Tag("slow")
 class RestoreTest {
   private static final int ALERTS_PER_STEP = 10;
   private static final String RULES =

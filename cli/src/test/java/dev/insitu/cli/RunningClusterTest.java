@@ -1,5 +1,6 @@
 package dev.insitu.cli;
 
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -42,6 +43,7 @@ import org.junit.jupiter.api.io.TempDir;
  */
 @Timeout(300)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+@Tag("slow")
 class RunningClusterTest {
   /** A machine that is slow enough breaks these without any bug. */
   private static final Set<Kind> MATTERS_OF_SPEED = Set.of(Kind.LATE, Kind.UNHEARD, Kind.STATUS);

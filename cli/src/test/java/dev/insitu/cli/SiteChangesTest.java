@@ -1,5 +1,6 @@
 package dev.insitu.cli;
 
+import org.junit.jupiter.api.Tag;
 import static dev.insitu.cli.Caller.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -30,6 +31,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Follows the operations guide under load. Each machine is an address of the loopback network. */
 @EnabledOnOs(OS.LINUX)
+@Tag("slow")
 class SiteChangesTest {
   private static final int CALLS_PER_BATCH = 20;
   private static final long BATCH_EVERY_MS = 100;

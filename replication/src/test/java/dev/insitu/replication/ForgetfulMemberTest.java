@@ -1,5 +1,6 @@
 package dev.insitu.replication;
 
+import org.junit.jupiter.api.Tag;
 import static dev.insitu.replication.Group.await;
 import static dev.insitu.replication.Group.bytes;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -24,6 +25,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** A member comes back with less on its disk than it had acknowledged. */
+@Tag("slow")
 class ForgetfulMemberTest {
   /** Longer than it takes both our monitor and the library's own timer to call an election. */
   private static final long TIME_TO_GO_WRONG_MS = 3000;

@@ -1,5 +1,6 @@
 package dev.insitu.replication;
 
+import org.junit.jupiter.api.Tag;
 import static dev.insitu.replication.Group.await;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -20,6 +21,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("slow")
 class StorageTest {
   /** Ten of these more than fill a segment. */
   private static final int MEGABYTE = 1 << 20;

@@ -1,5 +1,6 @@
 package dev.insitu.server;
 
+import org.junit.jupiter.api.Tag;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -45,6 +46,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** One site and three coordinators, with real logs, links and certificates, in one process. */
 @Timeout(180)
+@Tag("slow")
 class NodeTest {
   private static final String EVENTS = "/v1/streams/calls/events";
   private static final List<String> NAMES = List.of("a", "b", "c", "x", "y", "z");

@@ -1,5 +1,6 @@
 package dev.insitu.lab.simulator;
 
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.lab.history.Violation;
@@ -14,6 +15,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Tests the benchmark itself: that its limits bind, and that its check notices when they do. */
+@Tag("slow")
 class RecoveryRunTest {
   private static final long SPAN_MS = 30_000;
 

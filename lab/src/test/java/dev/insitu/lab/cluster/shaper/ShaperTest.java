@@ -1,5 +1,6 @@
 package dev.insitu.lab.cluster.shaper;
 
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 
 @Isolated("It measures real time.")
+@Tag("real-time")
 class ShaperTest {
   private static final int ROUND_TRIP_MS = 40;
   private static final int TIMEOUT_MS = 30_000;

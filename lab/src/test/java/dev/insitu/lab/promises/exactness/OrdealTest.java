@@ -1,5 +1,6 @@
 package dev.insitu.lab.promises.exactness;
 
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.lab.history.Violation;
@@ -17,7 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * A sample of what {@code insitu ordeal} runs by the thousand. Of those, about 0.2% have a late
  * alert, and none of them is in this sample: see docs/faults.md.
  */
-@Execution(ExecutionMode.CONCURRENT)
+@Tag("slow")
 class OrdealTest {
   /** Seed 3 floods a key beyond what a coordinator holds. */
   static LongStream seeds() {

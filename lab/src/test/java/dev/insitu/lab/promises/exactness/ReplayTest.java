@@ -1,5 +1,6 @@
 package dev.insitu.lab.promises.exactness;
 
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.lab.simulator.Replay;
@@ -31,7 +32,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** {@link Sweep#play} throws unless a run gives exactly the reference's alerts, on time. */
-@Execution(ExecutionMode.CONCURRENT)
+@Tag("slow")
 class ReplayTest {
   private static final long MINUTE_MS = 60_000;
 

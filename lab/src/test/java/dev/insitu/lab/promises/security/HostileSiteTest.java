@@ -1,5 +1,6 @@
 package dev.insitu.lab.promises.security;
 
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.lab.promises.Stage;
@@ -39,6 +40,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * coordinator may fail or hang, and a rule of the other sites must go on.
  */
 @Isolated("It has a limit in real time.")
+@Tag("real-time")
 class HostileSiteTest {
   private static final String RULES =
       Stage.RULES

@@ -1,5 +1,6 @@
 package dev.insitu.lab.promises.security;
 
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.lab.promises.Stage;
@@ -40,6 +41,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
  */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 @Isolated("It has a limit in real time.")
+@Tag("real-time")
 class LyingLeaderTest {
   private static final String RULES =
       Stage.RULES
