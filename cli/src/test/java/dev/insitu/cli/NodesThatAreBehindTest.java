@@ -67,6 +67,7 @@ class NodesThatAreBehindTest {
             List.of(
                 streams,
                 streams,
+                new Answer(200, listing.formatted(1, rule.replace("> 1", "> 3"))),
                 new Answer(200, "{\"name\":\"r\",\"version\":2}"),
                 new Answer(200, listing.formatted(2, rule.replace("> 1", "> 2"))),
                 new Answer(200, listing.formatted(3, rule))),
