@@ -1,6 +1,5 @@
 package dev.insitu.cli;
 
-import org.junit.jupiter.api.Tag;
 import static dev.insitu.cli.Caller.JSON;
 import static dev.insitu.cli.Caller.await;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -24,6 +23,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;

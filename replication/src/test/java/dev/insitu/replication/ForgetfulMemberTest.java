@@ -1,6 +1,5 @@
 package dev.insitu.replication;
 
-import org.junit.jupiter.api.Tag;
 import static dev.insitu.replication.Group.await;
 import static dev.insitu.replication.Group.bytes;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -19,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.OptionalLong;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
