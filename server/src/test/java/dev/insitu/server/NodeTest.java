@@ -37,6 +37,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -45,6 +46,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** One site and three coordinators, with real logs, links and certificates, in one process. */
 @Timeout(180)
+@Tag("slow")
 class NodeTest {
   private static final String EVENTS = "/v1/streams/calls/events";
   private static final List<String> NAMES = List.of("a", "b", "c", "x", "y", "z");

@@ -11,9 +11,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Tests the benchmark itself: that its limits bind, and that its check notices when they do. */
+@Tag("slow")
 class RecoveryRunTest {
   private static final long SPAN_MS = 30_000;
 
