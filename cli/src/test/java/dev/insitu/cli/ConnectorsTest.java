@@ -28,12 +28,14 @@ import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Kafka in, Kafka out and the webhook, with real processes and a real broker. */
+@Tag("slow")
 class ConnectorsTest {
   /** Each round kills both leaders, and then pauses their successors until they are deposed. */
   private static final int ROUNDS = Integer.getInteger("insitu.rounds", 1);

@@ -22,6 +22,7 @@ import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -30,6 +31,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Follows the operations guide under load. Each machine is an address of the loopback network. */
 @EnabledOnOs(OS.LINUX)
+@Tag("slow")
 class SiteChangesTest {
   private static final int CALLS_PER_BATCH = 20;
   private static final long BATCH_EVERY_MS = 100;

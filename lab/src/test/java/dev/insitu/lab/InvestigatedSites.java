@@ -1,5 +1,7 @@
 package dev.insitu.lab;
 
+import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.site.log.Receipt;
 import dev.insitu.coordinator.investigation.EventSearch;
 import dev.insitu.coordinator.investigation.Findings;
 import dev.insitu.coordinator.investigation.Investigator;

@@ -18,12 +18,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.OptionalLong;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** A member comes back with less on its disk than it had acknowledged. */
+@Tag("slow")
 class ForgetfulMemberTest {
   /** Longer than it takes both our monitor and the library's own timer to call an election. */
   private static final long TIME_TO_GO_WRONG_MS = 3000;

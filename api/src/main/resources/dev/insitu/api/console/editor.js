@@ -123,9 +123,17 @@ async function check() {
   const answer = await call("POST", "v1/explain", text).catch((problem) => ({ problem }));
   if (text !== editor.value) return;
   checked = answer.problem ? undefined : answer;
-  show(byId("derived"), (answer.words ?? []).map((part) => [html("dt", {}, part.title), html("dd", {}, part.text)]));
+  showDerived(answer.words ?? []);
   showProblem(answer.problem, check);
   showActions();
+}
+
+/** What the rule means comes first. How sites and coordinators share the work is for those who ask. */
+function showDerived(words) {
+  const isPlain = ({ title }) => ["Filter", "Note"].includes(title);
+  const terms = (parts) => parts.map((part) => [html("dt", {}, part.title), html("dd", {}, part.text)]);
+  show(byId("derived"), terms(words.filter(isPlain)));
+  show(byId("derived-details"), terms(words.filter((part) => !isPlain(part))));
 }
 
 function showProblem(problem, retry) {

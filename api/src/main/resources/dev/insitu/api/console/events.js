@@ -71,20 +71,22 @@ export function eventTable(events, columns, before = [], after = []) {
 const NEEDS = { ">": "more than", ">=": "at least", "<": "less than", "<=": "at most" };
 const HOLDS = { ">": (a, b) => a > b, ">=": (a, b) => a >= b, "<": (a, b) => a < b, "<=": (a, b) => a <= b };
 
+export const isMet = ({ expected, comparison, bound }) =>
+  expected !== null && HOLDS[comparison](Number(expected), Number(bound));
+
 /** A bar for each total, with a tick at its bound. */
 export function totalBars(totals, complete) {
   return html("div", { class: "totals" }, totals.map(({ of, expected, comparison, bound }) => {
     const most = 1.05 * Math.max(Math.abs(expected), Math.abs(bound)) || 1;
     const share = (value) => `${Math.max(0, (100 * value) / most)}%`;
     const sign = complete ? "" : comparison.startsWith(">") ? "≥ " : "≤ ";
-    const met = expected !== null && HOLDS[comparison](Number(expected), Number(bound));
     return html("div", { class: "total" },
       span("key", of),
       span("", html("b", {}, expected === null ? "none" : sign + amount(expected)),
         span("note", ` needs ${NEEDS[comparison]} ${Number(bound).toLocaleString([], { maximumFractionDigits: 9 })}`)),
       svg("svg", { class: "whole", height: 10, "aria-hidden": "true" },
         svg("rect", { class: "rail", y: 2, width: "100%", height: 6, rx: 3 }),
-        svg("rect", { class: met ? "reached" : "event", y: 2, width: share(expected), height: 6, rx: 3 }),
+        svg("rect", { class: isMet({ expected, comparison, bound }) ? "reached" : "event", y: 2, width: share(expected), height: 6, rx: 3 }),
         svg("line", { class: "bound", x1: share(bound), x2: share(bound), y1: 0, y2: 10 })));
   }));
 }

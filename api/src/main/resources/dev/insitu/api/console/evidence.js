@@ -2,7 +2,7 @@
 
 import { get, isPassing } from "./api.js";
 import { byId, html, link, span, svg } from "./dom.js";
-import { LEFT, eventTable, scale, scoresOf, timeAxis, timeline, totalBars, widthOf } from "./events.js";
+import { LEFT, eventTable, isMet, scale, scoresOf, timeAxis, timeline, totalBars, widthOf } from "./events.js";
 import { count, dateTime, duration, percent, some } from "./format.js";
 import { load } from "./loading.js";
 
@@ -24,7 +24,8 @@ export function showEvidence(card, offset) {
       get("v1/streams"),
     ]);
     const columns = streams.find((stream) => stream.name === window?.stream)?.columns ?? columnsIn(alert.events);
-    return [heading(alert, window), revisions(alert, history), reasons(alert), details(alert, columns, rise, widthOf(card))];
+    const others = columns.filter(({ name }) => name !== window?.column);
+    return [heading(alert, window), revisions(alert, history), reasons(alert), details(alert, others, rise, widthOf(card))];
   });
 }
 
@@ -62,11 +63,15 @@ function revisions(alert, history) {
 
 /** Older records have no count and no totals. */
 function reasons(alert) {
-  return "event_count" in alert && [
-    html("h3", {}, alert.totals.length > 0 ? "Expected totals over " : "Matched among ",
-      alert.complete ? `the window's ${count(alert.event_count, "relevant event")}`
-        : `${count(alert.event_count, "event")}; the window may have more`),
+  if (!("event_count" in alert)) return false;
+  const events = alert.complete ? `the window's ${count(alert.event_count, "relevant event")}`
+    : `${count(alert.event_count, "event")}; the window may have more`;
+  if (alert.totals.length === 0) return html("p", { class: "note" }, `The pattern was found among ${events}.`);
+  return [
+    html("h3", {}, `Expected totals over ${events}`),
     totalBars(alert.totals, alert.complete),
+    alert.probability < 1 && !alert.totals.every(isMet) && html("p", { class: "note" },
+      "Each event counts by its chance, so an expected total can lie under a bound that is probably met."),
   ];
 }
 

@@ -20,6 +20,8 @@ const fields = (form) => [...form.elements].filter((field) => field.name);
 export function fillForm(form, params) {
   for (const field of fields(form)) {
     const given = params.get(field.name);
+    // Seconds and their fractions are a chore to type, so a field has them only if its value does.
+    if (field.type === "datetime-local") field.step = given % 1000 ? 0.001 : given % 60_000 ? 1 : 60;
     field.value = given ? (KINDS[field.type] ?? TEXT).write(given) : "";
   }
 }

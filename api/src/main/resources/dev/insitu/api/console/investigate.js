@@ -71,7 +71,8 @@ async function investigate(stream, asked, after, isWanted) {
       `${unheard.length > 4 ? count(unheard.length, "site") : some(unheard)} did not answer, so events may be missing.`,
       unheard.length > 4 && span("note", ` ${unheard.join(", ")}`)),
     "kept_from" in found && html("p", { class: "note" }, `Sites no longer hold all events from before ${dateTime(found.kept_from)}.`),
-    events.length > 0 ? drawing(events, columns) : html("p", { class: "note" }, "The sites hold no such event."),
+    events.length > 0 ? drawing(events, columns.filter(({ name }) => name !== asked.column))
+      : html("p", { class: "note" }, "The sites hold no such event."),
     html("p", { class: "links" },
       after !== null && link("investigate", { stream, ...asked }, "Newest"),
       next !== undefined && link("investigate", { stream, ...asked, after: next }, "Older")),
