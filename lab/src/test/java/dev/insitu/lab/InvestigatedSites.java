@@ -1,11 +1,10 @@
 package dev.insitu.lab;
 
-import dev.insitu.protocol.catalog.Plan;
-import dev.insitu.site.log.Receipt;
 import dev.insitu.coordinator.investigation.EventSearch;
 import dev.insitu.coordinator.investigation.Findings;
 import dev.insitu.coordinator.investigation.Investigator;
 import dev.insitu.protocol.catalog.LaneSpec;
+import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.FoundEvent;
 import dev.insitu.protocol.message.Message;
@@ -18,6 +17,7 @@ import dev.insitu.rules.Value;
 import dev.insitu.site.Site;
 import dev.insitu.site.log.Batch;
 import dev.insitu.site.log.BatchCodec;
+import dev.insitu.site.log.Receipt;
 import dev.insitu.site.lookup.LookupServer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
