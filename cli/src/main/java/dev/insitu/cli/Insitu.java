@@ -22,6 +22,7 @@ import dev.insitu.cli.operations.NodeCommand;
 import dev.insitu.cli.operations.ReplaceCommand;
 import dev.insitu.cli.operations.SiteCommand;
 import dev.insitu.cli.operations.StatusCommand;
+import dev.insitu.cli.operations.UpgradeCommand;
 import dev.insitu.cli.rules.CostsCommand;
 import dev.insitu.cli.rules.ExplainCommand;
 import dev.insitu.cli.rules.RulesCommand;
@@ -55,6 +56,7 @@ import picocli.CommandLine.ScopeType;
       ReplaceCommand.class,
       SiteCommand.class,
       CoordinatorCommand.class,
+      UpgradeCommand.class,
       ForceVoteCommand.class,
       ReferenceCommand.class,
       SimulateCommand.class,

@@ -5,6 +5,7 @@ import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Network;
 import dev.insitu.protocol.message.NodeStatus;
+import dev.insitu.protocol.proto.NodeBuild;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -158,7 +159,11 @@ public final class HealthCollector {
         status.state(),
         shortened(status.detail()),
         shortened(status.note()),
-        status.build());
+        shortened(status.build()));
+  }
+
+  private static NodeBuild shortened(NodeBuild build) {
+    return build.getSerializedSize() <= LONGEST_DETAIL ? build : NodeBuild.getDefaultInstance();
   }
 
   private static String shortened(String text) {

@@ -24,6 +24,7 @@ public final class Api {
     routes.addAll(new ConsoleRoutes(coordinator).routes());
     routes.add(HealthRoutes.allNodes(coordinator));
     routes.add(CostRoutes.of(coordinator));
+    routes.addAll(new UpgradeRoutes(coordinator).routes());
     return serve(settings, coordinator, routes);
   }
 

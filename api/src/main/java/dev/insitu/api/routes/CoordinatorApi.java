@@ -7,6 +7,7 @@ import dev.insitu.api.http.ArrivalClock;
 import dev.insitu.coordinator.alerts.AlertFilter;
 import dev.insitu.coordinator.alerts.AlertPage;
 import dev.insitu.coordinator.catalog.RuleStatus;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.KeyStatus;
 import dev.insitu.protocol.message.Overview;
@@ -78,6 +79,12 @@ public interface CoordinatorApi extends NodeApi {
 
   /** What the rules cost the active coordinators, and the keys that are in the background. */
   CompletableFuture<Overview.Costs> costs();
+
+  /** It fails with a 503 until the cluster is founded. */
+  FeatureLevel featureLevel();
+
+  /** Completes once this coordinator is at that level. It does not ask what the nodes run. */
+  CompletableFuture<?> raiseFeatureLevel(FeatureLevel level);
 
   /** Asks every node how it is. This works even while this coordinator is not ready. */
   CompletableFuture<HealthCollector.Report> nodes();

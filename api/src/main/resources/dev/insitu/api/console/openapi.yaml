@@ -244,6 +244,31 @@ paths:
           description: What this coordinator heard within two seconds. It need not be ready itself.
           content: {application/json: {schema: {$ref: "#/components/schemas/Nodes"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/upgrade:
+    get:
+      summary: Each node's build, and the cluster's feature level
+      tags: [coordinator]
+      security: [{token: [read]}]
+      responses:
+        "200":
+          description: What this coordinator heard within two seconds.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Upgrade"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      summary: Raises the feature level to the newest that this coordinator has
+      description: It gets 409, and changes nothing, unless every node answers and has that level. It is safe to repeat.
+      tags: [coordinator]
+      security: [{token: [administer]}]
+      parameters:
+        - name: without
+          in: query
+          description: Nodes or sites, with commas between them, that need not answer.
+          schema: {type: string}
+      responses:
+        "200":
+          description: The cluster is at that level. The nodes are shown as they were just before.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Upgrade"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /:
     get:
       summary: The web console
@@ -482,6 +507,26 @@ components:
               events: {type: integer}
               since: {type: integer}
               coordinator: {type: string}
+    Upgrade:
+      type: object
+      required: [seen_by, level, newest_level, nodes]
+      properties:
+        seen_by: {type: string}
+        level: {type: integer, description: The cluster's feature level.}
+        newest_level: {type: integer, description: The highest that this coordinator's build has.}
+        obstacle: {type: string, description: What must be done before the level can be raised.}
+        nodes:
+          type: array
+          items:
+            type: object
+            required: [name, group, state]
+            properties:
+              name: {type: string}
+              group: {type: string}
+              state: {enum: [ready, not_ready, no_answer]}
+              build: {type: string, description: This and the levels are absent if they are not known.}
+              level: {type: integer, description: The level that the node has learned.}
+              newest_level: {type: integer}
     Nodes:
       type: object
       required: [seen_by, nodes]

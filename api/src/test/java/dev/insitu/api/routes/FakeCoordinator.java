@@ -12,6 +12,7 @@ import dev.insitu.coordinator.alerts.AlertPage;
 import dev.insitu.coordinator.catalog.RuleStatus;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Roster;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.KeyStatus;
@@ -101,6 +102,16 @@ public class FakeCoordinator extends FakeNode implements CoordinatorApi {
   @Override
   public CompletableFuture<Integer> putRule(Rule rule, Asked asked) {
     return completedFuture(3);
+  }
+
+  @Override
+  public FeatureLevel featureLevel() {
+    return FeatureLevel.NEWEST;
+  }
+
+  @Override
+  public CompletableFuture<?> raiseFeatureLevel(FeatureLevel level) {
+    throw new AssertionError("it is at the newest level");
   }
 
   @Override

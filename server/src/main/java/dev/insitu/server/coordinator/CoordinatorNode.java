@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.insitu.api.console.Explanation;
 import dev.insitu.api.console.OverviewCollector;
 import dev.insitu.api.health.HealthCollector;
+import dev.insitu.api.http.FeatureGate;
 import dev.insitu.api.http.HttpServer;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.routes.Api;
@@ -26,6 +27,7 @@ import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.coordinator.memory.MemoryBudget;
 import dev.insitu.host.config.Connections;
 import dev.insitu.host.config.NodeConfig;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.cluster.SiteList;
 import dev.insitu.protocol.cluster.Topology;
@@ -448,6 +450,17 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   @Override
   public CompletableFuture<Integer> putRule(Rule rule, Asked asked) {
     return ruleChanges.put(rule, asked);
+  }
+
+  @Override
+  public FeatureLevel featureLevel() {
+    FeatureGate.require(catalog(), FeatureLevel.OLDEST, "calls");
+    return catalog().level();
+  }
+
+  @Override
+  public CompletableFuture<?> raiseFeatureLevel(FeatureLevel level) {
+    return ruleChanges.raise(level);
   }
 
   @Override

@@ -12,8 +12,11 @@ import dev.insitu.coordinator.catalog.RuleVersion;
 import dev.insitu.coordinator.catalog.StreamLimit;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.proto.CommandBody;
+import dev.insitu.protocol.proto.RaiseLevel;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.SchemaEvolution;
@@ -235,6 +238,12 @@ final class RuleChanges {
                   .with("reason", reason)
                   .with("current", stream.text());
             });
+  }
+
+  CompletableFuture<?> raise(FeatureLevel level) {
+    RaiseLevel raise = RaiseLevel.newBuilder().setLevel(level.number()).build();
+    return append(new Command.Envelope(CommandBody.newBuilder().setRaiseLevel(raise).build()))
+        .thenCompose(appended -> readLatest(AlertLogStateMachine::catalog));
   }
 
   CompletableFuture<Deletion> delete(String name, Asked asked) {
