@@ -35,12 +35,16 @@ record Caller(String token, List<String> urls) {
   }
 
   void save(String lines) throws InterruptedException {
-    String key = UUID.randomUUID().toString();
-    call(
+    save("application/x-ndjson", lines, UUID.randomUUID().toString());
+  }
+
+  /** Returns the receipt. */
+  String save(String type, String lines, String key) throws InterruptedException {
+    return call(
         EVENTS,
         request ->
             request
-                .header("Content-Type", "application/x-ndjson")
+                .header("Content-Type", type)
                 .header("Idempotency-Key", key)
                 .POST(HttpRequest.BodyPublishers.ofString(lines)));
   }

@@ -1,0 +1,120 @@
+package dev.insitu.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.insitu.host.Build;
+import dev.insitu.protocol.cluster.FeatureLevel;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The data of every format opens whole, and what was under way in it is finished. */
+@Tag("slow")
+class GoldenFoldersTest {
+  @TempDir Path folder;
+
+  @ParameterizedTest
+  @EnumSource
+  void theDataOpensWholeAndItsLevelCanBeRaised(FeatureLevel level) throws Exception {
+    try (GoldenCluster cluster = new GoldenCluster(level, folder)) {
+      cluster.startAll();
+      givesTheSameAnswers(cluster);
+      finishesWhatWasUnderWay(cluster);
+      assertThat(cluster.formats()).containsExactly(level.number());
+      if (level != FeatureLevel.NEWEST) {
+        raisesTheLevelOnlyWithEveryNode(cluster, level);
+      }
+      assertThat(cluster.run("upgrade").out()).contains("the newest");
+      Caller.await(() -> cluster.formats().equals(Set.of(FeatureLevel.NEWEST.number())));
+      assertThat(cluster.formats()).containsExactly(FeatureLevel.NEWEST.number());
+
+      cluster.caller("s0a").save(call("+new"));
+      cluster.caller("s1b").save(call("+new"));
+      List<String> records = awaitRecords(cluster, 9);
+      assertThat(records.subList(7, records.size()))
+          .containsExactlyInAnyOrder("alert twice +new", "alert everywhere +new");
+    }
+  }
+
+  private static void givesTheSameAnswers(GoldenCluster cluster) throws Exception {
+    for (JsonNode earlier : cluster.read("answers.ndjson")) {
+      String path = earlier.get("path").asText();
+      Caller node = cluster.caller(earlier.get("node").asText());
+      node.get("/ready");
+      assertKeeps(path, earlier.get("answer"), Caller.JSON.readTree(node.get(path)));
+    }
+    String receipt =
+        cluster
+            .caller("s0b")
+            .save("text/csv", "caller,duration,premium\n+whole,60,0.9\n", "+whole");
+    assertKeeps("the receipt", cluster.read("receipt.json").get(0), Caller.JSON.readTree(receipt));
+  }
+
+  private static void finishesWhatWasUnderWay(GoldenCluster cluster) throws Exception {
+    cluster.heal();
+    assertThat(awaitRecords(cluster, 5).stream().skip(3))
+        .containsExactlyInAnyOrder("revision twice +cut", "alert everywhere +cut");
+    // The first is still within the quiet time of its alerts.
+    cluster.caller("s0a").save(call("+whole") + call("+half"));
+    assertThat(awaitRecords(cluster, 7).stream().skip(5))
+        .containsExactlyInAnyOrder("alert twice +half", "alert everywhere +half");
+  }
+
+  private static void raisesTheLevelOnlyWithEveryNode(GoldenCluster cluster, FeatureLevel level)
+      throws Exception {
+    Caller.await(() -> cluster.run("upgrade", "--dry-run").exitCode() == 0);
+    assertThat(cluster.run("upgrade", "--dry-run").out()).contains(Build.VERSION, "and can go to");
+    cluster.kill("s1c");
+    Run refused = cluster.run("upgrade");
+    assertThat(refused.exitCode()).isEqualTo(Failures.FOUND_WANTING);
+    assertThat(refused.out()).contains("bring back s1c");
+    assertThat(cluster.run("upgrade", "--without", "s9").err()).contains("no node or site 's9'");
+    assertThat(cluster.formats()).containsExactly(level.number());
+
+    assertThat(cluster.run("upgrade", "--without", "s1c").out())
+        .contains("is now at feature level");
+    cluster.start("s1c");
+  }
+
+  /** A later build may add fields, but may change none. */
+  private static void assertKeeps(String place, JsonNode earlier, JsonNode later) {
+    if (earlier.isObject()) {
+      earlier
+          .properties()
+          .forEach(
+              field ->
+                  assertKeeps(
+                      place + "." + field.getKey(), field.getValue(), later.path(field.getKey())));
+    } else if (earlier.isArray()) {
+      assertThat(later.size()).as("the size of %s: %s", place, later).isEqualTo(earlier.size());
+      for (int i = 0; i < earlier.size(); i++) {
+        assertKeeps(place + "[" + i + "]", earlier.get(i), later.get(i));
+      }
+    } else {
+      assertThat(later).as(place).isEqualTo(earlier);
+    }
+  }
+
+  private static List<String> awaitRecords(GoldenCluster cluster, int count) throws Exception {
+    Caller coordinator = cluster.caller("c1");
+    Caller.await(() -> coordinator.alerts().size() >= count);
+    return coordinator.alerts().stream()
+        .map(
+            record ->
+                String.join(
+                    " ",
+                    record.get("type").asText(),
+                    record.path("rule").asText(),
+                    record.path("key").asText()))
+        .toList();
+  }
+
+  private static String call(String caller) {
+    return "{\"caller\":\"%s\",\"duration\":60,\"premium\":0.9}\n".formatted(caller);
+  }
+}
