@@ -4,6 +4,7 @@ import dev.insitu.api.console.Explanation;
 import dev.insitu.api.console.OverviewCollector;
 import dev.insitu.api.health.HealthCollector;
 import dev.insitu.api.http.ArrivalClock;
+import dev.insitu.api.http.Precondition;
 import dev.insitu.coordinator.alerts.AlertFilter;
 import dev.insitu.coordinator.alerts.AlertPage;
 import dev.insitu.coordinator.catalog.RuleStatus;
@@ -12,9 +13,11 @@ import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.KeyStatus;
 import dev.insitu.protocol.message.Overview;
 import dev.insitu.protocol.message.PendingWindow;
+import dev.insitu.protocol.proto.ChangeSetId;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
@@ -24,11 +27,16 @@ public interface CoordinatorApi extends NodeApi {
   record Deletion(int version, long fromMs) {}
 
   /**
-   * When a change of a rule was asked for.
+   * When and on what terms a change of a rule was asked for.
    *
    * @param firstTryMs cluster time before the client's first try, if the client tells it
+   * @param set the puts that this one becomes live with
    */
-  record Asked(ArrivalClock.Arrival arrival, OptionalLong firstTryMs) {}
+  record Asked(
+      ArrivalClock.Arrival arrival,
+      OptionalLong firstTryMs,
+      Precondition precondition,
+      Optional<ChangeSetId> set) {}
 
   /** The next offset of the alert log, and how the sites are doing. */
   record Standing(long records, OverviewCollector.View view) {}

@@ -99,7 +99,7 @@ final class EventRoutes {
     long nowMs = site.clusterMs(request.arrival().monotonicMs());
     ClockCorrections.Correction correction = corrections.of(request, nowMs);
     Intake intake =
-        new Intake(site.site(), stream, site.negativeSums(stream), nowMs, correction.shiftMs())
+        new Intake(site.site(), stream, nowMs, correction.shiftMs())
             .accepting(site.acceptedTimes(request.arrival().monotonicMs()));
     Executor decoder = request.body().length > LARGE_BATCH_BYTES ? LARGE_BATCHES : Runnable::run;
     return CompletableFuture.completedFuture(request.body())
@@ -124,6 +124,7 @@ final class EventRoutes {
               events,
               correction.sender());
       return site.save(batch, request.header("Source").orElse(request.connection()))
+          .thenCompose(receipt -> withCount(receipt, identity))
           .thenApply(this::answer)
           .thenApplyAsync(
               saved -> {
@@ -139,10 +140,16 @@ final class EventRoutes {
       if (bad.maxEvents() > 0) {
         problem.with("max_events", bad.maxEvents());
       }
-      // What is bad now may have been saved before it grew too old, or before a rule summed it.
+      // What is bad now may have been saved before it grew too old.
       return site.receiptFor(identity.orElseThrow(() -> problem))
           .thenApply(receipt -> answer(receipt.orElseThrow(() -> problem)));
     }
+  }
+
+  private CompletableFuture<Receipt> withCount(Receipt receipt, Optional<Batch.Identity> identity) {
+    return receipt instanceof Receipt.KeyReused
+        ? site.receiptFor(identity.orElseThrow()).thenApply(found -> found.orElse(receipt))
+        : CompletableFuture.completedFuture(receipt);
   }
 
   private static Batch.Identity identify(String key, Schema stream, byte[] body) {
@@ -166,8 +173,9 @@ final class EventRoutes {
             json.writeNumberField("shift", saved.shiftMs());
           });
     }
-    if (receipt instanceof Receipt.KeyReused) {
-      throw new Problem(422, "another body was saved under this Idempotency-Key");
+    if (receipt instanceof Receipt.KeyReused reused) {
+      throw new Problem(422, "another body was saved under this Idempotency-Key")
+          .with("count", reused.count());
     }
     throw receipt instanceof Receipt.TooOld
         ? Problem.badRequest("an event is too old: it passed an hour while it waited to be saved")

@@ -46,7 +46,10 @@ public final class ReferenceCommand implements Callable<Integer> {
     long events = 0;
     try (Trace trace =
             Trace.open(
-                traceFile, RulesFile.onlyStream(script), script.rules(), timeUnit.newColumn());
+                traceFile,
+                RulesFile.onlyStream(script),
+                timeUnit.newColumn(),
+                command.commandLine().getErr()::println);
         Progress progress = new Progress("reference", Files.size(traceFile) >> 20, " MB")) {
       while (trace.hasNext()) {
         matcher.accept(trace.next());

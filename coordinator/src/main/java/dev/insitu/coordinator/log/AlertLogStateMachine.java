@@ -16,6 +16,7 @@ import dev.insitu.coordinator.gaps.SettleHandler;
 import dev.insitu.coordinator.gaps.SettledBeats;
 import dev.insitu.coordinator.log.KeyValueStore.Batch;
 import dev.insitu.coordinator.marks.KnownEvents;
+import dev.insitu.coordinator.marks.SentKeys;
 import dev.insitu.coordinator.marks.SentMarks;
 import dev.insitu.coordinator.pending.PendingHandler;
 import dev.insitu.coordinator.pending.PendingRows;
@@ -267,6 +268,10 @@ public final class AlertLogStateMachine {
 
   public KnownEvents knownEvents() {
     return pending.knownEvents();
+  }
+
+  public SentKeys sentKeys() {
+    return pending.sentKeys();
   }
 
   public SentMarks marks() {

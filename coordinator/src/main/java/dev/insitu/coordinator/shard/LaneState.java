@@ -69,7 +69,7 @@ public final class LaneState {
   void update(EvaluationContext later) {
     Lane before = lane();
     if (!context.unheard().equals(later.unheard())) {
-      parked.counts().onUnheardChanged(!context.unheard().containsAll(later.unheard()));
+      parked.onUnheardChanged(!context.unheard().containsAll(later.unheard()));
     }
     context = later;
     if (before != later.lane()) {
@@ -164,7 +164,7 @@ public final class LaneState {
     DeferredClaims deferred = coverage.deferred();
     if (deferred.mayContain(head.key()) && !rulesInDoubt(state, deferred.ends()).isEmpty()) {
       key = open.reopen(head.key(), deferred.ends(), deferred.sinceBeat());
-      key.urgent = true;
+      open.hurry(key);
     }
     if (key != null || head.changedFromMs() < Time.MAX_TIME) {
       open.onLoaded(site, head);
@@ -295,7 +295,9 @@ public final class LaneState {
 
   List<LaneRule> rulesInDoubt(KeyState state, Span ends, List<LaneRule> rules) {
     Span span = ends.events(lane().withinMs());
-    boolean told = !recovered.of(context, state, span).isEmpty();
+    boolean traced = recovered.mayHaveEvents(context, state.key);
+    boolean told = traced && !recovered.of(context, state, span).isEmpty();
+    boolean mayBeMarked = traced && isAnyAbsent(state.key);
     state.noteSharedClaims(lane(), span.firstMs());
     List<LaneRule> doubted = new ArrayList<>(0);
     for (LaneRule rule : rules) {
@@ -303,8 +305,7 @@ public final class LaneState {
       if (!own.isEmpty()
           && (!state.isPlainlyClear(lane(), rule, own, context.allowedPartOfHit(rule))
               || told
-              || isAnyAbsent(state.key)
-                  && isMarked(state.key, rule, own.events(rule.withinMs())))) {
+              || mayBeMarked && isMarked(state.key, rule, own.events(rule.withinMs())))) {
         doubted.add(rule);
       }
     }
