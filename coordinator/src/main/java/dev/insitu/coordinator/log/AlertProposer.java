@@ -47,8 +47,8 @@ public final class AlertProposer {
   /** A window is many entries, so that sending, syncing and applying overlap. */
   private static final int ENTRY_BYTES = WINDOW_BYTES / 16;
 
-  /** The window for marks is so many times smaller. It carries about 30,000 of them a second. */
-  private static final int MARK_WINDOW_DIVISOR = 8;
+  /** The window for marks is so many times smaller. It carries about 55,000 of them a second. */
+  private static final int MARK_WINDOW_DIVISOR = 4;
 
   /** An entry of marks stays small enough to be compressed on its way. */
   private static final int MARK_ENTRY_BYTES = 4 << 10;

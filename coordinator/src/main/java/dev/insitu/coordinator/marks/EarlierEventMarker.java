@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.marks;
 
+import dev.insitu.rules.WorkBudget;
 import dev.insitu.coordinator.alerts.AlertFilter;
 import dev.insitu.coordinator.alerts.AlertPage;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
@@ -40,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  * log.
  *
  * <p>One pass goes through what this shard holds, what the log has of its keys, and the evidence of
- * recent alerts. It can test only the events that came with the columns which the rule reads.
+ * recent alerts. It can mark only the events that came with the columns of the rule's key.
  */
 public final class EarlierEventMarker {
   /** What it costs to find a key or a row. */
@@ -218,7 +219,7 @@ public final class EarlierEventMarker {
     int next = PushedEvent.indexOf(events, from.timeMs()) + from.skipped();
     while (next < events.size() && !readers.isEmpty()) {
       PushedEvent pushed = events.get(next);
-      test(pushed.event(), withKey(pushed.columns(), lane), readers);
+      test(pushed.event(), MarkTarget.withKey(pushed.columns(), lane), readers);
       next += stride;
       if (spent >= units && next < events.size()) {
         long timeMs = events.get(next).timeMs();
@@ -234,7 +235,7 @@ public final class EarlierEventMarker {
     LaneState state = lanes.get(known.lane());
     if (state != null) {
       Lane lane = state.lane();
-      test(known.event(), withKey(known.columns(), lane), readersOf(lane.stream().name()));
+      test(known.event(), MarkTarget.withKey(known.columns(), lane), readersOf(lane.stream().name()));
     }
   }
 
@@ -266,12 +267,7 @@ public final class EarlierEventMarker {
         .collect(Collectors.toCollection(ArrayList::new));
   }
 
-  /** An event that has arrived has its key back in its column. */
-  private static Projection withKey(Projection sent, Lane lane) {
-    BitSet columns = (BitSet) sent.columns().clone();
-    columns.or(lane.members().get(0).rule().key().columns());
-    return new Projection(columns);
-  }
+  
 
   private void test(Event event, Projection columns, Collection<Newcomer> readers) {
     long timeMs = event.time();
@@ -281,10 +277,12 @@ public final class EarlierEventMarker {
       if (rule.reads(timeMs)
           && timeMs < nowMs + EventMarker.FARTHEST_AHEAD_MS
           && rule.rule().covers(event.site())
-          && columns.covers(rule.columns())
+          
           && columns.covers(new Projection(rule.rule().key().columns()))) {
-        spent += rule.units(event);
-        if (rule.rule().hasKey(event) && rule.evaluator().isRelevant(event)) {
+        WorkBudget work = WorkBudget.of(WorkBudget.MOST_UNCANCELLABLE);
+        boolean holds = rule.rule().hasKey(event) && rule.mayPassTests(event, columns, work);
+        spent += work.spent();
+        if (holds) {
           String key = rule.rule().keyOf(event);
           Relevance relevance = EventMarker.markedAs(rule.relevance(), timeMs, nowMs);
           spent += found.containsKey(key) ? 0 : UNITS_PER_LOOKUP;

@@ -1,5 +1,11 @@
 package dev.insitu.coordinator.marks;
 
+import dev.insitu.coordinator.shard.ShardBatch;
+import dev.insitu.coordinator.state.SeatBytes;
+import dev.insitu.protocol.message.Projection;
+import dev.insitu.rules.WorkBudget;
+import java.util.Set;
+import java.util.function.Supplier;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.shard.BackgroundWork;
 import dev.insitu.coordinator.shard.KeyScan;
@@ -31,13 +37,14 @@ import org.jspecify.annotations.Nullable;
  * pulled, fetched or restated, or only named as a violation. Whoever owns the shard later then
  * holds their windows back while their site is unheard, even if it has never had the events.
  *
- * <p>Each event must be tested for each of the lane's relevances, so the work is counted, and what
- * does not fit a turn waits for the next.
+ * <p>Each event must be tested for each {@link MarkTarget}, so the work is counted, and what does
+ * not fit a turn waits for the next.
  */
 public final class EventMarker {
-  /** What it costs to look a key's marks up in the log, and to hand on new ones. */
-  private static final long UNITS_PER_TASK = 4_000;
+  /** What it costs to look a key's marks up in the log, or to find a key. */
+  private static final long UNITS_PER_LOOKUP = 4_000;
 
+  private static final long UNITS_PER_MARK = 500;
   private static final long UNITS_PER_EVENT = 50;
 
   /** A new rule has about so many of a key's earlier events tested, at most. */
@@ -46,70 +53,80 @@ public final class EventMarker {
   /** A site whose clock is lost takes events that are a day ahead. Only a liar's are later. */
   static final long FARTHEST_AHEAD_MS = 25 * 3_600_000;
 
-  /** Some events of one key at one site, which are to be tested for one relevance. */
+  /** Some events of one key at one site, and how far they have been tested for each target. */
   private static final class Task {
-    final List<LaneRule> rules;
     final List<PushedEvent> events;
+    final List<MarkTarget> targets;
+    final int[] tested;
     final long sinceBeat;
-    int next;
 
-    Task(List<LaneRule> rules, List<PushedEvent> events, long sinceBeat) {
-      this.rules = rules;
+    /** False for events that are sent for the first time, which saves reading the store. */
+    final boolean mayBeLogged;
+
+    int targetsLeft;
+
+    Task(List<PushedEvent> events, List<MarkTarget> targets, long sinceBeat, boolean mayBeLogged) {
       this.events = events;
+      this.targets = targets;
+      this.tested = new int[targets.size()];
       this.sinceBeat = sinceBeat;
-    }
-
-    Relevance relevance() {
-      return rules.get(0).relevance();
-    }
-
-    SiteId site() {
-      return events.get(0).site();
-    }
-
-    boolean isDone() {
-      return next == events.size();
+      this.mayBeLogged = mayBeLogged;
+      this.targetsLeft = targets.size();
     }
   }
 
   private final LaneState lane;
+  private final Supplier<List<MarkTarget>> targets;
   private final SentMarks logged;
   private final UnloggedMarks unlogged;
 
   /** By key, in the order of their turns. */
   private final Map<String, List<Task>> tasks = new LinkedHashMap<>();
 
-  private Map<Relevance, List<LaneRule>> rulesByRelevance;
+  /** The events that wait here may have been dropped from their key. */
+  private final SeatBytes heldBytes = new SeatBytes();
+
+  private Set<Relevance> relevances;
+
+  // The columns that the last event has come with, and those that were thereby known.
+  private @Nullable Projection lastSent;
+  private @Nullable Projection lastKnown;
 
   /** Goes through the events that were here before a rule joined the lane. */
   private @Nullable KeyScan scan;
 
-  EventMarker(LaneState lane, ShardEnvironment environment) {
+  EventMarker(LaneState lane, Supplier<List<MarkTarget>> targets, ShardEnvironment environment) {
     this.lane = lane;
+    this.targets = targets;
     this.logged = environment.alertLog().marks();
     this.unlogged = environment.proposer().marks();
-    this.rulesByRelevance = byRelevance(lane.lane());
+    this.relevances = relevancesOf(lane.lane());
   }
 
   public void onLaneChanged() {
-    Map<Relevance, List<LaneRule>> before = rulesByRelevance;
-    rulesByRelevance = byRelevance(lane.lane());
-    if (!before.keySet().containsAll(rulesByRelevance.keySet())) {
+    Set<Relevance> before = relevances;
+    relevances = relevancesOf(lane.lane());
+    if (!before.containsAll(relevances)) {
       scan = new KeyScan(KeyStateStore.Selection.WITH_EVENTS);
     }
   }
 
   /** Takes a site's statements on one key. A replay from the beat would bring them again. */
-  public void take(SiteId site, List<Statement.OfKey> own, long sinceBeat) {
+  public void take(ShardBatch.Statements from, List<Statement.OfKey> own, long sinceBeat) {
     List<PushedEvent> events = new ArrayList<>(0);
+    boolean mayBeLogged =
+        from.kind() != ShardBatch.Kind.NEWS && from.kind() != ShardBatch.Kind.ANSWERS;
     for (Statement.OfKey statement : own) {
       if (statement instanceof Statement.Push push) {
-        events.add(PushedEvent.of(lane.lane(), site, push));
+        events.add(PushedEvent.of(lane.lane(), from.site(), push));
+        mayBeLogged |= push.replaces() != null;
       } else if (statement instanceof Statement.Raise raise) {
-        markViolation(site, raise, sinceBeat);
+        markViolation(from.site(), raise, sinceBeat);
       }
     }
-    add(own.get(0).key(), events, sinceBeat);
+    if (!events.isEmpty()) {
+      add(own.get(0).key(), new Task(events, targets.get(), sinceBeat, mayBeLogged));
+    }
   }
 
   /** Does about so much work, and returns whether there is more. */
@@ -117,14 +134,14 @@ public final class EventMarker {
     for (long left = units; left > 0 && !isIdle(); ) {
       if (!tasks.isEmpty()) {
         String key = tasks.keySet().iterator().next();
-        left -= work(key, task -> true, left);
+        left -= work(key, target -> true, left);
         // The other keys go before what is left of this one.
         List<Task> rest = tasks.remove(key);
         if (rest != null) {
           tasks.put(key, rest);
         }
       } else if (scan != null) {
-        left -= UNITS_PER_TASK;
+        left -= UNITS_PER_LOOKUP;
         scan =
             scan.advance(Map.of(lane.id(), lane), 1, (unused, key) -> addHeld(key)) ? null : scan;
       }
@@ -137,11 +154,12 @@ public final class EventMarker {
    * Returns false if they are too many for now.
    */
   public boolean catchUp(String key, LaneRule rule) {
-    Predicate<Task> own = task -> task.relevance().equals(rule.relevance());
-    if (tasks.containsKey(key)) {
-      work(key, own, BackgroundWork.INLINE_UNITS);
+    if (!tasks.containsKey(key)) {
+      return true;
     }
-    return tasks.getOrDefault(key, List.of()).stream().noneMatch(own);
+    // The work stops short of its limit only if none is left.
+    Predicate<MarkTarget> own = target -> target.relevance.equals(rule.relevance());
+    return work(key, own, BackgroundWork.INLINE_UNITS) < BackgroundWork.INLINE_UNITS;
   }
 
   /** A replay from this beat would bring all events again that have yet to be marked. */
@@ -152,15 +170,8 @@ public final class EventMarker {
         .reduce(OpenKey.NO_BEAT, Math::min);
   }
 
-  /** The events that wait here may have been dropped from their key. */
   public void addHeldBytes(long[] bySeat) {
-    for (List<Task> own : tasks.values()) {
-      Map<List<PushedEvent>, Task> shared = new IdentityHashMap<>();
-      own.forEach(task -> shared.put(task.events, task));
-      for (Task task : shared.values()) {
-        bySeat[task.site().seat()] += (long) KeyStateStore.OBJECT_BYTES * task.events.size();
-      }
-    }
+    heldBytes.addTo(bySeat);
   }
 
   /** The site has tested that event itself. */
@@ -196,68 +207,85 @@ public final class EventMarker {
       PushedEvent pushed = held.get(i);
       bySite.computeIfAbsent(pushed.site(), unused -> new ArrayList<>()).add(pushed);
     }
-    bySite.values().forEach(events -> add(key, events, OpenKey.NO_BEAT));
+    List<MarkTarget> own =
+        targets.get().stream().filter(target -> relevances.contains(target.relevance)).toList();
+    bySite.values().forEach(events -> add(key, new Task(events, own, OpenKey.NO_BEAT, true)));
   }
 
-  private void add(String key, List<PushedEvent> events, long sinceBeat) {
-    if (!events.isEmpty()) {
-      List<Task> own = tasks.computeIfAbsent(key, unused -> new ArrayList<>());
-      rulesByRelevance.values().forEach(rules -> own.add(new Task(rules, events, sinceBeat)));
-    }
+  private void add(String key, Task task) {
+    tasks.computeIfAbsent(key, unused -> new ArrayList<>(1)).add(task);
+    count(task, 1);
   }
 
-  /** Works on the chosen tasks of a key, and returns the units that this took. */
-  private long work(String key, Predicate<Task> chosen, long mostUnits) {
+  private void count(Task task, int sign) {
+    heldBytes.add(
+        task.events.get(0).site().seat(),
+        (long) sign * KeyStateStore.OBJECT_BYTES * task.events.size());
+  }
+
+  /** Tests a key's events for the chosen targets, and returns the units that this took. */
+  private long work(String key, Predicate<MarkTarget> chosen, long mostUnits) {
     List<Task> own = Objects.requireNonNull(tasks.get(key));
-    List<Mark> marks = new ArrayList<>();
-    long sinceBeat = OpenKey.NO_BEAT;
-    long units = 0;
-    for (int i = 0; i < own.size() && units < mostUnits; i++) {
-      if (chosen.test(own.get(i))) {
-        units += test(key, own.get(i), mostUnits - units, marks);
-        sinceBeat = Math.min(sinceBeat, own.get(i).sinceBeat);
+    WorkBudget work = WorkBudget.of(WorkBudget.MOST_UNCANCELLABLE);
+    for (int i = 0; i < own.size() && work.spent() < mostUnits; i++) {
+      Task task = own.get(i);
+      for (int target = 0; target < task.tested.length && work.spent() < mostUnits; target++) {
+        if (task.tested[target] < task.events.size() && chosen.test(task.targets.get(target))) {
+          test(key, task, target, mostUnits, work);
+        }
+      }
+      if (task.targetsLeft == 0) {
+        count(task, -1);
       }
     }
-    own.removeIf(Task::isDone);
+    own.removeIf(task -> task.targetsLeft == 0);
     if (own.isEmpty()) {
       tasks.remove(key);
     }
-    if (!marks.isEmpty()) {
-      handOn(key, marks, sinceBeat);
-    }
-    return units;
+    return work.spent();
   }
 
-  /** Adds a mark for each relevant event that the log lacks, and returns the units that it took. */
-  private long test(String key, Task task, long mostUnits, List<Mark> marks) {
-    String site = task.site().name();
-    long units = 0;
-    List<Mark> near = List.of();
-    Span looked = null;
-    Relevance relevance = task.relevance();
+  /** Hands on a mark for each event that holds a window, unless the log is known to have one. */
+  private void test(String sentKey, Task task, int number, long mostUnits, WorkBudget work) {
+    MarkTarget target = task.targets.get(number);
+    SentMarks.Probe probe = task.mayBeLogged ? logged.newProbe(() -> work.charge(UNITS_PER_LOOKUP)) : null;
+    List<Mark> run = new ArrayList<>(1);
     do {
-      PushedEvent pushed = task.events.get(task.next++);
+      PushedEvent pushed = task.events.get(task.tested[number]++);
       long timeMs = pushed.timeMs();
-      LaneRule rule = readerOf(pushed, task.rules);
-      units += UNITS_PER_EVENT;
-      if (rule == null || !mayCount(timeMs)) {
-        continue;
-      }
-      Relevance own = markedAs(task.relevance(), timeMs, lane.context().nowMs());
-      if (looked == null || !looked.contains(new Span(timeMs, timeMs)) || !own.equals(relevance)) {
-        relevance = own;
-        looked = new Span(timeMs - Time.COARSE_GRAIN_MS, timeMs + Time.COARSE_GRAIN_MS);
-        near = logged.of(relevance, key, site, looked.firstMs(), looked.lastMs());
-        units += UNITS_PER_TASK;
-      }
-      if (near.stream().noneMatch(mark -> mark.meets(timeMs, timeMs))) {
-        units += rule.units(pushed.event());
-        if (rule.evaluator().isRelevant(pushed.event())) {
-          marks.add(new Mark(relevance, key, site, timeMs, timeMs));
+      work.charge(UNITS_PER_EVENT);
+      String key =
+          mayCount(timeMs) ? target.heldKey(sentKey, pushed.event(), knownOf(pushed), work) : null;
+      if (key != null) {
+        Relevance relevance = markedAs(target.relevance, timeMs, lane.context().nowMs());
+        Mark mark = new Mark(relevance, key, pushed.site().name(), timeMs, timeMs);
+        if (probe == null || !probe.isLogged(mark)) {
+          if (!run.isEmpty() && !run.get(0).key().equals(key)) {
+            handOn(run, task.sinceBeat, work);
+          }
+          run.add(mark);
         }
       }
-    } while (!task.isDone() && units < mostUnits);
-    return units;
+    } while (task.tested[number] < task.events.size() && work.spent() < mostUnits);
+    handOn(run, task.sinceBeat, work);
+    task.targetsLeft -= task.tested[number] == task.events.size() ? 1 : 0;
+  }
+
+  /** Empties a list of marks of one key. */
+  private void handOn(List<Mark> run, long sinceBeat, WorkBudget work) {
+    if (!run.isEmpty()) {
+      work.charge(UNITS_PER_MARK);
+      handOn(run.get(0).key(), Mark.joined(run), sinceBeat);
+      run.clear();
+    }
+  }
+
+  private Projection knownOf(PushedEvent pushed) {
+    if (lastKnown == null || !pushed.columns().equals(lastSent)) {
+      lastSent = pushed.columns();
+      lastKnown = MarkTarget.withKey(lastSent, lane.lane());
+    }
+    return lastKnown;
   }
 
   /**
@@ -275,19 +303,9 @@ public final class EventMarker {
         && timeMs < nowMs + FARTHEST_AHEAD_MS;
   }
 
-  /** One of the rules for which the event has come with all its columns. */
-  private static @Nullable LaneRule readerOf(PushedEvent pushed, List<LaneRule> rules) {
-    for (LaneRule rule : rules) {
-      if (pushed.columns().covers(rule.columns())) {
-        return rule;
-      }
-    }
-    return null;
-  }
+  
 
-  private static Map<Relevance, List<LaneRule>> byRelevance(Lane lane) {
-    return lane.members().stream()
-        .collect(
-            Collectors.groupingBy(LaneRule::relevance, LinkedHashMap::new, Collectors.toList()));
+  private static Set<Relevance> relevancesOf(Lane lane) {
+    return lane.members().stream().map(LaneRule::relevance).collect(Collectors.toSet());
   }
 }

@@ -79,14 +79,6 @@ public final class RecoveredEvents {
     long untilOffset;
   }
 
-  /**
-   * The other tests on a rule's stream and key, by their digests.
-   *
-   * @param implying those of which the rule reads every event
-   * @param lanesToTest for those of which it may read some, the other lanes that have them
-   */
-  private record Relatives(Set<Long> implying, Map<Long, Set<Integer>> lanesToTest) {}
-
   private final ShardEnvironment environment;
   private final AlertLogStateMachine alertLog;
   private final Collection<LaneState> lanes;
@@ -95,7 +87,14 @@ public final class RecoveredEvents {
   private final Map<Command.Known, Unlogged> unlogged = new LinkedHashMap<>();
 
   private final Map<Subject, Shown> shown = new HashMap<>();
-  private final Map<LaneRule, Relatives> relatives = new HashMap<>();
+  
+  /** The digests of the other tests on a rule's key of which it reads every event. */
+  private final Map<LaneRule, Set<Long>> implying = new HashMap<>();
+
+  private final Map<LaneState, List<MarkTarget>> targets = new HashMap<>();
+
+  /** How many lanes there were when the targets were found. */
+  private int targetedLanes;
 
   /** By site, the last beat in which statements came out of turn, or trailed its loss. */
   private final Map<SiteId, Long> doubtedBeats = new HashMap<>();
@@ -110,11 +109,22 @@ public final class RecoveredEvents {
 
   /** Call it when a lane opens, or its members change. */
   public void onLaneChanged() {
-    relatives.clear();
+    implying.clear();
+ targets.clear();
   }
 
   public EventMarker newMarker(LaneState lane) {
-    return new EventMarker(lane, environment);
+    return new EventMarker(lane, () -> targetsOf(lane), environment);
+  }
+
+  private List<MarkTarget> targetsOf(LaneState source) {
+    if (targetedLanes != lanes.size()) {
+      targetedLanes = lanes.size();
+      targets.clear();
+    }
+    return targets.computeIfAbsent(
+        source,
+        unused -> MarkTarget.allOf(source.lane(), lanes.stream().map(LaneState::lane).toList()));
   }
 
   /**
@@ -212,10 +222,17 @@ public final class RecoveredEvents {
       if (overlap == Overlap.ALL || (overlap == Overlap.UNKNOWN && !leftBefore.isEmpty())) {
         marksUnder(digest, context, rule, key, span).stream()
             .filter(mark -> overlap == Overlap.ALL || leftBefore.contains(mark.site()))
+            .filter(mark -> !Relevance.namesNoTests(digest) || lacksEventsOf(mark, context))
             .forEach(marks::add);
       }
     }
     return marks;
+  }
+
+  /** An owner that has a site's events has tested them for each new rule itself. */
+  private boolean lacksEventsOf(Command.Mark mark, EvaluationContext context) {
+    return context.lacksReports(
+        Objects.requireNonNull(environment.sites().named(mark.site())), mark.key());
   }
 
   /** The digests under which unheard sites may have marks on the key in a span. */
@@ -228,62 +245,26 @@ public final class RecoveredEvents {
     return digests;
   }
 
-  /**
-   * An event has no mark for a rule if it was sent to another lane, or without the rule's columns.
-   * It then counts only if the texts or its values prove that the rule reads it.
-   */
+  /** A violation is marked only for its own rule. It counts for those that read all such events. */
   private List<Command.Mark> sharedMarks(
       EvaluationContext context, LaneRule rule, String key, Span span) {
-    Relatives related =
+    Set<Long> related =
         lanes.stream().mapToInt(lane -> lane.lane().members().size()).sum() <= FEW_MEMBERS
-            ? relatives.computeIfAbsent(rule, own -> relativesOf(own, context.lane(), any -> true))
-            : relativesOf(rule, context.lane(), digestsOf(context, key, span)::contains);
-    if (related.implying().isEmpty() && related.lanesToTest().isEmpty()) {
-      return List.of();
-    }
-    List<Command.Mark> marks = new ArrayList<>(0);
-    Set<Integer> marked = new HashSet<>();
-    for (long digest : digestsOf(context, key, span)) {
-      if (related.implying().contains(digest)) {
-        marks.addAll(marksUnder(digest, context, rule, key, span));
-      }
-      marked.addAll(related.lanesToTest().getOrDefault(digest, Set.of()));
-    }
-    for (LaneState other : lanes) {
-      if (marked.contains(other.id())) {
-        KeyState sentTo = other.peek(key);
-        List<PushedEvent> events =
-            atUnheardSites(alertLog.knownEvents().of(other.id(), key), context);
-        events.addAll(sentTo.isPaged() ? List.of() : sentTo.eventsOf(context.unheard(), span));
-        // Of a flood, an even sample must do.
-        int stride = 1 + events.size() / MOST_RECORDED;
-        List<PushedEvent> tested =
-            IntStream.iterate(events.size() - 1, i -> i >= 0, i -> i - stride)
-                .mapToObj(events::get)
-                .toList();
-        marks.addAll(marksOfRead(tested, rule, key, span));
-      }
-    }
-    return marks;
+            ? implying.computeIfAbsent(rule, own -> implyingDigests(own, any -> true))
+            : implyingDigests(rule, digestsOf(context, key, span)::contains);
+    return related.stream()
+        .flatMap(digest -> marksUnder(digest, context, rule, key, span).stream())
+        .toList();
   }
 
-  private Relatives relativesOf(LaneRule rule, Lane own, LongPredicate matters) {
-    Relatives found = new Relatives(new HashSet<>(), new HashMap<>());
-    for (LaneState lane : lanes) {
-      for (LaneRule member : lane.lane().members()) {
-        long digest = member.relevance().digest();
-        Overlap overlap =
-            rule.relevance().differsOnlyInTests(digest) && matters.test(digest)
-                ? environment.overlaps().of(member, rule)
-                : Overlap.NONE;
-        if (overlap == Overlap.ALL) {
-          found.implying().add(digest);
-        } else if (overlap == Overlap.UNKNOWN && lane.id() != own.id()) {
-          found.lanesToTest().computeIfAbsent(digest, unused -> new HashSet<>()).add(lane.id());
-        }
-      }
-    }
-    return found;
+  private Set<Long> implyingDigests(LaneRule rule, LongPredicate matters) {
+    return lanes.stream()
+        .flatMap(lane -> lane.lane().members().stream())
+        .filter(member -> rule.relevance().differsOnlyInTests(member.relevance().digest()))
+        .filter(member -> matters.test(member.relevance().digest()))
+        .filter(member -> environment.overlaps().of(member, rule) == Overlap.ALL)
+        .map(member -> member.relevance().digest())
+        .collect(Collectors.toCollection(TreeSet::new));
   }
 
   /** Marks for those of the events in a span that the rule is known to read. */

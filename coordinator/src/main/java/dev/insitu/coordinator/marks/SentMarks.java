@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.marks;
 
+import org.jspecify.annotations.Nullable;
 import static dev.insitu.coordinator.log.KeyValueStore.Table.MARKS;
 import static dev.insitu.coordinator.log.KeyValueStore.Table.STATE;
 
@@ -81,6 +82,35 @@ public final class SentMarks {
         from = new byte[0];
       }
       return found;
+    }
+  }
+
+  /** Tells whether one event after another is marked, and keeps the row that it has read last. */
+  final class Probe {
+    private final Runnable onRead;
+    private @Nullable Mark last;
+    private List<Mark> row = List.of();
+
+    private Probe(Runnable onRead) {
+      this.onRead = onRead;
+    }
+
+    boolean isLogged(Mark event) {
+      long timeMs = event.firstMs();
+      if (last == null || !sharesRow(last, event)) {
+        onRead.run();
+        long period = periodOf(timeMs);
+        last = event;
+        row = of(event.relevance(), event.key(), event.site(), startOf(period), startOf(period + 1) - 1);
+      }
+      return row.stream().anyMatch(mark -> mark.meets(timeMs, timeMs));
+    }
+
+    private static boolean sharesRow(Mark one, Mark other) {
+      return periodOf(one.firstMs()) == periodOf(other.firstMs())
+          && one.relevance().equals(other.relevance())
+          && one.key().equals(other.key())
+          && one.site().equals(other.site());
     }
   }
 
@@ -166,6 +196,10 @@ public final class SentMarks {
     }
     found.removeIf(mark -> !mark.meets(firstMs, lastMs));
     return found;
+  }
+
+  Probe newProbe(Runnable onRead) {
+    return new Probe(onRead);
   }
 
   /** The digests under which the site may have marks on the key in a span of time. */

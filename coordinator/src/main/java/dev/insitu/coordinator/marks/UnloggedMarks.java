@@ -43,7 +43,10 @@ public final class UnloggedMarks {
 
     final List<CompletableFuture<Void>> waiters = new ArrayList<>(0);
 
-    List<Mark> marks = List.of();
+    List<Mark> marks = new ArrayList<>(1);
+
+    /** How many there were when they were last joined. */
+    int joinedSize = 1;
 
     boolean isQueued = true;
 
@@ -173,8 +176,9 @@ public final class UnloggedMarks {
 
   private OfKey take(OfKey part) {
     part.isQueued = false;
-    count(part, -1);
-    bytesInFlight += part.bytes();
+    join(part);
+ count(part, part.marks, -1);
+ bytesInFlight += part.bytes();
     return part;
   }
 
@@ -208,19 +212,30 @@ public final class UnloggedMarks {
     OfKey part = queuedAmong(own);
     if (part == null) {
       part = new OfKey(key);
-      part.marks = Mark.joined(marks);
       queue.add(part);
       parts.put(
           key, own.isEmpty() ? List.of(part) : Stream.concat(own.stream(), Stream.of(part)).toList());
     } else {
-      count(part, -1);
       forgetSinceBeat(part);
-      part.marks = Mark.joined(Stream.concat(part.marks.stream(), marks.stream()).toList());
+    }
+    part.marks.addAll(marks);
+    count(part, marks, 1);
+    if (part.marks.size() >= 2 * part.joinedSize) {
+      join(part);
     }
     part.sinceBeat = Math.min(part.sinceBeat, sinceBeat);
     sinceBeats.put(part.sinceBeat, sinceBeats.get(part.sinceBeat) + 1);
-    count(part, 1);
     return part;
+  }
+
+  /** A hot key has marks of all sites, and sorting them for each new one would take too long. */
+  private void join(OfKey part) {
+    if (part.marks.size() > part.joinedSize) {
+      count(part, part.marks, -1);
+      part.marks = new ArrayList<>(Mark.joined(part.marks));
+      part.joinedSize = part.marks.size();
+      count(part, part.marks, 1);
+    }
   }
 
   private void forgetSinceBeat(OfKey part) {
@@ -241,13 +256,13 @@ public final class UnloggedMarks {
     return own.isEmpty() || !own.get(own.size() - 1).isQueued ? null : own.get(own.size() - 1);
   }
 
-  private void count(OfKey part, int sign) {
+  private void count(OfKey part, List<Mark> marks, int sign) {
     Object2IntOpenHashMap<String> bySite = counts.get(part.shard);
-    for (Mark mark : part.marks) {
-      if (bySite.addTo(mark.site(), sign) == -sign) {
+    for (Mark mark : marks) {
+ if (bySite.addTo(mark.site(), sign) == -sign) {
         bySite.removeInt(mark.site());
       }
     }
-    count += sign * part.marks.size();
+    count += sign * marks.size();
   }
 }

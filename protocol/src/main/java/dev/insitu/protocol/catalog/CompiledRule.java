@@ -1,5 +1,6 @@
 package dev.insitu.protocol.catalog;
 
+import dev.insitu.rules.probability.PartialTest;
 import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Filter;
 import dev.insitu.rules.Rule;
@@ -19,8 +20,10 @@ final class CompiledRule {
 
   private final Rule rule;
 
-  /** Compiled at its first use. Threads that race for it compile equal ones. */
+  // Compiled at their first use. Threads that race for one compile equal ones.
   private volatile @Nullable Cost cost;
+
+  private volatile @Nullable PartialTest partialTest;
 
   CompiledRule(Rule rule) {
     this.rule = rule;
@@ -34,6 +37,15 @@ final class CompiledRule {
     if (known == null) {
       known = Cost.of(rule);
       cost = known;
+    }
+    return known;
+  }
+
+  PartialTest partialTest() {
+    PartialTest known = partialTest;
+    if (known == null) {
+      known = new PartialTest(rule, Relevance.predicatesOf(rule.body()).toList());
+      partialTest = known;
     }
     return known;
   }

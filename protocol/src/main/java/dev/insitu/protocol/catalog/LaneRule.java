@@ -173,6 +173,18 @@ public final class LaneRule {
   }
 
   /**
+   * False only if the columns that an event has come with show that it fails the rule's tests. It
+   * must have a key, and the known columns include those of the key.
+   */
+  public boolean mayPassTests(Event event, Projection known, WorkBudget work) {
+    if (!known.covers(columns)) {
+      return compiled.partialTest().mayPass(event, known.columns(), work);
+    }
+    work.charge(units(event));
+    return evaluator.isRelevant(event);
+  }
+
+  /**
    * Whether this instant lies in such a window. While it was in force, the member may have alerted
    * on one that was dated ahead of its end. That counts only the events saved before the end, so
    * sites need keep no ceiling for the others.

@@ -1,5 +1,7 @@
 package dev.insitu.protocol.catalog;
 
+import dev.insitu.rules.PartitionKey;
+import dev.insitu.rules.Schema;
 import dev.insitu.rules.KeyedHash;
 import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Rule;
@@ -27,14 +29,28 @@ public record Relevance(long digest, int gapMs) {
   private static final long KEY_BITS = -1L << 40;
 
   public static Relevance of(Rule rule) {
-    Stream<String> key =
-        rule.key().parts().stream()
-            .map(part -> term(part.type().name(), part.scale(), spell(part.value())));
     Stream<String> tests = predicatesOf(rule.body()).map(Relevance::spell).sorted().distinct();
-    String keyed = term(rule.stream().name(), list(key));
+    String keyed = spell(rule.stream(), rule.key());
     return new Relevance(
         (KeyedHash.shared(keyed) & KEY_BITS) | (KeyedHash.shared(keyed + list(tests)) & ~KEY_BITS),
         (int) Math.min(LONGEST_GAP_MS, rule.withinMs()));
+  }
+
+  /** Stands for any rule that may yet come with this key, whatever its tests. */
+  public static Relevance ofKey(Schema stream, PartitionKey key) {
+    return new Relevance(KeyedHash.shared(spell(stream, key)) & KEY_BITS, LONGEST_GAP_MS);
+  }
+
+  /** Whether a digest is one of {@link #ofKey}. */
+  public static boolean namesNoTests(long digest) {
+    return (digest & ~KEY_BITS) == 0;
+  }
+
+  private static String spell(Schema stream, PartitionKey key) {
+    Stream<String> parts =
+        key.parts().stream()
+            .map(part -> term(part.type().name(), part.scale(), spell(part.value())));
+    return term(stream.name(), list(parts));
   }
 
   /**

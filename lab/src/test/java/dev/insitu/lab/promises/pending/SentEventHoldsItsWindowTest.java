@@ -251,9 +251,6 @@ class SentEventHoldsItsWindowTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The owner is lost with the site, and no mark or alert has the event's other key.",
-      withExceptions = AssertionError.class)
   void soDoesANewRuleWithAnotherKey() {
     String rules = Stage.RULES.replace("caller TEXT,", "caller TEXT, callee TEXT,");
     Stage stage = new Stage(rules.replace("busy", "first").replace("BY caller", "BY callee"));
@@ -605,11 +602,12 @@ class SentEventHoldsItsWindowTest {
    * The calls come without their duration, which the one rule only adds up, and the other tests.
    */
   @ParameterizedTest
-  @CsvSource({
-    "HAVING SUM(duration) >= 600, true",
-    "AND duration >= 600 HAVING COUNT(*) >= 1, false"
+    @CsvSource(quoteCharacter = '"', value = {
+ "HAVING SUM(duration) >= 600, true",
+    "AND duration >= 600 HAVING COUNT(*) >= 1, true",
+    "AND duration >= 600 AND site = 's1' HAVING COUNT(*) >= 1, false"
   })
-  void anEventThatLacksAColumnHoldsOnlyARuleWhoseTextProvesThatItReadsIt(
+  void anEventThatLacksAColumnHoldsARuleUnlessItsOtherColumnsFailATest(
       String rest, boolean held) {
     String busy = untimedRule("busy").replace("HAVING COUNT(*) >= 3", rest);
     String first = untimedRule("first").replace("premium", "premium AND site = 's0'");
@@ -622,9 +620,6 @@ class SentEventHoldsItsWindowTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A mark that can't be tested stops counting once its site is heard with the rule.",
-      withExceptions = AssertionError.class)
   void aRuleThatCameBeforeTheCutWaitsForAnEventThatWasSentWithoutItsColumn() {
     Stage stage = new Stage(TIMED_STREAM + untimedRule("first") + ";");
     sendLightCalls(stage, "first", 900);
@@ -637,9 +632,6 @@ class SentEventHoldsItsWindowTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "An event is marked only under the key that it was sent for.",
-      withExceptions = AssertionError.class)
   void anEventThatWasSentForARuleWithAnotherKeyHoldsALongStandingRule() {
     String busy = timedRule("busy", "", "duration >= 600");
     String first = busy.replace("busy", "first").replace("BY caller", "BY LEFT(caller, 5)");
