@@ -32,23 +32,14 @@ import picocli.CommandLine.Parameters;
  */
 @Command(name = "statements", mixinStandardHelpOptions = true, showDefaultValues = true)
 public final class StatementCost implements Callable<Integer> {
-  private static final int BEAT_MS = Topology.DEFAULT_BEAT_MS;
+  
   private static final int MINUTE_MS = 60_000;
   private static final int MEASURED_MINUTES = 4;
-
-  /** The reports of a beat arrive within this time, and so do the answers to their pulls. */
-  private static final int ROUND_MS = BEAT_MS / 2;
-
-  private static final int LOST_SEAT = 20;
 
   enum Load {
     CLAIMS,
     STORM
   }
-
-  /** One report on its link, with how many statements of the measured kind it has. */
-  @SuppressWarnings("ArrayRecordComponent") // They are never compared.
-  private record Frame(long atMs, int seat, byte[] bytes, long counted) {}
 
   private record Reading(long cpuNanos, long allocatedBytes, long logBytes) {}
 
@@ -81,16 +72,16 @@ public final class StatementCost implements Callable<Integer> {
   public Integer call() throws IOException {
     Script script = Script.parse(Files.readString(rules));
     Files.createDirectories(dir);
-    List<Frame> frames;
+    List<Playback.Frame> frames;
     long measuredFromMs;
     if (load == Load.CLAIMS) {
       List<Report> claims = Workloads.firstClaims(phones > 0 ? phones : 10_000_000, seed);
-      frames = encode(claims.stream(), Statement.Claim.class::isInstance);
+      frames = Playback.encode(claims.stream(), Statement.Claim.class::isInstance);
       measuredFromMs = frames.get(frames.size() / 2).atMs();
     } else {
       Path file = dir.resolve("storm-%d-%d.bin".formatted(minutes, seed));
       frames =
-          encode(
+          Playback.encode(
               Workloads.storm(script, minutes, seed, file).stream()
                   .map(report -> Workloads.scaled(report, phones > 0 ? phones : 2_000_000)),
               Statement.Push.class::isInstance);
@@ -99,50 +90,19 @@ public final class StatementCost implements Callable<Integer> {
     // A node hashes keys under a secret, which costs more than the simulator's hash.
     Shards.useSecret(new ShardSecret(seed, seed + 1));
     try (RocksDbStore store = new RocksDbStore(dir.resolve("store"), false)) {
-      play(new Owner(script, store), frames, measuredFromMs);
+      measure(new Playback(new Owner(script, store), frames), measuredFromMs);
     }
     return 0;
   }
 
-  private static List<Frame> encode(Stream<Report> reports, Predicate<Statement> isCounted) {
-    List<LinkEncoder> links = Stream.generate(() -> new LinkEncoder(BEAT_MS)).limit(Workloads.SITES).toList();
-    return reports
-        .map(
-            report -> {
-              long beat = Math.floorDiv(report.atMs(), BEAT_MS);
-              Message message =
-                  new Message.Reports(Shards.ALL, false, 0, 1, beat, 0, 1, report.answers(), report.statements());
-              long counted = report.statements().stream().filter(isCounted).count();
-              return new Frame(report.atMs(), report.seat(), links.get(report.seat()).encode(message), counted);
-            })
-        .toList();
-  }
+  
 
-  private void play(Owner owner, List<Frame> frames, long measuredFromMs) {
-    List<LinkDecoder> links = Stream.generate(() -> new LinkDecoder(BEAT_MS)).limit(Workloads.SITES).toList();
-    long lostMs = away ? measuredFromMs - MINUTE_MS : Long.MAX_VALUE;
+  private void measure(Playback playback, long fromMs) {
     long idleHeapBytes = liveHeapBytes();
-    Reading start = null;
-    long counted = 0;
-    int next = 0;
-    for (long nowMs = ROUND_MS; next < frames.size(); nowMs += ROUND_MS) {
-      if (nowMs > lostMs) {
-        owner.lose(LOST_SEAT, lostMs);
-      }
-      if (start == null && nowMs > measuredFromMs) {
-        start = read(owner);
-        counted = 0;
-      }
-      for (; next < frames.size() && frames.get(next).atMs() < nowMs; next++) {
-        Frame frame = frames.get(next);
-        if (frame.seat() != LOST_SEAT || nowMs <= lostMs) {
-          Message.Reports reports = (Message.Reports) links.get(frame.seat()).decode(frame.bytes());
-          owner.take(frame.seat(), reports.answers(), reports.statements());
-          counted += frame.counted();
-        }
-      }
-      owner.work(nowMs, nowMs % 1000 == 0);
-    }
+    warmUp(playback, fromMs);
+    Owner owner = playback.owner;
+    Reading start = read(owner);
+    long counted = playback.playUntil(Long.MAX_VALUE);
     Reading end = read(owner);
     System.out.printf(
         "%d records in the log; heap: %d MB live, %d MB by the owner's estimate%n",
@@ -153,7 +113,15 @@ public final class StatementCost implements Callable<Integer> {
         (end.allocatedBytes() - start.allocatedBytes()) / counted,
         (double) (end.logBytes() - start.logBytes()) / counted,
         (end.cpuNanos() - start.cpuNanos()) / 1000.0 / counted);
-    Reference.reachabilityFence(List.of(owner, frames, links));
+    Reference.reachabilityFence(playback);
+  }
+
+  private void warmUp(Playback playback, long untilMs) {
+    playback.playUntil(untilMs - MINUTE_MS);
+    if (away) {
+      playback.loseSite();
+    }
+    playback.playUntil(untilMs);
   }
 
   private static Reading read(Owner owner) {
