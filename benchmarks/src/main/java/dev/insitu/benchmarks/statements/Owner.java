@@ -1,5 +1,6 @@
 package dev.insitu.benchmarks.statements;
 
+import dev.insitu.coordinator.shard.ShardOutput;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.coordinator.log.AlertProposer;
 import dev.insitu.coordinator.log.KeyValueStore;
@@ -44,6 +45,9 @@ import java.util.stream.Stream;
  * requests to the sites go nowhere, since their answers are part of the workload.
  */
 final class Owner implements Workers {
+  private static final long ANSWERED_WITHIN_MS = 1_000;
+  private static final long REPEATED_WITHIN_MS = 60_000;
+
   private final Topology topology =
       new Topology(
           IntStream.range(0, Workloads.SITES)
@@ -66,6 +70,11 @@ final class Owner implements Workers {
   private long beat;
   private long logBytes;
 
+  /** When each site was last asked about a key. */
+  private final Map<List<Object>, Long> pulledMs = new HashMap<>();
+
+  private long nowMs;
+
   Owner(Script script, KeyValueStore store) {
     log = new AlertLogStateMachine(topology, store);
     List<String> rules = script.rules().stream().map(Rule::text).toList();
@@ -81,7 +90,7 @@ final class Owner implements Workers {
       }
     }
     ShardEnvironment environment =
-        new ShardEnvironment(sites, log, proposer, this, new MemoryBudget(Long.MAX_VALUE / 4), output -> {});
+        new ShardEnvironment(sites, log, proposer, this, new MemoryBudget(Long.MAX_VALUE / 4), this::onOutput);
     shards = IntStream.range(0, Shards.COUNT).mapToObj(id -> new Shard(id, environment)).toList();
     ShardBatch first = batches(0).get(0);
     for (int id = 0; id < Shards.COUNT; id++) {
@@ -116,12 +125,16 @@ final class Owner implements Workers {
 
   /** Hands the shards what has been taken, and does all the work that follows. */
   void work(long nowMs, boolean ticks) {
+ this.nowMs = nowMs;
     List<ShardBatch> batches = batches(nowMs);
     for (int id = 0; id < Shards.COUNT; id++) {
       shards.get(id).deliver(batches.get(id), nowMs);
       if (ticks) {
         shards.get(id).tick();
       }
+    }
+    if (nowMs % REPEATED_WITHIN_MS == 0) {
+      pulledMs.values().removeIf(askedMs -> nowMs - askedMs > REPEATED_WITHIN_MS);
     }
     while (!turns.isEmpty() || !entries.isEmpty()) {
       for (int left = turns.size(); left > 0; left--) {
@@ -146,6 +159,22 @@ final class Owner implements Workers {
   /** The coordinator's own estimate, by which it refuses sources. */
   long heldBytes() {
     return shards.stream().map(Shard::stats).mapToLong(ShardStats::totalHeldBytes).sum();
+  }
+
+  /**
+   * Statements meet in other batches than when they were recorded, which calls for a few pulls that
+   * were never made. When such a pull is repeated, the site turns out to hold nothing more.
+   */
+  private void onOutput(ShardOutput output) {
+    if (output instanceof ShardOutput.ToSite to && to.request() instanceof Request.Pull pull) {
+      Long lastMs = pulledMs.put(List.of(to.site(), pull.key()), nowMs);
+      if (lastMs != null && nowMs - lastMs < REPEATED_WITHIN_MS && nowMs - lastMs > ANSWERED_WITHIN_MS) {
+        Statement limit =
+            new Statement.Limit(
+                pull.lane(), pull.key(), pull.rule(), pull.fromMs(), pull.untilMs(), pull.level());
+        take(to.site().seat(), true, List.of(limit));
+      }
+    }
   }
 
   private void allow(SiteId site, Statement.Allowance allowance) {
