@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
 
 /**
  * How much heap each site's keys take in each shard, with the work that is open on them. A shard
- * notes its part at every tick, and the others see that at once. Safe for concurrent use.
+ * notes its part after each batch and tick, and the others see that at once. Safe for concurrent use.
  */
 public final class HeapUse {
   /** About what an {@link OpenKey} takes beside the key's state, with its places in the queues. */
@@ -47,12 +47,21 @@ public final class HeapUse {
       lane.open().addOpenBytes(bySeat);
     }
     // All lanes of a shard share their lookups, which are laid on the site that holds the most.
-    int lookups =
-        lanes.stream().mapToInt(lane -> lane.coverage().lookupsForParked()).max().orElse(0);
-    IntStream.range(0, bySeat.length)
-        .reduce((one, other) -> bySeat[other] > bySeat[one] ? other : one)
-        .ifPresent(seat -> bySeat[seat] += (long) LOOKUP_BYTES * lookups);
-    parts.set(shard, new Part(bySeat, Arrays.stream(bySeat).sum()));
+    int lookups = 0;
+    for (LaneState lane : lanes) {
+      lookups = Math.max(lookups, lane.coverage().lookupsForParked());
+    }
+    long bytes = 0;
+    int heaviest = 0;
+    for (int seat = 0; seat < bySeat.length; seat++) {
+      bytes += bySeat[seat];
+      heaviest = bySeat[seat] > bySeat[heaviest] ? seat : heaviest;
+    }
+    if (bySeat.length > 0) {
+      bySeat[heaviest] += (long) LOOKUP_BYTES * lookups;
+      bytes += (long) LOOKUP_BYTES * lookups;
+    }
+    parts.set(shard, new Part(bySeat, bytes));
   }
 
   /** About what it takes to open a key that has no state yet. */
@@ -76,7 +85,11 @@ public final class HeapUse {
   }
 
   public long totalBytes() {
-    return IntStream.range(0, Shards.COUNT).mapToLong(shard -> parts.get(shard).bytes()).sum();
+    long bytes = 0;
+    for (int shard = 0; shard < Shards.COUNT; shard++) {
+      bytes += parts.get(shard).bytes();
+    }
+    return bytes;
   }
 
   public long bytesOf(SiteId site) {

@@ -72,10 +72,16 @@ public final class KeySpiller {
     this.lanes = lanes;
   }
 
+  /** Tells the other shards and the sites' quotas what this one holds now. It walks no keys. */
+  public void count() {
+    environment.memory().use().note(shard, lanes.values(), environment.sites());
+    isCounted = true;
+  }
+
   /** Call it about once a second. */
   public void tick() {
-    isCounted = false;
-    if (excessOver(SHARE_FOR_OLD) > 0) {
+    count();
+ if (excessOver(SHARE_FOR_OLD) > 0) {
       parkReplayed();
       spillOld();
       parkBacklogs();
@@ -215,9 +221,8 @@ public final class KeySpiller {
 
   private long excessOver(double share) {
     if (!isCounted) {
-      environment.memory().use().note(shard, lanes.values(), environment.sites());
-      isCounted = true;
-    }
+ count();
+ }
     return environment.memory().use().totalBytes() - (long) (share * budgetBytes());
   }
 
