@@ -21,6 +21,7 @@ import dev.insitu.protocol.catalog.LaneCompiler;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.cluster.Shards;
+import dev.insitu.protocol.message.Request;
 import dev.insitu.protocol.message.Statement;
 import dev.insitu.protocol.bounds.Steps;
 import dev.insitu.protocol.clock.Time;
