@@ -1,5 +1,6 @@
 package dev.insitu.rules.probability;
 
+import java.util.Arrays;
 import dev.insitu.rules.WorkBudget;
 import org.jspecify.annotations.Nullable;
 
@@ -106,7 +107,7 @@ final class Band {
   void toss(int shift, double chance, WorkBudget work) {
     double[] page = pages[0];
     if (need > SHORT_BAND || page == null) {
-      convolve(1 - chance, new Outcomes(1).add(chance, 0, shift), work);
+      tossPages(shift, chance, work);
       return;
     }
     // Most windows are decided on a short band, where pages and vectors only cost time.
@@ -122,6 +123,47 @@ final class Band {
     }
     end = Math.min(need, end + shift);
     trim();
+  }
+
+  /** As {@link #convolve} with one outcome, but each page is passed over only once. */
+  private void tossPages(int shift, double chance, WorkBudget work) {
+    reached = reached * (1 - chance) + chance * (reached + sumFrom(need - shift, work));
+    int stop = low == end || low + shift >= need ? end : Math.min(need, end + shift);
+    for (int number = (stop - 1) / pageLength; low < end && number >= low / pageLength; number--) {
+      double[] page = pages[number];
+      if (page == null) {
+        pages[number] = gather(null, number, this, shift, chance, work);
+      } else {
+        work.charge(2 * PAGE_UNITS + 3L * pageLength / 2);
+        int length = Math.min(pageLength, stop - number * pageLength);
+        mix(page, 1 - chance, shifted(number * pageLength - shift, length), chance, length);
+      }
+    }
+    end = stop;
+    trim();
+  }
+
+  /** So many cells from a value on, which may be negative, in a spare page. */
+  private double[] shifted(int origin, int length) {
+    double[] cells = scratch[1];
+    for (int at = 0, count; at < length; at += count) {
+      int value = origin + at;
+      int offset = Math.floorMod(value, pageLength);
+      double[] page = value < 0 ? null : pages[value / pageLength];
+      count = Math.min(length - at, pageLength - offset);
+      if (page == null) {
+        Arrays.fill(cells, at, at + count, 0);
+      } else {
+        System.arraycopy(page, offset, cells, at, count);
+      }
+    }
+    return cells;
+  }
+
+  private static void mix(double[] page, double stays, double[] moved, double chance, int length) {
+    for (int i = 0; i < length; i++) {
+      page[i] = stays * page[i] + chance * moved[i];
+    }
   }
 
   private double[] scaled(double[] page, double scale, WorkBudget work) {
