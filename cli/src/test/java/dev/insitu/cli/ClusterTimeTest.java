@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The cluster is founded on this machine's clock, so cluster time can be held against that. */
 @EnabledOnOs(OS.LINUX)
+@Tag("slow")
 class ClusterTimeTest {
   private static final List<String> MEMBERS = List.of("s0a", "s0b", "s0c");
   private static final long TOLERANCE_MS = 1_000;

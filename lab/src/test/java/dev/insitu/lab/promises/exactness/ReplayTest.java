@@ -24,14 +24,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** {@link Sweep#play} throws unless a run gives exactly the reference's alerts, on time. */
-@Execution(ExecutionMode.CONCURRENT)
+@Tag("slow")
 class ReplayTest {
   private static final long MINUTE_MS = 60_000;
 
