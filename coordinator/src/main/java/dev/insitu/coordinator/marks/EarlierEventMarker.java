@@ -1,6 +1,5 @@
 package dev.insitu.coordinator.marks;
 
-import dev.insitu.rules.WorkBudget;
 import dev.insitu.coordinator.alerts.AlertFilter;
 import dev.insitu.coordinator.alerts.AlertPage;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
@@ -20,6 +19,7 @@ import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Command.Mark;
 import dev.insitu.protocol.message.Projection;
 import dev.insitu.rules.Event;
+import dev.insitu.rules.WorkBudget;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -235,7 +235,10 @@ public final class EarlierEventMarker {
     LaneState state = lanes.get(known.lane());
     if (state != null) {
       Lane lane = state.lane();
-      test(known.event(), MarkTarget.withKey(known.columns(), lane), readersOf(lane.stream().name()));
+      test(
+          known.event(),
+          MarkTarget.withKey(known.columns(), lane),
+          readersOf(lane.stream().name()));
     }
   }
 
@@ -267,8 +270,6 @@ public final class EarlierEventMarker {
         .collect(Collectors.toCollection(ArrayList::new));
   }
 
-  
-
   private void test(Event event, Projection columns, Collection<Newcomer> readers) {
     long timeMs = event.time();
     for (Newcomer reader : readers) {
@@ -277,7 +278,6 @@ public final class EarlierEventMarker {
       if (rule.reads(timeMs)
           && timeMs < nowMs + EventMarker.FARTHEST_AHEAD_MS
           && rule.rule().covers(event.site())
-          
           && columns.covers(new Projection(rule.rule().key().columns()))) {
         WorkBudget work = WorkBudget.of(WorkBudget.MOST_UNCANCELLABLE);
         boolean holds = rule.rule().hasKey(event) && rule.mayPassTests(event, columns, work);

@@ -1,34 +1,32 @@
 package dev.insitu.coordinator.marks;
 
-import dev.insitu.coordinator.shard.ShardBatch;
-import dev.insitu.coordinator.state.SeatBytes;
-import dev.insitu.protocol.message.Projection;
-import dev.insitu.rules.WorkBudget;
-import java.util.Set;
-import java.util.function.Supplier;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.shard.BackgroundWork;
 import dev.insitu.coordinator.shard.KeyScan;
 import dev.insitu.coordinator.shard.LaneState;
 import dev.insitu.coordinator.shard.OpenKey;
+import dev.insitu.coordinator.shard.ShardBatch;
 import dev.insitu.coordinator.shard.ShardEnvironment;
 import dev.insitu.coordinator.state.KeyStateStore;
 import dev.insitu.coordinator.state.PushedEvent;
+import dev.insitu.coordinator.state.SeatBytes;
 import dev.insitu.coordinator.state.SiteId;
-import dev.insitu.coordinator.state.Span;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.catalog.Relevance;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.Command.Mark;
+import dev.insitu.protocol.message.Projection;
 import dev.insitu.protocol.message.Statement;
+import dev.insitu.rules.WorkBudget;
 import java.util.ArrayList;
-import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -248,7 +246,8 @@ public final class EventMarker {
   /** Hands on a mark for each event that holds a window, unless the log is known to have one. */
   private void test(String sentKey, Task task, int number, long mostUnits, WorkBudget work) {
     MarkTarget target = task.targets.get(number);
-    SentMarks.Probe probe = task.mayBeLogged ? logged.newProbe(() -> work.charge(UNITS_PER_LOOKUP)) : null;
+    SentMarks.Probe probe =
+        task.mayBeLogged ? logged.newProbe(() -> work.charge(UNITS_PER_LOOKUP)) : null;
     List<Mark> run = new ArrayList<>(1);
     do {
       PushedEvent pushed = task.events.get(task.tested[number]++);
@@ -302,8 +301,6 @@ public final class EventMarker {
     return timeMs > nowMs - Time.KEPT_MS - lane.lane().withinMs()
         && timeMs < nowMs + FARTHEST_AHEAD_MS;
   }
-
-  
 
   private static Set<Relevance> relevancesOf(Lane lane) {
     return lane.members().stream().map(LaneRule::relevance).collect(Collectors.toSet());

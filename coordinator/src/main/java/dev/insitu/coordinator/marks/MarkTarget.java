@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+
 /**
  * One kind of mark that an event of some lane may get: for the rules of one {@link Relevance} on
  * its stream, whatever their key or lane, or for a text column by which no rule is partitioned yet.

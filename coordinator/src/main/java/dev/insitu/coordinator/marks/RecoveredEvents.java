@@ -42,7 +42,6 @@ import java.util.TreeSet;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -87,7 +86,7 @@ public final class RecoveredEvents {
   private final Map<Command.Known, Unlogged> unlogged = new LinkedHashMap<>();
 
   private final Map<Subject, Shown> shown = new HashMap<>();
-  
+
   /** The digests of the other tests on a rule's key of which it reads every event. */
   private final Map<LaneRule, Set<Long>> implying = new HashMap<>();
 
@@ -110,7 +109,7 @@ public final class RecoveredEvents {
   /** Call it when a lane opens, or its members change. */
   public void onLaneChanged() {
     implying.clear();
- targets.clear();
+    targets.clear();
   }
 
   public EventMarker newMarker(LaneState lane) {

@@ -1,6 +1,5 @@
 package dev.insitu.coordinator.marks;
 
-import org.jspecify.annotations.Nullable;
 import static dev.insitu.coordinator.log.KeyValueStore.Table.MARKS;
 import static dev.insitu.coordinator.log.KeyValueStore.Table.STATE;
 
@@ -25,6 +24,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * When the events happened that each site has sent, by key. A window that meets a mark holds such
@@ -101,7 +101,13 @@ public final class SentMarks {
         onRead.run();
         long period = periodOf(timeMs);
         last = event;
-        row = of(event.relevance(), event.key(), event.site(), startOf(period), startOf(period + 1) - 1);
+        row =
+            of(
+                event.relevance(),
+                event.key(),
+                event.site(),
+                startOf(period),
+                startOf(period + 1) - 1);
       }
       return row.stream().anyMatch(mark -> mark.meets(timeMs, timeMs));
     }

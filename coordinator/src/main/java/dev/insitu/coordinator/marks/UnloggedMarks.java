@@ -175,8 +175,8 @@ public final class UnloggedMarks {
   private OfKey take(OfKey part) {
     part.isQueued = false;
     join(part);
- count(part, part.marks, -1);
- bytesInFlight += part.bytes();
+    count(part, part.marks, -1);
+    bytesInFlight += part.bytes();
     return part;
   }
 
@@ -258,7 +258,7 @@ public final class UnloggedMarks {
   private void count(OfKey part, List<Mark> marks, int sign) {
     Object2IntOpenHashMap<String> bySite = counts.get(part.shard);
     for (Mark mark : marks) {
- if (bySite.addTo(mark.site(), sign) == -sign) {
+      if (bySite.addTo(mark.site(), sign) == -sign) {
         bySite.removeInt(mark.site());
       }
     }

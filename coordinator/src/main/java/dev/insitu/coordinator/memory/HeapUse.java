@@ -6,7 +6,6 @@ import dev.insitu.coordinator.state.KeyStateStore;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.SiteIds;
 import dev.insitu.protocol.cluster.Shards;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Objects;
@@ -18,7 +17,8 @@ import java.util.stream.IntStream;
 
 /**
  * How much heap each site's keys take in each shard, with the work that is open on them. A shard
- * notes its part after each batch and tick, and the others see that at once. Safe for concurrent use.
+ * notes its part after each batch and tick, and the others see that at once. Safe for concurrent
+ * use.
  */
 public final class HeapUse {
   /** About what an {@link OpenKey} takes beside the key's state, with its places in the queues. */

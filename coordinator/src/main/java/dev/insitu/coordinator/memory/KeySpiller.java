@@ -81,7 +81,7 @@ public final class KeySpiller {
   /** Call it about once a second. */
   public void tick() {
     count();
- if (excessOver(SHARE_FOR_OLD) > 0) {
+    if (excessOver(SHARE_FOR_OLD) > 0) {
       parkReplayed();
       spillOld();
       parkBacklogs();
@@ -221,8 +221,8 @@ public final class KeySpiller {
 
   private long excessOver(double share) {
     if (!isCounted) {
- count();
- }
+      count();
+    }
     return environment.memory().use().totalBytes() - (long) (share * budgetBytes());
   }
 

@@ -132,9 +132,8 @@ public final class LaneState {
   /** Takes those of a site's statements that are on one key. */
   void apply(ShardBatch.Statements from, List<Statement.OfKey> own) {
     OpenKey key = open.get(own.get(0).key());
-    marker.take(from,
-        own,
-        key == null ? from.sinceBeat() : Math.min(from.sinceBeat(), key.sinceBeat));
+    marker.take(
+        from, own, key == null ? from.sinceBeat() : Math.min(from.sinceBeat(), key.sinceBeat));
     recovered.onStatements(context, from, own.get(0).key(), () -> peek(own.get(0).key()));
     if (from.kind() == ShardBatch.Kind.OUT_OF_TURN) {
       return;

@@ -159,9 +159,9 @@ final class ShardProcessor {
     coverage.deferred().setHasNearKeys(!Shards.contains(batch.sites().lackingNearKeys(), id));
     batch.statements().forEach(this::apply);
     mark(BackgroundWork.INLINE_UNITS);
- if (!batch.statements().isEmpty()) {
- spiller.count();
- }
+    if (!batch.statements().isEmpty()) {
+      spiller.count();
+    }
     // Lookups that ended just before a site returned have left it out. Their keys ask again.
     if (returned || progress.hasAbsentSite()) {
       batch.lookedUp().forEach((int slot) -> coverage.onLookedUpInPart(slot));

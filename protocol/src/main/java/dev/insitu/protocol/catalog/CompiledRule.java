@@ -1,10 +1,10 @@
 package dev.insitu.protocol.catalog;
 
-import dev.insitu.rules.probability.PartialTest;
 import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Filter;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.probability.Cost;
+import dev.insitu.rules.probability.PartialTest;
 import dev.insitu.rules.probability.PatternEvidence;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

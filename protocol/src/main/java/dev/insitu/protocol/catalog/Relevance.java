@@ -1,10 +1,10 @@
 package dev.insitu.protocol.catalog;
 
-import dev.insitu.rules.PartitionKey;
-import dev.insitu.rules.Schema;
 import dev.insitu.rules.KeyedHash;
+import dev.insitu.rules.PartitionKey;
 import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Rule;
+import dev.insitu.rules.Schema;
 import dev.insitu.rules.Value;
 import java.util.List;
 import java.util.stream.Collectors;

@@ -1,7 +1,7 @@
 package dev.insitu.rules.probability;
 
-import java.util.Arrays;
 import dev.insitu.rules.WorkBudget;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**

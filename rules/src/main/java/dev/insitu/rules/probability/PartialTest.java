@@ -1,11 +1,11 @@
 package dev.insitu.rules.probability;
 
 import dev.insitu.rules.Event;
+import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.WorkBudget;
 import java.util.BitSet;
 import java.util.List;
-import dev.insitu.rules.Predicate;
 
 /** Tests an event of which only some columns are known. Safe for concurrent use. */
 public final class PartialTest {

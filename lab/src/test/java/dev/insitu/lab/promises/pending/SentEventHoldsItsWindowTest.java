@@ -21,7 +21,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An owner that has never heard a site holds back just the windows with an event that it sent. */
 class SentEventHoldsItsWindowTest {
@@ -602,13 +601,14 @@ class SentEventHoldsItsWindowTest {
    * The calls come without their duration, which the one rule only adds up, and the other tests.
    */
   @ParameterizedTest
-    @CsvSource(quoteCharacter = '"', value = {
- "HAVING SUM(duration) >= 600, true",
-    "AND duration >= 600 HAVING COUNT(*) >= 1, true",
-    "AND duration >= 600 AND site = 's1' HAVING COUNT(*) >= 1, false"
-  })
-  void anEventThatLacksAColumnHoldsARuleUnlessItsOtherColumnsFailATest(
-      String rest, boolean held) {
+  @CsvSource(
+      quoteCharacter = '"',
+      value = {
+        "HAVING SUM(duration) >= 600, true",
+        "AND duration >= 600 HAVING COUNT(*) >= 1, true",
+        "AND duration >= 600 AND site = 's1' HAVING COUNT(*) >= 1, false"
+      })
+  void anEventThatLacksAColumnHoldsARuleUnlessItsOtherColumnsFailATest(String rest, boolean held) {
     String busy = untimedRule("busy").replace("HAVING COUNT(*) >= 3", rest);
     String first = untimedRule("first").replace("premium", "premium AND site = 's0'");
     Stage stage = new Stage(TIMED_STREAM + busy + ";" + first + ";");
