@@ -335,7 +335,7 @@ final class Samples {
           flag()
               ? new Command.Pending(few(this::loggedWindow))
               : new Command.Counted(
-                  loggedAlert(),
+                  loggedAlert().withSummary(null),
                   lane(),
                   lane(),
                   few(
