@@ -9,8 +9,6 @@ import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.FoundEvent;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Network;
-import dev.insitu.protocol.proto.EventAnswers;
-import dev.insitu.protocol.proto.MessageBody;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
@@ -147,14 +145,13 @@ final class InvestigatedSites {
     }
     LookupServer server =
         servers.computeIfAbsent(to, unused -> new LookupServer(() -> nowMs * 1_000_000));
-    EventAnswers answers =
+    Message.Envelope answers =
         sites
             .get(Topology.indexOf(topology.sites(), to))
             .lookUp(server, delivery.message().body().getEventQuestions())
             .orElseThrow();
-    answerBytes += answers.getSerializedSize();
-    MessageBody body = MessageBody.newBuilder().setEventAnswers(answers).build();
-    networkOf(to).send(delivery.from(), new Message.Envelope(body));
+    answerBytes += answers.body().getEventAnswers().getSerializedSize();
+    networkOf(to).send(delivery.from(), answers);
   }
 
   private Network networkOf(String from) {

@@ -10,7 +10,6 @@ import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Network;
 import dev.insitu.protocol.message.Request;
 import dev.insitu.protocol.message.RuleWatermark;
-import dev.insitu.protocol.proto.EventAnswers;
 import dev.insitu.protocol.proto.EventQuestions;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
@@ -223,7 +222,7 @@ public final class Site {
   }
 
   /** Looks keys up for people. There are no answers while this member would give wrong ones. */
-  public Optional<EventAnswers> lookUp(LookupServer server, EventQuestions questions) {
+  public Optional<Message.Envelope> lookUp(LookupServer server, EventQuestions questions) {
     return state == null || !isReady() || state.isResuming() || isRefused(state)
         ? Optional.empty()
         : Optional.of(server.answer(state, questions));

@@ -15,6 +15,7 @@ import dev.insitu.site.admission.AdmissionControl;
 import dev.insitu.site.log.Batch;
 import dev.insitu.site.log.BatchCodec;
 import dev.insitu.site.log.Receipt;
+import dev.insitu.site.lookup.LookupServer;
 import dev.insitu.transport.Links;
 import java.io.IOException;
 import java.util.List;
@@ -40,6 +41,7 @@ final class HostedSite implements Network {
   private final ClusterClock clock;
   private final WitnessFile witness;
   private final Site site;
+  private final LookupServer lookups = new LookupServer(System::nanoTime);
   private long index;
   private boolean leading = true;
   private boolean ready;
@@ -125,6 +127,10 @@ final class HostedSite implements Network {
     }
     if (message instanceof Message.KeepMark keep) {
       links.send(from, witness.receive(keep));
+    } else if (message instanceof Message.Envelope envelope
+        && envelope.body().hasEventQuestions()) {
+      site.lookUp(lookups, envelope.body().getEventQuestions())
+          .ifPresent(answers -> links.send(from, answers));
     } else if (!clock.receive(from, message, machine.monotonicMs())) {
       site.receive(from, message);
     }

@@ -13,9 +13,7 @@ import dev.insitu.ingest.Intake;
 import dev.insitu.protocol.clock.ClusterClock;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.Message;
-import dev.insitu.protocol.proto.EventAnswers;
 import dev.insitu.protocol.proto.EventQuestions;
-import dev.insitu.protocol.proto.MessageBody;
 import dev.insitu.replication.RaftLog;
 import dev.insitu.replication.ReplicatedLog;
 import dev.insitu.rules.Schema;
@@ -216,13 +214,9 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
       var unused =
           runtime
               .askUpToDate(() -> site.lookUp(lookups, questions))
-              .thenAccept(answers -> answers.ifPresent(it -> send(coordinator, it)));
+              .thenAccept(
+                  answers -> answers.ifPresent(it -> runtime.links().send(coordinator, it)));
     }
-  }
-
-  private void send(String coordinator, EventAnswers answers) {
-    MessageBody body = MessageBody.newBuilder().setEventAnswers(answers).build();
-    runtime.links().send(coordinator, new Message.Envelope(body));
   }
 
   private void handOver(String successor) {

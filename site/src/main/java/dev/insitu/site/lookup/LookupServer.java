@@ -1,10 +1,12 @@
 package dev.insitu.site.lookup;
 
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.proto.EventAnswer;
 import dev.insitu.protocol.proto.EventAnswers;
 import dev.insitu.protocol.proto.EventQuestion;
 import dev.insitu.protocol.proto.EventQuestions;
+import dev.insitu.protocol.proto.MessageBody;
 import dev.insitu.site.log.SiteState;
 import java.util.Optional;
 import java.util.function.LongSupplier;
@@ -39,14 +41,14 @@ public final class LookupServer {
     this.clockNanos = clockNanos;
   }
 
-  public EventAnswers answer(SiteState state, EventQuestions asked) {
+  public Message.Envelope answer(SiteState state, EventQuestions asked) {
     refill(clockNanos.getAsLong() / 1_000_000);
     EventAnswers.Builder answers =
         EventAnswers.newBuilder().setAsker(asked.getAsker()).setMember(asked.getMember());
     for (EventQuestion question : asked.getQuestionsList()) {
       answer(state, question).ifPresent(answers::addAnswers);
     }
-    return answers.build();
+    return new Message.Envelope(MessageBody.newBuilder().setEventAnswers(answers).build());
   }
 
   private Optional<EventAnswer> answer(SiteState state, EventQuestion question) {
