@@ -73,6 +73,7 @@ class RuleStatusTest {
   }
 
   private Run put(String... states) throws IOException {
+    listings.add("'status':'live','version':1,'live_from':0");
     listings.addAll(List.of(states));
     return run("rules", "put", ruleFile());
   }

@@ -1,5 +1,8 @@
 package dev.insitu.lab;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.Arrays;
 import static com.tngtech.archunit.core.domain.JavaCall.Predicates.target;
 import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
@@ -40,6 +43,32 @@ class ArchitectureTest {
         .orShould()
         .callMethod(System.class, "nanoTime")
         .check(ALL);
+  }
+
+  /** Maven holds the directions between modules, and this those within them. */
+  @ParameterizedTest
+  @CsvSource({
+    "site, store|index|lane, report|restate|pull|catchup|admission",
+    "coordinator, state, gateway|ingress|recovery|liveness|shard|evaluation|pull|log|query",
+    "coordinator, evaluation, gateway|ingress|recovery|liveness|shard|log|query",
+    "coordinator, shard|pull|marks|memory|pending|revision, gateway|ingress|recovery|overload",
+    "coordinator, log|alerts|sites, gateway|ingress|liveness|shard|evaluation|pull|query",
+    "api, http, routes|console|health"
+  })
+  void noPackageDependsOnOneThatBuildsOnIt(String module, String lower, String upper) {
+    noClasses()
+        .that()
+        .resideInAnyPackage(packages(module, lower))
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(packages(module, upper))
+        .check(ALL);
+  }
+
+  private static String[] packages(String module, String names) {
+    return Arrays.stream(names.split("[|]"))
+        .map(name -> "dev.insitu." + module + "." + name)
+        .toArray(String[]::new);
   }
 
   /** Any other budget is at most {@link WorkBudget#MOST_UNCANCELLABLE}. */
