@@ -1,5 +1,6 @@
 package dev.insitu.host;
 
+import dev.insitu.protocol.cluster.FeatureLevel;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,6 +19,17 @@ class DataFormatTest {
     DataFormat.claim(data);
     Files.createDirectory(data.resolve("log"));
     DataFormat.claim(data);
+  }
+
+  @Test
+  void theMarkLetsOlderBuildsInUntilTheLevelIsRaisedAndNeverFalls(@TempDir Path data) throws IOException {
+    DataFormat.claim(data);
+    assertThat(data.resolve("format")).hasContent("8");
+
+    DataFormat.raise(data, FeatureLevel.V9);
+    DataFormat.claim(data);
+    DataFormat.raise(data, FeatureLevel.V8);
+    assertThat(data.resolve("format")).hasContent("9");
   }
 
   @Test

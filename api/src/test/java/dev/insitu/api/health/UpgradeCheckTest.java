@@ -1,0 +1,52 @@
+package dev.insitu.api.health;
+
+import dev.insitu.protocol.cluster.FeatureLevel;
+import java.util.List;
+import dev.insitu.protocol.proto.NodeBuild;
+import dev.insitu.protocol.message.NodeStatus;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class UpgradeCheckTest {
+  private static final NodeBuild NEW = NodeBuild.newBuilder().setVersion("0.2.0").setNewestLevel(9).setLevel(8).build();
+
+  @Test
+  void theLevelCanRiseOnceEveryBuildHasIt() {
+    assertThat(check(fresh("c0"), fresh("s0a")).obstacleTo(FeatureLevel.V9, Set.of())).isEmpty();
+  }
+
+  @Test
+  void anOldBuildIsAnObstacleWhoeverVouchesForIt() {
+    assertThat(check(fresh("c0"), old("s0a")).obstacleTo(FeatureLevel.V9, Set.of("s0", "s0a"))).contains("upgrade s0a to 0.2.0 or later");
+  }
+
+  @Test
+  void aSilentNodeIsAnObstacleUnlessItOrItsSiteIsExcused() {
+    UpgradeCheck check = check(fresh("c0"), new NodeStatus("s0a", NodeStatus.State.NO_ANSWER, ""));
+
+    assertThat(check.obstacleTo(FeatureLevel.V9, Set.of("c0")).orElseThrow()).contains("bring back s0a");
+    assertThat(check.obstacleTo(FeatureLevel.V9, Set.of("s0a"))).isEmpty();
+    assertThat(check.obstacleTo(FeatureLevel.V9, Set.of("s0"))).isEmpty();
+  }
+
+  @Test
+  void aMemberBehindAnOldCoordinatorIsNotBlamed() {
+    UpgradeCheck check = check(old("c0"), old("s0a"));
+
+    assertThat(check.buildOf(old("s0a"))).isEmpty();
+    assertThat(check.obstacleTo(FeatureLevel.V9, Set.of())).contains("upgrade c0 to 0.2.0 or later");
+  }
+
+  private static NodeStatus old(String node) {
+    return new NodeStatus(node, NodeStatus.State.READY, "");
+  }
+
+  private static NodeStatus fresh(String node) {
+    return old(node).with(NEW);
+  }
+
+  private static UpgradeCheck check(NodeStatus coordinator, NodeStatus member) {
+    return new UpgradeCheck(new HealthCollector.Report("c0", List.of(new HealthCollector.Group("coordinators", "coordinator", List.of(coordinator)), new HealthCollector.Group("s0", "site", List.of(member)))));
+  }
+}

@@ -1,0 +1,67 @@
+package dev.insitu.coordinator.log;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import dev.insitu.protocol.codec.ByteReader;
+import dev.insitu.protocol.codec.CommandCodec;
+import java.util.HashSet;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import dev.insitu.protocol.cluster.Topology;
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.zip.CRC32C;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipFile;
+import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.TestFactory;
+
+/**
+ * Until the feature level is raised, this build and 0.1.0 apply one log side by side, and load each
+ * other's snapshots. So both must make the very same rows of it.
+ *
+ * <p>The archive has logs that the tests and simulations of 0.1.0 wrote. Each file holds a log's
+ * entries, and then each table's name and the checksum of its rows in 0.1.0. It never changes.
+ */
+class ReleasedEntriesTest {
+  @TestFactory
+  List<DynamicTest> theEntriesOfFormat8GiveTheSameRows() throws IOException {
+    List<DynamicTest> tests = new ArrayList<>();
+    try (ZipFile archive = new ZipFile("src/test/golden/entries-8.zip")) {
+      for (ZipEntry file : archive.stream().toList()) {
+        ByteReader log = new ByteReader(archive.getInputStream(file).readAllBytes());
+        tests.add(DynamicTest.dynamicTest(file.getName(), () -> replay(file.getName(), log)));
+      }
+    }
+    return tests;
+  }
+
+  private static void replay(String name, ByteReader log) {
+    KeyValueStore store = new InMemoryStore();
+    
+    AlertLogStateMachine state = new AlertLogStateMachine(TestLog.TOPOLOGY, store);
+    for (byte[] entry : log.readList(log::readBytes)) {
+      assertThat(CommandCodec.encode(CommandCodec.decode(entry))).as("an entry of " + name).isEqualTo(entry);
+      state.apply(state.appliedIndex() + 1, entry);
+    }
+    Set<KeyValueStore.Table> tables = new HashSet<>();
+    while (log.hasMore()) {
+      KeyValueStore.Table table = KeyValueStore.Table.valueOf(log.readString());
+      assertThat(checksum(store, table)).as("%s after %s", table, name).isEqualTo(log.readLong());
+      tables.add(table);
+    }
+    assertThat(tables).as("0.1.0 can't open a store with other tables").containsOnly(KeyValueStore.Table.values());
+  }
+
+  private static long checksum(KeyValueStore store, KeyValueStore.Table table) {
+    byte[] end = new byte[64];
+    Arrays.fill(end, (byte) 0xFF);
+    CRC32C checksum = new CRC32C();
+    store.scan(table, new byte[0], end, (key, value) -> {
+          checksum.update(key);
+          checksum.update(value);
+          return true;
+        });
+    return checksum.getValue();
+  }
+}
