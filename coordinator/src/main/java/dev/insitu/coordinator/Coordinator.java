@@ -34,6 +34,7 @@ import dev.insitu.coordinator.shard.ShardOutput;
 import dev.insitu.coordinator.shard.ShardStats;
 import dev.insitu.coordinator.shard.Workers;
 import dev.insitu.coordinator.state.SiteIds;
+import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.cluster.SiteList;
@@ -46,6 +47,7 @@ import dev.insitu.protocol.message.PendingWindow;
 import dev.insitu.protocol.message.Request;
 import dev.insitu.rules.Script;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -237,6 +239,11 @@ public final class Coordinator {
    */
   public boolean hasCompiledRules() {
     return dispatcher.hasCompiledCatalog();
+  }
+
+  /** The compiled rules. Any thread may ask. */
+  public Collection<Lane> lanes() {
+    return dispatcher.compiledLanes();
   }
 
   /** The sites that verdicts leave out, as far as this coordinator knows. */

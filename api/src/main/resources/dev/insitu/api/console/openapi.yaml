@@ -92,14 +92,43 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Receipt"}}}
         default: {$ref: "#/components/responses/Problem"}
     get:
-      summary: Read saved events
-      tags: [site]
+      summary: Read a site's saved events, or ask a coordinator for one key's events at all sites
+      description: A site takes from and limit. A coordinator needs column and value, and takes the rest but from.
+      tags: [site, coordinator]
       security: [{token: [read]}]
-      parameters: [{$ref: "#/components/parameters/from"}, {$ref: "#/components/parameters/limit"}]
+      parameters:
+        - {name: from, in: query, x-only: site, schema: {type: integer, minimum: 0}}
+        - $ref: "#/components/parameters/limit"
+        - {name: column, in: query, x-only: coordinator, schema: {type: string}, description: As /v1/keys names it.}
+        - {name: value, in: query, x-only: coordinator, schema: {type: string}, description: The key.}
+        - {name: since, in: query, x-only: coordinator, schema: {type: integer}, description: The earliest time of an event.}
+        - {name: until, in: query, x-only: coordinator, schema: {type: integer}, description: The latest.}
+        - {name: after, in: query, x-only: coordinator, schema: {type: string}, description: The last page's next.}
       responses:
         "200":
-          description: A page. Only an empty one is the end.
+          description: A page. At a site only an empty one is the end, and at a coordinator one without next.
           content: {application/json: {schema: {$ref: "#/components/schemas/Events"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/keys:
+    get:
+      summary: What the rules in force are partitioned by, and so what can be investigated
+      tags: [coordinator]
+      security: [{token: [read]}]
+      responses:
+        "200":
+          description: Each key of each stream.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [keys]
+                properties:
+                  keys:
+                    type: array
+                    items:
+                      type: object
+                      required: [stream, column, rules]
+                      properties: {stream: {type: string}, column: {type: string}, rules: {$ref: "#/components/schemas/Names"}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/alerts:
     get:
@@ -116,10 +145,12 @@ paths:
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/limit"
         - {name: wait, in: query, schema: {type: integer}, description: Milliseconds to wait for a record.}
-        - {name: rule, in: query, schema: {type: string}, description: Only this rule's records. A name that no rule ever had gets 404.}
-        - {name: key, in: query, schema: {type: string}, description: Only this key's records.}
-        - {name: since, in: query, schema: {type: integer}, description: Only windows that end at or after this epoch millisecond.}
-        - {name: until, in: query, schema: {type: integer}, description: Only windows that end at or before this epoch millisecond.}
+        - $ref: "#/components/parameters/rule"
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/since"
+        - $ref: "#/components/parameters/until"
+        - $ref: "#/components/parameters/min_probability"
+        - $ref: "#/components/parameters/max_probability"
         - {name: Last-Event-ID, in: header, schema: {type: integer}, description: Resumes an event stream.}
       responses:
         "200":
@@ -127,6 +158,61 @@ paths:
           content:
             application/json: {schema: {$ref: "#/components/schemas/Records"}}
             text/event-stream: {}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/alerts/search:
+    get:
+      summary: Search all retained records, newest first
+      tags: [coordinator]
+      security: [{token: [read]}]
+      parameters:
+        - {name: before, in: query, schema: {type: integer}, description: The last page's next.}
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/rule"
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/since"
+        - $ref: "#/components/parameters/until"
+        - $ref: "#/components/parameters/min_probability"
+        - $ref: "#/components/parameters/max_probability"
+      responses:
+        "200":
+          description: A page. As CSV, only the first has the heading, and next is in the header Next.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [records]
+                properties:
+                  records: {type: array, items: {$ref: "#/components/schemas/Record"}}
+                  next: {type: integer, description: Left out if no older record matches.}
+            text/csv: {}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/alerts/counts:
+    get:
+      summary: Count the matching alerts by rule, and by the period in which their windows end
+      tags: [coordinator]
+      security: [{token: [read]}]
+      parameters:
+        - $ref: "#/components/parameters/rule"
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/since"
+        - $ref: "#/components/parameters/until"
+        - $ref: "#/components/parameters/min_probability"
+        - $ref: "#/components/parameters/max_probability"
+      responses:
+        "200":
+          description: At most 128 periods. Revisions and gaps are not counted.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Counts"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/alerts/{offset}:
+    get:
+      summary: One alert or revision, with the other records of its match and the span of its window
+      tags: [coordinator]
+      security: [{token: [read]}]
+      parameters: [{name: offset, in: path, required: true, schema: {type: integer}}]
+      responses:
+        "200":
+          description: The record. There is no window if its rule is no longer known.
+          content: {application/json: {schema: {$ref: "#/components/schemas/OneAlert"}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/alerts/{offset}/rise:
     get:
@@ -252,6 +338,7 @@ paths:
       summary: Asks every node of the cluster whether it is ready
       tags: [coordinator]
       security: [{token: [read]}]
+      parameters: [{name: max_age, in: query, schema: {type: integer}, description: An answer of up to so many milliseconds ago will do.}]
       responses:
         "200":
           description: What this coordinator heard within two seconds. It need not be ready itself.
@@ -305,6 +392,12 @@ components:
     from: {name: from, in: query, schema: {type: integer, minimum: 0}}
     limit: {name: limit, in: query, schema: {type: integer, minimum: 1}}
     name: {name: name, in: path, required: true, schema: {type: string}}
+    rule: {name: rule, in: query, schema: {type: string}, description: Only this rule's records. A name that no rule ever had gets 404.}
+    key: {name: key, in: query, schema: {type: string}, description: Only this key's records.}
+    since: {name: since, in: query, schema: {type: integer}, description: Only windows that end at or after this epoch millisecond.}
+    until: {name: until, in: query, schema: {type: integer}, description: Only windows that end at or before this epoch millisecond.}
+    min_probability: {name: min_probability, in: query, schema: {type: number, minimum: 0, maximum: 1}}
+    max_probability: {name: max_probability, in: query, schema: {type: number, minimum: 0, maximum: 1}}
   requestBodies:
     Rule: {description: One CREATE RULE statement., required: true, content: {text/plain: {}}}
   responses:
@@ -379,10 +472,28 @@ components:
       additionalProperties: true
     Events:
       type: object
-      required: [events, next]
+      description: Only a coordinator gives unheard, kept_from and rules.
+      required: [events]
       properties:
         events: {type: array, items: {$ref: "#/components/schemas/Event"}}
-        next: {type: integer}
+        next: {type: [integer, string], description: "From a site a number, always. From a coordinator a text, if earlier events follow."}
+        unheard: {$ref: "#/components/schemas/Names"}
+        kept_from: {type: integer, description: Some site can't give all events from before this instant.}
+        rules:
+          type: array
+          description: On the first page, how the key stands under each rule with this key, by the events of the page.
+          items:
+            type: object
+            required: [name, status, end, probability, unheard, event_count, totals, complete]
+            properties:
+              name: {type: string}
+              status: {enum: [match, clear, pending, unknown]}
+              end: {type: integer}
+              probability: {type: number}
+              unheard: {$ref: "#/components/schemas/Names"}
+              event_count: {type: integer}
+              totals: {$ref: "#/components/schemas/Totals"}
+              complete: {type: boolean, description: "If false, the figures are lower bounds."}
     Records:
       type: object
       required: [records, next]
@@ -406,9 +517,53 @@ components:
         as_of: {type: integer}
         unheard: {$ref: "#/components/schemas/Names"}
         events: {type: array, items: {$ref: "#/components/schemas/Event"}}
+        steps:
+          type: array
+          description: Parallel to events. Each is null unless the rule is a pattern. Older records lack this and the next three.
+          items: {type: [string, "null"]}
+        event_count: {type: integer, description: How many events were counted.}
+        totals: {$ref: "#/components/schemas/Totals"}
+        complete: {type: boolean, description: "If false, the count and the totals are lower bounds."}
         site: {type: string}
         from: {type: integer}
         until: {type: integer}
+    Totals:
+      type: array
+      description: One for each aggregate of the rule.
+      items:
+        type: object
+        required: [of, expected, comparison, bound]
+        properties:
+          of: {type: string}
+          expected: {type: [number, "null"], description: Its mean over all possible worlds. A MIN or MAX of nothing is null.}
+          comparison: {enum: [">", ">=", "<", "<="]}
+          bound: {type: [number, "null"]}
+    Counts:
+      type: object
+      required: [since, period_ms, rules]
+      properties:
+        since: {type: integer, description: When the first period begins.}
+        period_ms: {type: integer}
+        rules:
+          type: array
+          items:
+            type: object
+            required: [name, total, counts]
+            properties: {name: {type: string}, total: {type: integer}, counts: {type: array, items: {type: integer}}}
+    OneAlert:
+      type: object
+      required: [record, history]
+      properties:
+        record: {$ref: "#/components/schemas/Record"}
+        history:
+          type: array
+          description: The retained records with the same id, oldest first.
+          items: {$ref: "#/components/schemas/Record"}
+        window:
+          type: object
+          description: What to ask for at /v1/streams/{stream}/events, with the record's key as the value.
+          required: [stream, column, since, until]
+          properties: {stream: {type: string}, column: {type: string}, since: {type: integer}, until: {type: integer}}
     Rise:
       type: object
       required: [text, stream, threshold, complete, steps]

@@ -28,6 +28,7 @@ import dev.insitu.protocol.message.Statement;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -258,6 +259,11 @@ public final class ShardDispatcher {
   /** Any thread may ask. */
   public boolean hasCompiledCatalog() {
     return compiledVersion == environment.alertLog().catalog().version();
+  }
+
+  /** Any thread may ask. */
+  public Collection<Lane> compiledLanes() {
+    return compiler.latest();
   }
 
   /**

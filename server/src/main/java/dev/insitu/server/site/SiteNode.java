@@ -13,6 +13,9 @@ import dev.insitu.ingest.Intake;
 import dev.insitu.protocol.clock.ClusterClock;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.proto.EventAnswers;
+import dev.insitu.protocol.proto.EventQuestions;
+import dev.insitu.protocol.proto.MessageBody;
 import dev.insitu.replication.RaftLog;
 import dev.insitu.replication.ReplicatedLog;
 import dev.insitu.rules.Schema;
@@ -25,6 +28,7 @@ import dev.insitu.site.Site;
 import dev.insitu.site.log.Batch;
 import dev.insitu.site.log.BatchCodec;
 import dev.insitu.site.log.Receipt;
+import dev.insitu.site.lookup.LookupServer;
 import dev.insitu.site.store.EventPage;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
@@ -84,6 +88,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   private final Site site;
   private final SaveQueue saves;
   private final IngestGate gate;
+  private final LookupServer lookups = new LookupServer(System::nanoTime);
   private boolean leading;
 
   // What the HTTP thread needs to know of the core, as of its last poll.
@@ -195,12 +200,29 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
 
   @Override
   public void receive(String from, Message message) {
-    if (!(message instanceof Message.KeepMark keep)) {
+    if (message instanceof Message.Envelope envelope && envelope.body().hasEventQuestions()) {
+      lookUp(from, envelope.body().getEventQuestions());
+    } else if (!(message instanceof Message.KeepMark keep)) {
       site.receive(from, message);
       site.takeSuccessor().ifPresent(this::handOver);
     } else if (runtime.topology().coordinators().contains(from)) {
       runtime.links().send(from, witness.receive(keep));
     }
+  }
+
+  /** A member that can't show all that its site has acknowledged says nothing, and another does. */
+  private void lookUp(String coordinator, EventQuestions questions) {
+    if (runtime.topology().coordinators().contains(coordinator) && hindrance().isEmpty()) {
+      var unused =
+          runtime
+              .askUpToDate(() -> site.lookUp(lookups, questions))
+              .thenAccept(answers -> answers.ifPresent(it -> send(coordinator, it)));
+    }
+  }
+
+  private void send(String coordinator, EventAnswers answers) {
+    MessageBody body = MessageBody.newBuilder().setEventAnswers(answers).build();
+    runtime.links().send(coordinator, new Message.Envelope(body));
   }
 
   private void handOver(String successor) {

@@ -1,0 +1,204 @@
+package dev.insitu.coordinator.investigation;
+
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.message.FoundEvent;
+import dev.insitu.protocol.proto.EventAnswer;
+import dev.insitu.protocol.proto.EventQuestion;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One page of a key's events, while it is being fetched. Each site gives a few of its last events,
+ * and says how far back it has come. Only the sites that may still have events for the page are
+ * asked for more, so a page costs about its own size however busy the key is.
+ */
+final class Investigation {
+  /** A question that has had no answer for so long is asked again, by other ways. */
+  static final long RETRY_MS = 400;
+
+  /** A site that has got no further for so long is left out. */
+  static final long SILENCE_MS = 2_000;
+
+  /** A page ends with what it has by then. */
+  static final long LONGEST_MS = 4_000;
+
+  private static final int LEAST_SHARE = 16;
+  private static final int MOST_BYTES = 2 << 20;
+
+  /** A question that is due, and how often it has been asked before. */
+  record Due(String site, EventQuestion question, int attempt) {}
+
+  private static final class SiteSearch {
+    final String name;
+
+    /** All its events from here on have been received. */
+    EventCursor reached;
+
+    int step;
+    int attempts;
+    long askedMs = Time.MIN_TIME;
+    long advancedMs;
+
+    SiteSearch(String name, EventCursor reached, long nowMs) {
+      this.name = name;
+      this.reached = reached;
+      this.advancedMs = nowMs;
+    }
+  }
+
+  final CompletableFuture<Findings> result = new CompletableFuture<>();
+
+  private final int id;
+  private final EventSearch search;
+  private final long startedMs;
+  private final Map<String, SiteSearch> unfinished = new LinkedHashMap<>();
+  private final List<String> unheard = new ArrayList<>();
+  private final Map<String, Long> keptFromMs = new TreeMap<>();
+
+  /** The last events so far, and no more than the page can hold. */
+  private final NavigableMap<EventCursor, FoundEvent> events = new TreeMap<>();
+
+  private boolean overflowed;
+  private int limit;
+  private long receivedBytes;
+  private long receivedEvents;
+
+  Investigation(int id, EventSearch search, Collection<String> sites, long nowMs) {
+    this.id = id;
+    this.search = search;
+    this.startedMs = nowMs;
+    this.limit = search.limit();
+    sites.forEach(site -> unfinished.put(site, new SiteSearch(site, search.before(), nowMs)));
+  }
+
+  /** Gives the questions that are due, and takes them to be asked. */
+  List<Due> takeDue(long nowMs) {
+    List<SiteSearch> needed = unfinished.values().stream().filter(this::isNeeded).toList();
+    int share = Math.min(limit, Math.max(LEAST_SHARE, 2 * limit / Math.max(1, needed.size())));
+    List<Due> due = new ArrayList<>();
+    for (SiteSearch site : needed) {
+      if (nowMs - site.askedMs >= RETRY_MS) {
+        site.askedMs = nowMs;
+        due.add(new Due(site.name, questionFor(site, share), site.attempts++));
+      }
+    }
+    return due;
+  }
+
+  private EventQuestion questionFor(SiteSearch site, int share) {
+    EventQuestion.Builder question =
+        EventQuestion.newBuilder()
+            .setId(id)
+            .setStep(site.step)
+            .setStream(search.stream())
+            .setColumn(search.column())
+            .setKey(search.key())
+            .setMostEvents(share);
+    if (search.sinceMs() > Time.MIN_TIME) {
+      question.setSinceMs(search.sinceMs());
+    }
+    if (search.untilMs() < Time.MAX_TIME) {
+      question.setUntilMs(search.untilMs());
+    }
+    if (!site.reached.equals(EventCursor.END)) {
+      question.setBefore(site.reached.at(site.name));
+    }
+    return question.build();
+  }
+
+  /** Returns whether this was the first answer to its question. */
+  boolean receive(String name, EventAnswer answer, long nowMs) {
+    SiteSearch site = unfinished.get(name);
+    if (site == null || site.step != answer.getStep()) {
+      return false;
+    }
+    List<FoundEvent> found =
+        FoundEvent.unpack(answer.getEvents().toByteArray(), name, search.key());
+    site.step++;
+    site.attempts = 0;
+    site.askedMs = Time.MIN_TIME;
+    if (answer.getBusy()) {
+      return true;
+    }
+    site.advancedMs = nowMs;
+    add(found, answer.getEvents().size());
+    if (answer.hasKeptFromMs()) {
+      keptFromMs.put(name, answer.getKeptFromMs());
+    }
+    if (answer.hasRest()) {
+      site.reached =
+          new EventCursor(answer.getRest().getSavedByMs(), name, answer.getRest().getSeq());
+    } else {
+      unfinished.remove(name);
+    }
+    return true;
+  }
+
+  private void add(List<FoundEvent> found, int bytes) {
+    receivedBytes += bytes;
+    receivedEvents += found.size();
+    if (receivedBytes > MOST_BYTES) {
+      limit = (int) Math.max(1, Math.min(limit, MOST_BYTES * receivedEvents / receivedBytes));
+    }
+    found.forEach(event -> events.put(EventCursor.of(event), event));
+    while (events.size() > limit) {
+      events.pollFirstEntry();
+      overflowed = true;
+    }
+  }
+
+  /** Gives the result, unless it must still wait for a site that is not known to be away. */
+  void finishIfDone(Set<String> away, long nowMs) {
+    boolean waits = false;
+    for (SiteSearch site : List.copyOf(unfinished.values())) {
+      if (isNeeded(site) && nowMs - site.advancedMs >= SILENCE_MS) {
+        leaveOut(site);
+      } else {
+        waits |= isNeeded(site) && !isMissing(site, away);
+      }
+    }
+    if (!waits || nowMs - startedMs >= LONGEST_MS) {
+      List.copyOf(unfinished.values()).stream()
+          .filter(site -> isNeeded(site) && isMissing(site, away))
+          .forEach(this::leaveOut);
+      result.complete(findings());
+    }
+  }
+
+  /** A site may be left out of verdicts for its backlog, and still answer. */
+  private static boolean isMissing(SiteSearch site, Set<String> away) {
+    return away.contains(site.name) && (site.step == 0 || site.attempts > 1);
+  }
+
+  private void leaveOut(SiteSearch site) {
+    unfinished.remove(site.name);
+    unheard.add(site.name);
+  }
+
+  private boolean isNeeded(SiteSearch site) {
+    return events.size() < limit || site.reached.compareTo(events.firstKey()) > 0;
+  }
+
+  private Findings findings() {
+    List<EventCursor> ends = new ArrayList<>();
+    unfinished.values().forEach(site -> ends.add(site.reached));
+    if (overflowed || (!ends.isEmpty() && events.size() >= limit)) {
+      ends.add(events.firstKey());
+    }
+    EventCursor next = ends.stream().max(Comparator.naturalOrder()).orElse(null);
+    List<FoundEvent> page =
+        (next == null ? events : events.tailMap(next, true))
+            .values().stream()
+                .sorted(Comparator.comparingLong(found -> found.event().time()))
+                .toList();
+    return new Findings(page, unheard.stream().sorted().toList(), keptFromMs, next);
+  }
+}

@@ -1,0 +1,93 @@
+package dev.insitu.coordinator.investigation;
+
+import dev.insitu.protocol.cluster.Topology;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The ways from one coordinator to each site, over links that are open anyway. */
+final class SitePaths {
+  /** After so long, a way round a failure gives way to the usual one again. */
+  private static final long DETOUR_MS = 60_000;
+
+  /** To a member of a site, by way of a coordinator that may be this one. */
+  record Path(String via, String member) {}
+
+  private record Detour(Path path, long untilMs) {}
+
+  /** The coordinators that have links to a site: this one first, and then its teammates. */
+  private record Site(List<String> gateways, List<String> members) {}
+
+  final Topology topology;
+
+  private final Set<String> coordinators;
+  private final Map<String, Site> sites = new LinkedHashMap<>();
+  private final Map<String, String> siteByMember = new HashMap<>();
+  private final Map<String, Detour> detours = new HashMap<>();
+
+  SitePaths(String self, Topology topology) {
+    this.topology = topology;
+    this.coordinators = Set.copyOf(topology.coordinators());
+    for (int position = 0; position < topology.sites().size(); position++) {
+      Topology.Group site = topology.sites().get(position);
+      List<String> gateways = new ArrayList<>();
+      for (Topology.Group team : topology.teams()) {
+        gateways.addAll(topology.gateways(team, position));
+      }
+      gateways.sort(
+          Comparator.comparingInt(
+              other -> other.equals(self) ? 0 : topology.isNeighbour(other, self) ? 1 : 2));
+      sites.put(site.name(), new Site(gateways, site.members()));
+      site.members().forEach(member -> siteByMember.put(member, site.name()));
+    }
+  }
+
+  Set<String> sites() {
+    return sites.keySet();
+  }
+
+  @Nullable String siteOf(String member) {
+    return siteByMember.get(member);
+  }
+
+  boolean isCoordinator(String node) {
+    return coordinators.contains(node);
+  }
+
+  /** One way at first. Each further attempt asks every member, each by another coordinator. */
+  List<Path> to(String name, int attempt, long nowMs) {
+    Site site = sites.get(name);
+    if (site == null) {
+      return List.of();
+    }
+    if (attempt == 0) {
+      Detour detour = detours.get(name);
+      return List.of(detour != null && nowMs < detour.untilMs() ? detour.path() : usual(site));
+    }
+    return IntStream.range(0, site.members().size())
+        .mapToObj(
+            i ->
+                new Path(
+                    site.gateways().get((attempt - 1 + i) % site.gateways().size()),
+                    site.members().get(i)))
+        .toList();
+  }
+
+  /** Notes the way by which a site's answer came first. */
+  void onAnswer(String name, Path path, long nowMs) {
+    if (!to(name, 0, nowMs).contains(path)) {
+      detours.put(name, new Detour(path, nowMs + DETOUR_MS));
+    }
+  }
+
+  /** All coordinators ask the same member, whose limits then hold for the site's whole line. */
+  private static Path usual(Site site) {
+    return new Path(site.gateways().get(0), site.members().get(site.members().size() - 1));
+  }
+}
