@@ -1,9 +1,9 @@
 package dev.insitu.host;
 
-import dev.insitu.protocol.cluster.FeatureLevel;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.ShardSecret;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -22,7 +22,8 @@ class DataFormatTest {
   }
 
   @Test
-  void theMarkLetsOlderBuildsInUntilTheLevelIsRaisedAndNeverFalls(@TempDir Path data) throws IOException {
+  void theMarkLetsOlderBuildsInUntilTheLevelIsRaisedAndNeverFalls(@TempDir Path data)
+      throws IOException {
     DataFormat.claim(data);
     assertThat(data.resolve("format")).hasContent("8");
 

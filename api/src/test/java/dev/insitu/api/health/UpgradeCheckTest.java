@@ -1,15 +1,17 @@
 package dev.insitu.api.health;
 
-import dev.insitu.protocol.cluster.FeatureLevel;
-import java.util.List;
-import dev.insitu.protocol.proto.NodeBuild;
-import dev.insitu.protocol.message.NodeStatus;
-import java.util.Set;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.insitu.protocol.cluster.FeatureLevel;
+import dev.insitu.protocol.message.NodeStatus;
+import dev.insitu.protocol.proto.NodeBuild;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
 class UpgradeCheckTest {
-  private static final NodeBuild NEW = NodeBuild.newBuilder().setVersion("0.2.0").setNewestLevel(9).setLevel(8).build();
+  private static final NodeBuild NEW =
+      NodeBuild.newBuilder().setVersion("0.2.0").setNewestLevel(9).setLevel(8).build();
 
   @Test
   void theLevelCanRiseOnceEveryBuildHasIt() {
@@ -18,14 +20,16 @@ class UpgradeCheckTest {
 
   @Test
   void anOldBuildIsAnObstacleWhoeverVouchesForIt() {
-    assertThat(check(fresh("c0"), old("s0a")).obstacleTo(FeatureLevel.V9, Set.of("s0", "s0a"))).contains("upgrade s0a to 0.2.0 or later");
+    assertThat(check(fresh("c0"), old("s0a")).obstacleTo(FeatureLevel.V9, Set.of("s0", "s0a")))
+        .contains("upgrade s0a to 0.2.0 or later");
   }
 
   @Test
   void aSilentNodeIsAnObstacleUnlessItOrItsSiteIsExcused() {
     UpgradeCheck check = check(fresh("c0"), new NodeStatus("s0a", NodeStatus.State.NO_ANSWER, ""));
 
-    assertThat(check.obstacleTo(FeatureLevel.V9, Set.of("c0")).orElseThrow()).contains("bring back s0a");
+    assertThat(check.obstacleTo(FeatureLevel.V9, Set.of("c0")).orElseThrow())
+        .contains("bring back s0a");
     assertThat(check.obstacleTo(FeatureLevel.V9, Set.of("s0a"))).isEmpty();
     assertThat(check.obstacleTo(FeatureLevel.V9, Set.of("s0"))).isEmpty();
   }
@@ -35,7 +39,8 @@ class UpgradeCheckTest {
     UpgradeCheck check = check(old("c0"), old("s0a"));
 
     assertThat(check.buildOf(old("s0a"))).isEmpty();
-    assertThat(check.obstacleTo(FeatureLevel.V9, Set.of())).contains("upgrade c0 to 0.2.0 or later");
+    assertThat(check.obstacleTo(FeatureLevel.V9, Set.of()))
+        .contains("upgrade c0 to 0.2.0 or later");
   }
 
   private static NodeStatus old(String node) {
@@ -47,6 +52,11 @@ class UpgradeCheckTest {
   }
 
   private static UpgradeCheck check(NodeStatus coordinator, NodeStatus member) {
-    return new UpgradeCheck(new HealthCollector.Report("c0", List.of(new HealthCollector.Group("coordinators", "coordinator", List.of(coordinator)), new HealthCollector.Group("s0", "site", List.of(member)))));
+    return new UpgradeCheck(
+        new HealthCollector.Report(
+            "c0",
+            List.of(
+                new HealthCollector.Group("coordinators", "coordinator", List.of(coordinator)),
+                new HealthCollector.Group("s0", "site", List.of(member)))));
   }
 }

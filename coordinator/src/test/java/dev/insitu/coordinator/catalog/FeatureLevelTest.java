@@ -1,19 +1,20 @@
 package dev.insitu.coordinator.catalog;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.insitu.coordinator.log.AlertLogStateMachine;
-import dev.insitu.protocol.message.Command;
-import dev.insitu.protocol.proto.CommandBody;
-import dev.insitu.protocol.codec.CommandCodec;
-import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.coordinator.log.InMemoryStore;
-import java.util.List;
-import dev.insitu.protocol.message.Message;
+import dev.insitu.coordinator.log.TestLog;
 import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.protocol.cluster.FeatureLevel;
+import dev.insitu.protocol.codec.CommandCodec;
+import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.proto.CommandBody;
 import dev.insitu.protocol.proto.RaiseLevel;
 import dev.insitu.rules.Rule;
+import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import dev.insitu.coordinator.log.TestLog;
 
 /** How the alert log comes by its feature level. */
 class FeatureLevelTest {
@@ -21,7 +22,8 @@ class FeatureLevelTest {
 
   @Test
   void aNewClusterStartsAtTheNewestLevel() {
-    assertThat(new TestLog(new InMemoryStore()).state.catalog().level()).isEqualTo(FeatureLevel.NEWEST);
+    assertThat(new TestLog(new InMemoryStore()).state.catalog().level())
+        .isEqualTo(FeatureLevel.NEWEST);
   }
 
   @Test
@@ -44,7 +46,8 @@ class FeatureLevelTest {
     Command recover = new Command.Recover(atSite, 0, 900);
 
     assertThat(apply(foundedAt(FeatureLevel.V8, 100), recover).level()).isEqualTo(FeatureLevel.V9);
-    assertThat(CommandCodec.levelOf(CommandCodec.encode(List.of(recover)))).isEqualTo(FeatureLevel.V9);
+    assertThat(CommandCodec.levelOf(CommandCodec.encode(List.of(recover))))
+        .isEqualTo(FeatureLevel.V9);
   }
 
   @Test
@@ -72,13 +75,18 @@ class FeatureLevelTest {
   }
 
   private static Command raiseTo(FeatureLevel level) {
-    return new Command.Envelope(CommandBody.newBuilder().setRaiseLevel(RaiseLevel.newBuilder().setLevel(level.number())).build());
+    return new Command.Envelope(
+        CommandBody.newBuilder()
+            .setRaiseLevel(RaiseLevel.newBuilder().setLevel(level.number()))
+            .build());
   }
 
   private static AlertLogStateMachine foundedAt(FeatureLevel level, long atMs) {
     AlertLogStateMachine log = new AlertLogStateMachine(TestLog.TOPOLOGY, new InMemoryStore());
     List<String> rules = TestLog.SCRIPT.rules().stream().map(Rule::text).toList();
-    apply(log, new Command.Found("c0", 1, Plan.ADAPTIVE, TestLog.SCRIPT.streams(), rules, atMs, level));
+    apply(
+        log,
+        new Command.Found("c0", 1, Plan.ADAPTIVE, TestLog.SCRIPT.streams(), rules, atMs, level));
     return log;
   }
 

@@ -1,15 +1,15 @@
 package dev.insitu.coordinator.log;
 
-import java.util.ArrayList;
-import java.util.Arrays;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.insitu.protocol.codec.ByteReader;
 import dev.insitu.protocol.codec.CommandCodec;
-import java.util.HashSet;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import dev.insitu.protocol.cluster.Topology;
-import static org.assertj.core.api.Assertions.assertThat;
 import java.util.zip.CRC32C;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
@@ -38,10 +38,12 @@ class ReleasedEntriesTest {
 
   private static void replay(String name, ByteReader log) {
     KeyValueStore store = new InMemoryStore();
-    
+
     AlertLogStateMachine state = new AlertLogStateMachine(TestLog.TOPOLOGY, store);
     for (byte[] entry : log.readList(log::readBytes)) {
-      assertThat(CommandCodec.encode(CommandCodec.decode(entry))).as("an entry of " + name).isEqualTo(entry);
+      assertThat(CommandCodec.encode(CommandCodec.decode(entry)))
+          .as("an entry of " + name)
+          .isEqualTo(entry);
       state.apply(state.appliedIndex() + 1, entry);
     }
     Set<KeyValueStore.Table> tables = new HashSet<>();
@@ -50,14 +52,20 @@ class ReleasedEntriesTest {
       assertThat(checksum(store, table)).as("%s after %s", table, name).isEqualTo(log.readLong());
       tables.add(table);
     }
-    assertThat(tables).as("0.1.0 can't open a store with other tables").containsOnly(KeyValueStore.Table.values());
+    assertThat(tables)
+        .as("0.1.0 can't open a store with other tables")
+        .containsOnly(KeyValueStore.Table.values());
   }
 
   private static long checksum(KeyValueStore store, KeyValueStore.Table table) {
     byte[] end = new byte[64];
     Arrays.fill(end, (byte) 0xFF);
     CRC32C checksum = new CRC32C();
-    store.scan(table, new byte[0], end, (key, value) -> {
+    store.scan(
+        table,
+        new byte[0],
+        end,
+        (key, value) -> {
           checksum.update(key);
           checksum.update(value);
           return true;

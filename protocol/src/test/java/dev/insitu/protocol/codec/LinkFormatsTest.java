@@ -1,28 +1,31 @@
 package dev.insitu.protocol.codec;
 
-import dev.insitu.protocol.proto.CatalogExtras;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.insitu.protocol.cluster.FeatureLevel;
-import java.nio.file.Files;
-import java.io.IOException;
 import dev.insitu.protocol.codec.link.LinkContext;
 import dev.insitu.protocol.codec.link.LinkDecoder;
 import dev.insitu.protocol.codec.link.LinkEncoder;
-import java.util.List;
+import dev.insitu.protocol.codec.link.RecordObserver;
 import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.message.NodeStatus;
+import dev.insitu.protocol.proto.CatalogExtras;
 import dev.insitu.protocol.proto.MessageBody;
 import dev.insitu.protocol.proto.NodeBuild;
-import dev.insitu.protocol.message.NodeStatus;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import dev.insitu.protocol.codec.link.RecordObserver;
+import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 /** A connection speaks the format that its two ends have agreed on. */
 class LinkFormatsTest {
   private static final int BEAT_MS = 500;
   private static final int OF_RELEASE = FeatureLevel.V8.linkFormat();
-  private static final Message.Catalog RAISED = Message.Catalog.NONE.with(CatalogExtras.newBuilder().setLevel(FeatureLevel.V9.number()).build());
+  private static final Message.Catalog RAISED =
+      Message.Catalog.NONE.with(
+          CatalogExtras.newBuilder().setLevel(FeatureLevel.V9.number()).build());
   private static final Message ENVELOPE = new Message.Envelope(MessageBody.getDefaultInstance());
 
   /** The file has what the encoder of 0.1.0 made of {@link Samples} and {@link SiteTraffic}. */
@@ -44,7 +47,9 @@ class LinkFormatsTest {
   @Test
   void aNewFieldCrossesOnlyALinkThatHasIt() {
     NodeStatus plain = new NodeStatus("c0", NodeStatus.State.READY, "");
-    Message answer = new Message.HealthAnswer(1, "c1", plain.with(NodeBuild.newBuilder().setVersion("7").build()));
+    Message answer =
+        new Message.HealthAnswer(
+            1, "c1", plain.with(NodeBuild.newBuilder().setVersion("7").build()));
 
     assertThat(carry(LinkEncoder.VERSION, answer)).isEqualTo(answer);
     assertThat(carry(OF_RELEASE, answer)).isEqualTo(new Message.HealthAnswer(1, "c1", plain));
@@ -55,15 +60,18 @@ class LinkFormatsTest {
     for (Message message : List.of(RAISED, ENVELOPE, new Message.Relay("c0", "s0a", RAISED))) {
       assertThat(carry(LinkEncoder.VERSION, message)).isEqualTo(message);
       assertThat(LinkEncoder.formatFor(message)).isGreaterThan(OF_RELEASE);
-      assertThatThrownBy(() -> encoder(OF_RELEASE).encode(message)).isInstanceOf(WireException.class);
+      assertThatThrownBy(() -> encoder(OF_RELEASE).encode(message))
+          .isInstanceOf(WireException.class);
     }
   }
 
   @Test
   void aCatalogOfALaterLevelIsRefused() {
-    Message later = RAISED.with(CatalogExtras.newBuilder().setLevel(FeatureLevel.NEWEST.number() + 1).build());
+    Message later =
+        RAISED.with(CatalogExtras.newBuilder().setLevel(FeatureLevel.NEWEST.number() + 1).build());
 
-    assertThatThrownBy(() -> carry(LinkEncoder.VERSION, later)).isInstanceOf(UnknownFormatException.class);
+    assertThatThrownBy(() -> carry(LinkEncoder.VERSION, later))
+        .isInstanceOf(UnknownFormatException.class);
   }
 
   private static Message carry(int format, Message message) {
