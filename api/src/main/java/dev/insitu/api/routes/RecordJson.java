@@ -3,11 +3,15 @@ package dev.insitu.api.routes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.insitu.ingest.Json;
+import dev.insitu.protocol.message.AlertSummary;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Schema;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Supplier;
@@ -15,6 +19,7 @@ import java.util.function.Supplier;
 /** Renders the records of the alert log as users see them. Safe for concurrent use. */
 public final class RecordJson {
   private static final int ABRIDGED_KEY = 1024;
+  private static final ObjectMapper TREES = new ObjectMapper();
 
   private final Supplier<List<Schema>> streams;
 
@@ -26,6 +31,14 @@ public final class RecordJson {
   /** The record as one line of JSON, without a line break. */
   public String render(long offset, Command.Published record) {
     return new String(Json.object(json -> writeFields(json, offset, record)), UTF_8);
+  }
+
+  JsonNode tree(long offset, Command.Published record) {
+    try {
+      return TREES.readTree(Json.object(json -> writeFields(json, offset, record)));
+    } catch (IOException impossibleInMemory) {
+      throw new UncheckedIOException(impossibleInMemory);
+    }
   }
 
   /**
@@ -71,7 +84,8 @@ public final class RecordJson {
         alert.raisedAtMs(),
         alert.unheard(),
         bare,
-        alert.seats());
+        alert.seats(),
+        alert.summary());
   }
 
   void writeFields(JsonGenerator json, long offset, Command.Published record) throws IOException {
@@ -112,5 +126,38 @@ public final class RecordJson {
       json.writeEndObject();
     }
     json.writeEndArray();
+    AlertSummary summary = alert.summary();
+    if (summary != null) {
+      json.writeArrayFieldStart("steps");
+      for (int i = 0; i < alert.evidence().size(); i++) {
+        json.writeString(i < summary.steps().size() ? summary.steps().get(i) : null);
+      }
+      json.writeEndArray();
+      writeTotals(json, summary);
+    }
+  }
+
+  static void writeTotals(JsonGenerator json, AlertSummary summary) throws IOException {
+    json.writeNumberField("event_count", summary.eventCount());
+    json.writeArrayFieldStart("totals");
+    for (AlertSummary.Total total : summary.totals()) {
+      json.writeStartObject();
+      json.writeStringField("of", total.of());
+      writeFinite(json, "expected", total.expected());
+      json.writeStringField("comparison", total.comparison());
+      writeFinite(json, "bound", total.bound());
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+    json.writeBooleanField("complete", summary.complete());
+  }
+
+  private static void writeFinite(JsonGenerator json, String name, double number)
+      throws IOException {
+    if (Double.isFinite(number)) {
+      json.writeNumberField(name, number);
+    } else {
+      json.writeNullField(name);
+    }
   }
 }

@@ -5,6 +5,7 @@ import dev.insitu.protocol.cluster.Roster;
 import dev.insitu.protocol.message.Projection;
 import dev.insitu.protocol.message.Statement;
 import dev.insitu.rules.Event;
+import dev.insitu.rules.PartitionKey;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
@@ -177,6 +178,19 @@ public final class Lane {
 
   public int keyColumn() {
     return anyRule().keyColumn();
+  }
+
+  public PartitionKey key() {
+    return anyRule().key();
+  }
+
+  /** What people call the key: its column, or else its expressions. */
+  public String keyName() {
+    return key().describe(stream());
+  }
+
+  public boolean hasKeyNamed(String streamName, String name) {
+    return stream().name().equals(streamName) && keyName().equals(name);
   }
 
   public boolean hasKey(Event event) {

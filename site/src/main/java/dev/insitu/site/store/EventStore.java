@@ -370,6 +370,29 @@ public final class EventStore {
     return index < batches.size() ? batches.get(index).firstSeq() : nextSeq;
   }
 
+  /** This event and all earlier ones are dated before the instant returned. */
+  public long datedBeforeMs(long seq) {
+    return batches.get(batchOf(seq)).datedBeforeMs();
+  }
+
+  /** Of the events before this number, none after the one returned is dated by this instant. */
+  public long lastDatedBy(long timeMs, long beforeSeq) {
+    int index = batchOf(beforeSeq - 1);
+    while (index > 0 && batches.get(index).oldestMs() > timeMs) {
+      index--;
+    }
+    return Math.min(beforeSeq, batches.get(index).firstSeq() + batches.get(index).count()) - 1;
+  }
+
+  /** The number of the first held event whose public number is no lower than this. */
+  public long firstFromPublic(long publicSeq) {
+    int index = countWhile(stored -> stored.firstPublicSeq() + stored.count() <= publicSeq);
+    return index == batches.size()
+        ? nextSeq
+        : batches.get(index).firstSeq()
+            + Math.max(0, publicSeq - batches.get(index).firstPublicSeq());
+  }
+
   /** No event that was saved in this span is older than the instant returned. */
   public long oldestSavedIn(long afterMs, long untilMs) {
     long oldestMs = afterMs < expiredThroughMs ? afterMs - Time.EVALUATED_MS : Time.MAX_TIME;
