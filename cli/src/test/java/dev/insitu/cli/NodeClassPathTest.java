@@ -15,9 +15,12 @@ import org.junit.jupiter.api.io.TempDir;
 class NodeClassPathTest {
   @Test
   void aNodeReadsItsFileWithoutThem(@TempDir Path folder) throws Exception {
-    List<String> all = Arrays.asList(System.getProperty("java.class.path").split(File.pathSeparator));
+    List<String> all =
+        Arrays.asList(System.getProperty("java.class.path").split(File.pathSeparator));
     List<String> kept =
-        all.stream().filter(entry -> !entry.matches(".*[/-](lab|reference)(/target/|-\\d).*")).toList();
+        all.stream()
+            .filter(entry -> !entry.matches(".*[/-](lab|reference)(/target/|-\\d).*"))
+            .toList();
     assertThat(kept).hasSize(all.size() - 2);
 
     Path config = Files.writeString(folder.resolve("node.json"), "{}");
