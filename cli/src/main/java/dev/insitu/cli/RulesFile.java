@@ -25,7 +25,7 @@ public final class RulesFile {
       names = "--rules",
       required = true,
       paramLabel = "FILE",
-      description = "The CREATE STREAM and CREATE RULE statements.")
+      description = "The CREATE STREAM, CREATE LIST and CREATE RULE statements.")
   private Path file;
 
   public Script parse() throws IOException {
@@ -89,7 +89,8 @@ public final class RulesFile {
   }
 
   public static Schema onlyStream(Script script) {
-    List<Schema> streams = script.rules().stream().map(Rule::stream).distinct().toList();
+    List<Schema> streams =
+        script.rules().stream().map(rule -> rule.stream().declared()).distinct().toList();
     if (streams.size() != 1) {
       throw new IllegalArgumentException(
           "a trace holds one stream, but the rules are on " + streams.size());

@@ -2,6 +2,7 @@ package dev.insitu.reference;
 
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Rule;
+import dev.insitu.rules.Schema;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -19,18 +20,20 @@ public final class RulebookMatcher {
 
   private record Numbered(long seq, Event event) {}
 
-  private record Worker(Matcher matcher, List<Match> found) {}
+  private record Worker(Schema stream, Matcher matcher, List<Match> found) {}
 
   private final List<Worker> workers = new ArrayList<>();
   private final Consumer<Match> matches;
+  private final Lists lists;
   private final Map<String, Long> savedBySite = new HashMap<>();
   private final List<Numbered> batch = new ArrayList<>();
 
-  public RulebookMatcher(List<Rule> rules, Consumer<Match> matches) {
+  public RulebookMatcher(List<Rule> rules, Lists lists, Consumer<Match> matches) {
+    this.lists = lists;
     this.matches = matches;
     for (Rule rule : rules) {
       List<Match> found = new ArrayList<>();
-      workers.add(new Worker(new Matcher(new Reference(rule), found::add), found));
+      workers.add(new Worker(rule.stream(), new Matcher(new Reference(rule), found::add), found));
     }
   }
 
@@ -53,12 +56,15 @@ public final class RulebookMatcher {
 
   private void process(boolean last) {
     workers.parallelStream()
-        .map(Worker::matcher)
         .forEach(
-            matcher -> {
-              batch.forEach(next -> matcher.accept(next.seq(), next.event()));
+            worker -> {
+              batch.forEach(
+                  next ->
+                      worker
+                          .matcher()
+                          .accept(next.seq(), lists.answer(worker.stream(), next.event())));
               if (last) {
-                matcher.finish();
+                worker.matcher().finish();
               }
             });
     batch.clear();

@@ -15,8 +15,8 @@ import java.util.stream.Stream;
 
 /** Lists the possible worlds of one event in which a predicate holds, by trying them all. */
 final class Worlds {
-  private static final Value TRUE = new Value.Int(1);
-  private static final Value FALSE = new Value.Int(0);
+  private static final Value TRUE = new Value.Chance(1);
+  private static final Value FALSE = new Value.Chance(0);
   private static final int YES = 1;
   private static final int UNKNOWN = 0;
 

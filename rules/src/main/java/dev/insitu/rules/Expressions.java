@@ -5,10 +5,12 @@ import dev.insitu.rules.Predicate.ColumnRef;
 import dev.insitu.rules.Predicate.EarlierRef;
 import dev.insitu.rules.Predicate.Literal;
 import dev.insitu.rules.Predicate.Operand;
+import dev.insitu.rules.probability.Condition;
 import java.math.BigInteger;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Evaluates and inspects expressions. */
@@ -17,6 +19,7 @@ public final class Expressions {
   private static final int UNITS_A_PATTERN_CHARACTER = 100;
 
   private static final int UNITS_A_WORD = 10;
+  private static final int UNITS_A_CASE_TEST = 30;
 
   /** Prices are for texts shorter than this. A longer one costs so much more for each such part. */
   public static final int PRICED_CHARACTERS = 128;
@@ -31,6 +34,9 @@ public final class Expressions {
       return literal.value();
     } else if (operand instanceof EarlierRef reference) {
       return row.earlier(reference.column());
+    } else if (operand instanceof Predicate.Case choice) {
+      boolean holds = Condition.of(choice.when(), true).holds(row);
+      return evaluate(holds ? choice.then() : choice.otherwise(), row);
     }
     Call call = (Call) operand;
     Value first = evaluate(call.arguments().get(0), row);
@@ -71,6 +77,10 @@ public final class Expressions {
   private static void forEachLeaf(Operand operand, Consumer<Operand> action) {
     if (operand instanceof Call call) {
       call.arguments().forEach(argument -> forEachLeaf(argument, action));
+    } else if (operand instanceof Predicate.Case choice) {
+      forEachOperand(choice.when(), tested -> forEachLeaf(tested, action));
+      forEachLeaf(choice.then(), action);
+      forEachLeaf(choice.otherwise(), action);
     } else {
       action.accept(operand);
     }
@@ -127,6 +137,14 @@ public final class Expressions {
    * size of an expression, and arithmetic on them with the square of that.
    */
   public static int units(Operand operand) {
+    if (operand instanceof Predicate.Case choice) {
+      long tests =
+          operands(choice.when()).mapToLong(tested -> UNITS_A_CASE_TEST + units(tested)).sum();
+      return (int)
+          Math.min(
+              tests + Math.max(units(choice.then()), units(choice.otherwise())),
+              2 * WorkBudget.UNITS_PER_MILLISECOND);
+    }
     if (!(operand instanceof Call call)) {
       return UNITS_A_WORD * (size(operand) - 1);
     }
@@ -163,6 +181,12 @@ public final class Expressions {
       return text(reference.column(), stream);
     } else if (operand instanceof EarlierRef reference) {
       return "the earlier " + text(reference.column(), stream);
+    } else if (operand instanceof Predicate.Case choice) {
+      return "CASE WHEN %s THEN %s ELSE %s END"
+          .formatted(
+              text(choice.when(), stream),
+              text(choice.then(), stream),
+              text(choice.otherwise(), stream));
     }
     Value value = ((Literal) operand).value();
     if (value instanceof Value.Text text) {
@@ -173,12 +197,44 @@ public final class Expressions {
     return value instanceof Value.Int whole ? Long.toString(whole.number()) : "NULL";
   }
 
+  private static String text(Predicate predicate, Schema stream) {
+    if (predicate instanceof Predicate.IsTrue test) {
+      return text(test.column(), stream);
+    } else if (predicate instanceof Predicate.Compare test) {
+      return text(test.left(), stream)
+          + " "
+          + test.operator().sign
+          + " "
+          + text(test.right(), stream);
+    } else if (predicate instanceof Predicate.In test) {
+      return test.values().stream()
+          .map(value -> text(new Literal(value), stream))
+          .collect(Collectors.joining(", ", text(test.operand(), stream) + " IN (", ")"));
+    } else if (predicate instanceof Predicate.StartsWith test) {
+      return text(test.column(), stream)
+          + " LIKE "
+          + text(new Literal(new Value.Text(test.prefix() + "%")), stream);
+    } else if (predicate instanceof Predicate.IsNull test) {
+      return text(test.operand(), stream) + " IS NULL";
+    } else if (predicate instanceof Predicate.Not not) {
+      return "NOT (" + text(not.operand(), stream) + ")";
+    } else if (predicate instanceof Predicate.And and) {
+      return "(" + text(and.left(), stream) + " AND " + text(and.right(), stream) + ")";
+    } else if (predicate instanceof Predicate.Or or) {
+      return "(" + text(or.left(), stream) + " OR " + text(or.right(), stream) + ")";
+    }
+    return "TRUE";
+  }
+
   /** A DECIMAL is held without its point. */
   private static String text(int position, Schema stream) {
     if (position < 0) {
       return position == Predicate.SITE ? "site" : "time";
     }
     Schema.Column column = stream.columns().get(position);
+    if (column.test() != null) {
+      return "(" + column.name() + ")";
+    }
     return column.name() + (column.scale() == 0 ? "" : " * " + BigInteger.TEN.pow(column.scale()));
   }
 }

@@ -66,12 +66,21 @@ public sealed interface Predicate {
 
   record Call(ScalarFunction function, List<Operand> arguments) implements Operand {}
 
+  /** The first value where the test is true, and the second where it is false or unknown. */
+  record Case(Predicate when, Operand then, Operand otherwise) implements Operand {}
+
   enum Operator {
-    EQUAL,
-    NOT_EQUAL,
-    LESS,
-    LESS_OR_EQUAL,
-    GREATER,
-    GREATER_OR_EQUAL
+    EQUAL("="),
+    NOT_EQUAL("<>"),
+    LESS("<"),
+    LESS_OR_EQUAL("<="),
+    GREATER(">"),
+    GREATER_OR_EQUAL(">=");
+
+    final String sign;
+
+    Operator(String sign) {
+      this.sign = sign;
+    }
   }
 }

@@ -5,9 +5,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedSet;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -194,6 +199,37 @@ public record Rule(
     } catch (NoSuchAlgorithmException impossible) {
       throw new AssertionError(impossible);
     }
+  }
+
+  /** The declared and hidden columns that the rule reads, those of its key included. */
+  public BitSet columns() {
+    BitSet read = key.columns();
+    Consumer<Predicate.Operand> add = operand -> read.or(Expressions.columns(operand));
+    List<Predicate> tests = new ArrayList<>();
+    if (body instanceof Having having) {
+      tests.add(having.where());
+      having.demands().forEach(demand -> add.accept(demand.value()));
+    } else if (body instanceof Compound compound) {
+      tests.add(compound.where());
+      for (Bound bound : compound.goal().bounds().toList()) {
+        tests.add(bound.filter());
+        add.accept(bound.demand().value());
+      }
+    } else if (body instanceof Pattern pattern) {
+      pattern.steps().forEach(step -> tests.add(step.predicate()));
+    } else if (body instanceof Sequence sequence) {
+      sequence.steps().forEach(step -> tests.add(step.predicate()));
+      sequence.links().forEach(link -> tests.add(link.test()));
+    }
+    tests.forEach(test -> Expressions.forEachOperand(test, add));
+    return read;
+  }
+
+  /** The names of the lists that it tests. */
+  public SortedSet<String> lists() {
+    return stream.columns().stream().anyMatch(Schema.Column::isHidden)
+        ? stream.listsOf(columns())
+        : Collections.emptySortedSet();
   }
 
   public boolean covers(String site) {

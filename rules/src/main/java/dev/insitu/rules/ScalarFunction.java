@@ -17,6 +17,10 @@ public enum ScalarFunction {
   CEILING("CEILING(%s)", 40),
   LEFT("LEFT(%s, %s)", 20),
   LOWER("LOWER(%s)", 300),
+  /** In Unicode characters. */
+  LENGTH("LENGTH(%s)", 20),
+  /** Not in the language: 1 if the text is one of those that {@link ListTest#pack} has packed. */
+  AMONG("(%s AMONG %s)", 100),
   /** 1 if the text fits the pattern, and otherwise 0. */
   LIKE("(%s LIKE %s)", 200),
   HOUR("HOUR(%s, %s)", 60),
@@ -45,6 +49,8 @@ public enum ScalarFunction {
       case CEILING -> Numbers.of(Numbers.ceiling(first));
       case LEFT -> new Value.Text(left(text(first), last));
       case LOWER -> new Value.Text(LowerCase.of(text(first)));
+      case LENGTH -> new Value.Int(text(first).codePointCount(0, text(first).length()));
+      case AMONG -> new Value.Int(ListTest.isAmong(text(first), text(last)) ? 1 : 0);
       case LIKE -> new Value.Int(isLike(text(first), text(last)) ? 1 : 0);
       case HOUR, DAYOFWEEK ->
           first instanceof Value.Int time ? field(time.number(), text(last)) : Value.ABSENT;

@@ -3,12 +3,22 @@ package dev.insitu.rules;
 import static java.util.stream.Collectors.joining;
 
 import java.math.BigDecimal;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A stream's name and declared columns. Every event also has a time and a site. */
+/**
+ * A stream's name and columns. Every event also has a time and a site.
+ *
+ * <p>The catalog and the rules also have a hidden column for each {@link ListTest}. Senders and
+ * readers see only the {@link #declared} ones.
+ */
 public record Schema(String name, List<Column> columns) {
   /**
    * A declared column.
@@ -17,20 +27,45 @@ public record Schema(String name, List<Column> columns) {
    *     for a column declared NULL. It is null if every event must give a value.
    * @param precision the most digits of a DECIMAL, and otherwise 0
    * @param scale how many of those follow the point
+   * @param test what a hidden column answers. Its name is then the text of that test.
    */
-  public record Column(String name, Type type, @Nullable Value fallback, int precision, int scale) {
+  public record Column(
+      String name,
+      Type type,
+      @Nullable Value fallback,
+      int precision,
+      int scale,
+      @Nullable ListTest test) {
     /** So many digits fit in 64 bits. */
     public static final int MOST_DIGITS = 18;
 
     private static final Pattern DECIMAL =
         Pattern.compile("-?([0-9]{1,40}(\\.[0-9]{1,40})?|\\.[0-9]{1,40})([eE][+-]?[0-9]{1,2})?");
 
+    public Column(String name, Type type, @Nullable Value fallback, int precision, int scale) {
+      this(name, type, fallback, precision, scale, null);
+    }
+
+    public static Column hidden(String name, ListTest test) {
+      return new Column(
+          name,
+          test.uncertain() == ListTest.CERTAIN ? Type.BOOLEAN : Type.TEXT,
+          Value.ABSENT,
+          0,
+          0,
+          test);
+    }
+
+    public boolean isHidden() {
+      return test != null;
+    }
+
     public Column(String name, Type type, @Nullable Value fallback) {
       this(name, type, fallback, 0, 0);
     }
 
     public Column withFallback(@Nullable Value other) {
-      return new Column(name, type, other, precision, scale);
+      return new Column(name, type, other, precision, scale, test);
     }
 
     /** Reads a BOOLEAN or a DECIMAL, unless the text is not exactly one of this column's values. */
@@ -110,7 +145,43 @@ public record Schema(String name, List<Column> columns) {
 
   /** A stream can only gain columns, so their number tells its versions apart. */
   public int version() {
-    return columns.size();
+    return declared().columns.size();
+  }
+
+  /** The stream without its hidden columns. */
+  public Schema declared() {
+    return columns.stream().noneMatch(Column::isHidden)
+        ? this
+        : new Schema(name, columns.stream().filter(column -> !column.isHidden()).toList());
+  }
+
+  /** The stream with one more column. */
+  public Schema with(Column column) {
+    return new Schema(name, Stream.concat(columns.stream(), Stream.of(column)).toList());
+  }
+
+  /** The lists that the columns at these positions test. */
+  public SortedSet<String> listsOf(BitSet positions) {
+    SortedSet<String> lists = new TreeSet<>();
+    for (int position : positions.stream().toArray()) {
+      ListTest test = columns.get(position).test();
+      if (test != null) {
+        lists.add(test.list());
+      }
+    }
+    return lists;
+  }
+
+  /**
+   * The {@link #text}, and a line for each hidden column. {@link Script#parseStoredStream} reads
+   * it.
+   */
+  public String storedText() {
+    return text()
+        + IntStream.range(0, columns.size())
+            .filter(position -> columns.get(position).isHidden())
+            .mapToObj(position -> "\n" + position + " " + columns.get(position).name())
+            .collect(joining());
   }
 
   /** The position of the named column, or -1. */
@@ -123,9 +194,9 @@ public record Schema(String name, List<Column> columns) {
     return -1;
   }
 
-  /** The CREATE STREAM statement, which parses to an equal schema. */
+  /** The CREATE STREAM statement, which parses to the {@link #declared} schema. */
   public String text() {
-    return columns.stream()
+    return declared().columns.stream()
         .map(Column::text)
         .collect(joining(", ", "CREATE STREAM " + name + " (", ");"));
   }

@@ -16,7 +16,7 @@ public final class SchemaEvolution {
 
   /** Why the stream can't become what is wanted, unless it can. */
   public static Optional<String> refusal(Schema stream, Schema wanted) {
-    for (Schema.Column column : stream.columns()) {
+    for (Schema.Column column : stream.declared().columns()) {
       int position = wanted.indexOf(column.name());
       if (position < 0) {
         return Optional.of("the column " + column.name() + " would be removed or renamed");
@@ -39,10 +39,13 @@ public final class SchemaEvolution {
         : Optional.of("the columns would change their order");
   }
 
-  /** The stream with the other's further columns. Any of those that is required becomes NULL. */
+  /**
+   * The stream with the other's further declared columns. Any of those that is required becomes
+   * NULL.
+   */
   public static Schema widen(Schema stream, Schema other) {
     List<Schema.Column> columns = new ArrayList<>(stream.columns());
-    for (Schema.Column column : other.columns()) {
+    for (Schema.Column column : other.declared().columns()) {
       if (stream.indexOf(column.name()) < 0) {
         columns.add(column.withFallback(column.whenMissing()));
       }

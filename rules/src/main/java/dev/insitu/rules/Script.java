@@ -1,11 +1,20 @@
 package dev.insitu.rules;
 
 import dev.insitu.rules.syntax.ScriptReader;
+import java.util.Collection;
 import java.util.List;
 
-/** The streams and rules of one rules file. */
-public record Script(List<Schema> streams, List<Rule> rules) {
-  /** Parses CREATE STREAM and CREATE RULE statements, or throws a {@link RuleException}. */
+/** The streams, rules and lists of one rules file. The streams have no hidden columns. */
+public record Script(List<Schema> streams, List<Rule> rules, List<String> lists) {
+  /** A script that declares the lists that its rules test. */
+  public Script(List<Schema> streams, List<Rule> rules) {
+    this(streams, rules, rules.stream().flatMap(rule -> rule.lists().stream()).distinct().toList());
+  }
+
+  /**
+   * Parses CREATE STREAM, CREATE LIST and CREATE RULE statements, or throws a {@link
+   * RuleException}.
+   */
   public static Script parse(String text) {
     return ScriptReader.script(text);
   }
@@ -17,6 +26,26 @@ public record Script(List<Schema> streams, List<Rule> rules) {
 
   /** Parses one CREATE RULE on one of the given streams, or throws a {@link RuleException}. */
   public static Rule parseRule(String text, List<Schema> streams) {
-    return ScriptReader.rule(text, streams);
+    return ScriptReader.rule(text, streams, null);
+  }
+
+  /** The same, but the rule may test only these lists. */
+  public static Rule parseRule(String text, List<Schema> streams, Collection<String> lists) {
+    return ScriptReader.rule(text, streams, lists);
+  }
+
+  /** Reads a {@link Schema#storedText}, or throws a {@link RuleException}. */
+  public static Schema parseStoredStream(String text) {
+    return ScriptReader.storedStream(text);
+  }
+
+  /** Whether a rule has a list, CASE, COALESCE or LENGTH, which nodes below level 9 can't parse. */
+  public static boolean needsLevel9(Rule rule) {
+    return ScriptReader.needsLevel9(rule.text());
+  }
+
+  /** Whether a rule could name a list so. */
+  public static boolean isListName(String name) {
+    return ScriptReader.isListName(name);
   }
 }

@@ -9,6 +9,11 @@ public final class SummedColumns {
   private SummedColumns() {}
 
   public static BitSet of(Operand operand) {
+    if (operand instanceof Predicate.Case choice) {
+      BitSet columns = of(choice.then());
+      columns.or(of(choice.otherwise()));
+      return columns;
+    }
     if (!(operand instanceof Predicate.Call call)) {
       return Expressions.columns(operand);
     }

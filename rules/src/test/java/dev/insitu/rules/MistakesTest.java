@@ -28,7 +28,7 @@ class MistakesTest {
       textBlock =
           """
           CREATE STREAM | CREATE ^TABLE             | unexpected TABLE         | RULE or STREAM
-          CREATE RULE two | CREATE ^LIST l; CREATE RULE two | lists are not available | IN
+          CREATE RULE two | CREATE LIST l; CREATE LIST ^l; CREATE RULE two | already a list l | rename
           CREATE RULE one | ^RULE one               | unexpected RULE          | CREATE
           n INT         | n ^FLOAT                  | unexpected FLOAT         | INT, TEXT or UNCERTAIN
           n INT         | n DECIMAL(^19, 2)         | 1 to 18 digits           | DECIMAL(5, 2)
@@ -65,7 +65,7 @@ class MistakesTest {
           WHERE b       | WHERE b > ^0.5            | b is true or false       | WITH PROBABILITY
           WHERE b       | WHERE b ^> FALSE          | no order                 | = or <>
           WHERE b       | WHERE ^n LIKE '1%'        | n is not text            | text column
-          WHERE b       | WHERE k IN ^LIST l        | lists are not available  | IN
+          WHERE b       | WHERE k IN LIST ^l        | there is no list l       | CREATE LIST
           WHERE b       | WHERE ^k + 1 > 2          | k is not a number        | without quotes
           WHERE b       | WHERE ^UPPER(k) = 'A'     | no function UPPER        | LOWER
           WHERE b       | WHERE LEFT^(k) = 'A'      | arguments of LEFT        | text, and then a number

@@ -71,6 +71,13 @@ public record Explanation(
       text.add(new Paragraph("In reserve", otherFilters()));
     }
     text.add(new Paragraph("Lane", sharing()));
+    if (!lane.lists().isEmpty()) {
+      text.add(
+          new Paragraph(
+              "Lists",
+              "Each site looks its events up in its own copy of %s, and sends only the answers. A change of a list sends no event and makes no new version of the rule."
+                  .formatted(String.join(" and ", lane.lists()))));
+    }
     if (allowance > 0) {
       text.add(new Paragraph("Allowance", allowanceOfEach(key, lane)));
     }

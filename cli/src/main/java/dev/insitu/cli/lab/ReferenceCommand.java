@@ -1,6 +1,7 @@
 package dev.insitu.cli.lab;
 
 import dev.insitu.api.routes.RecordJson;
+import dev.insitu.cli.ListFiles;
 import dev.insitu.cli.Progress;
 import dev.insitu.cli.RulesFile;
 import dev.insitu.cli.TimeUnitOption;
@@ -26,6 +27,7 @@ public final class ReferenceCommand implements Callable<Integer> {
   @Spec CommandSpec command;
 
   @Mixin RulesFile rules;
+  @Mixin ListFiles lists;
 
   @Mixin TimeUnitOption timeUnit;
 
@@ -42,7 +44,9 @@ public final class ReferenceCommand implements Callable<Integer> {
     RecordJson json = new RecordJson(script::streams);
     Consumer<Match> print =
         match -> command.commandLine().getOut().println(json.render(alerts++, match.toAlert()));
-    RulebookMatcher matcher = new RulebookMatcher(script.rules(), print);
+    RulebookMatcher matcher =
+        new RulebookMatcher(
+            script.rules(), lists.read(script, command.commandLine().getErr()), print);
     long events = 0;
     try (Trace trace =
             Trace.open(

@@ -93,7 +93,7 @@ public final class RuleHistory {
 
   void put(Rule rule, int version) {
     ByteWriter row = new ByteWriter();
-    row.writeString(rule.stream().text());
+    row.writeString(rule.stream().storedText());
     row.writeString(rule.text());
     unwritten.put(versionRow(rule.name(), version), row.toByteArray());
     held.put(new VersionId(rule.name(), version), rule);

@@ -328,7 +328,7 @@ public final class SentMarks {
       relevances.clear();
     }
     return relevances.computeIfAbsent(
-        List.of(rule.stream().text(), rule.text()), unused -> Relevance.of(rule));
+        List.of(rule.stream().storedText(), rule.text()), unused -> Relevance.of(rule));
   }
 
   private static byte[] rowOf(long period, Relevance relevance, String key, String site) {

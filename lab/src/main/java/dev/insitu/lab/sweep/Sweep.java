@@ -8,6 +8,7 @@ import dev.insitu.lab.traffic.Traffic;
 import dev.insitu.lab.traffic.TrafficSpec;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.message.Command;
+import dev.insitu.reference.Lists;
 import dev.insitu.reference.RulebookMatcher;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Script;
@@ -106,7 +107,9 @@ public final class Sweep {
     Map<String, Double> due = new HashMap<>();
     RulebookMatcher matcher =
         new RulebookMatcher(
-            script.rules(), match -> due.put(match.toAlert().id(), match.toAlert().probability()));
+            script.rules(),
+            Lists.NONE,
+            match -> due.put(match.toAlert().id(), match.toAlert().probability()));
     traffic.all().forEachRemaining(matcher::accept);
     matcher.finish();
     Replay.Outcome outcome =

@@ -13,9 +13,9 @@ import java.util.SplittableRandom;
  * Random rules that also use BOOLEAN and DECIMAL, expressions, computed keys, compound goals,
  * repeats, PERMUTE and comparisons between steps.
  */
-public final class RandomExtendedRules extends RandomRules {
+public sealed class RandomExtendedRules extends RandomRules permits RandomListRules {
   /** Whether the tests that are being drawn must read only certain columns. */
-  private boolean certain;
+  boolean certain;
 
   public RandomExtendedRules(
       SplittableRandom random, List<String> sites, long withinMs, boolean nullable) {
@@ -138,7 +138,7 @@ public final class RandomExtendedRules extends RandomRules {
     };
   }
 
-  private String link(String step, String earlier) {
+  String link(String step, String earlier) {
     return oneOf(
             "#.site <> @.site",
             "#.site <> @.site AND #.time < @.time + 3 * @.seconds",
@@ -169,7 +169,7 @@ public final class RandomExtendedRules extends RandomRules {
     };
   }
 
-  private String expression() {
+  String expression() {
     return switch (random.nextInt(6)) {
       case 0 -> "SQRT(" + number() + " - price)";
       case 1 -> "ABS(-" + number() + " + 1.5)";
@@ -179,11 +179,11 @@ public final class RandomExtendedRules extends RandomRules {
     };
   }
 
-  private String number() {
+  String number() {
     return certain ? "amount" : oneOf("amount", "size");
   }
 
-  private String text() {
+  String text() {
     return certain ? "label" : oneOf("label", "kind");
   }
 }

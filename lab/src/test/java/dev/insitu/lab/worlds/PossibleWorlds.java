@@ -1,6 +1,8 @@
 package dev.insitu.lab.worlds;
 
+import dev.insitu.lab.traffic.RandomListRules;
 import dev.insitu.rules.Event;
+import dev.insitu.rules.ListTest;
 import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Row;
 import dev.insitu.rules.Rule;
@@ -36,13 +38,13 @@ final class PossibleWorlds {
     return rule.covers(event.site())
         && rule.key().parts().stream()
             .noneMatch(part -> Scalars.read(part.value(), event).equals(Value.ABSENT))
-        && settle(event).stream()
+        && settle(rule, event).stream()
             .anyMatch(way -> predicates.stream().anyMatch(test -> holds(test, way.event())));
   }
 
   static double probability(Rule rule, List<Event> events) {
     return probability(
-        rule, events.stream().map(PossibleWorlds::settle).toList(), new ArrayList<>());
+        rule, events.stream().map(event -> settle(rule, event)).toList(), new ArrayList<>());
   }
 
   private static double probability(Rule rule, List<List<Settled>> ways, List<Event> world) {
@@ -56,6 +58,27 @@ final class PossibleWorlds {
       world.remove(world.size() - 1);
     }
     return total;
+  }
+
+  /** The lists are asked again in each world, whatever answers the event carries. */
+  private static List<Settled> settle(Rule rule, Event event) {
+    List<Settled> ways = settle(event);
+    for (int position = 0; position < rule.stream().columns().size(); position++) {
+      ListTest test = rule.stream().columns().get(position).test();
+      for (Settled way : test == null ? List.<Settled>of() : ways) {
+        Value tested = read(test.operand(), way.event());
+        boolean passes = tested instanceof Value.Text text && passes(test, text.text());
+        way.event()
+            .values()
+            .set(position, tested.equals(Value.ABSENT) ? tested : new Value.Int(passes ? 1 : 0));
+      }
+    }
+    return ways;
+  }
+
+  static boolean passes(ListTest test, String text) {
+    return RandomListRules.LISTS.get(test.list()).stream()
+        .anyMatch(test.prefix() ? text::startsWith : text::equals);
   }
 
   private static List<Settled> settle(Event event) {
@@ -169,7 +192,7 @@ final class PossibleWorlds {
     return false;
   }
 
-  private static boolean holds(Predicate predicate, Row event) {
+  static boolean holds(Predicate predicate, Row event) {
     if (isUnknown(predicate, event)) {
       return false;
     } else if (predicate instanceof Predicate.IsNull test) {

@@ -30,6 +30,9 @@ final class Scalars {
           : RESULTS.computeIfAbsent(
               List.of(call.function(), values),
               unknown -> apply(call, values.get(0), values.get(values.size() - 1)));
+    } else if (operand instanceof Predicate.Case choice) {
+      return read(
+          PossibleWorlds.holds(choice.when(), row) ? choice.then() : choice.otherwise(), row);
     } else if (operand instanceof Predicate.ColumnRef own) {
       return row.value(own.column());
     } else if (operand instanceof Predicate.EarlierRef earlier) {
@@ -53,6 +56,8 @@ final class Scalars {
       case CEILING -> throw new AssertionError("no rule can name it");
       case LEFT -> new Value.Text(text(x).replaceAll("^(.{0," + top(y) + "}).*", "$1"));
       case LOWER -> new Value.Text(text(x).toLowerCase(Locale.ROOT));
+      case LENGTH -> new Value.Int(text(x).codePoints().count());
+      case AMONG -> y; // Each world has the answer in the hidden column.
       case LIKE ->
           new Value.Int(text(x).matches(Pattern.quote(text(y)).replace("%", "\\E.*\\Q")) ? 1 : 0);
       case HOUR -> field(x, y, Calendar.HOUR_OF_DAY);

@@ -1,10 +1,14 @@
 package dev.insitu.lab.worlds;
 
 import dev.insitu.lab.traffic.RandomExtendedRules;
+import dev.insitu.lab.traffic.RandomListRules;
 import dev.insitu.lab.traffic.RandomRules;
+import dev.insitu.reference.Lists;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Rule;
+import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
+import dev.insitu.rules.Value;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -17,17 +21,31 @@ record Trial(Rule rule, List<Event> events, SplittableRandom random) {
   static Trial of(long seed, int mostEvents) {
     SplittableRandom random = new SplittableRandom(seed);
     RandomRules rules =
-        random.nextBoolean()
-            ? new RandomRules(random, SITES, 1000, seed % 2 == 0)
-            : new RandomExtendedRules(random, SITES, 1000, seed % 2 == 0);
+        switch (random.nextInt(3)) {
+          case 0 -> new RandomRules(random, SITES, 1000, seed % 2 == 0);
+          case 1 -> new RandomExtendedRules(random, SITES, 1000, seed % 2 == 0);
+          default -> new RandomListRules(random, SITES, 1000, seed % 2 == 0);
+        };
     Rule rule = Script.parse(rules.schemaText() + rules.ruleText("r")).rules().get(0);
     List<Event> events = new ArrayList<>();
     long time = 0;
     for (int left = random.nextInt(mostEvents); left >= 0; left--) {
       time += random.nextInt(3);
-      events.add(new Event(time, SITES.get(random.nextInt(SITES.size())), rules.eventValues(7)));
+      Event sent = new Event(time, SITES.get(random.nextInt(SITES.size())), rules.eventValues(7));
+      events.add(
+          random.nextBoolean()
+              ? new Lists(RandomListRules.LISTS).answer(rule.stream(), sent)
+              : answeredAsBySite(rule.stream(), sent));
     }
     return new Trial(rule, events, random);
+  }
+
+  private static Event answeredAsBySite(Schema stream, Event sent) {
+    List<Value> values = new ArrayList<>(sent.values());
+    for (Schema.Column hidden : stream.columns().subList(values.size(), stream.columns().size())) {
+      values.add(hidden.test().answer(sent, text -> PossibleWorlds.passes(hidden.test(), text)));
+    }
+    return new Event(sent.time(), sent.site(), values);
   }
 
   List<Event> relevant() {

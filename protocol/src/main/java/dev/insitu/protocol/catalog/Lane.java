@@ -5,6 +5,7 @@ import dev.insitu.protocol.cluster.Roster;
 import dev.insitu.protocol.message.Projection;
 import dev.insitu.protocol.message.Statement;
 import dev.insitu.rules.Event;
+import dev.insitu.rules.ListTest;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
@@ -35,6 +36,8 @@ public final class Lane {
   private final Map<Integer, LaneRule> runStarters = new HashMap<>();
   private final long withinMs;
   private final long untilMs;
+  private final Set<String> lists;
+  private final Projection allColumns;
 
   public Lane(LaneSpec spec, List<Schema> streams) {
     this(spec, streams, null);
@@ -66,6 +69,13 @@ public final class Lane {
     findRuns();
     this.withinMs = members.stream().mapToLong(LaneRule::withinMs).max().orElseThrow();
     this.untilMs = members.stream().mapToLong(LaneRule::untilMs).max().orElseThrow();
+    this.lists = anyRule().lists();
+    BitSet columns = new BitSet();
+    for (int position = 0; position < stream().columns().size(); position++) {
+      ListTest test = stream().columns().get(position).test();
+      columns.set(position, test == null || lists.contains(test.list()));
+    }
+    this.allColumns = new Projection(anyRule().key().toSend(columns));
   }
 
   private void findRuns() {
@@ -126,11 +136,15 @@ public final class Lane {
     return groups;
   }
 
-  /** Whether two rules belong in the same lane. */
+  /**
+   * Whether two rules belong in the same lane. They must test the same lists, because a lane begins
+   * anew when one of its lists is first filled.
+   */
   public static boolean canShare(Rule one, Rule other) {
     return one.stream().name().equals(other.stream().name())
         && one.key().equals(other.key())
-        && Set.copyOf(one.sites()).equals(Set.copyOf(other.sites()));
+        && Set.copyOf(one.sites()).equals(Set.copyOf(other.sites()))
+        && one.lists().equals(other.lists());
   }
 
   public LaneSpec spec() {
@@ -198,11 +212,14 @@ public final class Lane {
     return untilMs;
   }
 
-  /** Every column but the key. */
+  /** The lists that each of its rules tests. */
+  public Set<String> lists() {
+    return lists;
+  }
+
+  /** Every column but the key, and but the tests of other lists, whose answers may yet change. */
   public Projection allColumns() {
-    BitSet columns = new BitSet();
-    columns.set(0, stream().columns().size());
-    return new Projection(anyRule().key().toSend(columns));
+    return allColumns;
   }
 
   /** What the allowances of all sites weigh together for one rule, at most. It is below 1. */

@@ -89,6 +89,8 @@ public record Relevance(long digest, int gapMs) {
       return term("column", reference.column());
     } else if (operand instanceof Predicate.Call call) {
       return term(call.function().name(), list(call.arguments().stream().map(Relevance::spell)));
+    } else if (operand instanceof Predicate.Case choice) {
+      return term("case", spell(choice.when()), spell(choice.then()), spell(choice.otherwise()));
     }
     // Only the links between a pattern's steps refer to an earlier event.
     return spell(((Predicate.Literal) operand).value());

@@ -205,7 +205,7 @@ public final class Plain {
   }
 
   static void writeStreams(ByteWriter out, List<Schema> streams) {
-    out.writeList(streams, stream -> out.writeString(stream.text()));
+    out.writeList(streams, stream -> out.writeString(stream.storedText()));
   }
 
   static List<Schema> readStreams(ByteReader in) {
@@ -215,7 +215,7 @@ public final class Plain {
   /** Reads a {@link Schema#text} that came over a link or from a log. */
   public static Schema parseStream(String text) {
     try {
-      return Script.parseStream(text);
+      return Script.parseStoredStream(text);
     } catch (RuleException malformed) {
       throw new WireException("a stream's declaration is malformed");
     }

@@ -8,11 +8,11 @@ import dev.insitu.rules.Value;
 import java.util.function.Function;
 
 /** A predicate compiled for a world in which every column that it reads is settled. */
-interface Condition {
+public interface Condition {
   boolean holds(Row world);
 
   /**
-   * Holds if a single test comes out as wanted. A test of a missing value comes out neither way.
+   * Holds if the predicate comes out as wanted. A test of a missing value comes out neither way.
    */
   static Condition of(Predicate predicate, boolean wanted) {
     if (predicate instanceof Predicate.IsTrue test) {
@@ -40,6 +40,12 @@ interface Condition {
               && text.text().startsWith(like.prefix()) == wanted;
     } else if (predicate instanceof Predicate.IsNull test) {
       return world -> isPresent(Expressions.evaluate(test.operand(), world)) != wanted;
+    } else if (predicate instanceof Predicate.Not not) {
+      return of(not.operand(), !wanted);
+    } else if (predicate instanceof Predicate.And and) {
+      return join(wanted, new Condition[] {of(and.left(), wanted), of(and.right(), wanted)});
+    } else if (predicate instanceof Predicate.Or or) {
+      return join(!wanted, new Condition[] {of(or.left(), wanted), of(or.right(), wanted)});
     }
     return world -> wanted;
   }

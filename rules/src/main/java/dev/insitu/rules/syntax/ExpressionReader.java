@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.jspecify.annotations.Nullable;
 
@@ -33,19 +34,35 @@ final class ExpressionReader {
   private static final int MOST_TOKENS = 200;
   private static final Map<String, List<Kind>> PARAMETERS =
       Map.of(
-          "ABS", List.of(Kind.NUMBER),
-          "SQRT", List.of(Kind.NUMBER),
-          "LOWER", List.of(Kind.TEXT),
-          "LEFT", List.of(Kind.TEXT, Kind.NUMBER),
-          "HOUR", List.of(Kind.NUMBER, Kind.TEXT),
-          "DAYOFWEEK", List.of(Kind.NUMBER, Kind.TEXT));
+          "ABS",
+          List.of(Kind.NUMBER),
+          "SQRT",
+          List.of(Kind.NUMBER),
+          "LOWER",
+          List.of(Kind.TEXT),
+          "LENGTH",
+          List.of(Kind.TEXT),
+          "LEFT",
+          List.of(Kind.TEXT, Kind.NUMBER),
+          "HOUR",
+          List.of(Kind.NUMBER, Kind.TEXT),
+          "DAYOFWEEK",
+          List.of(Kind.NUMBER, Kind.TEXT));
 
   private final Scope scope;
   private @Nullable String step;
+  private boolean ignoresSteps;
   private final List<NameContext> otherSteps = new ArrayList<>();
 
   ExpressionReader(Scope scope) {
     this.scope = scope;
+  }
+
+  /** A reader that takes every column for one of the event in hand, whichever step it names. */
+  static ExpressionReader ofOneEvent(Scope scope) {
+    ExpressionReader reader = new ExpressionReader(scope);
+    reader.ignoresSteps = true;
+    return reader;
   }
 
   /** Begins the definition of a step, in which columns may be qualified by the names of steps. */
@@ -117,7 +134,11 @@ final class ExpressionReader {
 
   private Typed read(PrimaryContext term) {
     if (term.predicate() != null) {
-      return read(parenthesized(term.predicate()));
+      return read(value(term.predicate()));
+    } else if (term.choice() != null) {
+      return new CaseReader(scope, this).read(term.choice());
+    } else if (function(term).equals("COALESCE")) {
+      return new CaseReader(scope, this).coalesce(term);
     } else if (term.STRING() != null) {
       return Typed.constant(term, new Value.Text(Literals.text(term.STRING())));
     } else if (term.first == null) {
@@ -126,7 +147,8 @@ final class ExpressionReader {
     return term.arguments() == null ? column(term) : call(term);
   }
 
-  private static SumContext parenthesized(PredicateContext inner) {
+  /** The expression that stands where the grammar also allows a test. */
+  static SumContext value(PredicateContext inner) {
     SumContext first = inner.conjunction(0).negation(0).test().left;
     if (!first.getSourceInterval().equals(inner.getSourceInterval())) {
       throw Mistakes.at(inner, "a test can't be used as a value", "join tests with AND and OR");
@@ -137,7 +159,7 @@ final class ExpressionReader {
   private Typed column(PrimaryContext term) {
     int position = scope.column(term.field == null ? term.first : term.field);
     Operand held = new Predicate.ColumnRef(position);
-    if (term.field != null && !term.first.getText().equals(step)) {
+    if (term.field != null && !ignoresSteps && !term.first.getText().equals(step)) {
       if (step == null) {
         throw Mistakes.at(term, "only a pattern's steps can name a step", "use the column alone");
       }
@@ -201,7 +223,8 @@ final class ExpressionReader {
     }
     BigInteger denominator =
         function == ScalarFunction.SQRT ? BigInteger.ZERO : first.denominator();
-    return new Typed(term, result, first.kind(), denominator, false);
+    Kind kind = function == ScalarFunction.LENGTH ? Kind.NUMBER : first.kind();
+    return new Typed(term, result, kind, denominator, false);
   }
 
   private List<Typed> arguments(PrimaryContext term) {
@@ -217,7 +240,11 @@ final class ExpressionReader {
       throw Mistakes.at(
           term,
           "there is no function " + term.first.getText(),
-          "use " + Mistakes.anyOf(PARAMETERS.keySet().stream().sorted().toList()));
+          "use "
+              + Mistakes.anyOf(
+                  Stream.concat(PARAMETERS.keySet().stream(), Stream.of("COALESCE"))
+                      .sorted()
+                      .toList()));
     }
     ArgumentsContext given = term.arguments();
     if (given.sum().size() != parameters.size()

@@ -22,10 +22,6 @@ final class Mistakes extends BaseErrorListener {
 
   private static final int LONGEST_QUOTE = 40;
 
-  static RuleException noLists(Token place) {
-    return at(place, "lists are not available yet", "give the values with IN (...) or LIKE");
-  }
-
   static RuleException noJoins(ParserRuleContext place) {
     return at(
         place,
@@ -74,6 +70,16 @@ final class Mistakes extends BaseErrorListener {
     }
     if (token.getText().equals("\"")) {
       throw at(token, "unexpected \"", "text goes in single quotes, and names in none");
+    }
+    // CASE is no reserved word, so one that does not parse is taken for a column, and fails just
+    // after.
+    Token before =
+        ((Parser) recognizer).getTokenStream().get(Math.max(0, token.getTokenIndex() - 1));
+    if (before.getType() == RulesParser.CASE) {
+      throw at(
+          before,
+          "this CASE is not complete",
+          "write CASE WHEN test THEN value ELSE value END, where no value is a test");
     }
     // The cause has a set too, but it can date from a choice that was made some tokens ago.
     IntervalSet expected = ((Parser) recognizer).getExpectedTokens();

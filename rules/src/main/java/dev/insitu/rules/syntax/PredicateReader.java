@@ -76,9 +76,7 @@ final class PredicateReader {
       throw Mistakes.at(
           test, "a rule has at most " + MOST_TESTS + " tests", "list alternatives with IN");
     }
-    if (test.LIST() != null) {
-      throw Mistakes.noLists(test.LIST().getSymbol());
-    }
+
     Typed left = expressions.read(test.left);
     if (test.comparison() != null) {
       return comparison(left, test.comparison(), expressions.read(test.right));
@@ -92,7 +90,9 @@ final class PredicateReader {
   }
 
   private Predicate keywordTest(Typed left, TestContext test) {
-    if (test.BETWEEN() != null) {
+    if (test.LIST() != null) {
+      return ListTestReader.read(test, left, scope);
+    } else if (test.BETWEEN() != null) {
       return new Predicate.And(
           compare(left, Operator.GREATER_OR_EQUAL, expressions.read(test.low)),
           compare(left, Operator.LESS_OR_EQUAL, expressions.read(test.high)));
@@ -113,6 +113,13 @@ final class PredicateReader {
       case ">=" -> Operator.GREATER_OR_EQUAL;
       default -> Operator.NOT_EQUAL;
     };
+  }
+
+  Predicate equal(Typed left, Typed right) {
+    left.requireSameKind(right);
+    return left.kind() == Kind.TRUTH
+        ? sameTruth(left.operand(), right.operand())
+        : compare(left, Operator.EQUAL, right);
   }
 
   private Predicate comparison(Typed left, ComparisonContext comparison, Typed right) {

@@ -15,7 +15,9 @@ import dev.insitu.rules.syntax.grammar.RulesParser.SumContext;
 import java.math.BigInteger;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Checks the clauses that every rule has. */
 final class RuleReader {
@@ -31,22 +33,27 @@ final class RuleReader {
 
   private RuleReader() {}
 
-  static Rule read(CreateRuleContext rule, List<Schema> streams) {
+  static Rule read(
+      CreateRuleContext rule, List<Schema> streams, @Nullable Collection<String> lists) {
     if (!rule.joined.isEmpty()) {
       throw Mistakes.noJoins(rule.joined.get(0));
     }
-    Scope scope = new Scope(stream(rule.streamName, streams));
+    Scope scope = new Scope(stream(rule.streamName, streams), lists);
+    PartitionKey key = key(rule.sum(), scope);
+    long withinMs = withinMs(rule.within);
     List<Total> totals = new ArrayList<>();
+    Rule.Body body =
+        rule.having() == null
+            ? PatternReader.read(rule.pattern(), scope)
+            : HavingReader.read(rule.having(), scope, totals::add);
     Rule read =
         new Rule(
             rule.ruleName.getText(),
             scope.stream(),
             rule.site().stream().map(RuleReader::site).distinct().toList(),
-            key(rule.sum(), scope),
-            withinMs(rule.within),
-            rule.having() == null
-                ? PatternReader.read(rule.pattern(), scope)
-                : HavingReader.read(rule.having(), scope, totals::add),
+            key,
+            withinMs,
+            body,
             rule.threshold == null ? 1 : threshold(rule.threshold),
             rule.quiet == null ? 1 : quietMs(rule.quiet),
             rule.WAIT() != null,

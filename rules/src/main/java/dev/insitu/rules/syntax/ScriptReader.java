@@ -1,5 +1,6 @@
 package dev.insitu.rules.syntax;
 
+import dev.insitu.rules.ListEntries;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.RuleException;
 import dev.insitu.rules.Schema;
@@ -7,19 +8,26 @@ import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
 import dev.insitu.rules.syntax.grammar.RulesLexer;
 import dev.insitu.rules.syntax.grammar.RulesParser;
+import dev.insitu.rules.syntax.grammar.RulesParser.ChoiceContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.ColumnContext;
+import dev.insitu.rules.syntax.grammar.RulesParser.CreateListContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.CreateRuleContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.CreateStreamContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.NameContext;
+import dev.insitu.rules.syntax.grammar.RulesParser.PrimaryContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.ScriptContext;
+import dev.insitu.rules.syntax.grammar.RulesParser.TestContext;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import org.antlr.v4.runtime.CharStreams;
 import org.antlr.v4.runtime.CommonTokenStream;
 import org.antlr.v4.runtime.Token;
+import org.antlr.v4.runtime.tree.Trees;
 import org.jspecify.annotations.Nullable;
 
 /** Turns text into streams and checked rules. */
@@ -31,8 +39,15 @@ public final class ScriptReader {
 
   public static Script script(String text) {
     ScriptContext script = parser(text).script();
-    if (!script.createList().isEmpty()) {
-      throw Mistakes.noLists(script.createList(0).getStart());
+    Set<String> lists = new LinkedHashSet<>();
+    for (CreateListContext list : script.createList()) {
+      requireNew(lists, list.name(), "list");
+      if (!isListName(list.name().getText())) {
+        throw Mistakes.at(
+            list.name(),
+            "the name of a list has at most " + ListEntries.MOST_NAME_CHARACTERS + " characters",
+            "shorten it");
+      }
     }
     List<Schema> streams = new ArrayList<>();
     Set<String> streamNames = new HashSet<>();
@@ -44,17 +59,57 @@ public final class ScriptReader {
     Set<String> ruleNames = new HashSet<>();
     for (CreateRuleContext rule : script.createRule()) {
       requireNew(ruleNames, rule.ruleName, "rule");
-      rules.add(RuleReader.read(rule, streams));
+      rules.add(RuleReader.read(rule, streams, lists));
     }
-    return new Script(List.copyOf(streams), List.copyOf(rules));
+    return new Script(List.copyOf(streams), List.copyOf(rules), List.copyOf(lists));
   }
 
   public static Schema stream(String text) {
     return stream(parser(text).singleStream().createStream());
   }
 
-  public static Rule rule(String text, List<Schema> streams) {
-    return RuleReader.read(parser(text).singleRule().createRule(), streams);
+  public static Rule rule(String text, List<Schema> streams, @Nullable Collection<String> lists) {
+    return RuleReader.read(parser(text).singleRule().createRule(), streams, lists);
+  }
+
+  /** The hidden columns are put back in their places, each after the columns that it reads. */
+  public static Schema storedStream(String text) {
+    List<String> lines = List.of(text.split("\n", -1));
+    Schema declared = stream(lines.get(0));
+    List<Schema.Column> columns = new ArrayList<>(declared.columns());
+    for (String line : lines.subList(1, lines.size())) {
+      String[] parts = line.split(" ", 2);
+      TestContext test = parser(parts[parts.length - 1]).singleTest().test();
+      if (!parts[0].matches("[0-9]{1,9}")
+          || Integer.parseInt(parts[0]) > columns.size()
+          || test.LIST() == null) {
+        throw Mistakes.at(test, "this is not a hidden column", "give its position and its test");
+      }
+      int position = Integer.parseInt(parts[0]);
+      Schema before = new Schema(declared.name(), List.copyOf(columns.subList(0, position)));
+      columns.add(position, ListTestReader.column(test, new Scope(before, null)));
+    }
+    return new Schema(declared.name(), List.copyOf(columns));
+  }
+
+  public static boolean needsLevel9(String rule) {
+    return Trees.getDescendants(parser(rule).singleRule()).stream()
+        .anyMatch(
+            part ->
+                (part instanceof TestContext test && test.LIST() != null)
+                    || part instanceof ChoiceContext
+                    || (part instanceof PrimaryContext term
+                        && List.of("COALESCE", "LENGTH")
+                            .contains(ExpressionReader.function(term))));
+  }
+
+  public static boolean isListName(String name) {
+    try {
+      return name.length() <= ListEntries.MOST_NAME_CHARACTERS
+          && parser(name).name().getText().equals(name);
+    } catch (RuleException unfit) {
+      return false;
+    }
   }
 
   static void requireNew(Set<String> seen, NameContext name, String kind) {

@@ -140,7 +140,10 @@ final class ControlModel {
         bound(given.beganMs()),
         bound(given.recoveredMs()),
         counts.list(
-            0, given.streams(), BLANK_STREAM, stream -> Plain.parseStream(text(stream.text()))),
+            0,
+            given.streams(),
+            BLANK_STREAM,
+            stream -> Plain.parseStream(text(stream.storedText()))),
         counts.list(0, given.lanes(), BLANK_LANE, this::lane),
         number(Field.WANTED_WINDOW, given.wantedWindowMs()),
         text(given.signature()));

@@ -1,5 +1,5 @@
 // One token of lookahead decides nearly everything here, so errors point at the word at fault.
-// SETTLE, STRICT, NOT in a pattern, lists and joins are parsed only to be refused with a reason.
+// SETTLE, STRICT, NOT in a pattern and joins are parsed only to be refused with a reason.
 grammar Rules;
 
 options { caseInsensitive = true; }
@@ -7,6 +7,7 @@ options { caseInsensitive = true; }
 script     : (CREATE (createStream | createRule | createList) ';'?)* EOF ;
 singleRule : CREATE createRule ';'? EOF ;
 singleStream : CREATE createStream ';'? EOF ;
+singleTest : test EOF ;
 
 createList   : LIST name ;
 createStream : STREAM name '(' column (',' column)* ')' ;
@@ -51,7 +52,12 @@ comparison : '=' | '<>' | '!=' | '<' | '<=' | '>' | '>=' ;
 sum     : product (operators+=('+' | '-') product)* ;
 product : factor (operators+=('*' | '/') factor)* ;
 factor  : minus='-'? primary ;
-primary : '(' predicate ')' | NUMBER | STRING | TRUE | FALSE | first=name ('.' field=name | arguments)? ;
+primary
+  : '(' predicate ')' | NUMBER | STRING | TRUE | FALSE | choice
+  | first=name ('.' field=name | arguments)?
+  ;
+choice : CASE subject=sum? branch+ (ELSE otherwise=sum)? END ;
+branch : WHEN predicate THEN sum ;
 arguments
   : '(' (star='*' | DISTINCT? sum (',' sum)*) ')' (FILTER '(' WHERE predicate ')')?
   ;
@@ -63,6 +69,7 @@ name
   : NAME | ALL | AT | BOOLEAN | HOURS | INT | MILLISECONDS | MINUTES | PATTERN | PROBABILITY
   | QUIET | RULE | SECONDS | SITES | STREAM | TEXT | UNCERTAIN | WAIT | DEFAULT | IS | NULL
   | BETWEEN | DAYS | DECIMAL | FILTER | LIST | PERMUTE | SETTLE | STARTS | STRICT
+  | CASE | WHEN | THEN | ELSE | END
   ;
 
 ALL          : 'ALL' ;
@@ -72,12 +79,15 @@ AT           : 'AT' ;
 BETWEEN      : 'BETWEEN' ;
 BOOLEAN      : 'BOOLEAN' ;
 BY           : 'BY' ;
+CASE         : 'CASE' ;
 CREATE       : 'CREATE' ;
 DAYS         : 'DAY' 'S'? ;
 DECIMAL      : 'DECIMAL' ;
 DEFAULT      : 'DEFAULT' ;
 DEFINE       : 'DEFINE' ;
 DISTINCT     : 'DISTINCT' ;
+ELSE         : 'ELSE' ;
+END          : 'END' ;
 FALSE        : 'FALSE' ;
 FILTER       : 'FILTER' ;
 FOR          : 'FOR' ;
@@ -107,9 +117,11 @@ STARTS       : 'STARTS' ;
 STREAM       : 'STREAM' ;
 STRICT       : 'STRICT' ;
 TEXT         : 'TEXT' ;
+THEN         : 'THEN' ;
 TRUE         : 'TRUE' ;
 UNCERTAIN    : 'UNCERTAIN' ;
 WAIT         : 'WAIT' ;
+WHEN         : 'WHEN' ;
 WHERE        : 'WHERE' ;
 WITH         : 'WITH' ;
 WITHIN       : 'WITHIN' ;

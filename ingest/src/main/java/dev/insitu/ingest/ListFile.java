@@ -1,0 +1,83 @@
+package dev.insitu.ingest;
+
+import dev.insitu.rules.ListEntries;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Optional;
+
+/** Reads a list as people save it: an entry a line, with any blank lines and spaces around them. */
+public final class ListFile {
+  /** A line is not kept beyond this, since no entry is nearly as long. */
+  private static final int MOST_LINE_CHARACTERS = 4096;
+
+  /** A line that is no entry. */
+  public static final class BadLine extends IOException {
+    private final long line;
+    private final String reason;
+
+    private BadLine(Path file, long line, String reason) {
+      super("%s, line %d: %s".formatted(file, line, reason));
+      this.line = line;
+      this.reason = reason;
+    }
+
+    public long line() {
+      return line;
+    }
+
+    public String reason() {
+      return reason;
+    }
+  }
+
+  /** Takes the entries in the order of the file, repeats included. */
+  public interface Sink {
+    void accept(String entry) throws IOException;
+  }
+
+  private ListFile() {}
+
+  public static void read(Path file, Sink sink) throws IOException {
+    long line = 1;
+    try (TextFile text = new TextFile(file)) {
+      char[] buffer = new char[1 << 16];
+      StringBuilder entry = new StringBuilder();
+      char last = 0;
+      for (int count = text.read(buffer); count >= 0; count = text.read(buffer)) {
+        for (int i = 0; i < count; last = buffer[i++]) {
+          if (buffer[i] == '\r' || (buffer[i] == '\n' && last != '\r')) {
+            end(file, line++, entry, sink);
+          } else if (buffer[i] != '\n' && entry.append(buffer[i]).length() > MOST_LINE_CHARACTERS) {
+            throw new BadLine(file, line, "the line is too long: give one entry a line");
+          }
+        }
+      }
+      end(file, line, entry, sink);
+    } catch (TextFile.Malformed malformed) {
+      throw new BadLine(file, line, "the text is not UTF-8: save the file in that encoding");
+    }
+  }
+
+  private static void end(Path file, long line, StringBuilder text, Sink sink) throws IOException {
+    String entry = ListEntries.trim(text.toString());
+    text.setLength(0);
+    if (entry.isEmpty()) {
+      return;
+    }
+    Optional<String> refusal = ListEntries.refusal(entry).or(() -> signOfTable(entry));
+    if (refusal.isPresent()) {
+      throw new BadLine(file, line, refusal.get());
+    }
+    sink.accept(entry);
+  }
+
+  /** Such a line would load, and then never match an event. */
+  private static Optional<String> signOfTable(String entry) {
+    if (entry.startsWith("\"") && entry.endsWith("\"")) {
+      return Optional.of("the entry is in quotes, as in a CSV file: save the list as plain text");
+    }
+    return entry.endsWith(",") || entry.endsWith(";") || entry.startsWith("sep=")
+        ? Optional.of("the line looks like a row of a table: save one column, as plain text")
+        : Optional.empty();
+  }
+}

@@ -1,0 +1,66 @@
+package dev.insitu.reference;
+
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Expressions;
+import dev.insitu.rules.ListEntries;
+import dev.insitu.rules.ListTest;
+import dev.insitu.rules.Predicate;
+import dev.insitu.rules.Schema;
+import dev.insitu.rules.Value;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The contents of lists, as plain sets. One that is not named is empty. */
+public record Lists(Map<String, Set<String>> entries) {
+  public static final Lists NONE = new Lists(Map.of());
+
+  /** An event with a stream's declared columns, as a rule on that stream sees it. */
+  public Event answer(Schema stream, Event sent) {
+    if (sent.values().size() == stream.columns().size()) {
+      return sent;
+    }
+    List<Value> values = new ArrayList<>();
+    Iterator<Value> declared = sent.values().iterator();
+    for (Schema.Column column : stream.columns()) {
+      ListTest test = column.test();
+      values.add(
+          test == null
+              ? declared.next()
+              : answer(test, new Event(sent.time(), sent.site(), values)));
+    }
+    return new Event(sent.time(), sent.site(), List.copyOf(values));
+  }
+
+  private Value answer(ListTest test, Event event) {
+    Set<String> possible = new TreeSet<>();
+    new Worlds(new Predicate.Always(), Stream.of(test.operand()))
+        .forEach(
+            event,
+            (world, probability) -> {
+              if (Expressions.evaluate(test.operand(), world) instanceof Value.Text text) {
+                possible.add(text.text());
+              }
+            });
+    SortedSet<String> passing = new TreeSet<>(possible);
+    passing.removeIf(text -> !passes(test, text));
+    if (test.uncertain() != ListTest.CERTAIN) {
+      return ListTest.pack(passing);
+    }
+    return possible.isEmpty() ? Value.ABSENT : new Value.Int(passing.size());
+  }
+
+  private boolean passes(ListTest test, String text) {
+    Set<String> list = entries.getOrDefault(test.list(), Set.of());
+    return test.prefix()
+        ? IntStream.rangeClosed(1, Math.min(text.length(), ListEntries.MOST_BYTES))
+            .anyMatch(end -> list.contains(text.substring(0, end)))
+        : list.contains(text);
+  }
+}
