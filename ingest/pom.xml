@@ -5,7 +5,7 @@
   <parent>
     <groupId>dev.insitu</groupId>
     <artifactId>insitu</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>insitu-ingest</artifactId>
   <description>Reads events from CSV and JSON, and corrects their senders' clocks</description>
@@ -42,7 +42,7 @@
           <!-- Jazzer instruments every class in its JVM, and lists them all. -->
           <reuseForks>false</reuseForks>
           <!-- These tests mostly wait, and end before an optimizing compiler would pay. -->
-          <forkCount>2</forkCount>
+          <forkCount>${tests.forks}</forkCount>
           <argLine>-XX:TieredStopAtLevel=1</argLine>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
         </configuration>
