@@ -1,5 +1,6 @@
 package dev.insitu.coordinator;
 
+import dev.insitu.coordinator.list.ListSender;
 import dev.insitu.coordinator.catalog.CatalogBootstrap;
 import dev.insitu.coordinator.catalog.CatalogSigner;
 import dev.insitu.coordinator.catalog.FilterPlanner;
@@ -174,7 +175,7 @@ public final class Coordinator {
             network,
             alertLog,
             bootstrap,
-            new IncarnationCheck(alertLog, proposer),
+            new IncarnationCheck(alertLog, proposer), new ListSender(alertLog, proposer),
             view,
             receiver);
     Predicate<String> near = other -> liveness.topology().isNeighbour(node, other);
@@ -385,6 +386,7 @@ public final class Coordinator {
     if (liveness.isFit()) {
       listing.poll(nowMs);
       bootstrap.poll(nowMs);
+gateway.sendLists(timeConfirmed && isActive() && view.assignment().lead().equals(node), nowMs);
     }
     router.flush();
     recovery.poll(router::send, nowMs);

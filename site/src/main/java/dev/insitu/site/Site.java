@@ -1,5 +1,9 @@
 package dev.insitu.site;
 
+import dev.insitu.protocol.proto.ListAnchors;
+import dev.insitu.site.list.ListKeeper;
+import dev.insitu.protocol.proto.ListUpdate;
+import dev.insitu.site.list.SiteLists;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.ClusterClock;
 import dev.insitu.protocol.clock.Time;
@@ -81,7 +85,10 @@ public final class Site {
   /** Null until the first checkpoint: a trimmed log starts with entries that no longer matter. */
   private @Nullable SiteState state;
 
-  private WorkLimits limits = WorkLimits.USUAL;
+  private SiteLists lists;
+private @Nullable ListKeeper listKeeper;
+
+private WorkLimits limits = WorkLimits.USUAL;
   private @Nullable Consumer<String> breaches;
   private @Nullable InvariantAudit audit;
 
@@ -129,6 +136,7 @@ public final class Site {
       Function<byte[], CompletableFuture<?>> log) {
     this.floodLimits = floodLimits;
     this.tape = new PagedLog(pages);
+this.lists = new SiteLists(tape);
 
     this.position = Topology.indexOf(topology.sites(), node);
     this.topology = topology;
@@ -267,7 +275,9 @@ public final class Site {
             .map(rule -> rule.rule);
   }
 
-  public long savedEvents() {
+  public SiteLists lists() { return lists; }
+
+public long savedEvents() {
     return state == null ? 0 : state.store().nextSeq();
   }
 
@@ -285,7 +295,7 @@ public final class Site {
     return state == null
         ? 0
         : tape.heldBytes()
-            + state.store().heldBytes()
+            + state.store().heldBytes() + lists.heldBytes()
             + state.lanes().stream().mapToLong(LaneCache::heldBytes).sum();
   }
 
@@ -312,6 +322,11 @@ public final class Site {
   /** Takes the next committed entry. For an entry of batches, returns their receipts. */
   public byte[] apply(long index, byte[] bytes) {
     Entry entry = EntryCodec.decode(bytes);
+lists.noteIndex(index);
+if (entry instanceof Entry.OfList ofList) {
+ apply(index, ofList.update());
+ return NO_RESULT;
+}
     if (entry instanceof Entry.Save save) {
       return save(save);
     }
@@ -324,9 +339,10 @@ public final class Site {
     Entry.Move move = (Entry.Move) entry;
     boolean inTurn;
     if (move instanceof Entry.Checkpoint start && (state == null || start.step() > state.step())) {
-      reset();
+if (!lists.beginAt(start.lists(), index, start.nextSeq() + start.seqOffset())) { return NO_RESULT; }
+forgetState();
       state =
-          new SiteState(topology.sites().get(position).name(), topology, floodLimits, tape, start);
+          new SiteState(topology.sites().get(position).name(), topology, floodLimits, tape, lists, start);
       state.indexer().setBudget(indexBudgetBytes);
       state.setLimits(limits);
       inTurn = true;
@@ -343,7 +359,16 @@ public final class Site {
     return NO_RESULT;
   }
 
-  /** A new catalog may change how events are read, so the audit then begins anew. */
+  private void apply(long index, ListUpdate update) {
+if (state == null) {
+ lists.apply(index, update, 0, 0);
+ return;
+}
+state.apply(index, update);
+if (listKeeper != null) { listKeeper.onApplied(update); }
+}
+
+/** A new catalog may change how events are read, so the audit then begins anew. */
   private void audit(Entry.Move move) {
     audit = move instanceof Entry.Adopt ? null : audit;
     if (breaches != null && leading && state != null && move instanceof Entry.Report report) {
@@ -421,14 +446,12 @@ public final class Site {
   }
 
   /** Forgets everything, because the log will be replayed from a later place. */
-  public void reset() {
-    state = null;
-    caughtUp = false;
+  public void reset() { forgetState(); lists = new SiteLists(tape);
     tape.keepFrom(Long.MAX_VALUE);
     tape.discardBefore(tape.end());
-    trimPoints.clear();
-    standDown();
-  }
+    }
+
+private void forgetState() { state = null; caughtUp = false; trimPoints.clear(); standDown(); }
 
   /** Told true only once every entry of earlier leaders has been applied. */
   public void onLeadership(boolean leads) {
@@ -498,6 +521,7 @@ public final class Site {
     } else if (content instanceof Message.CatalogRequest) {
       feeds.send(path, state.catalog());
     }
+listKeeper().receive(content, nowMs);
     advance();
   }
 
@@ -587,6 +611,7 @@ public final class Site {
       feeds.clear();
     } else if (state.doubt().equals(RollbackCheck.Doubt.NONE)) {
       feeds.pump(nowMs);
+listKeeper().poll(nowMs, state.keptMs());
       declineRulesWithoutRoom();
       handover.askForRoom(this::stallsARuleInForce, topology);
       List<Request> oversized = feeds.takeOversized();
@@ -639,9 +664,7 @@ public final class Site {
         Math.max(0, nowMs),
         Message.Catalog.NONE,
         Time.MAX_TIME,
-        List.of(),
-        Map.of());
-  }
+        List.of(), Map.of(), ListAnchors.getDefaultInstance()); }
 
   private void propose(Entry.Move move) {
     proposed = EntryCodec.encode(move);
@@ -655,7 +678,15 @@ public final class Site {
     return reporter;
   }
 
-  private void standDown() {
+  private ListKeeper listKeeper() {
+if (listKeeper == null) {
+ listKeeper = new ListKeeper(lists, update -> log.apply(EntryCodec.encode(new Entry.OfList(update))), feeds::sendToAll);
+}
+return listKeeper;
+}
+
+private void standDown() {
+listKeeper = null;
     audit = null;
     rollbacks.standDown();
     ledBeat = NOT_LEADING;

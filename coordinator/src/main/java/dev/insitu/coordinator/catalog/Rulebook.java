@@ -1,5 +1,7 @@
 package dev.insitu.coordinator.catalog;
 
+import java.util.SortedSet;
+import java.util.TreeSet;
 import dev.insitu.coordinator.log.KeyValueStore;
 import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.catalog.Plan;
@@ -88,6 +90,7 @@ public final class Rulebook {
 
   /** Call it after a command that has left the catalog as it was. */
   public void saveHistory(KeyValueStore.Batch batch) {
+catalog.streams().forEach(stream -> streams.put(stream.name(), stream));
     history.flush(batch);
   }
 
@@ -320,7 +323,23 @@ public final class Rulebook {
             : extras.toBuilder().setLevel(level.number()).build();
   }
 
-  /** Gives the catalog a new version with the same content. */
+  /** A list has got its first version, which earlier events are tested against too. So the lanes that test it begin anew. */
+public void noteFilled(String list) {
+ addFilled(List.of(list));
+ publish(catalog.changedMs());
+}
+
+private void addFilled(List<String> lists) {
+ SortedSet<String> filled = new TreeSet<>(extras.getFilledListsList());
+ for (String list : lists) {
+  if (filled.add(list)) {
+   lanes.reopenIf(lane -> rules.ruleOf(lane.members().get(0)).lists().contains(list));
+  }
+ }
+ extras = extras.toBuilder().clearFilledLists().addAllFilledLists(filled).build();
+}
+
+/** Gives the catalog a new version with the same content. */
   public void publishAgain() {
     if (isFounded()) {
       publish(catalog.changedMs());
@@ -384,7 +403,8 @@ public final class Rulebook {
     } else if (lanes.all().stream().anyMatch(lane -> lane.id() < firstFree)) {
       lanes.reopen(lanes.all());
     }
-    // The result is only just newer than its parts. Dated now, an old catalog that was taken back
+    addFilled(lost.extras().getFilledListsList());
+// The result is only just newer than its parts. Dated now, an old catalog that was taken back
     // would later overrule the changes that it never knew of.
     long changedMs = Math.max(lost.changedMs(), onlyFiles ? Time.MIN_TIME : catalog.changedMs());
     publish(Math.max(catalog.version(), lost.version()), changedMs + 1);
@@ -392,9 +412,11 @@ public final class Rulebook {
   }
 
   /** A rule was checked before it was proposed, but perhaps against streams that were then lost. */
-  private Optional<Rule> parse(String text) {
-    try {
-      return Optional.of(Script.parseRule(text, List.copyOf(streams.values())));
+  private Optional<Rule> parse(String text) { try {
+Rule rule = Script.parseRule(text, List.copyOf(streams.values()));
+// Its hidden columns keep their places from now on, unless the command publishes nothing.
+streams.put(rule.stream().name(), rule.stream());
+return Optional.of(rule);
     } catch (RuleException unfit) {
       return Optional.empty();
     }

@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.gateway;
 
+import dev.insitu.coordinator.list.ListSender;
 import dev.insitu.coordinator.catalog.CatalogBootstrap;
 import dev.insitu.coordinator.liveness.Assignment;
 import dev.insitu.coordinator.liveness.ClusterView;
@@ -73,6 +74,7 @@ public final class SiteGateway {
   private final IncarnationCheck incarnations;
   private final SiteWitness witness;
   private final Owner owner;
+private final ListSender lists;
   private final RecentCatalogs catalogs = new RecentCatalogs();
   private final PauseMonitor clock = new PauseMonitor();
   private final Map<SiteId, SiteSubscription> subscriptions = new LinkedHashMap<>();
@@ -103,8 +105,7 @@ public final class SiteGateway {
       Network network,
       AlertLogStateMachine alertLog,
       CatalogBootstrap bootstrap,
-      IncarnationCheck incarnations,
-      ClusterView view,
+      IncarnationCheck incarnations, ListSender lists, ClusterView view,
       Owner owner) {
     this.node = node;
     this.topology = topology;
@@ -115,6 +116,7 @@ public final class SiteGateway {
     this.incarnations = incarnations;
     this.view = view;
     this.owner = owner;
+this.lists = lists;
     this.witness = new SiteWitness(alertLog);
   }
 
@@ -201,7 +203,9 @@ public final class SiteGateway {
         long sinceBeatMs = nowMs - topology.timeOf(closed.beat());
         subscription.onClosedBeat(clock.awakeMs() - sinceBeatMs + topology.beatMs());
       }
-    } else if (message instanceof Message.NoRoom declined) {
+    } else if (message instanceof Message.Envelope envelope && envelope.body().hasListHoldings()) {
+lists.receive(site.name(), envelope.body().getListHoldings(), nowMs);
+} else if (message instanceof Message.NoRoom declined) {
       bootstrap.refuse(site.name(), declined, nowMs);
     } else if (message instanceof Message.Catalog catalog) {
       subscription.onCatalog(clock.awakeMs());
@@ -338,7 +342,16 @@ public final class SiteGateway {
     overdue = late;
   }
 
-  public void flush() {
+  /** Brings the sites' lists up to date. The lead also lets entries expire. */
+public void sendLists(boolean lead, long nowMs) {
+if (alertLog.catalog().extras().getFilledListsCount() > 0) {
+Map<String, SiteSubscription> lines = new LinkedHashMap<>();
+subscriptions.values().stream().filter(SiteSubscription::hasLeader).forEach(line -> lines.put(line.site.name(), line));
+lists.poll(lines, lead, nowMs);
+}
+}
+
+public void flush() {
     urgent.forEach(subscription -> subscription.flush(true, clock.awakeMs()));
     urgent.clear();
   }

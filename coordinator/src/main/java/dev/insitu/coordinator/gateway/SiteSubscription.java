@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.gateway;
 
+import dev.insitu.coordinator.list.ListSender;
 import dev.insitu.coordinator.liveness.PauseMonitor;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.state.SiteId;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * it. When the site is overdue it subscribes by every path at once, keeps the first that answers,
  * and goes back to the direct one when that works again. Times are a {@link PauseMonitor}'s.
  */
-public final class SiteSubscription {
+public final class SiteSubscription implements ListSender.Line {
   private static final int REQUESTS_PER_MESSAGE = 8192;
   private static final int LINE_BYTES_PER_MILLISECOND = 125;
 
@@ -314,7 +315,13 @@ public final class SiteSubscription {
     (leader.isEmpty() ? members : List.of(leader)).forEach(member -> send(path, member, message));
   }
 
-  void sendToAll(Message message) {
+  @Override
+public void send(Message message) { send(path, leader, message); }
+
+@Override
+public boolean isCongested() { return network.isCongested(path.equals(node) ? leader : path); }
+
+void sendToAll(Message message) {
     sendToAll(path, message);
   }
 
@@ -324,14 +331,16 @@ public final class SiteSubscription {
 
   /** Sends a message about the catalog, unless the last one may still be queued or answered. */
   void sendAboutCatalog(Message message, long nowMs) {
-    boolean queued = !leader.isEmpty() && network.isCongested(path.equals(node) ? leader : path);
+    boolean queued = hasLeader() && isCongested();
     if (!queued && nowMs - catalogSentMs >= Timeouts.ALERT_DEADLINE_MS / 2) {
       catalogSentMs = nowMs;
       send(message, true, nowMs);
     }
   }
 
-  /** Sends a confirmation, unless the leader has lately had one. */
+  boolean hasLeader() { return !leader.isEmpty(); }
+
+/** Sends a confirmation, unless the leader has lately had one. */
   void confirmCatalog(Message.CatalogConfirmation confirmation, long nowMs) {
     if (nowMs - catalogConfirmedMs >= Message.CatalogConfirmation.EVERY_MS) {
       catalogConfirmedMs = nowMs;

@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.log;
 
+import dev.insitu.coordinator.list.ListHandler;
 import static dev.insitu.coordinator.log.KeyValueStore.Table.STATE;
 
 import dev.insitu.coordinator.alerts.AlertHandler;
@@ -65,6 +66,7 @@ public final class AlertLogStateMachine {
   private final GapHandler gaps;
   private final LossHandler losses;
   private final CatalogHandler rules;
+private final ListHandler lists;
   private final PendingHandler pending;
   private final AlertHandler alerts;
   private final CheckpointHandler checkpoints;
@@ -91,7 +93,8 @@ public final class AlertLogStateMachine {
             new AlertHandler(
                 topology, store, records, catalog, sites, settled, heard, gaps, pending.marks()));
     rules = add(new CatalogHandler(maps, catalog, sites, heard, gaps));
-    checkpoints = add(new CheckpointHandler(maps, sites));
+    lists = add(new ListHandler(store, maps, catalog, rules));
+checkpoints = add(new CheckpointHandler(maps, sites));
     webhook = add(new WebhookHandler(maps));
     add(new SiteHandler(topology, records, sites, settled, gaps, rules));
     add(new SettleHandler(settled, pending.knownEvents(), gaps, rules, handlers));
@@ -243,7 +246,9 @@ public final class AlertLogStateMachine {
     return rules.authorityOf(node);
   }
 
-  // Sites.
+  public ListHandler lists() { return lists; }
+
+// Sites.
 
   public SiteList siteList() {
     return sites.siteList();

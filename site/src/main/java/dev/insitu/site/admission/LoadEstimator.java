@@ -1,5 +1,6 @@
 package dev.insitu.site.admission;
 
+import java.util.function.UnaryOperator;
 import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
@@ -51,7 +52,8 @@ public final class LoadEstimator {
   public LoadEstimate estimate(SiteState state, Batch batch, int encodedBytes) {
     List<Event> events = batch.events();
     List<LaneCache> lanes =
-        state.lanes().stream().filter(cache -> reads(cache.lane(), batch)).toList();
+        state.lanes().stream().filter(cache -> cache.lane().stream().name().equals(batch.stream().name())).toList();
+UnaryOperator<Event> preview = state.store().preview(batch.stream());
     int wanted =
         Math.min(LARGEST_SAMPLE, (events.size() + EVENTS_PER_SAMPLE - 1) / EVENTS_PER_SAMPLE);
     Map<String, Long> unitsByRule = new TreeMap<>();
@@ -61,7 +63,7 @@ public final class LoadEstimator {
     int sampled = 0;
     int pushed = 0;
     for (; sampled < wanted && units < WorkBudget.UNITS_PER_MILLISECOND; sampled++) {
-      Event event = events.get(random.nextInt(events.size()));
+      Event event = preview.apply(events.get(random.nextInt(events.size())));
       units += EVENT_UNITS + WorkSlice.widthUnits(event);
       for (LaneCache cache : lanes) {
         units += addUnits(cache, event, unitsByRule) + keyUnits(cache.lane(), event);
@@ -83,11 +85,7 @@ public final class LoadEstimator {
         new Load(Math.round(scale * units), Math.round(scale * pushed * pushesEach)), unitsByRule);
   }
 
-  /** A batch that was decoded just before its stream gained a column lacks that column. */
-  private static boolean reads(Lane lane, Batch batch) {
-    return lane.stream().name().equals(batch.stream().name())
-        && lane.stream().columns().size() <= batch.stream().columns().size();
-  }
+  
 
   private static long keyUnits(Lane lane, Event event) {
     return lane.hasKey(event)

@@ -1,5 +1,7 @@
 package dev.insitu.site.log;
 
+import dev.insitu.protocol.proto.ListAnchors;
+import dev.insitu.protocol.proto.ListUpdate;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Statement;
 import dev.insitu.protocol.proto.SiteEntryBody;
@@ -24,6 +26,9 @@ public sealed interface Entry {
   record AcceptLoss(long incarnationSinceMs) implements Entry {}
 
   sealed interface Offer {}
+
+/** It is no move, since it names the place in its list that it continues from. */
+record OfList(ListUpdate update) implements Entry {}
 
   record Fresh(byte[] batch) implements Offer {}
 
@@ -85,6 +90,7 @@ public sealed interface Entry {
    *
    * @param seqOffset see {@code EventStore#skipPublicSeqs}
    * @param confirmedMs the instant of the last {@link Confirm}, or {@code Time.MAX_TIME}
+   * @param lists the earlier entries that such a replay needs
    */
   record Checkpoint(
       long step,
@@ -98,6 +104,5 @@ public sealed interface Entry {
       Message.Catalog catalog,
       long confirmedMs,
       List<Statement> allowances,
-      Map<String, Long> bookmarks)
-      implements Move {}
+      Map<String, Long> bookmarks, ListAnchors lists) implements Move {}
 }

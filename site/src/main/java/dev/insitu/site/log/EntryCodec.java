@@ -1,5 +1,7 @@
 package dev.insitu.site.log;
 
+import dev.insitu.protocol.proto.ListAnchors;
+import dev.insitu.protocol.proto.ListUpdate;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.codec.ByteReader;
 import dev.insitu.protocol.codec.ByteWriter;
@@ -37,6 +39,10 @@ public final class EntryCodec {
   private static final int AT_LEVEL = 9;
 
   private static final int ENVELOPE = 10;
+private static final int OF_LIST = 11;
+
+/** Comes before a checkpoint of a site that has lists. */
+private static final int LIST_ANCHORS = 12;
 
   private EntryCodec() {}
 
@@ -71,14 +77,21 @@ public final class EntryCodec {
     } else if (entry instanceof Entry.Resume resume) {
       begin(out, RESUME, resume.step());
       writeDoubt(out, resume.doubt());
-    } else if (entry instanceof Entry.Envelope envelope) {
+    } else if (entry instanceof Entry.OfList ofList) {
+begin(out, OF_LIST, 0);
+out.writeBytes(ofList.update().toByteArray());
+} else if (entry instanceof Entry.Envelope envelope) {
       begin(out, ENVELOPE, envelope.step());
       out.writeBytes(envelope.body().toByteArray());
     } else if (entry instanceof Entry.Seal seal) {
       begin(out, SEAL, seal.step());
     } else if (entry instanceof Entry.Checkpoint checkpoint) {
       needs(out, checkpoint.catalog().level());
-      begin(out, CHECKPOINT, checkpoint.step());
+      if (!checkpoint.lists().equals(ListAnchors.getDefaultInstance())) {
+begin(out, LIST_ANCHORS, 0);
+out.writeBytes(checkpoint.lists().toByteArray());
+}
+begin(out, CHECKPOINT, checkpoint.step());
       out.writeSignedLong(checkpoint.incarnation().sinceMs());
       out.writeSignedLong(checkpoint.incarnation().lostFromMs());
       writeDoubt(out, checkpoint.doubt());
@@ -102,10 +115,10 @@ public final class EntryCodec {
   }
 
   public static Entry decode(byte[] bytes) {
-    return read(new ByteReader(bytes));
+    return read(new ByteReader(bytes), ListAnchors.getDefaultInstance());
   }
 
-  private static Entry read(ByteReader in) {
+  private static Entry read(ByteReader in, ListAnchors anchors) {
     int type = (int) in.readVarLong();
     long step = in.readSignedLong();
     return switch (type) {
@@ -131,8 +144,9 @@ public final class EntryCodec {
       case RESUME -> new Entry.Resume(step, readDoubt(in));
       case AT_LEVEL -> {
         FeatureLevel.of(step);
-        yield read(in);
-      }
+        yield read(in, anchors); }
+case LIST_ANCHORS -> read(in, Protos.parse(ListAnchors.parser(), in.readBytes()));
+case OF_LIST -> new Entry.OfList(Protos.parse(ListUpdate.parser(), in.readBytes()));
       case ENVELOPE -> new Entry.Envelope(step, readBody(in));
       case SEAL -> new Entry.Seal(step);
       case CHECKPOINT ->
@@ -148,7 +162,7 @@ public final class EntryCodec {
               Plain.readCatalog(in),
               in.readSignedLong(),
               in.readList(() -> Plain.readStatement(in)),
-              readBookmarks(in));
+              readBookmarks(in), anchors);
       default -> throw new UnknownFormatException("entries of kind " + type + " in a site's log");
     };
   }

@@ -1,5 +1,8 @@
 package dev.insitu.site.log;
 
+import java.util.ArrayList;
+import dev.insitu.protocol.proto.ListUpdate;
+import dev.insitu.site.list.SiteLists;
 import dev.insitu.protocol.catalog.CatalogDelta;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneCompiler;
@@ -46,6 +49,7 @@ public final class SiteState {
   private final FloodLimits floodLimits;
   private final PagedLog tape;
   private final EventStore store;
+private final SiteLists lists;
   private final Indexer indexer;
   private final Map<Integer, LaneCache> lanes = new TreeMap<>();
   private final LaneCompiler compiler = new LaneCompiler();
@@ -59,6 +63,10 @@ public final class SiteState {
   private final long startBeat;
 
   private Message.Catalog catalog;
+
+/** The compiled lanes that cover this site, and wait for the first version of a list. */
+private final List<Lane> awaitingLists = new ArrayList<>();
+
   private long step;
   private long epoch;
   private boolean sealed;
@@ -78,7 +86,8 @@ public final class SiteState {
       Topology topology,
       FloodLimits floodLimits,
       PagedLog tape,
-      Entry.Checkpoint start) {
+      SiteLists lists, Entry.Checkpoint start) {
+this.lists = lists;
     this.floodLimits = floodLimits;
     this.tape = tape;
     this.site = site;
@@ -86,7 +95,8 @@ public final class SiteState {
 
     this.store =
         new EventStore(site, tape, start.nextSeq(), start.savedAtMs(), start.catalog().streams());
-    this.indexer = new Indexer(this);
+    store.answerFrom(lists);
+this.indexer = new Indexer(this);
     this.backlog = new ReportBuffer(start.nextReport());
     this.incarnation = start.incarnation();
     this.bookmarks = new TreeMap<>(start.bookmarks());
@@ -241,8 +251,7 @@ public final class SiteState {
         interrupted ? Math.max(backlog.next(), sinceMs) : backlog.next(),
         catalog,
         confirmedMs,
-        allowances(),
-        bookmarks());
+        allowances(), bookmarks(), lists.anchors());
   }
 
   public Map<String, Long> bookmarks() {
@@ -365,8 +374,8 @@ public final class SiteState {
       tape.keepFrom(
           lanes().stream()
               .mapToLong(cache -> cache.histories().firstShelvedPosition())
-              .reduce(Long.MAX_VALUE, Math::min));
-      store.expireBefore(floorMs - 2 * Time.EARLIEST_MS);
+              .reduce(lists.firstPosition(), Math::min)); store.expireBefore(floorMs - 2 * Time.EARLIEST_MS);
+lists.expireBefore(store.firstSeq());
     }
     lanes().forEach(cache -> cache.sweep(closedMs()));
   }
@@ -378,13 +387,11 @@ public final class SiteState {
 
   /**
    * The first instant that a rule may need which was put since the last confirmation. While the
-   * site is in touch, that is later than what it keeps anyway. A rule that has yet to be compiled
-   * may need any event.
+   * site is in touch, that is later than what it keeps anyway. A rule that has yet to be compiled,
+ * or that waits for a list, may need any event.
    */
   private long reservedFromMs() {
-    if (!hasAllRules()) {
-      return Time.MIN_TIME;
-    }
+    if (!hasAllRules() || !awaitingLists.isEmpty()) { return Time.MIN_TIME; }
     return Math.max(confirmedMs - CONFIRMATION_SLACK_MS, closedMs() - Time.KEPT_MS)
         - Time.SURE_WINDOW_MS;
   }
@@ -448,15 +455,38 @@ public final class SiteState {
   private void adopt(Message.Catalog later, Map<Integer, Lane> compiled) {
     catalog = later;
     store.adopt(later.streams());
+lists.setFilled(later.extras().getFilledListsList());
+awaitingLists.clear();
     indexer.onNewRules();
     lanes.keySet().retainAll(compiled.keySet());
     for (Lane lane : compiled.values()) {
       LaneCache known = lanes.get(lane.id());
       if (known != null) {
         known.update(lane);
-      } else if (lane.covers(site)) {
-        lanes.put(lane.id(), new LaneCache(lane, store, tape, closedSeq, floodLimits));
+      } else if (lane.covers(site)) { awaitingLists.add(lane); } }
+openLanes();
+}
+
+/** Takes an update of a list. A first version lets the lanes begin that test that list. */
+public void apply(long index, ListUpdate update) {
+lists.apply(index, update, store.nextSeq(), store.publicSeq(store.nextSeq()));
+openLanes();
+}
+
+private void openLanes() {
+for (Lane lane : List.copyOf(awaitingLists)) {
+if (lists.canTest(lane.lists())) {
+awaitingLists.remove(lane);
+indexer.onNewRules();
+lanes.put(lane.id(), new LaneCache(lane, store, tape, closedSeq, floodLimits));
       }
     }
   }
+
+/** For about how long events are kept. */
+public long keptMs() {
+long longestMs = 0;
+for (LaneCache cache : lanes()) { longestMs = Math.max(longestMs, cache.lane().withinMs()); }
+return Time.KEPT_MS + longestMs;
+}
 }

@@ -1,11 +1,12 @@
 package dev.insitu.site.log;
 
+import dev.insitu.site.list.SiteLists;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The checkpoints in the site's log. Replay may start at one once all terms have been carried past
- * it and all events before it have expired.
+ * it and all events before it have expired. The log must also keep what that replay needs of the lists.
  */
 public final class TrimPoints {
   private record Point(long index, long nextSeq) {}
@@ -16,7 +17,7 @@ public final class TrimPoints {
 
   public void note(long index, Entry.Move move) {
     if (move instanceof Entry.Checkpoint checkpoint) {
-      carrying = new Point(index, checkpoint.nextSeq());
+      carrying = new Point(SiteLists.firstNeeded(checkpoint.lists(), index), checkpoint.nextSeq());
     } else if (move instanceof Entry.Report report && report.carriedAll() && carrying != null) {
       carried.add(carrying);
       carrying = null;

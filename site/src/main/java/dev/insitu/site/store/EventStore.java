@@ -1,5 +1,7 @@
 package dev.insitu.site.store;
 
+import dev.insitu.site.list.SiteLists;
+import java.util.function.UnaryOperator;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.codec.ByteReader;
 import dev.insitu.protocol.codec.RowLayout;
@@ -68,7 +70,8 @@ public final class EventStore {
   /** For each stream, its last batch that has expired. */
   private final Map<String, Expired> lastExpired = new HashMap<>();
 
-  private long nextSeq;
+  private @Nullable SiteLists lists;
+private long nextSeq;
   private long seqOffset;
   private long expiredThroughMs;
   private long heldBytes;
@@ -144,7 +147,10 @@ public final class EventStore {
     streams.forEach(stream -> lastExpired.put(stream.name(), last));
   }
 
-  /** From now on, events are given with the columns of these streams. */
+  /** From now on, hidden columns have the answers of these lists. */
+public void answerFrom(SiteLists held) { lists = held; }
+
+/** From now on, events are given with the columns of these streams. */
   public void adopt(List<Schema> streams) {
     versions.adopt(streams);
   }
@@ -428,12 +434,24 @@ public final class EventStore {
   private Event[] read(Stored stored, int fromRow, int untilRow) {
     Event[] events = readAsSaved(stored, fromRow, untilRow);
     for (int i = 0; i < events.length; i++) {
-      events[i] = stored.version().toCurrent(events[i]);
+      events[i] = asRulesSee(stored.version(), stored.firstSeq() + fromRow + i, events[i]);
     }
     return events;
   }
 
-  private Event[] readAsSaved(Stored stored, int fromRow, int untilRow) {
+  private Event asRulesSee(StreamVersions.Version version, long seq, Event saved) {
+Event event = version.toCurrent(saved);
+Schema withTests = version.withTests();
+return lists == null || withTests == null ? event : lists.answering(withTests, seq, event);
+}
+
+/** Turns events with these columns into what rules would see if they were saved now. */
+public UnaryOperator<Event> preview(Schema stream) {
+StreamVersions.Version version = versions.of(StreamVersions.encode(stream));
+return event -> asRulesSee(version, nextSeq, event);
+}
+
+private Event[] readAsSaved(Stored stored, int fromRow, int untilRow) {
     return stored.layout().events(bodyOf(stored), fromRow, untilRow, site);
   }
 

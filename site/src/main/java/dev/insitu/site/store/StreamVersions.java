@@ -1,5 +1,6 @@
 package dev.insitu.site.store;
 
+import org.jspecify.annotations.Nullable;
 import dev.insitu.protocol.codec.ByteReader;
 import dev.insitu.protocol.codec.ByteWriter;
 import dev.insitu.rules.Event;
@@ -28,12 +29,16 @@ public final class StreamVersions {
     final Schema schema;
     private UnaryOperator<Event> toCurrent = UnaryOperator.identity();
     private int fixedBytes;
+private @Nullable Schema withTests;
 
     private Version(Schema schema) {
       this.schema = schema;
     }
 
-    /** A saved event as rules see it. */
+    /** The current stream, if that has hidden columns. */
+@Nullable Schema withTests() { return withTests; }
+
+/** A saved event with the current columns, of which the hidden ones are missing. */
     Event toCurrent(Event saved) {
       return toCurrent.apply(saved);
     }
@@ -46,6 +51,7 @@ public final class StreamVersions {
     private Version aimAt(List<Schema> streams) {
       Schema wanted = Schema.named(schema.name(), streams).orElse(schema);
       toCurrent = SchemaEvolution.projection(schema, wanted);
+withTests = wanted.version() < wanted.columns().size() ? wanted : null;
       fixedBytes = VALUE_BYTES * Math.max(schema.columns().size(), wanted.columns().size());
       for (Schema.Column column : wanted.columns()) {
         if (column.whenMissing() instanceof Value.Text text && schema.indexOf(column.name()) < 0) {

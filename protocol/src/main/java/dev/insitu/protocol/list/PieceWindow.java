@@ -1,0 +1,27 @@
+package dev.insitu.protocol.list;
+
+/**
+ * How many pieces of a list may be unacknowledged. It grows until they begin to queue on the way,
+ * so that a transfer fills its line and delays what shares that line by little.
+ */
+public final class PieceWindow {
+  /** The queue that a transfer may cause. */
+  private static final long QUEUE_MS = 50;
+
+  private final int most;
+  private int size = 1;
+  private long fastestMs = Long.MAX_VALUE;
+
+  public PieceWindow(int most) {
+    this.most = most;
+  }
+
+  public int size() {
+    return size;
+  }
+
+  public void onAcknowledged(long roundTripMs) {
+    fastestMs = Math.min(fastestMs, roundTripMs);
+    size = roundTripMs - fastestMs <= QUEUE_MS ? Math.min(most, size + 1) : Math.max(1, size - 1);
+  }
+}

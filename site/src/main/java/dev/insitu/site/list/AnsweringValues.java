@@ -1,0 +1,46 @@
+package dev.insitu.site.list;
+
+import java.util.AbstractList;
+import dev.insitu.rules.Event;
+import java.util.List;
+import dev.insitu.rules.ListTest;
+import org.jspecify.annotations.Nullable;
+import java.util.RandomAccess;
+import dev.insitu.rules.Schema;
+import dev.insitu.rules.Value;
+/**
+ * An event's values, with the answers of its lists in the hidden columns. Each is looked up when it is first read, so a
+ * rule pays for no other rule's list. Only the site's thread may read them.
+ */
+final class AnsweringValues extends AbstractList<Value> implements RandomAccess {
+  private final SiteLists lists;
+  private final List<Schema.Column> columns;
+  private final long seq;
+  private final Event event;
+  private @Nullable Value @Nullable [] answers;
+
+  AnsweringValues(SiteLists lists, Schema stream, long seq, Event event) {
+    this.lists = lists;
+    this.columns = stream.columns();
+    this.seq = seq;
+    this.event = event;
+  }
+
+  @Override
+  public Value get(int position) {
+    ListTest test = columns.get(position).test();
+    if (test == null) {
+      return event.values().get(position);
+    }
+    answers = answers == null ? new Value[columns.size()] : answers;
+    Value answer = answers[position];
+    if (answer == null) {
+      answer = test.answer(event, text -> lists.passes(test, seq, text));
+      answers[position] = answer;
+    }
+    return answer;
+  }
+
+  @Override
+  public int size() { return columns.size(); }
+}

@@ -1,0 +1,184 @@
+package dev.insitu.site.list;
+
+import java.util.ArrayList;
+import dev.insitu.protocol.list.Change;
+import java.util.Collection;
+import java.util.stream.Collectors;
+import dev.insitu.rules.Event;
+import java.util.Iterator;
+import java.util.List;
+import dev.insitu.protocol.proto.ListAnchor;
+import dev.insitu.protocol.proto.ListAnchors;
+import dev.insitu.protocol.proto.ListPiece;
+import dev.insitu.rules.ListTest;
+import dev.insitu.protocol.proto.ListUpdate;
+import dev.insitu.protocol.proto.ListVersion;
+import java.util.Map;
+import dev.insitu.site.store.PagedLog;
+import dev.insitu.protocol.codec.Protos;
+import dev.insitu.rules.Schema;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.stream.Stream;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import static java.nio.charset.StandardCharsets.UTF_8;
+/** The lists in a site's log. Every member follows them, even before its first checkpoint. */
+public final class SiteLists {
+  /** A version, and the public number of the first event that is tested against it. */
+  public record Version(ListVersion version, long seq) {}
+
+  /** An update that was replayed before the first checkpoint, and lies on the pages meanwhile. */
+  private record Early(long index, long position, int bytes) {}
+
+  private final PagedLog pages;
+  private final Map<String, HeldList> lists = new TreeMap<>();
+  private final List<Early> early = new ArrayList<>();
+  private Set<String> filled = Set.of();
+  private boolean begun;
+  private long firstIndex = Long.MAX_VALUE;
+  private long lastIndex;
+  private long heldBytes;
+
+  public SiteLists(PagedLog pages) { this.pages = pages; }
+
+  // Reading.
+
+  /** The lists that the catalog calls filled. The others are empty to rules, so that all sites agree. */
+  public void setFilled(List<String> names) { filled = Set.copyOf(names); }
+
+  /** Whether events can be tested against these lists. They can't while a first version is on its way. */
+  public boolean canTest(Set<String> names) {
+    return names.stream().allMatch(name -> !filled.contains(name) || (lists.containsKey(name) && lists.get(name).isFilled()));
+  }
+
+  /** The event with this number, whose hidden columns are worked out when they are first read. */
+  public Event answering(Schema stream, long seq, Event event) {
+    return new Event(event.time(), event.site(), new AnsweringValues(this, stream, seq, event));
+  }
+
+  boolean passes(ListTest test, long seq, String text) {
+    HeldList list = filled.contains(test.list()) ? lists.get(test.list()) : null;
+    return list != null && list.at(seq).contains(text, test.prefix());
+  }
+
+  /** The versions that held events, or the next ones, are tested against. The oldest comes first. */
+  public List<Version> versions(String name) {
+    HeldList list = lists.get(name);
+    return list == null ? List.of() : list.uses().stream().map(use -> new Version(use.version(), use.fromPublicSeq())).toList();
+  }
+
+  /** The first entries after this one, in the latest version. */
+  public List<String> entries(String name, String after, int limit) {
+    HeldList list = lists.get(name);
+    Iterator<Change> all = (list == null ? Contents.EMPTY : list.latest().contents()).entriesAfter(after.getBytes(UTF_8));
+    List<String> page = new ArrayList<>();
+    while (page.size() < limit && all.hasNext()) { page.add(all.next().text()); }
+    return page;
+  }
+
+  /** The lists that the catalog calls filled, and those that the site holds. */
+  public SortedSet<String> names() {
+    SortedSet<String> names = new TreeSet<>(filled);
+    names.addAll(lists.keySet());
+    return names;
+  }
+
+  boolean isKnown(String name) { return filled.contains(name) || lists.containsKey(name); }
+
+  Set<String> filled() { return filled; }
+
+  Collection<HeldList> all() { return lists.values(); }
+
+  HeldList named(String name) { return lists.containsKey(name) ? lists.get(name) : new HeldList(name, pages); }
+
+  /** About how much of the heap they take. */
+  public long heldBytes() { return heldBytes; }
+
+  // The log.
+
+  /** Call it for every entry. */
+  public void noteIndex(long index) {
+    firstIndex = Math.min(firstIndex, index);
+    lastIndex = index;
+  }
+
+  /** A version that the update completes holds from the event with these numbers on. */
+  public void apply(long index, ListUpdate update, long nextSeq, long nextPublicSeq) {
+    if (!begun) {
+      byte[] bytes = update.toByteArray();
+      early.add(new Early(index, pages.append(bytes), bytes.length));
+      return;
+    }
+    list(update.getList()).apply(index, update, nextSeq, nextPublicSeq);
+    ListPiece piece = update.hasCopy() ? update.getCopy() : update.getPiece();
+    if (!update.hasEdits() && (piece.getNumber() == 0 || piece.getLast())) {
+      recount();
+    }
+  }
+
+  private HeldList list(String name) { return lists.computeIfAbsent(name, unused -> new HeldList(name, pages)); }
+
+  /** For the next checkpoint. It is the default if the site has nothing to do with lists. */
+  public ListAnchors anchors() {
+    ListAnchors.Builder anchors = ListAnchors.newBuilder();
+    for (HeldList list : lists.values()) {
+      HeldList.Anchor anchor = list.anchor();
+      if (anchor != null) {
+        anchors.addLists(ListAnchor.newBuilder().setList(list.name).setIndex(anchor.index())
+            .setVersion(list.latest().version()).setSeq(list.latest().fromPublicSeq()));
+      }
+    }
+    return names().isEmpty() ? anchors.build() : anchors.setSeenIndex(lastIndex).build();
+  }
+
+  /** The first entry that a replay needs in order to begin at the checkpoint with this index. */
+  public static long firstNeeded(ListAnchors anchors, long index) {
+    return anchors.equals(ListAnchors.getDefaultInstance()) ? index
+        : anchors.getListsList().stream().mapToLong(ListAnchor::getIndex).reduce(anchors.getSeenIndex(), Math::min);
+  }
+
+  /** Takes up the lists as of a checkpoint, unless the replay has begun too late for that one. */
+  public boolean beginAt(ListAnchors anchors, long index, long nextPublicSeq) {
+    if (!begun && firstIndex > firstNeeded(anchors, index)) {
+      return false;
+    }
+    Map<String, ListAnchor> byName = anchors.getListsList().stream().collect(Collectors.toMap(ListAnchor::getList, anchor -> anchor));
+    for (Early one : early) {
+      ListUpdate update = Protos.parse(ListUpdate.parser(), pages.read(one.position(), one.bytes()));
+      ListAnchor anchor = byName.get(update.getList());
+      if (anchor != null && one.index() == anchor.getIndex()) {
+        list(update.getList()).beginAt(update);
+      }
+      if (anchor == null ? one.index() > anchors.getSeenIndex() : one.index() >= anchor.getIndex()) {
+        list(update.getList()).apply(one.index(), update, 0, 0);
+      }
+    }
+    early.clear();
+    begun = true;
+    lists.values().forEach(list -> list.restart(byName.getOrDefault(list.name, ListAnchor.getDefaultInstance()), nextPublicSeq));
+    recount();
+    return true;
+  }
+
+  /** Drops the versions of the events before this number. */
+  public void expireBefore(long seq) {
+    lists.values().forEach(list -> list.expireBefore(seq));
+    recount();
+  }
+
+  /** Nothing of a list lies on the pages before this position. */
+  public long firstPosition() {
+    return runs().mapToLong(run -> run.firstPosition).reduce(Long.MAX_VALUE, Math::min);
+  }
+
+  private Stream<SortedRun> runs() {
+    return lists.values().stream().flatMap(HeldList::layers).filter(SortedRun.class::isInstance).map(SortedRun.class::cast).distinct();
+  }
+
+  private void recount() {
+    long edits = lists.values().stream().flatMap(list -> list.latest().contents().layers().stream())
+        .filter(Edits.class::isInstance).mapToLong(Layer::size).sum();
+    heldBytes = runs().mapToLong(SortedRun::heldBytes).sum() + edits * Edits.BYTES_EACH;
+  }
+}
