@@ -1,5 +1,6 @@
 package dev.insitu.cli;
 
+import dev.insitu.cli.rules.ListsCommand;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.insitu.cli.alerts.AlertsCommand;
@@ -47,7 +48,7 @@ import picocli.CommandLine.ScopeType;
       AlertsCommand.class,
       SendCommand.class,
       RulesCommand.class,
-      StreamsCommand.class,
+      StreamsCommand.class, ListsCommand.class,
       ExplainCommand.class,
       NodeCommand.class,
       ClusterCommand.class,

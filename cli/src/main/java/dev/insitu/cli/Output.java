@@ -1,5 +1,7 @@
 package dev.insitu.cli;
 
+import java.util.function.Function;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
@@ -43,7 +45,15 @@ public final class Output {
     out().flush();
   }
 
-  /** Events are written by strangers, so their control characters never reach a terminal. */
+  /** Many results, each one line, which must hold no control character. A program reads them, so nothing is replaced. */
+public void results(Iterable<JsonNode> values, Function<JsonNode, String> asText) {
+StringBuilder lines = new StringBuilder();
+values.forEach(value -> lines.append(json ? value.toString() : asText.apply(value)).append(System.lineSeparator()));
+out().print(lines);
+out().flush();
+}
+
+/** Events are written by strangers, so their control characters never reach a terminal. */
   public void line(String text) {
     out().println(text.replaceAll("[\\p{Cc}\\p{Cf}]", "?"));
   }

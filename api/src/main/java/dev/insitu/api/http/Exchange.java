@@ -1,5 +1,6 @@
 package dev.insitu.api.http;
 
+import dev.insitu.reference.Match;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.HttpMethod;
@@ -39,7 +40,8 @@ final class Exchange {
   private @Nullable ByteArrayOutputStream body;
 
   private BufferBudget.@Nullable Lease lease;
-  private int tinyPartsDropped;
+  private @Nullable FileBody file;
+private int tinyPartsDropped;
 
   Exchange(HttpRequest head, String address, String connection, ServerState server) {
     this.connection = connection;
@@ -54,7 +56,11 @@ final class Exchange {
     String token = match == null ? "" : match.token();
     this.client = new Client(token, address, head.headers().get("Source", ""));
     long announcedBytes = HttpUtil.getContentLength(head, 0L);
-    // A body that comes without a token is dropped, or strangers could use up the memory of all.
+    if (match != null && match.route().handler() instanceof Route.FileHandler handler) {
+refusingOnProblem(() -> file = new FileBody(handler, announcedBytes));
+return;
+}
+// A body that comes without a token is dropped, or strangers could use up the memory of all.
     // So is that of a GET, which means nothing, and which a long poll would hold while it waits.
     if (!token.isEmpty() && fits(announcedBytes) && !head.method().equals(HttpMethod.GET)) {
       body = new ByteArrayOutputStream();
@@ -86,7 +92,8 @@ final class Exchange {
 
   void add(ByteBuf part) {
     int bytes = part.readableBytes();
-    if (body == null || lease == null) {
+    FileBody target = file;
+if (target != null) { refusingOnProblem(() -> target.add(part)); } else if (body == null || lease == null) {
       tinyPartsDropped += bytes < TINY_PART_BYTES ? 1 : 0;
     } else if (bytes > 0 && fits(body.size() + bytes)) {
       lease.onProgress(bytes);
@@ -96,7 +103,14 @@ final class Exchange {
     }
   }
 
-  /** Runs the route. The future never fails, and completes on the server's thread. */
+  /** How many times its time the client has earned: once for each part of a file that is as large as any other body. */
+long extensions() { return file == null ? 0 : file.size() / server.limits.bodyBytes(); }
+
+private void refusingOnProblem(Runnable action) {
+try { action.run(); } catch (Problem problem) { refusal = problem; release(); }
+}
+
+/** Runs the route. The future never fails, and completes on the server's thread. */
   CompletableFuture<Reply> answer(Executor thread) {
     return run(thread)
         .exceptionally(this::explain)
@@ -106,9 +120,10 @@ final class Exchange {
   /** Gives up the body. */
   void release() {
     if (lease != null) {
-      lease.release();
-    }
-    body = null;
+      lease.release(); }
+if (file != null) { file.delete(); }
+file = null;
+body = null;
   }
 
   private CompletableFuture<Reply> run(Executor thread) {
@@ -132,7 +147,7 @@ final class Exchange {
             connection,
             server.readsInProgress + server.reads.queued(),
             thread);
-    return CompletableFuture.completedFuture(request).thenCompose(match.route().handler()::handle);
+    return CompletableFuture.completedFuture(request).thenCompose(file == null ? match.route().handler()::handle : file::handle);
   }
 
   private void finish(Reply reply) {

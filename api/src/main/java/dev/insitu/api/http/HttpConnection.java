@@ -82,7 +82,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     } else if (part instanceof HttpRequest head) {
       begin(head);
     } else if (part instanceof HttpContent content && incoming != null) {
-      incoming.add(content.content());
+      long extensions = incoming.extensions();
+incoming.add(content.content());
+if (incoming.extensions() > extensions) { awaitClient(); }
       if (incoming.wastesTime()) {
         endAfterThisAnswer();
       }

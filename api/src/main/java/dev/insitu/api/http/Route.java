@@ -1,5 +1,6 @@
 package dev.insitu.api.http;
 
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +28,20 @@ public record Route(
     CompletableFuture<Reply> handle(Request request);
   }
 
-  public Route(String method, String pattern, Access access, Handler handler) {
+  /** Takes a body that may be too large for the heap. It is in a file, which is gone once the reply is made. */
+public interface FileHandler extends Handler {
+long mostBytes();
+
+/** Makes the file, or refuses the request by throwing a {@link Problem}. */
+Path newFile();
+
+CompletableFuture<Reply> handle(Request request, Path body);
+
+@Override
+default CompletableFuture<Reply> handle(Request request) { throw new IllegalStateException("the body is not in a file"); }
+}
+
+public Route(String method, String pattern, Access access, Handler handler) {
     this(method, pattern, access, handler, List.of());
   }
 
@@ -61,8 +75,8 @@ public record Route(
     }
     List<String> arguments = new ArrayList<>();
     for (int i = 0; i < expected.length; i++) {
-      // An empty text is a key like any other, but no name is empty.
-      if (expected[i].equals("{key}")
+      // An empty text is a key like any other, and an entry that its route refuses. No name is empty.
+      if (expected[i].equals("{key}") || expected[i].equals("{entry}")
           || (expected[i].startsWith("{") && !segments.get(i).isEmpty())) {
         arguments.add(segments.get(i));
       } else if (!expected[i].equals(segments.get(i))) {

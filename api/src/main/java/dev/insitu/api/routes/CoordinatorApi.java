@@ -1,5 +1,7 @@
 package dev.insitu.api.routes;
 
+import dev.insitu.api.http.Problem;
+import java.util.Set;
 import dev.insitu.api.console.Explanation;
 import dev.insitu.api.console.OverviewCollector;
 import dev.insitu.api.health.HealthCollector;
@@ -49,7 +51,12 @@ public interface CoordinatorApi extends NodeApi {
     return List.of();
   }
 
-  /** The oldest offset that retention has left. */
+  default ListsApi lists() { throw Problem.notFound("this coordinator has no lists"); }
+
+/** The lists that a rule may test. Any thread may ask. */
+default Set<String> listNames() { return Set.of(); }
+
+/** The oldest offset that retention has left. */
   long firstOffset();
 
   /** The offset that the next record will get, as far as this coordinator knows. */

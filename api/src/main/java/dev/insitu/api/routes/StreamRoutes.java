@@ -93,7 +93,7 @@ final class StreamRoutes {
     json.writeNumberField("version", stream.version());
     json.writeStringField("text", stream.text());
     json.writeArrayFieldStart("columns");
-    for (Schema.Column column : stream.columns()) {
+    for (Schema.Column column : stream.declared().columns()) {
       json.writeStartObject();
       json.writeStringField("name", column.name());
       json.writeStringField("type", column.type().name());

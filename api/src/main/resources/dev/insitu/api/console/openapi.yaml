@@ -188,6 +188,70 @@ paths:
           description: The verdict.
           content: {application/json: {schema: {$ref: "#/components/schemas/Verdict"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/lists:
+    get:
+      summary: All lists, without their entries
+      tags: [site, coordinator]
+      security: [{token: [read]}]
+      responses:
+        "200":
+          description: The lists.
+          content: {application/json: {schema: {type: object, properties: {lists: {type: array, items: {$ref: "#/components/schemas/List"}}}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/lists/{name}:
+    parameters: [{name: name, in: path, required: true, schema: {type: string}}]
+    get:
+      summary: One list, and with either parameter a page of its entries, in the order of their UTF-8 bytes
+      tags: [site, coordinator]
+      security: [{token: [read]}]
+      parameters:
+        - {name: after, in: query, description: Only the entries after this text., schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, default: 100, maximum: 10000}}
+      responses:
+        "200": {$ref: "#/components/responses/List"}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      summary: Replace a list or create it. With the header If-None-Match set to * and no body, only create it.
+      tags: [coordinator]
+      security: [{token: [administer]}]
+      requestBody: {description: "One entry a line, up to 1 GiB.", content: {text/plain: {}}}
+      responses:
+        "200": {$ref: "#/components/responses/List"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/lists/{name}/{entry}:
+    parameters:
+      - {name: name, in: path, required: true, schema: {type: string}}
+      - {name: entry, in: path, required: true, schema: {type: string}}
+    get:
+      summary: One entry, or 404 if the list lacks it
+      tags: [coordinator]
+      security: [{token: [read]}]
+      responses:
+        "200": {description: The entry., content: {application/json: {schema: {$ref: "#/components/schemas/ListEntry"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      summary: Add an entry, or replace its reason and its expiry
+      tags: [coordinator]
+      security: [{token: [administer]}]
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                reason: {type: string, maxLength: 500}
+                expires_at: {type: integer, description: Epoch milliseconds.}
+                expires_in: {type: integer, description: "Milliseconds from now, in place of expires_at."}
+      responses:
+        "200": {$ref: "#/components/responses/List"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      summary: Remove an entry, or get 404 if the list lacks it
+      tags: [coordinator]
+      security: [{token: [administer]}]
+      responses:
+        "200": {$ref: "#/components/responses/List"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/explain:
     post:
       summary: Check a rule and derive its filter, changing nothing
@@ -270,6 +334,9 @@ components:
   requestBodies:
     Rule: {description: One CREATE RULE statement., required: true, content: {text/plain: {}}}
   responses:
+    List:
+      description: The list as it now is.
+      content: {application/json: {schema: {$ref: "#/components/schemas/List"}}}
     Stream:
       description: The stream as it now is.
       content: {application/json: {schema: {$ref: "#/components/schemas/Stream"}}}
@@ -299,6 +366,33 @@ components:
               hint: {type: string}
               current: {type: string}
   schemas:
+    List:
+      type: object
+      required: [name, version]
+      properties:
+        name: {type: string}
+        version: {type: integer, description: It is 0 until the list is first filled.}
+        changed_at: {type: integer}
+        size: {type: integer, description: Only on a coordinator.}
+        rules: {type: array, items: {type: string}, description: Only on a coordinator. The rules that test it.}
+        lacking: {type: array, items: {type: string}, description: Only on a coordinator. The sites that lack the latest version.}
+        holding_lost_changes: {type: array, items: {type: string}, description: The sites that use changes which a restored log has lost.}
+        seq: {type: integer, description: Only on a site. The first event that is tested against this version.}
+        versions:
+          description: "Only on a site. The versions of the events that it holds, the oldest first."
+          type: array
+          items: {type: object, properties: {version: {type: integer}, changed_at: {type: integer}, seq: {type: integer}}}
+        entries: {type: array, items: {$ref: "#/components/schemas/ListEntry"}}
+        next: {type: string, description: "The after of the next page, if there may be one."}
+    ListEntry:
+      type: object
+      required: [entry]
+      properties:
+        entry: {type: string}
+        version: {type: integer, description: The version that last put it.}
+        changed_at: {type: integer}
+        reason: {type: string}
+        expires_at: {type: integer}
     Names: {type: array, items: {type: string}}
     Streams:
       type: object

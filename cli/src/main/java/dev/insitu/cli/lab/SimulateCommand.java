@@ -1,5 +1,6 @@
 package dev.insitu.cli.lab;
 
+import dev.insitu.cli.ListFiles;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import dev.insitu.api.routes.RecordJson;
@@ -38,6 +39,7 @@ public final class SimulateCommand implements Callable<Integer> {
   @Spec CommandSpec command;
 
   @Mixin RulesFile rules;
+@Mixin ListFiles lists;
 
   @Mixin TimeUnitOption timeUnit;
 
@@ -99,7 +101,7 @@ public final class SimulateCommand implements Callable<Integer> {
             sites,
             new Replay.Settings(plan, coordinators, beatMs, seed, Math.max(1, threads)),
             record -> command.commandLine().getOut().println(json.render(records++, record)));
-    replay.delay(delaysMs());
+    replay.delay(delaysMs()).fill(lists.read(script, command.commandLine().getErr()));
     Replay.Outcome outcome;
     try (Trace trace = Trace.open(traceFile, stream, timeUnit.newColumn());
         Progress progress = new Progress("simulate", Files.size(traceFile) >> 20, " MB")) {

@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.gateway;
 
+import dev.insitu.coordinator.list.ListSender;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.coordinator.catalog.CatalogBootstrap;
@@ -146,7 +147,7 @@ class SiteGatewayTest implements Network, SiteGateway.Owner {
         this,
         log,
         new CatalogBootstrap("c1", TOPOLOGY, script, Plan.ADAPTIVE, log, proposer),
-        new IncarnationCheck(log, proposer),
+        new IncarnationCheck(log, proposer), new ListSender(log, proposer),
         view(List.of("c0", "c1"), "c0"),
         this);
   }

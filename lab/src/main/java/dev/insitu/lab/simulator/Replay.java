@@ -1,5 +1,6 @@
 package dev.insitu.lab.simulator;
 
+import dev.insitu.reference.Lists;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.codec.link.RuleNames;
@@ -60,7 +61,8 @@ public final class Replay {
   private final List<Runnable> readAhead = new ArrayList<>();
   private final RuleNames ruleNames = new RuleNames();
   private LongSupplier delaysMs = () -> 0;
-  private long published;
+  private Lists lists = Lists.NONE;
+private long published;
   private long slowestAlertMs;
 
   public Replay(
@@ -104,7 +106,24 @@ public final class Replay {
     return this;
   }
 
-  /** The events must be in time order. */
+  /** Fills lists, which the sites get over their lines as soon as the cluster is founded. */
+public Replay fill(Lists contents) { lists = contents; return this; }
+
+private void putLists() {
+CoordinatorMachine first = world.coordinators.get(0);
+if (!first.isReady()) {
+ world.timeline.after(100, this::putLists);
+ return;
+}
+lists.entries().forEach((list, entries) -> world.alertLog.append(first, ListUploads.entry(list, 2, entries, null, first.nowMs())));
+}
+
+private boolean sitesLackLists() {
+return lists.entries().entrySet().stream().filter(list -> !list.getValue().isEmpty())
+  .anyMatch(list -> world.sites.values().stream().anyMatch(members -> members.get(0).site().lists().versions(list.getKey()).isEmpty()));
+}
+
+/** The events must be in time order. */
   public Outcome play(Iterator<Event> events) {
     List<Partition> sites =
         world.sites.values().stream().map(members -> members.get(0).partition).toList();
@@ -113,7 +132,8 @@ public final class Replay {
     world.exactClockOffsetMs = OptionalLong.of(originMs);
     try (ParallelScheduler scheduler = new ParallelScheduler(world.hub, sites, threads)) {
       world.start();
-      sites.forEach(Partition::flush);
+      if (!lists.entries().isEmpty()) { putLists(); }
+sites.forEach(Partition::flush);
       Map<String, List<Event>> instant = new LinkedHashMap<>();
       long lastMs = 0;
       for (long read = 0; arrivals.hasNext(); read++) {
@@ -134,9 +154,16 @@ public final class Replay {
         instant.computeIfAbsent(event.site(), site -> new ArrayList<>()).add(event);
       }
       offer(instant, lastMs);
-      advance(scheduler, lastMs + DRAIN_MS);
-      // Once more, to learn the rules' names even from the shortest run.
-      advance(scheduler, lastMs + DRAIN_MS);
+      long endMs = lastMs;
+advance(scheduler, endMs);
+// A long list may take its line longer than a short trace lasts.
+for (scheduler.await(); sitesLackLists(); scheduler.await()) {
+ endMs += DRAIN_MS;
+ advance(scheduler, endMs);
+}
+advance(scheduler, endMs + DRAIN_MS);
+// Once more, to learn the rules' names even from the shortest run.
+advance(scheduler, endMs + DRAIN_MS);
       scheduler.await();
       List<TrafficMeter> meters =
           Stream.concat(Stream.of(world.hub), sites.stream()).map(part -> part.meter).toList();

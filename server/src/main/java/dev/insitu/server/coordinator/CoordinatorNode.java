@@ -1,5 +1,7 @@
 package dev.insitu.server.coordinator;
 
+import dev.insitu.server.list.ListService;
+import dev.insitu.api.routes.ListsApi;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.insitu.api.console.Explanation;
@@ -73,6 +75,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   private final NodeRuntime runtime;
   private final AlertLogService logService;
   private final RuleChanges ruleChanges;
+private final ListService lists;
   private final OverviewCollector overviews;
   private final ScratchFile scratch;
   private final WorkerPool workers;
@@ -109,6 +112,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
     coordinator = newCoordinator();
     sites = coordinator.siteList();
     ruleChanges = new RuleChanges(runtime, this::alertLog);
+lists = new ListService(runtime, this::alertLog);
     CostMonitor costs =
         new CostMonitor(runtime.config().name(), runtime.metrics().registry(), LOG::warn);
     runtime
@@ -205,7 +209,8 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
 
   @Override
   public void close() {
-    livenessThread.close();
+    lists.close();
+livenessThread.close();
     workers.close();
     keyDisk.close();
     logService.close();
@@ -409,6 +414,12 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   }
 
   @Override
+public ListsApi lists() { return lists; }
+
+@Override
+public Set<String> listNames() { return lists.names(); }
+
+@Override
   public int coordinators() {
     return runtime.topology().coordinators().size();
   }

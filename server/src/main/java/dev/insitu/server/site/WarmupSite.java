@@ -61,7 +61,7 @@ final class WarmupSite implements SiteApi, Network {
     for (List<Rule> group : Lane.group(script.rules())) {
       lanes.add(LaneSpec.of(lanes.size(), config.plan(), group));
     }
-    return new Message.Catalog(1, nowMs, script.streams(), lanes);
+    return new Message.Catalog(1, nowMs, script.catalogStreams(), lanes);
   }
 
   private void passTime() {

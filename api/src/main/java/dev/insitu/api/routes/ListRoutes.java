@@ -1,0 +1,196 @@
+package dev.insitu.api.routes;
+
+import java.util.concurrent.CompletableFuture;
+import java.io.IOException;
+import dev.insitu.ingest.Json;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import dev.insitu.rules.ListEntries;
+import dev.insitu.protocol.proto.ListEntry;
+import dev.insitu.protocol.proto.ListVersion;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.nio.file.Path;
+import dev.insitu.api.http.Problem;
+import dev.insitu.api.http.Reply;
+import dev.insitu.api.http.Route;
+import dev.insitu.rules.Script;
+import java.util.Set;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+
+/** Shows and changes lists on a coordinator. */
+final class ListRoutes {
+  static final String PATH = "/v1/lists/{name}";
+  static final int MOST_ENTRIES_A_PAGE = 10_000;
+
+  private static final long MOST_UPLOAD_BYTES = 1L << 30;
+  private static final int MOST_REASON_CHARACTERS = 500;
+
+  /** In the year 5138. Anything later was not meant as milliseconds. */
+  private static final long LATEST_EXPIRY_MS = 100_000_000_000_000L;
+
+  private static final String BODY = "the body is empty, or a JSON object with reason, and with expires_at or expires_in";
+
+  private static final ObjectMapper STRICT = new ObjectMapper().enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION).enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+
+  private final CoordinatorApi coordinator;
+
+  ListRoutes(CoordinatorApi coordinator) { this.coordinator = coordinator; }
+
+  List<Route> routes() {
+    return List.of(
+        new Route("GET", "/v1/lists", Route.Access.READ, this::all),
+        new Route("GET", PATH, Route.Access.READ, this::show).withQuery("after", "limit"),
+        new Route("PUT", PATH, Route.Access.ADMINISTER, new Upload()),
+        new Route("GET", PATH + "/{entry}", Route.Access.READ, this::showEntry),
+        new Route("PUT", PATH + "/{entry}", Route.Access.ADMINISTER, this::add),
+        new Route("DELETE", PATH + "/{entry}", Route.Access.ADMINISTER, this::remove));
+  }
+
+  /** How many entries a request for one list wants shown. */
+  static int pageSize(Request request) {
+    return request.query().isEmpty() ? 0 : request.limit(100, MOST_ENTRIES_A_PAGE);
+  }
+
+  private CompletableFuture<Reply> all(Request request) {
+    return coordinator.lists().all().thenApply(lists -> Reply.json(json -> {
+      json.writeArrayFieldStart("lists");
+      for (ListsApi.Status list : lists) {
+        json.writeStartObject();
+        write(json, list);
+        json.writeEndObject();
+      }
+      json.writeEndArray();
+    }));
+  }
+
+  private CompletableFuture<Reply> show(Request request) {
+    int limit = pageSize(request);
+    return coordinator.lists().page(request.arguments().get(0), request.parameter("after").orElse(""), limit).thenApply(page -> Reply.json(json -> {
+      write(json, page.status());
+      if (limit > 0) {
+        json.writeArrayFieldStart("entries");
+        for (ListEntry entry : page.entries()) {
+          json.writeStartObject();
+          write(json, entry);
+          json.writeEndObject();
+        }
+        json.writeEndArray();
+      }
+      if (limit > 0 && page.entries().size() == limit) {
+        json.writeStringField("next", page.entries().get(limit - 1).getText());
+      }
+    }));
+  }
+
+  private CompletableFuture<Reply> showEntry(Request request) {
+    return coordinator.lists().entry(request.arguments().get(0), entryOf(request)).thenApply(entry -> Reply.json(json -> write(json, entry)));
+  }
+
+  private CompletableFuture<Reply> add(Request request) {
+    ListEntry.Builder entry = ListEntry.newBuilder().setText(entryOf(request)).setPresent(true);
+    OptionalLong lifeMs = OptionalLong.empty();
+    for (Map.Entry<String, JsonNode> field : fieldsOf(request)) {
+      if (field.getValue().isNull()) { continue; }
+      switch (field.getKey()) {
+        case "reason" -> entry.setReason(reason(field.getValue()));
+        case "expires_at" -> entry.setExpiresMs(milliseconds(field));
+        case "expires_in" -> lifeMs = OptionalLong.of(milliseconds(field));
+        default -> throw Problem.badRequest("there is no field '" + field.getKey() + "'; " + BODY);
+      }
+    }
+    if (entry.hasExpiresMs() && lifeMs.isPresent()) {
+      throw Problem.badRequest("give expires_at or expires_in, but not both");
+    }
+    return coordinator.lists().edit(request.arguments().get(0), entry.build(), lifeMs).thenApply(ListRoutes::reply);
+  }
+
+  private CompletableFuture<Reply> remove(Request request) {
+    ListEntry removal = ListEntry.newBuilder().setText(entryOf(request)).build();
+    return coordinator.lists().edit(request.arguments().get(0), removal, OptionalLong.empty()).thenApply(ListRoutes::reply);
+  }
+
+  private static String entryOf(Request request) {
+    String text = request.arguments().get(1);
+    ListEntries.refusal(text).ifPresent(reason -> { throw Problem.badRequest(reason); });
+    return text;
+  }
+
+  private static Set<Map.Entry<String, JsonNode>> fieldsOf(Request request) {
+    try {
+      JsonNode body = STRICT.readTree(request.body());
+      if (body.isObject() || body.isMissingNode()) { return body.properties(); }
+    } catch (IOException malformed) {
+      throw Problem.badRequest(BODY);
+    }
+    throw Problem.badRequest(BODY);
+  }
+
+  private static String reason(JsonNode value) {
+    if (!value.isTextual() || value.asText().length() > MOST_REASON_CHARACTERS) {
+      throw Problem.badRequest("reason is a text of at most " + MOST_REASON_CHARACTERS + " characters");
+    }
+    return value.asText();
+  }
+
+  private static long milliseconds(Map.Entry<String, JsonNode> field) {
+    JsonNode value = field.getValue();
+    if (!value.isIntegralNumber() || !value.canConvertToLong() || value.asLong() <= 0 || value.asLong() > LATEST_EXPIRY_MS) {
+      throw Problem.badRequest(field.getKey() + " is a whole number of milliseconds, above 0");
+    }
+    return value.asLong();
+  }
+
+  private static Reply reply(ListsApi.Status status) { return Reply.json(json -> write(json, status)); }
+
+  private static void write(JsonGenerator json, ListsApi.Status status) throws IOException {
+    json.writeStringField("name", status.head().getName());
+    write(json, status.head().getVersion());
+    json.writeNumberField("size", status.head().getSize());
+    Json.writeNames(json, "rules", status.rules());
+    Json.writeNames(json, "lacking", status.lacking());
+    if (!status.lost().isEmpty()) {
+      Json.writeNames(json, "holding_lost_changes", status.lost());
+    }
+  }
+
+  private static void write(JsonGenerator json, ListEntry entry) throws IOException {
+    json.writeStringField("entry", entry.getText());
+    write(json, entry.getVersion());
+    if (!entry.getReason().isEmpty()) { json.writeStringField("reason", entry.getReason()); }
+    if (entry.hasExpiresMs()) { json.writeNumberField("expires_at", entry.getExpiresMs()); }
+  }
+
+  static void write(JsonGenerator json, ListVersion version) throws IOException {
+    json.writeNumberField("version", version.getNumber());
+    if (version.getNumber() > 0) { json.writeNumberField("changed_at", version.getChangedMs()); }
+  }
+
+  private final class Upload implements Route.FileHandler {
+    @Override
+    public long mostBytes() { return MOST_UPLOAD_BYTES; }
+
+    @Override
+    public Path newFile() { return coordinator.lists().newUploadFile(); }
+
+    @Override
+    public CompletableFuture<Reply> handle(Request request, Path body) {
+      String name = request.arguments().get(0);
+      if (!Script.isListName(name)) {
+        throw Problem.badRequest("a list's name is no keyword, and has up to %d letters, digits and underscores, with no digit first".formatted(ListEntries.MOST_NAME_CHARACTERS));
+      } else if (request.mediaType().contains("json") || request.mediaType().startsWith("multipart/")) {
+        throw new Problem(415, "send the list as text/plain, with one entry a line");
+      } else if (request.header("Content-Encoding").filter(coding -> !coding.equalsIgnoreCase("identity")).isPresent()) {
+        throw new Problem(415, "send the list without compression");
+      } else if (request.header("If-None-Match").isEmpty()) {
+        return coordinator.lists().replace(name, body).thenApply(ListRoutes::reply);
+      } else if (!request.header("If-None-Match").get().equals("*") || body.toFile().length() > 0) {
+        throw Problem.badRequest("'If-None-Match: *' only creates a list, and takes no entries");
+      }
+      return coordinator.lists().create(name).thenApply(ListRoutes::reply);
+    }
+  }
+}

@@ -1,0 +1,38 @@
+package dev.insitu.api.routes;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.List;
+import dev.insitu.protocol.proto.ListEntry;
+import dev.insitu.protocol.proto.ListHead;
+import java.util.OptionalLong;
+import java.nio.file.Path;
+/** What the HTTP API needs of a coordinator's lists. Each answer shows every change that was confirmed before the call. */
+public interface ListsApi {
+  /**
+   * @param rules the rules that test it
+   * @param lacking the sites that are not known to use the latest version
+   * @param lost those of them that hold changes which the coordinators' log has lost
+   */
+  record Status(ListHead head, List<String> rules, List<String> lacking, List<String> lost) {}
+
+  record Page(Status status, List<ListEntry> entries) {}
+
+  CompletableFuture<List<Status>> all();
+
+  /** The first entries after this one. */
+  CompletableFuture<Page> page(String list, String after, int limit);
+
+  CompletableFuture<ListEntry> entry(String list, String text);
+
+  /** Adds or removes an entry. One that expires after a time, and not at an instant, has that time given. */
+  CompletableFuture<Status> edit(String list, ListEntry entry, OptionalLong lifeMs);
+
+  /** A file for the body of an upload, which the caller removes. */
+  Path newUploadFile();
+
+  /** Makes the entries of a file the whole list, which is created if need be. */
+  CompletableFuture<Status> replace(String list, Path file);
+
+  /** Creates an empty list, and leaves one that exists alone. */
+  CompletableFuture<Status> create(String list);
+}
