@@ -1,6 +1,5 @@
 package dev.insitu.cli;
 
-import dev.insitu.cli.rules.ListsCommand;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.insitu.cli.alerts.AlertsCommand;
@@ -26,6 +25,7 @@ import dev.insitu.cli.operations.SiteCommand;
 import dev.insitu.cli.operations.StatusCommand;
 import dev.insitu.cli.rules.CostsCommand;
 import dev.insitu.cli.rules.ExplainCommand;
+import dev.insitu.cli.rules.ListsCommand;
 import dev.insitu.cli.rules.RulesCommand;
 import dev.insitu.cli.rules.StreamsCommand;
 import dev.insitu.host.Build;
@@ -49,7 +49,8 @@ import picocli.CommandLine.ScopeType;
       AlertsCommand.class,
       SendCommand.class,
       RulesCommand.class,
-      StreamsCommand.class, ListsCommand.class,
+      StreamsCommand.class,
+      ListsCommand.class,
       ExplainCommand.class,
       NodeCommand.class,
       ClusterCommand.class,

@@ -1,6 +1,5 @@
 package dev.insitu.cli;
 
-import java.util.function.Function;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
@@ -11,6 +10,7 @@ import java.time.Instant;
 import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
+import java.util.function.Function;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -45,15 +45,22 @@ public final class Output {
     out().flush();
   }
 
-  /** Many results, each one line, which must hold no control character. A program reads them, so nothing is replaced. */
-public void results(Iterable<JsonNode> values, Function<JsonNode, String> asText) {
-StringBuilder lines = new StringBuilder();
-values.forEach(value -> lines.append(json ? value.toString() : asText.apply(value)).append(System.lineSeparator()));
-out().print(lines);
-out().flush();
-}
+  /**
+   * Many results, each one line, which must hold no control character. A program reads them, so
+   * nothing is replaced.
+   */
+  public void results(Iterable<JsonNode> values, Function<JsonNode, String> asText) {
+    StringBuilder lines = new StringBuilder();
+    values.forEach(
+        value ->
+            lines
+                .append(json ? value.toString() : asText.apply(value))
+                .append(System.lineSeparator()));
+    out().print(lines);
+    out().flush();
+  }
 
-/** Events are written by strangers, so their control characters never reach a terminal. */
+  /** Events are written by strangers, so their control characters never reach a terminal. */
   public void line(String text) {
     out().println(text.replaceAll("[\\p{Cc}\\p{Cf}]", "?"));
   }

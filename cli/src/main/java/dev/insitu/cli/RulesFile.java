@@ -53,6 +53,17 @@ public final class RulesFile {
                 : List.of(Script.parseRule(text, streams)));
   }
 
+  /** Such a file also declares its lists. Any other holds one rule for a cluster. */
+  public static boolean declaresStreams(Path file) throws IOException {
+    return DECLARATION.matcher(TextFile.readWhole(file)).find();
+  }
+
+  /** Refuses a file's one rule if it tests any other list. */
+  public static void requireLists(List<Schema> streams, List<String> lists, Path file)
+      throws IOException {
+    parse(file, text -> Script.parseRule(text, streams, lists));
+  }
+
   public static Rule named(List<Rule> rules, String name) {
     return rules.stream()
         .filter(rule -> rule.name().equals(name))

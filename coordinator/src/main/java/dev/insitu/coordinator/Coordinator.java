@@ -1,6 +1,5 @@
 package dev.insitu.coordinator;
 
-import dev.insitu.coordinator.list.ListSender;
 import dev.insitu.coordinator.catalog.CatalogBootstrap;
 import dev.insitu.coordinator.catalog.CatalogSigner;
 import dev.insitu.coordinator.catalog.FilterPlanner;
@@ -15,6 +14,7 @@ import dev.insitu.coordinator.ingress.Progress;
 import dev.insitu.coordinator.ingress.ReportReceiver;
 import dev.insitu.coordinator.ingress.ShardDispatcher;
 import dev.insitu.coordinator.ingress.SiteStreams;
+import dev.insitu.coordinator.list.ListSender;
 import dev.insitu.coordinator.liveness.Assignment;
 import dev.insitu.coordinator.liveness.ClusterView;
 import dev.insitu.coordinator.liveness.LivenessTracker;
@@ -175,7 +175,8 @@ public final class Coordinator {
             network,
             alertLog,
             bootstrap,
-            new IncarnationCheck(alertLog, proposer), new ListSender(alertLog, proposer),
+            new IncarnationCheck(alertLog, proposer),
+            new ListSender(alertLog, proposer),
             view,
             receiver);
     Predicate<String> near = other -> liveness.topology().isNeighbour(node, other);
@@ -386,7 +387,8 @@ public final class Coordinator {
     if (liveness.isFit()) {
       listing.poll(nowMs);
       bootstrap.poll(nowMs);
-gateway.sendLists(timeConfirmed && isActive() && view.assignment().lead().equals(node), nowMs);
+      gateway.sendLists(
+          timeConfirmed && isActive() && view.assignment().lead().equals(node), nowMs);
     }
     router.flush();
     recovery.poll(router::send, nowMs);

@@ -70,8 +70,10 @@ public final class Json {
     for (int column = 0;
         column < Math.min(stream.columns().size(), event.values().size());
         column++) {
-      json.writeFieldName(stream.columns().get(column).name());
-      writeValue(json, stream.columns().get(column), event.values().get(column));
+      if (!stream.columns().get(column).isHidden()) {
+        json.writeFieldName(stream.columns().get(column).name());
+        writeValue(json, stream.columns().get(column), event.values().get(column));
+      }
     }
   }
 

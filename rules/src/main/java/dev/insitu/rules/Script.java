@@ -1,7 +1,7 @@
 package dev.insitu.rules;
 
-import java.util.ArrayList;
 import dev.insitu.rules.syntax.ScriptReader;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 
@@ -20,17 +20,19 @@ public record Script(List<Schema> streams, List<Rule> rules, List<String> lists)
     return ScriptReader.script(text);
   }
 
-  /** The streams as a cluster that is founded on this script has them, with their hidden columns. */
-public List<Schema> catalogStreams() {
-List<Schema> widened = new ArrayList<>(streams);
-for (Rule rule : rules.stream().filter(it -> !it.lists().isEmpty()).toList()) {
- Schema stream = parseRule(rule.text(), widened).stream();
- widened.replaceAll(old -> old.name().equals(stream.name()) ? stream : old);
-}
-return List.copyOf(widened);
-}
+  /**
+   * The streams as a cluster that is founded on this script has them, with their hidden columns.
+   */
+  public List<Schema> catalogStreams() {
+    List<Schema> widened = new ArrayList<>(streams);
+    for (Rule rule : rules.stream().filter(it -> !it.lists().isEmpty()).toList()) {
+      Schema stream = parseRule(rule.text(), widened).stream();
+      widened.replaceAll(old -> old.name().equals(stream.name()) ? stream : old);
+    }
+    return List.copyOf(widened);
+  }
 
-/** Parses one CREATE STREAM, or throws a {@link RuleException}. */
+  /** Parses one CREATE STREAM, or throws a {@link RuleException}. */
   public static Schema parseStream(String text) {
     return ScriptReader.stream(text);
   }

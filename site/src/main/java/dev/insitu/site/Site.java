@@ -1,9 +1,5 @@
 package dev.insitu.site;
 
-import dev.insitu.protocol.proto.ListAnchors;
-import dev.insitu.site.list.ListKeeper;
-import dev.insitu.protocol.proto.ListUpdate;
-import dev.insitu.site.list.SiteLists;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.ClusterClock;
 import dev.insitu.protocol.clock.Time;
@@ -14,6 +10,8 @@ import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Network;
 import dev.insitu.protocol.message.Request;
 import dev.insitu.protocol.message.RuleWatermark;
+import dev.insitu.protocol.proto.ListAnchors;
+import dev.insitu.protocol.proto.ListUpdate;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
 import dev.insitu.site.admission.AdmissionControl;
@@ -22,6 +20,8 @@ import dev.insitu.site.admission.LoadEstimator;
 import dev.insitu.site.filter.InvariantAudit;
 import dev.insitu.site.lane.FloodLimits;
 import dev.insitu.site.lane.LaneCache;
+import dev.insitu.site.list.ListKeeper;
+import dev.insitu.site.list.SiteLists;
 import dev.insitu.site.log.Batch;
 import dev.insitu.site.log.BatchCodec;
 import dev.insitu.site.log.Entry;
@@ -86,9 +86,9 @@ public final class Site {
   private @Nullable SiteState state;
 
   private SiteLists lists;
-private @Nullable ListKeeper listKeeper;
+  private @Nullable ListKeeper listKeeper;
 
-private WorkLimits limits = WorkLimits.USUAL;
+  private WorkLimits limits = WorkLimits.USUAL;
   private @Nullable Consumer<String> breaches;
   private @Nullable InvariantAudit audit;
 
@@ -136,7 +136,7 @@ private WorkLimits limits = WorkLimits.USUAL;
       Function<byte[], CompletableFuture<?>> log) {
     this.floodLimits = floodLimits;
     this.tape = new PagedLog(pages);
-this.lists = new SiteLists(tape);
+    this.lists = new SiteLists(tape);
 
     this.position = Topology.indexOf(topology.sites(), node);
     this.topology = topology;
@@ -275,9 +275,11 @@ this.lists = new SiteLists(tape);
             .map(rule -> rule.rule);
   }
 
-  public SiteLists lists() { return lists; }
+  public SiteLists lists() {
+    return lists;
+  }
 
-public long savedEvents() {
+  public long savedEvents() {
     return state == null ? 0 : state.store().nextSeq();
   }
 
@@ -295,7 +297,8 @@ public long savedEvents() {
     return state == null
         ? 0
         : tape.heldBytes()
-            + state.store().heldBytes() + lists.heldBytes()
+            + state.store().heldBytes()
+            + lists.heldBytes()
             + state.lanes().stream().mapToLong(LaneCache::heldBytes).sum();
   }
 
@@ -322,11 +325,11 @@ public long savedEvents() {
   /** Takes the next committed entry. For an entry of batches, returns their receipts. */
   public byte[] apply(long index, byte[] bytes) {
     Entry entry = EntryCodec.decode(bytes);
-lists.noteIndex(index);
-if (entry instanceof Entry.OfList ofList) {
- apply(index, ofList.update());
- return NO_RESULT;
-}
+    lists.noteIndex(index);
+    if (entry instanceof Entry.OfList ofList) {
+      apply(index, ofList.update());
+      return NO_RESULT;
+    }
     if (entry instanceof Entry.Save save) {
       return save(save);
     }
@@ -339,10 +342,13 @@ if (entry instanceof Entry.OfList ofList) {
     Entry.Move move = (Entry.Move) entry;
     boolean inTurn;
     if (move instanceof Entry.Checkpoint start && (state == null || start.step() > state.step())) {
-if (!lists.beginAt(start.lists(), index, start.nextSeq() + start.seqOffset())) { return NO_RESULT; }
-forgetState();
+      if (!lists.beginAt(start.lists(), index, start.nextSeq() + start.seqOffset())) {
+        return NO_RESULT;
+      }
+      forgetState();
       state =
-          new SiteState(topology.sites().get(position).name(), topology, floodLimits, tape, lists, start);
+          new SiteState(
+              topology.sites().get(position).name(), topology, floodLimits, tape, lists, start);
       state.indexer().setBudget(indexBudgetBytes);
       state.setLimits(limits);
       inTurn = true;
@@ -360,15 +366,17 @@ forgetState();
   }
 
   private void apply(long index, ListUpdate update) {
-if (state == null) {
- lists.apply(index, update, 0, 0);
- return;
-}
-state.apply(index, update);
-if (listKeeper != null) { listKeeper.onApplied(update); }
-}
+    if (state == null) {
+      lists.apply(index, update, 0, 0);
+      return;
+    }
+    state.apply(index, update);
+    if (listKeeper != null) {
+      listKeeper.onApplied(update);
+    }
+  }
 
-/** A new catalog may change how events are read, so the audit then begins anew. */
+  /** A new catalog may change how events are read, so the audit then begins anew. */
   private void audit(Entry.Move move) {
     audit = move instanceof Entry.Adopt ? null : audit;
     if (breaches != null && leading && state != null && move instanceof Entry.Report report) {
@@ -446,12 +454,19 @@ if (listKeeper != null) { listKeeper.onApplied(update); }
   }
 
   /** Forgets everything, because the log will be replayed from a later place. */
-  public void reset() { forgetState(); lists = new SiteLists(tape);
+  public void reset() {
+    forgetState();
+    lists = new SiteLists(tape);
     tape.keepFrom(Long.MAX_VALUE);
     tape.discardBefore(tape.end());
-    }
+  }
 
-private void forgetState() { state = null; caughtUp = false; trimPoints.clear(); standDown(); }
+  private void forgetState() {
+    state = null;
+    caughtUp = false;
+    trimPoints.clear();
+    standDown();
+  }
 
   /** Told true only once every entry of earlier leaders has been applied. */
   public void onLeadership(boolean leads) {
@@ -521,7 +536,7 @@ private void forgetState() { state = null; caughtUp = false; trimPoints.clear();
     } else if (content instanceof Message.CatalogRequest) {
       feeds.send(path, state.catalog());
     }
-listKeeper().receive(content, nowMs);
+    listKeeper().receive(content, nowMs);
     advance();
   }
 
@@ -611,7 +626,7 @@ listKeeper().receive(content, nowMs);
       feeds.clear();
     } else if (state.doubt().equals(RollbackCheck.Doubt.NONE)) {
       feeds.pump(nowMs);
-listKeeper().poll(nowMs, state.keptMs());
+      listKeeper().poll(nowMs, state.keptMs());
       declineRulesWithoutRoom();
       handover.askForRoom(this::stallsARuleInForce, topology);
       List<Request> oversized = feeds.takeOversized();
@@ -664,7 +679,10 @@ listKeeper().poll(nowMs, state.keptMs());
         Math.max(0, nowMs),
         Message.Catalog.NONE,
         Time.MAX_TIME,
-        List.of(), Map.of(), ListAnchors.getDefaultInstance()); }
+        List.of(),
+        Map.of(),
+        ListAnchors.getDefaultInstance());
+  }
 
   private void propose(Entry.Move move) {
     proposed = EntryCodec.encode(move);
@@ -679,14 +697,18 @@ listKeeper().poll(nowMs, state.keptMs());
   }
 
   private ListKeeper listKeeper() {
-if (listKeeper == null) {
- listKeeper = new ListKeeper(lists, update -> log.apply(EntryCodec.encode(new Entry.OfList(update))), feeds::sendToAll);
-}
-return listKeeper;
-}
+    if (listKeeper == null) {
+      listKeeper =
+          new ListKeeper(
+              lists,
+              update -> log.apply(EntryCodec.encode(new Entry.OfList(update))),
+              feeds::sendToAll);
+    }
+    return listKeeper;
+  }
 
-private void standDown() {
-listKeeper = null;
+  private void standDown() {
+    listKeeper = null;
     audit = null;
     rollbacks.standDown();
     ledBeat = NOT_LEADING;

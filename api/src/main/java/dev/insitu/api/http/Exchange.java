@@ -1,6 +1,5 @@
 package dev.insitu.api.http;
 
-import dev.insitu.reference.Match;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.HttpMethod;
@@ -41,7 +40,7 @@ final class Exchange {
 
   private BufferBudget.@Nullable Lease lease;
   private @Nullable FileBody file;
-private int tinyPartsDropped;
+  private int tinyPartsDropped;
 
   Exchange(HttpRequest head, String address, String connection, ServerState server) {
     this.connection = connection;
@@ -57,10 +56,10 @@ private int tinyPartsDropped;
     this.client = new Client(token, address, head.headers().get("Source", ""));
     long announcedBytes = HttpUtil.getContentLength(head, 0L);
     if (match != null && match.route().handler() instanceof Route.FileHandler handler) {
-refusingOnProblem(() -> file = new FileBody(handler, announcedBytes));
-return;
-}
-// A body that comes without a token is dropped, or strangers could use up the memory of all.
+      refusingOnProblem(() -> file = new FileBody(handler, announcedBytes));
+      return;
+    }
+    // A body that comes without a token is dropped, or strangers could use up the memory of all.
     // So is that of a GET, which means nothing, and which a long poll would hold while it waits.
     if (!token.isEmpty() && fits(announcedBytes) && !head.method().equals(HttpMethod.GET)) {
       body = new ByteArrayOutputStream();
@@ -93,7 +92,9 @@ return;
   void add(ByteBuf part) {
     int bytes = part.readableBytes();
     FileBody target = file;
-if (target != null) { refusingOnProblem(() -> target.add(part)); } else if (body == null || lease == null) {
+    if (target != null) {
+      refusingOnProblem(() -> target.add(part));
+    } else if (body == null || lease == null) {
       tinyPartsDropped += bytes < TINY_PART_BYTES ? 1 : 0;
     } else if (bytes > 0 && fits(body.size() + bytes)) {
       lease.onProgress(bytes);
@@ -103,14 +104,24 @@ if (target != null) { refusingOnProblem(() -> target.add(part)); } else if (body
     }
   }
 
-  /** How many times its time the client has earned: once for each part of a file that is as large as any other body. */
-long extensions() { return file == null ? 0 : file.size() / server.limits.bodyBytes(); }
+  /**
+   * How many times its time the client has earned: once for each part of a file that is as large as
+   * any other body.
+   */
+  long extensions() {
+    return file == null ? 0 : file.size() / server.limits.bodyBytes();
+  }
 
-private void refusingOnProblem(Runnable action) {
-try { action.run(); } catch (Problem problem) { refusal = problem; release(); }
-}
+  private void refusingOnProblem(Runnable action) {
+    try {
+      action.run();
+    } catch (Problem problem) {
+      refusal = problem;
+      release();
+    }
+  }
 
-/** Runs the route. The future never fails, and completes on the server's thread. */
+  /** Runs the route. The future never fails, and completes on the server's thread. */
   CompletableFuture<Reply> answer(Executor thread) {
     return run(thread)
         .exceptionally(this::explain)
@@ -120,10 +131,13 @@ try { action.run(); } catch (Problem problem) { refusal = problem; release(); }
   /** Gives up the body. */
   void release() {
     if (lease != null) {
-      lease.release(); }
-if (file != null) { file.delete(); }
-file = null;
-body = null;
+      lease.release();
+    }
+    if (file != null) {
+      file.delete();
+    }
+    file = null;
+    body = null;
   }
 
   private CompletableFuture<Reply> run(Executor thread) {
@@ -147,7 +161,8 @@ body = null;
             connection,
             server.readsInProgress + server.reads.queued(),
             thread);
-    return CompletableFuture.completedFuture(request).thenCompose(file == null ? match.route().handler()::handle : file::handle);
+    return CompletableFuture.completedFuture(request)
+        .thenCompose(file == null ? match.route().handler()::handle : file::handle);
   }
 
   private void finish(Reply reply) {

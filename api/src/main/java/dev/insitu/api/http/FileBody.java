@@ -1,16 +1,19 @@
 package dev.insitu.api.http;
 
-import java.util.concurrent.CompletableFuture;
-import java.nio.file.Files;
+import io.netty.buffer.ByteBuf;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.nio.file.Path;
-import io.netty.buffer.ByteBuf;
-import java.nio.channels.FileChannel;
-import java.nio.file.StandardOpenOption;
 
-/** The body of a request to a {@link Route.FileHandler}. It is never synced, so writing it takes no longer than copying it. */
+/**
+ * The body of a request to a {@link Route.FileHandler}. It is never synced, so writing it takes no
+ * longer than copying it.
+ */
 final class FileBody {
   private static final Logger LOG = LoggerFactory.getLogger(FileBody.class);
 
@@ -31,7 +34,9 @@ final class FileBody {
     }
   }
 
-  long size() { return size; }
+  long size() {
+    return size;
+  }
 
   void add(ByteBuf part) {
     requireRoom(size + part.readableBytes());
@@ -44,7 +49,9 @@ final class FileBody {
     }
   }
 
-  CompletableFuture<Reply> handle(Request request) { return handler.handle(request, file); }
+  CompletableFuture<Reply> handle(Request request) {
+    return handler.handle(request, file);
+  }
 
   void delete() {
     try (channel) {
@@ -56,11 +63,13 @@ final class FileBody {
 
   private void requireRoom(long bytes) {
     if (bytes > handler.mostBytes()) {
-      throw Problem.tooLarge("the body is too large: send at most " + handler.mostBytes() + " bytes");
+      throw Problem.tooLarge(
+          "the body is too large: send at most " + handler.mostBytes() + " bytes");
     }
   }
 
   private static Problem diskProblem(IOException failure) {
-    return Problem.unavailable("this node can't write the body to its disk: " + failure.getMessage());
+    return Problem.unavailable(
+        "this node can't write the body to its disk: " + failure.getMessage());
   }
 }

@@ -83,8 +83,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       begin(head);
     } else if (part instanceof HttpContent content && incoming != null) {
       long extensions = incoming.extensions();
-incoming.add(content.content());
-if (incoming.extensions() > extensions) { awaitClient(); }
+      incoming.add(content.content());
+      if (incoming.extensions() > extensions) {
+        awaitClient();
+      }
       if (incoming.wastesTime()) {
         endAfterThisAnswer();
       }

@@ -28,20 +28,25 @@ public record Route(
     CompletableFuture<Reply> handle(Request request);
   }
 
-  /** Takes a body that may be too large for the heap. It is in a file, which is gone once the reply is made. */
-public interface FileHandler extends Handler {
-long mostBytes();
+  /**
+   * Takes a body that may be too large for the heap. It is in a file, which is gone once the reply
+   * is made.
+   */
+  public interface FileHandler extends Handler {
+    long mostBytes();
 
-/** Makes the file, or refuses the request by throwing a {@link Problem}. */
-Path newFile();
+    /** Makes the file, or refuses the request by throwing a {@link Problem}. */
+    Path newFile();
 
-CompletableFuture<Reply> handle(Request request, Path body);
+    CompletableFuture<Reply> handle(Request request, Path body);
 
-@Override
-default CompletableFuture<Reply> handle(Request request) { throw new IllegalStateException("the body is not in a file"); }
-}
+    @Override
+    default CompletableFuture<Reply> handle(Request request) {
+      throw new IllegalStateException("the body is not in a file");
+    }
+  }
 
-public Route(String method, String pattern, Access access, Handler handler) {
+  public Route(String method, String pattern, Access access, Handler handler) {
     this(method, pattern, access, handler, List.of());
   }
 
@@ -75,8 +80,10 @@ public Route(String method, String pattern, Access access, Handler handler) {
     }
     List<String> arguments = new ArrayList<>();
     for (int i = 0; i < expected.length; i++) {
-      // An empty text is a key like any other, and an entry that its route refuses. No name is empty.
-      if (expected[i].equals("{key}") || expected[i].equals("{entry}")
+      // An empty text is a key like any other, and an entry that its route refuses. No name is
+      // empty.
+      if (expected[i].equals("{key}")
+          || expected[i].equals("{entry}")
           || (expected[i].startsWith("{") && !segments.get(i).isEmpty())) {
         arguments.add(segments.get(i));
       } else if (!expected[i].equals(segments.get(i))) {

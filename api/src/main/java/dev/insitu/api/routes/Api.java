@@ -1,18 +1,22 @@
 package dev.insitu.api.routes;
 
-import java.util.stream.Stream;
 import dev.insitu.api.http.HttpServer;
 import dev.insitu.api.http.Route;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Starts the HTTP server of each kind of node, with the routes that it has. */
 public final class Api {
   private Api() {}
 
   public static HttpServer forSite(HttpServer.Settings settings, SiteApi site) throws IOException {
-    return serve(settings, site, Stream.concat(new EventRoutes(site).routes().stream(), SiteListRoutes.of(site).stream()).toList());
+    return serve(
+        settings,
+        site,
+        Stream.concat(new EventRoutes(site).routes().stream(), SiteListRoutes.of(site).stream())
+            .toList());
   }
 
   public static HttpServer forCoordinator(HttpServer.Settings settings, CoordinatorApi coordinator)
@@ -21,7 +25,7 @@ public final class Api {
     KeyQuestionPacer pacer = new KeyQuestionPacer(coordinator);
     routes.addAll(new RuleRoutes(coordinator, pacer).routes());
     routes.add(StreamRoutes.forChanging(coordinator));
-routes.addAll(new ListRoutes(coordinator).routes());
+    routes.addAll(new ListRoutes(coordinator).routes());
     routes.addAll(new PendingRoutes(coordinator, pacer).routes());
     routes.addAll(new ConsoleRoutes(coordinator).routes());
     routes.add(HealthRoutes.allNodes(coordinator));

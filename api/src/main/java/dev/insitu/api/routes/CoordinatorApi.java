@@ -1,15 +1,15 @@
 package dev.insitu.api.routes;
 
-import dev.insitu.api.http.Problem;
-import java.util.Set;
 import dev.insitu.api.console.Explanation;
 import dev.insitu.api.console.OverviewCollector;
 import dev.insitu.api.health.HealthCollector;
 import dev.insitu.api.http.ArrivalClock;
 import dev.insitu.api.http.Precondition;
+import dev.insitu.api.http.Problem;
 import dev.insitu.coordinator.alerts.AlertFilter;
 import dev.insitu.coordinator.alerts.AlertPage;
 import dev.insitu.coordinator.catalog.RuleStatus;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.KeyStatus;
 import dev.insitu.protocol.message.Overview;
@@ -20,6 +20,7 @@ import dev.insitu.rules.Schema;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** What the HTTP API needs of a coordinator. */
@@ -59,12 +60,19 @@ public interface CoordinatorApi extends NodeApi {
     return List.of();
   }
 
-  default ListsApi lists() { throw Problem.notFound("this coordinator has no lists"); }
+  default ListsApi lists() {
+    throw Problem.notFound("this coordinator has no lists");
+  }
 
-/** The lists that a rule may test. Any thread may ask. */
-default Set<String> listNames() { return Set.of(); }
+  /** Refuses a feature, named in the plural, that the cluster is not ready for. */
+  default void requireLevel(FeatureLevel level, String feature) {}
 
-/** The oldest offset that retention has left. */
+  /** The lists that a rule may test. Any thread may ask. */
+  default Set<String> listNames() {
+    return Set.of();
+  }
+
+  /** The oldest offset that retention has left. */
   long firstOffset();
 
   /** The offset that the next record will get, as far as this coordinator knows. */

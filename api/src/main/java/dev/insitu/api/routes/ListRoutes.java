@@ -1,25 +1,26 @@
 package dev.insitu.api.routes;
 
-import java.util.concurrent.CompletableFuture;
-import java.io.IOException;
-import dev.insitu.ingest.Json;
 import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.List;
-import dev.insitu.rules.ListEntries;
-import dev.insitu.protocol.proto.ListEntry;
-import dev.insitu.protocol.proto.ListVersion;
-import java.util.Map;
-import java.util.OptionalLong;
-import java.nio.file.Path;
-import dev.insitu.api.http.Problem;
-import dev.insitu.api.http.Reply;
-import dev.insitu.api.http.Route;
-import dev.insitu.rules.Script;
-import java.util.Set;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.insitu.api.http.Problem;
+import dev.insitu.api.http.Reply;
+import dev.insitu.api.http.Request;
+import dev.insitu.api.http.Route;
+import dev.insitu.ingest.Json;
+import dev.insitu.protocol.proto.ListEntry;
+import dev.insitu.protocol.proto.ListVersion;
+import dev.insitu.rules.ListEntries;
+import dev.insitu.rules.Script;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /** Shows and changes lists on a coordinator. */
 final class ListRoutes {
@@ -32,13 +33,19 @@ final class ListRoutes {
   /** In the year 5138. Anything later was not meant as milliseconds. */
   private static final long LATEST_EXPIRY_MS = 100_000_000_000_000L;
 
-  private static final String BODY = "the body is empty, or a JSON object with reason, and with expires_at or expires_in";
+  private static final String BODY =
+      "the body is empty, or a JSON object with reason, and with expires_at or expires_in";
 
-  private static final ObjectMapper STRICT = new ObjectMapper().enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION).enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+  private static final ObjectMapper STRICT =
+      new ObjectMapper()
+          .enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION)
+          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
 
   private final CoordinatorApi coordinator;
 
-  ListRoutes(CoordinatorApi coordinator) { this.coordinator = coordinator; }
+  ListRoutes(CoordinatorApi coordinator) {
+    this.coordinator = coordinator;
+  }
 
   List<Route> routes() {
     return List.of(
@@ -56,45 +63,62 @@ final class ListRoutes {
   }
 
   private CompletableFuture<Reply> all(Request request) {
-    return coordinator.lists().all().thenApply(lists -> Reply.json(json -> {
-      json.writeArrayFieldStart("lists");
-      for (ListsApi.Status list : lists) {
-        json.writeStartObject();
-        write(json, list);
-        json.writeEndObject();
-      }
-      json.writeEndArray();
-    }));
+    return coordinator
+        .lists()
+        .all()
+        .thenApply(
+            lists ->
+                Reply.json(
+                    json -> {
+                      json.writeArrayFieldStart("lists");
+                      for (ListsApi.Status list : lists) {
+                        json.writeStartObject();
+                        write(json, list);
+                        json.writeEndObject();
+                      }
+                      json.writeEndArray();
+                    }));
   }
 
   private CompletableFuture<Reply> show(Request request) {
     int limit = pageSize(request);
-    return coordinator.lists().page(request.arguments().get(0), request.parameter("after").orElse(""), limit).thenApply(page -> Reply.json(json -> {
-      write(json, page.status());
-      if (limit > 0) {
-        json.writeArrayFieldStart("entries");
-        for (ListEntry entry : page.entries()) {
-          json.writeStartObject();
-          write(json, entry);
-          json.writeEndObject();
-        }
-        json.writeEndArray();
-      }
-      if (limit > 0 && page.entries().size() == limit) {
-        json.writeStringField("next", page.entries().get(limit - 1).getText());
-      }
-    }));
+    return coordinator
+        .lists()
+        .page(request.arguments().get(0), request.parameter("after").orElse(""), limit)
+        .thenApply(
+            page ->
+                Reply.json(
+                    json -> {
+                      write(json, page.status());
+                      if (limit > 0) {
+                        json.writeArrayFieldStart("entries");
+                        for (ListEntry entry : page.entries()) {
+                          json.writeStartObject();
+                          write(json, entry);
+                          json.writeEndObject();
+                        }
+                        json.writeEndArray();
+                      }
+                      if (limit > 0 && page.entries().size() == limit) {
+                        json.writeStringField("next", page.entries().get(limit - 1).getText());
+                      }
+                    }));
   }
 
   private CompletableFuture<Reply> showEntry(Request request) {
-    return coordinator.lists().entry(request.arguments().get(0), entryOf(request)).thenApply(entry -> Reply.json(json -> write(json, entry)));
+    return coordinator
+        .lists()
+        .entry(request.arguments().get(0), entryOf(request))
+        .thenApply(entry -> Reply.json(json -> write(json, entry)));
   }
 
   private CompletableFuture<Reply> add(Request request) {
     ListEntry.Builder entry = ListEntry.newBuilder().setText(entryOf(request)).setPresent(true);
     OptionalLong lifeMs = OptionalLong.empty();
     for (Map.Entry<String, JsonNode> field : fieldsOf(request)) {
-      if (field.getValue().isNull()) { continue; }
+      if (field.getValue().isNull()) {
+        continue;
+      }
       switch (field.getKey()) {
         case "reason" -> entry.setReason(reason(field.getValue()));
         case "expires_at" -> entry.setExpiresMs(milliseconds(field));
@@ -105,24 +129,36 @@ final class ListRoutes {
     if (entry.hasExpiresMs() && lifeMs.isPresent()) {
       throw Problem.badRequest("give expires_at or expires_in, but not both");
     }
-    return coordinator.lists().edit(request.arguments().get(0), entry.build(), lifeMs).thenApply(ListRoutes::reply);
+    return coordinator
+        .lists()
+        .edit(request.arguments().get(0), entry.build(), lifeMs)
+        .thenApply(ListRoutes::reply);
   }
 
   private CompletableFuture<Reply> remove(Request request) {
     ListEntry removal = ListEntry.newBuilder().setText(entryOf(request)).build();
-    return coordinator.lists().edit(request.arguments().get(0), removal, OptionalLong.empty()).thenApply(ListRoutes::reply);
+    return coordinator
+        .lists()
+        .edit(request.arguments().get(0), removal, OptionalLong.empty())
+        .thenApply(ListRoutes::reply);
   }
 
   private static String entryOf(Request request) {
     String text = request.arguments().get(1);
-    ListEntries.refusal(text).ifPresent(reason -> { throw Problem.badRequest(reason); });
+    ListEntries.refusal(text)
+        .ifPresent(
+            reason -> {
+              throw Problem.badRequest(reason);
+            });
     return text;
   }
 
   private static Set<Map.Entry<String, JsonNode>> fieldsOf(Request request) {
     try {
       JsonNode body = STRICT.readTree(request.body());
-      if (body.isObject() || body.isMissingNode()) { return body.properties(); }
+      if (body.isObject() || body.isMissingNode()) {
+        return body.properties();
+      }
     } catch (IOException malformed) {
       throw Problem.badRequest(BODY);
     }
@@ -131,20 +167,26 @@ final class ListRoutes {
 
   private static String reason(JsonNode value) {
     if (!value.isTextual() || value.asText().length() > MOST_REASON_CHARACTERS) {
-      throw Problem.badRequest("reason is a text of at most " + MOST_REASON_CHARACTERS + " characters");
+      throw Problem.badRequest(
+          "reason is a text of at most " + MOST_REASON_CHARACTERS + " characters");
     }
     return value.asText();
   }
 
   private static long milliseconds(Map.Entry<String, JsonNode> field) {
     JsonNode value = field.getValue();
-    if (!value.isIntegralNumber() || !value.canConvertToLong() || value.asLong() <= 0 || value.asLong() > LATEST_EXPIRY_MS) {
+    if (!value.isIntegralNumber()
+        || !value.canConvertToLong()
+        || value.asLong() <= 0
+        || value.asLong() > LATEST_EXPIRY_MS) {
       throw Problem.badRequest(field.getKey() + " is a whole number of milliseconds, above 0");
     }
     return value.asLong();
   }
 
-  private static Reply reply(ListsApi.Status status) { return Reply.json(json -> write(json, status)); }
+  private static Reply reply(ListsApi.Status status) {
+    return Reply.json(json -> write(json, status));
+  }
 
   private static void write(JsonGenerator json, ListsApi.Status status) throws IOException {
     json.writeStringField("name", status.head().getName());
@@ -160,30 +202,46 @@ final class ListRoutes {
   private static void write(JsonGenerator json, ListEntry entry) throws IOException {
     json.writeStringField("entry", entry.getText());
     write(json, entry.getVersion());
-    if (!entry.getReason().isEmpty()) { json.writeStringField("reason", entry.getReason()); }
-    if (entry.hasExpiresMs()) { json.writeNumberField("expires_at", entry.getExpiresMs()); }
+    if (!entry.getReason().isEmpty()) {
+      json.writeStringField("reason", entry.getReason());
+    }
+    if (entry.hasExpiresMs()) {
+      json.writeNumberField("expires_at", entry.getExpiresMs());
+    }
   }
 
   static void write(JsonGenerator json, ListVersion version) throws IOException {
     json.writeNumberField("version", version.getNumber());
-    if (version.getNumber() > 0) { json.writeNumberField("changed_at", version.getChangedMs()); }
+    if (version.getNumber() > 0) {
+      json.writeNumberField("changed_at", version.getChangedMs());
+    }
   }
 
   private final class Upload implements Route.FileHandler {
     @Override
-    public long mostBytes() { return MOST_UPLOAD_BYTES; }
+    public long mostBytes() {
+      return MOST_UPLOAD_BYTES;
+    }
 
     @Override
-    public Path newFile() { return coordinator.lists().newUploadFile(); }
+    public Path newFile() {
+      return coordinator.lists().newUploadFile();
+    }
 
     @Override
     public CompletableFuture<Reply> handle(Request request, Path body) {
       String name = request.arguments().get(0);
       if (!Script.isListName(name)) {
-        throw Problem.badRequest("a list's name is no keyword, and has up to %d letters, digits and underscores, with no digit first".formatted(ListEntries.MOST_NAME_CHARACTERS));
-      } else if (request.mediaType().contains("json") || request.mediaType().startsWith("multipart/")) {
+        throw Problem.badRequest(
+            "a list's name is no keyword, and has up to %d letters, digits and underscores, with no digit first"
+                .formatted(ListEntries.MOST_NAME_CHARACTERS));
+      } else if (request.mediaType().contains("json")
+          || request.mediaType().startsWith("multipart/")) {
         throw new Problem(415, "send the list as text/plain, with one entry a line");
-      } else if (request.header("Content-Encoding").filter(coding -> !coding.equalsIgnoreCase("identity")).isPresent()) {
+      } else if (request
+          .header("Content-Encoding")
+          .filter(coding -> !coding.equalsIgnoreCase("identity"))
+          .isPresent()) {
         throw new Problem(415, "send the list without compression");
       } else if (request.header("If-None-Match").isEmpty()) {
         return coordinator.lists().replace(name, body).thenApply(ListRoutes::reply);

@@ -1,12 +1,16 @@
 package dev.insitu.api.routes;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.List;
 import dev.insitu.protocol.proto.ListEntry;
 import dev.insitu.protocol.proto.ListHead;
-import java.util.OptionalLong;
 import java.nio.file.Path;
-/** What the HTTP API needs of a coordinator's lists. Each answer shows every change that was confirmed before the call. */
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * What the HTTP API needs of a coordinator's lists. Each answer shows every change that was
+ * confirmed before the call.
+ */
 public interface ListsApi {
   /**
    * @param rules the rules that test it
@@ -24,7 +28,10 @@ public interface ListsApi {
 
   CompletableFuture<ListEntry> entry(String list, String text);
 
-  /** Adds or removes an entry. One that expires after a time, and not at an instant, has that time given. */
+  /**
+   * Adds or removes an entry. One that expires after a time, and not at an instant, has that time
+   * given.
+   */
   CompletableFuture<Status> edit(String list, ListEntry entry, OptionalLong lifeMs);
 
   /** A file for the body of an upload, which the caller removes. */

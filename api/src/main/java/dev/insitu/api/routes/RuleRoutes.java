@@ -13,6 +13,7 @@ import dev.insitu.coordinator.catalog.HeldRules;
 import dev.insitu.coordinator.catalog.RuleStatus;
 import dev.insitu.coordinator.catalog.RuleVersion;
 import dev.insitu.ingest.Json;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.KeyStatus;
 import dev.insitu.protocol.proto.ChangeSetId;
@@ -214,7 +215,16 @@ final class RuleRoutes {
   }
 
   private Rule parse(byte[] text) {
-    return parse(text, rule -> Script.parseRule(rule, StreamRoutes.known(coordinator)));
+    Rule rule =
+        parse(
+            text,
+            statement ->
+                Script.parseRule(
+                    statement, StreamRoutes.known(coordinator), coordinator.listNames()));
+    if (Script.needsLevel9(rule)) {
+      coordinator.requireLevel(FeatureLevel.V9, "lists, CASE, COALESCE and LENGTH");
+    }
+    return rule;
   }
 
   /** Reads one statement, and answers a mistake with its place. */

@@ -1,11 +1,11 @@
 package dev.insitu.api.routes;
 
-import java.util.List;
-import dev.insitu.site.list.SiteLists;
 import dev.insitu.ingest.Intake;
+import dev.insitu.site.list.SiteLists;
 import dev.insitu.site.log.Batch;
 import dev.insitu.site.log.Receipt;
 import dev.insitu.site.store.EventPage;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -57,11 +57,15 @@ public interface SiteApi extends NodeApi {
   /** The first events from a number on, of all that were acknowledged before the call. */
   CompletableFuture<EventPage> read(String stream, long fromSeq, int limit);
 
-/** A list, and the versions that the site's events are tested against. */
-record ListCopy(String name, List<SiteLists.Version> versions) {}
+  /** A list, and the versions that the site's events are tested against. */
+  record ListCopy(String name, List<SiteLists.Version> versions) {}
 
-default CompletableFuture<List<ListCopy>> lists() { return CompletableFuture.completedFuture(List.of()); }
+  default CompletableFuture<List<ListCopy>> lists() {
+    return CompletableFuture.completedFuture(List.of());
+  }
 
-/** The first entries after this one, in the site's latest version. */
-default CompletableFuture<List<String>> listEntries(String list, String after, int limit) { return CompletableFuture.completedFuture(List.of()); }
+  /** The first entries after this one, in the site's latest version. */
+  default CompletableFuture<List<String>> listEntries(String list, String after, int limit) {
+    return CompletableFuture.completedFuture(List.of());
+  }
 }

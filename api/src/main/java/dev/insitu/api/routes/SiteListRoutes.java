@@ -1,15 +1,18 @@
 package dev.insitu.api.routes;
 
-import java.util.concurrent.CompletableFuture;
-import java.io.IOException;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.fasterxml.jackson.core.JsonGenerator;
-import java.util.List;
-import dev.insitu.protocol.proto.ListVersion;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.http.Reply;
+import dev.insitu.api.http.Request;
 import dev.insitu.api.http.Route;
+import dev.insitu.protocol.proto.ListVersion;
 import dev.insitu.site.list.SiteLists;
-import static java.util.concurrent.CompletableFuture.completedFuture;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
 /** Shows which version of a list a site tests each event against. */
 final class SiteListRoutes {
   private SiteListRoutes() {}
@@ -17,41 +20,63 @@ final class SiteListRoutes {
   static List<Route> of(SiteApi site) {
     return List.of(
         new Route("GET", "/v1/lists", Route.Access.READ, request -> all(site)),
-        new Route("GET", ListRoutes.PATH, Route.Access.READ, request -> show(request, site)).withQuery("after", "limit"));
+        new Route("GET", ListRoutes.PATH, Route.Access.READ, request -> show(request, site))
+            .withQuery("after", "limit"));
   }
 
   private static CompletableFuture<Reply> all(SiteApi site) {
     HealthRoutes.requireServing(site);
-    return site.lists().thenApply(lists -> Reply.json(json -> {
-      json.writeArrayFieldStart("lists");
-      for (SiteApi.ListCopy list : lists) {
-        json.writeStartObject();
-        writeLatest(json, list);
-        json.writeEndObject();
-      }
-      json.writeEndArray();
-    }));
+    return site.lists()
+        .thenApply(
+            lists ->
+                Reply.json(
+                    json -> {
+                      json.writeArrayFieldStart("lists");
+                      for (SiteApi.ListCopy list : lists) {
+                        json.writeStartObject();
+                        writeLatest(json, list);
+                        json.writeEndObject();
+                      }
+                      json.writeEndArray();
+                    }));
   }
 
   private static CompletableFuture<Reply> show(Request request, SiteApi site) {
     HealthRoutes.requireServing(site);
     String name = request.arguments().get(0);
     int limit = ListRoutes.pageSize(request);
-    CompletableFuture<List<String>> page = limit == 0 ? completedFuture(List.of()) : site.listEntries(name, request.parameter("after").orElse(""), limit);
-    return site.lists().thenCombine(page, (lists, entries) -> {
-      SiteApi.ListCopy list = lists.stream().filter(it -> it.name().equals(name)).findFirst()
-          .orElseThrow(() -> Problem.notFound("this site knows of no list named " + name));
-      return Reply.json(json -> {
-        writeLatest(json, list);
-        writeVersions(json, list);
-        if (limit > 0) { writeEntries(json, entries, limit); }
-      });
-    });
+    CompletableFuture<List<String>> page =
+        limit == 0
+            ? completedFuture(List.of())
+            : site.listEntries(name, request.parameter("after").orElse(""), limit);
+    return site.lists()
+        .thenCombine(
+            page,
+            (lists, entries) -> {
+              SiteApi.ListCopy list =
+                  lists.stream()
+                      .filter(it -> it.name().equals(name))
+                      .findFirst()
+                      .orElseThrow(
+                          () -> Problem.notFound("this site knows of no list named " + name));
+              return Reply.json(
+                  json -> {
+                    writeLatest(json, list);
+                    writeVersions(json, list);
+                    if (limit > 0) {
+                      writeEntries(json, entries, limit);
+                    }
+                  });
+            });
   }
 
   private static void writeLatest(JsonGenerator json, SiteApi.ListCopy list) throws IOException {
     json.writeStringField("name", list.name());
-    write(json, list.versions().isEmpty() ? new SiteLists.Version(ListVersion.getDefaultInstance(), 0) : list.versions().get(list.versions().size() - 1));
+    write(
+        json,
+        list.versions().isEmpty()
+            ? new SiteLists.Version(ListVersion.getDefaultInstance(), 0)
+            : list.versions().get(list.versions().size() - 1));
   }
 
   private static void writeVersions(JsonGenerator json, SiteApi.ListCopy list) throws IOException {
@@ -69,7 +94,8 @@ final class SiteListRoutes {
     json.writeNumberField("seq", version.seq());
   }
 
-  private static void writeEntries(JsonGenerator json, List<String> entries, int limit) throws IOException {
+  private static void writeEntries(JsonGenerator json, List<String> entries, int limit)
+      throws IOException {
     json.writeArrayFieldStart("entries");
     for (String entry : entries) {
       json.writeStartObject();
@@ -77,6 +103,8 @@ final class SiteListRoutes {
       json.writeEndObject();
     }
     json.writeEndArray();
-    if (entries.size() == limit) { json.writeStringField("next", entries.get(limit - 1)); }
+    if (entries.size() == limit) {
+      json.writeStringField("next", entries.get(limit - 1));
+    }
   }
 }

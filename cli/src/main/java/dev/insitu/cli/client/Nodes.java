@@ -37,6 +37,7 @@ public final class Nodes {
   private static final Duration CALL_LIMIT = Duration.ofMillis(LONG_POLL_MS + 3_000);
   private static final Duration GIVE_UP = Duration.ofSeconds(10);
   private static final long RETRY_PAUSE_MS = 200;
+  private static final long SLOWEST_UPLOAD_BYTES_PER_SECOND = 50_000;
 
   /** A DECIMAL may have more digits than a double. */
   private static final ObjectReader EXACT_JSON =
@@ -86,11 +87,24 @@ public final class Nodes {
   /** The call must be safe to repeat. Headers are given as names and values in turn. */
   public JsonNode call(String method, String path, String body, String... headers)
       throws IOException, InterruptedException {
+    return call(method, path, HttpRequest.BodyPublishers.ofString(body), CALL_LIMIT, headers);
+  }
+
+  /** Puts a file, of which a large one may take minutes to be confirmed. */
+  public JsonNode upload(String path, Path file) throws IOException, InterruptedException {
+    Duration limit =
+        GIVE_UP.multipliedBy(3).plusSeconds(Files.size(file) / SLOWEST_UPLOAD_BYTES_PER_SECOND);
+    return call(
+        "PUT", path, HttpRequest.BodyPublishers.ofFile(file), limit, "Content-Type", "text/plain");
+  }
+
+  private JsonNode call(
+      String method, String path, HttpRequest.BodyPublisher body, Duration limit, String... headers)
+      throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     for (int attempt = 1; ; attempt++) {
       String url = urls.get(preferred);
-      HttpRequest.Builder request =
-          request(url, path).method(method, HttpRequest.BodyPublishers.ofString(body));
+      HttpRequest.Builder request = request(url, path).timeout(limit).method(method, body);
       try {
         return send((headers.length == 0 ? request : request.headers(headers)).build());
       } catch (IOException failure) {
@@ -170,7 +184,7 @@ public final class Nodes {
     try {
       for (int seen = 0; ; seen = body.size()) {
         try {
-          return answer.get(CALL_LIMIT.toMillis(), MILLISECONDS);
+          return answer.get(request.timeout().orElse(CALL_LIMIT).toMillis(), MILLISECONDS);
         } catch (TimeoutException slow) {
           if (body.size() == seen) {
             throw new HttpTimeoutException("request timed out");

@@ -1,9 +1,9 @@
 package dev.insitu.cli.lab;
 
-import dev.insitu.cli.ListFiles;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import dev.insitu.api.routes.RecordJson;
+import dev.insitu.cli.ListFiles;
 import dev.insitu.cli.Progress;
 import dev.insitu.cli.RulesFile;
 import dev.insitu.cli.TimeUnitOption;
@@ -39,7 +39,7 @@ public final class SimulateCommand implements Callable<Integer> {
   @Spec CommandSpec command;
 
   @Mixin RulesFile rules;
-@Mixin ListFiles lists;
+  @Mixin ListFiles lists;
 
   @Mixin TimeUnitOption timeUnit;
 

@@ -1,24 +1,24 @@
 package dev.insitu.cli.rules;
 
-import java.util.ArrayList;
-import java.util.stream.Collectors;
-import java.time.Duration;
-import java.util.HashSet;
-import java.io.IOException;
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.List;
-import dev.insitu.rules.ListEntries;
-import dev.insitu.ingest.ListFile;
-import picocli.CommandLine.Mixin;
-import dev.insitu.cli.client.Nodes;
-import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Option;
 import dev.insitu.cli.Output;
-import picocli.CommandLine.Parameters;
-import java.nio.file.Path;
-import java.util.Set;
+import dev.insitu.cli.client.Nodes;
 import dev.insitu.cli.client.Target;
+import dev.insitu.ingest.ListFile;
+import dev.insitu.rules.ListEntries;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 @Command(name = "lists", description = "Shows and changes the lists of a running cluster.")
 public final class ListsCommand {
@@ -28,9 +28,12 @@ public final class ListsCommand {
   private static final int SHOWN_SITES = 10;
 
   @Command(description = "Makes the lines of a file the whole list, which is created if need be.")
-  void put(@Mixin Target target, @Mixin Output output,
+  void put(
+      @Mixin Target target,
+      @Mixin Output output,
       @Parameters(paramLabel = "NAME", description = "The list.") String name,
-      @Parameters(paramLabel = "FILE", description = "One entry a line.") Path file) throws IOException, InterruptedException {
+      @Parameters(paramLabel = "FILE", description = "One entry a line.") Path file)
+      throws IOException, InterruptedException {
     // This also checks the file, before any of it is sent.
     long[] lines = {0};
     ListFile.read(file, entry -> lines[0]++);
@@ -39,32 +42,60 @@ public final class ListsCommand {
   }
 
   @Command(description = "Adds entries, or replaces their reason and their expiry.")
-  void add(@Mixin Target target, @Mixin Output output,
-      @Option(names = "--reason", paramLabel = "TEXT", description = "Why they are on the list.") @Nullable String reason,
-      @Option(names = "--for", paramLabel = "TIME", description = "Removes them after so long, such as 90m, 12h or 7d.") @Nullable String life,
+  void add(
+      @Mixin Target target,
+      @Mixin Output output,
+      @Option(names = "--reason", paramLabel = "TEXT", description = "Why they are on the list.")
+          @Nullable String reason,
+      @Option(
+              names = "--for",
+              paramLabel = "TIME",
+              description = "Removes them after so long, such as 90m, 12h or 7d.")
+          @Nullable String life,
       @Parameters(index = "0", paramLabel = "NAME", description = "The list.") String name,
-      @Parameters(index = "1..*", arity = "1..*", paramLabel = "ENTRY") List<String> entries) throws IOException, InterruptedException {
-    String body = Output.JSON.createObjectNode().put("reason", reason).put("expires_in", life == null ? null : (Long) milliseconds(life)).toString();
+      @Parameters(index = "1..*", arity = "1..*", paramLabel = "ENTRY") List<String> entries)
+      throws IOException, InterruptedException {
+    String body =
+        Output.JSON
+            .createObjectNode()
+            .put("reason", reason)
+            .put("expires_in", life == null ? null : (Long) milliseconds(life))
+            .toString();
     edit(target, output, "PUT", name, entries, body);
   }
 
   @Command(description = "Removes entries.")
-  void remove(@Mixin Target target, @Mixin Output output,
+  void remove(
+      @Mixin Target target,
+      @Mixin Output output,
       @Parameters(index = "0", paramLabel = "NAME", description = "The list.") String name,
-      @Parameters(index = "1..*", arity = "1..*", paramLabel = "ENTRY") List<String> entries) throws IOException, InterruptedException {
+      @Parameters(index = "1..*", arity = "1..*", paramLabel = "ENTRY") List<String> entries)
+      throws IOException, InterruptedException {
     edit(target, output, "DELETE", name, entries, "");
   }
 
   @Command(description = "Shows all lists, one list with its first entries, or one entry.")
-  void show(@Mixin Target target, @Mixin Output output,
-      @Option(names = "--entries", description = "Prints every entry and nothing else, as 'put' takes them.") boolean allEntries,
-      @Option(names = "--site", paramLabel = "SITE", description = "Shows this site's copy. With --url, give its members instead.") @Nullable String site,
-      @Parameters(index = "0", arity = "0..1", paramLabel = "NAME", description = "The list.") @Nullable String name,
-      @Parameters(index = "1", arity = "0..1", paramLabel = "ENTRY") @Nullable String entry) throws IOException, InterruptedException {
+  void show(
+      @Mixin Target target,
+      @Mixin Output output,
+      @Option(
+              names = "--entries",
+              description = "Prints every entry and nothing else, as 'put' takes them.")
+          boolean allEntries,
+      @Option(
+              names = "--site",
+              paramLabel = "SITE",
+              description = "Shows this site's copy. With --url, give its members instead.")
+          @Nullable String site,
+      @Parameters(index = "0", arity = "0..1", paramLabel = "NAME", description = "The list.")
+          @Nullable String name,
+      @Parameters(index = "1", arity = "0..1", paramLabel = "ENTRY") @Nullable String entry)
+      throws IOException, InterruptedException {
     if (allEntries && (name == null || entry != null)) {
       throw new IllegalArgumentException("--entries takes the name of a list, and no entry");
     } else if (site != null && entry != null) {
-      throw new IllegalArgumentException("only the coordinators show a single entry, so leave out --site");
+      throw new IllegalArgumentException(
+          "only the coordinators show a single entry, so leave out --site");
     }
     Nodes nodes = target.nodesOf(site);
     if (name == null) {
@@ -81,13 +112,29 @@ public final class ListsCommand {
     }
   }
 
-  private static void edit(Target target, Output output, String method, String name, List<String> entries, String body) throws IOException, InterruptedException {
+  /** Leaves a list alone that exists. */
+  static void create(Nodes coordinators, String name) throws IOException, InterruptedException {
+    coordinators.call("PUT", pathOf(name), "", "If-None-Match", "*");
+  }
+
+  static List<String> names(Nodes coordinators) throws IOException, InterruptedException {
+    return coordinators.get(PATH).get("lists").findValuesAsText("name");
+  }
+
+  private static void edit(
+      Target target, Output output, String method, String name, List<String> entries, String body)
+      throws IOException, InterruptedException {
     for (String entry : entries) {
-      ListEntries.refusal(entry).ifPresent(reason -> { throw new IllegalArgumentException("'" + entry + "': " + reason); });
+      ListEntries.refusal(entry)
+          .ifPresent(
+              reason -> {
+                throw new IllegalArgumentException("'" + entry + "': " + reason);
+              });
     }
     Nodes coordinators = target.coordinators();
     for (String entry : entries) {
-      printChange(output, coordinators.call(method, pathOf(name) + "/" + Nodes.segment(entry), body));
+      printChange(
+          output, coordinators.call(method, pathOf(name) + "/" + Nodes.segment(entry), body));
     }
   }
 
@@ -98,14 +145,26 @@ public final class ListsCommand {
     return Duration.parse((life.endsWith("d") ? "P" : "PT") + life).toMillis();
   }
 
-  private static String pathOf(String name) { return PATH + "/" + Nodes.segment(name); }
+  private static String pathOf(String name) {
+    return PATH + "/" + Nodes.segment(name);
+  }
 
   private static void printChange(Output output, JsonNode list) {
     long size = list.get("size").asLong();
-    output.result(list, () -> output.line("%s: version %d, with %,d %s".formatted(list.get("name").asText(), list.get("version").asLong(), size, size == 1 ? "entry" : "entries")));
+    output.result(
+        list,
+        () ->
+            output.line(
+                "%s: version %d, with %,d %s"
+                    .formatted(
+                        list.get("name").asText(),
+                        list.get("version").asLong(),
+                        size,
+                        size == 1 ? "entry" : "entries")));
   }
 
-  private static void printAllEntries(Nodes nodes, Output output, String name) throws IOException, InterruptedException {
+  private static void printAllEntries(Nodes nodes, Output output, String name)
+      throws IOException, InterruptedException {
     Set<JsonNode> versions = new HashSet<>();
     for (String after = ""; after != null && !output.isClosed(); ) {
       JsonNode page = nodes.get(pathOf(name) + "?limit=" + PAGE_ENTRIES + after);
@@ -114,45 +173,83 @@ public final class ListsCommand {
       after = page.has("next") ? "&after=" + Nodes.segment(page.get("next").asText()) : null;
     }
     if (versions.size() > 1) {
-      output.note("warning: the list changed while it was read, so these entries are of several versions");
+      output.note(
+          "warning: the list changed while it was read, so these entries are of several versions");
     }
   }
 
   private static void printList(Output output, JsonNode list) {
     printLists(output, List.of(list));
     if (list.has("holding_lost_changes")) {
-      output.note("warning: the coordinators have lost changes that these sites still use: " + names(list.get("holding_lost_changes")));
+      output.note(
+          "warning: the coordinators have lost changes that these sites still use: "
+              + names(list.get("holding_lost_changes")));
     }
     if (!list.get("entries").isEmpty()) {
       output.line("");
       printEntries(output, list.get("entries").valueStream().toList());
     }
-    if (list.has("next")) { output.note("--entries prints them all"); }
+    if (list.has("next")) {
+      output.note("--entries prints them all");
+    }
   }
 
   /** A site tells from which event on it uses the version, and a coordinator the rest. */
   private static void printLists(Output output, List<JsonNode> lists) {
     boolean ofSite = lists.stream().anyMatch(list -> list.has("seq"));
     List<List<String>> rows = new ArrayList<>();
-    rows.add(ofSite ? List.of("LIST", "VERSION", "CHANGED", "FROM SEQ") : List.of("LIST", "VERSION", "CHANGED", "ENTRIES", "RULES", "SITES THAT LACK IT"));
+    rows.add(
+        ofSite
+            ? List.of("LIST", "VERSION", "CHANGED", "FROM SEQ")
+            : List.of("LIST", "VERSION", "CHANGED", "ENTRIES", "RULES", "SITES THAT LACK IT"));
     for (JsonNode list : lists) {
-      List<String> row = new ArrayList<>(List.of(list.get("name").asText(), list.get("version").asText(), time(list.path("changed_at"))));
-      row.addAll(ofSite ? List.of(list.get("seq").asText()) : List.of("%,d".formatted(list.get("size").asLong()), names(list.get("rules")), names(list.get("lacking"))));
+      List<String> row =
+          new ArrayList<>(
+              List.of(
+                  list.get("name").asText(),
+                  list.get("version").asText(),
+                  time(list.path("changed_at"))));
+      row.addAll(
+          ofSite
+              ? List.of(list.get("seq").asText())
+              : List.of(
+                  "%,d".formatted(list.get("size").asLong()),
+                  names(list.get("rules")),
+                  names(list.get("lacking"))));
       rows.add(row);
     }
     output.table(rows);
   }
 
   private static void printEntries(Output output, List<JsonNode> entries) {
-    List<List<String>> rows = new ArrayList<>(List.of(List.of("ENTRY", "SINCE", "EXPIRES", "REASON")));
-    entries.forEach(entry -> rows.add(List.of(entry.get("entry").asText(), time(entry.path("changed_at")), time(entry.path("expires_at")), entry.path("reason").asText())));
+    List<List<String>> rows =
+        new ArrayList<>(List.of(List.of("ENTRY", "SINCE", "EXPIRES", "REASON")));
+    entries.forEach(
+        entry ->
+            rows.add(
+                List.of(
+                    entry.get("entry").asText(),
+                    time(entry.path("changed_at")),
+                    time(entry.path("expires_at")),
+                    entry.path("reason").asText())));
     output.table(rows);
   }
 
-  private static String time(JsonNode epochMs) { return epochMs.isNumber() ? Output.time(epochMs.asLong()) : "-"; }
+  private static String time(JsonNode epochMs) {
+    return epochMs.isNumber() ? Output.time(epochMs.asLong()) : "-";
+  }
 
   private static String names(JsonNode array) {
-    String first = array.valueStream().limit(SHOWN_SITES).map(JsonNode::asText).collect(Collectors.joining(", "));
-    return array.isEmpty() ? "-" : array.size() > SHOWN_SITES ? first + " and " + (array.size() - SHOWN_SITES) + " more" : first;
+    String first =
+        array
+            .valueStream()
+            .limit(SHOWN_SITES)
+            .map(JsonNode::asText)
+            .collect(Collectors.joining(", "));
+    return array.isEmpty()
+        ? "-"
+        : array.size() > SHOWN_SITES
+            ? first + " and " + (array.size() - SHOWN_SITES) + " more"
+            : first;
   }
 }

@@ -13,6 +13,7 @@ import dev.insitu.rules.Rule;
 import dev.insitu.rules.RuleNotes;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.SchemaEvolution;
+import dev.insitu.rules.Script;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -73,6 +74,11 @@ public final class RulesCommand {
     for (Rule rule : rules) {
       if (tags.containsKey(rule.name())) {
         update.requireUnchanged(rule, tags.get(rule.name()));
+      }
+    }
+    if (RulesFile.declaresStreams(file)) {
+      for (String list : new Script(streams, rules).lists()) {
+        ListsCommand.create(coordinators, list);
       }
     }
     List<JsonNode> puts = update.put(rules);
@@ -165,6 +171,9 @@ public final class RulesCommand {
       List<Schema> streams = StreamsCommand.fetch(target.coordinators());
       rules = RulesFile.rulesFor(streams, file);
       requireStreams(streams, rules, file);
+      if (!RulesFile.declaresStreams(file) && !rules.get(0).lists().isEmpty()) {
+        RulesFile.requireLists(streams, ListsCommand.names(target.coordinators()), file);
+      }
     } else {
       rules = RulesFile.parse(file).rules();
     }

@@ -102,19 +102,19 @@ final class LaneTable {
   void reopen(List<LaneSpec> specs) {
     lanes.clear();
     nextMembers.clear();
-addAnew(specs);
-}
+    addAnew(specs);
+  }
 
-/** Gives these lanes new ids. */
-void reopenIf(Predicate<LaneSpec> chosen) {
-List<LaneSpec> specs = all().stream().filter(chosen).toList();
-specs.forEach(lane -> lanes.remove(lane.id()));
-nextMembers.keySet().retainAll(lanes.keySet());
-addAnew(specs);
-}
+  /** Gives these lanes new ids. */
+  void reopenIf(Predicate<LaneSpec> chosen) {
+    List<LaneSpec> specs = all().stream().filter(chosen).toList();
+    specs.forEach(lane -> lanes.remove(lane.id()));
+    nextMembers.keySet().retainAll(lanes.keySet());
+    addAnew(specs);
+  }
 
-private void addAnew(List<LaneSpec> specs) {
-for (LaneSpec lane : specs) {
+  private void addAnew(List<LaneSpec> specs) {
+    for (LaneSpec lane : specs) {
       lanes.put(nextLane, new LaneSpec(nextLane, lane.plan(), lane.members()));
       nextMembers.put(
           nextLane, lane.members().stream().mapToInt(LaneSpec.Member::id).max().orElseThrow() + 1);

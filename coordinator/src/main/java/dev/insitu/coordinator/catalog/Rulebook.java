@@ -1,7 +1,5 @@
 package dev.insitu.coordinator.catalog;
 
-import java.util.SortedSet;
-import java.util.TreeSet;
 import dev.insitu.coordinator.log.KeyValueStore;
 import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.catalog.Plan;
@@ -26,7 +24,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -93,7 +93,7 @@ public final class Rulebook {
 
   /** Call it after a command that has left the catalog as it was. */
   public void saveHistory(KeyValueStore.Batch batch) {
-catalog.streams().forEach(stream -> streams.put(stream.name(), stream));
+    catalog.streams().forEach(stream -> streams.put(stream.name(), stream));
     history.flush(batch);
   }
 
@@ -374,23 +374,26 @@ catalog.streams().forEach(stream -> streams.put(stream.name(), stream));
             : extras.toBuilder().setLevel(level.number()).build();
   }
 
-  /** A list has got its first version, which earlier events are tested against too. So the lanes that test it begin anew. */
-public void noteFilled(String list) {
- addFilled(List.of(list));
- publish(catalog.changedMs());
-}
-
-private void addFilled(List<String> lists) {
- SortedSet<String> filled = new TreeSet<>(extras.getFilledListsList());
- for (String list : lists) {
-  if (filled.add(list)) {
-   lanes.reopenIf(lane -> rules.ruleOf(lane.members().get(0)).lists().contains(list));
+  /**
+   * A list has got its first version, which earlier events are tested against too. So the lanes
+   * that test it begin anew.
+   */
+  public void noteFilled(String list) {
+    addFilled(List.of(list));
+    publish(catalog.changedMs());
   }
- }
- extras = extras.toBuilder().clearFilledLists().addAllFilledLists(filled).build();
-}
 
-/** Gives the catalog a new version with the same content. */
+  private void addFilled(List<String> lists) {
+    SortedSet<String> filled = new TreeSet<>(extras.getFilledListsList());
+    for (String list : lists) {
+      if (filled.add(list)) {
+        lanes.reopenIf(lane -> rules.ruleOf(lane.members().get(0)).lists().contains(list));
+      }
+    }
+    extras = extras.toBuilder().clearFilledLists().addAllFilledLists(filled).build();
+  }
+
+  /** Gives the catalog a new version with the same content. */
   public void publishAgain() {
     if (isFounded()) {
       publish(catalog.changedMs());
@@ -455,7 +458,7 @@ private void addFilled(List<String> lists) {
       lanes.reopen(lanes.all());
     }
     addFilled(lost.extras().getFilledListsList());
-// The result is only just newer than its parts. Dated now, an old catalog that was taken back
+    // The result is only just newer than its parts. Dated now, an old catalog that was taken back
     // would later overrule the changes that it never knew of.
     long changedMs = Math.max(lost.changedMs(), onlyFiles ? Time.MIN_TIME : catalog.changedMs());
     publish(Math.max(catalog.version(), lost.version()), changedMs + 1);
@@ -463,11 +466,12 @@ private void addFilled(List<String> lists) {
   }
 
   /** A rule was checked before it was proposed, but perhaps against streams that were then lost. */
-  private Optional<Rule> parse(String text) { try {
-Rule rule = Script.parseRule(text, List.copyOf(streams.values()));
-// Its hidden columns keep their places from now on, unless the command publishes nothing.
-streams.put(rule.stream().name(), rule.stream());
-return Optional.of(rule);
+  private Optional<Rule> parse(String text) {
+    try {
+      Rule rule = Script.parseRule(text, List.copyOf(streams.values()));
+      // Its hidden columns keep their places from now on, unless the command publishes nothing.
+      streams.put(rule.stream().name(), rule.stream());
+      return Optional.of(rule);
     } catch (RuleException unfit) {
       return Optional.empty();
     }

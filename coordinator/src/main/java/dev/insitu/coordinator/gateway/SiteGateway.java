@@ -1,7 +1,7 @@
 package dev.insitu.coordinator.gateway;
 
-import dev.insitu.coordinator.list.ListSender;
 import dev.insitu.coordinator.catalog.CatalogBootstrap;
+import dev.insitu.coordinator.list.ListSender;
 import dev.insitu.coordinator.liveness.Assignment;
 import dev.insitu.coordinator.liveness.ClusterView;
 import dev.insitu.coordinator.liveness.PauseMonitor;
@@ -74,7 +74,7 @@ public final class SiteGateway {
   private final IncarnationCheck incarnations;
   private final SiteWitness witness;
   private final Owner owner;
-private final ListSender lists;
+  private final ListSender lists;
   private final RecentCatalogs catalogs = new RecentCatalogs();
   private final PauseMonitor clock = new PauseMonitor();
   private final Map<SiteId, SiteSubscription> subscriptions = new LinkedHashMap<>();
@@ -105,7 +105,9 @@ private final ListSender lists;
       Network network,
       AlertLogStateMachine alertLog,
       CatalogBootstrap bootstrap,
-      IncarnationCheck incarnations, ListSender lists, ClusterView view,
+      IncarnationCheck incarnations,
+      ListSender lists,
+      ClusterView view,
       Owner owner) {
     this.node = node;
     this.topology = topology;
@@ -116,7 +118,7 @@ private final ListSender lists;
     this.incarnations = incarnations;
     this.view = view;
     this.owner = owner;
-this.lists = lists;
+    this.lists = lists;
     this.witness = new SiteWitness(alertLog);
   }
 
@@ -204,8 +206,8 @@ this.lists = lists;
         subscription.onClosedBeat(clock.awakeMs() - sinceBeatMs + topology.beatMs());
       }
     } else if (message instanceof Message.Envelope envelope && envelope.body().hasListHoldings()) {
-lists.receive(site.name(), envelope.body().getListHoldings(), nowMs);
-} else if (message instanceof Message.NoRoom declined) {
+      lists.receive(site.name(), envelope.body().getListHoldings(), nowMs);
+    } else if (message instanceof Message.NoRoom declined) {
       bootstrap.refuse(site.name(), declined, nowMs);
     } else if (message instanceof Message.Catalog catalog) {
       subscription.onCatalog(clock.awakeMs());
@@ -343,15 +345,17 @@ lists.receive(site.name(), envelope.body().getListHoldings(), nowMs);
   }
 
   /** Brings the sites' lists up to date. The lead also lets entries expire. */
-public void sendLists(boolean lead, long nowMs) {
-if (alertLog.catalog().extras().getFilledListsCount() > 0) {
-Map<String, SiteSubscription> lines = new LinkedHashMap<>();
-subscriptions.values().stream().filter(SiteSubscription::hasLeader).forEach(line -> lines.put(line.site.name(), line));
-lists.poll(lines, lead, nowMs);
-}
-}
+  public void sendLists(boolean lead, long nowMs) {
+    if (alertLog.catalog().extras().getFilledListsCount() > 0) {
+      Map<String, SiteSubscription> lines = new LinkedHashMap<>();
+      subscriptions.values().stream()
+          .filter(SiteSubscription::hasLeader)
+          .forEach(line -> lines.put(line.site.name(), line));
+      lists.poll(lines, lead, nowMs);
+    }
+  }
 
-public void flush() {
+  public void flush() {
     urgent.forEach(subscription -> subscription.flush(true, clock.awakeMs()));
     urgent.clear();
   }

@@ -316,12 +316,16 @@ public final class SiteSubscription implements ListSender.Line {
   }
 
   @Override
-public void send(Message message) { send(path, leader, message); }
+  public void send(Message message) {
+    send(path, leader, message);
+  }
 
-@Override
-public boolean isCongested() { return network.isCongested(path.equals(node) ? leader : path); }
+  @Override
+  public boolean isCongested() {
+    return network.isCongested(path.equals(node) ? leader : path);
+  }
 
-void sendToAll(Message message) {
+  void sendToAll(Message message) {
     sendToAll(path, message);
   }
 
@@ -338,9 +342,11 @@ void sendToAll(Message message) {
     }
   }
 
-  boolean hasLeader() { return !leader.isEmpty(); }
+  boolean hasLeader() {
+    return !leader.isEmpty();
+  }
 
-/** Sends a confirmation, unless the leader has lately had one. */
+  /** Sends a confirmation, unless the leader has lately had one. */
   void confirmCatalog(Message.CatalogConfirmation confirmation, long nowMs) {
     if (nowMs - catalogConfirmedMs >= Message.CatalogConfirmation.EVERY_MS) {
       catalogConfirmedMs = nowMs;

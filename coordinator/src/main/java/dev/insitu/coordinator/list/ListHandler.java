@@ -1,31 +1,31 @@
 package dev.insitu.coordinator.list;
 
-import dev.insitu.protocol.proto.BeginListUpload;
+import static dev.insitu.coordinator.log.KeyValueStore.Table.STATE;
+
 import dev.insitu.coordinator.catalog.CatalogHandler;
 import dev.insitu.coordinator.catalog.CatalogState;
-import dev.insitu.protocol.list.ChangeReader;
-import java.util.Collection;
-import dev.insitu.protocol.proto.CommandBody;
 import dev.insitu.coordinator.log.CommandRouter;
+import dev.insitu.coordinator.log.KeyValueStore;
+import dev.insitu.coordinator.log.KeyValueStore.Batch;
+import dev.insitu.coordinator.log.Rows;
+import dev.insitu.coordinator.log.StateHandler;
+import dev.insitu.coordinator.log.StateMap;
+import dev.insitu.coordinator.log.StateMaps;
+import dev.insitu.protocol.list.ChangeReader;
+import dev.insitu.protocol.proto.BeginListUpload;
+import dev.insitu.protocol.proto.CommandBody;
 import dev.insitu.protocol.proto.CommitListUpload;
 import dev.insitu.protocol.proto.EditList;
 import dev.insitu.protocol.proto.ExpireListEntries;
-import dev.insitu.coordinator.log.KeyValueStore;
-import java.util.List;
 import dev.insitu.protocol.proto.ListEntry;
 import dev.insitu.protocol.proto.ListHead;
 import dev.insitu.protocol.proto.ListHeld;
 import dev.insitu.protocol.proto.ListVersion;
+import dev.insitu.protocol.proto.StageListPiece;
+import java.util.Collection;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import dev.insitu.coordinator.log.Rows;
-import dev.insitu.protocol.proto.StageListPiece;
-import dev.insitu.coordinator.log.StateHandler;
-import dev.insitu.coordinator.log.StateMap;
-import dev.insitu.coordinator.log.StateMaps;
-import static dev.insitu.coordinator.log.KeyValueStore.Table.STATE;
-
-import dev.insitu.coordinator.log.KeyValueStore.Batch;
 
 /** Applies the changes of lists. No command's work grows with the size of its list. */
 public final class ListHandler implements StateHandler {
@@ -46,7 +46,8 @@ public final class ListHandler implements StateHandler {
   private boolean changed;
   private volatile long changes;
 
-  public ListHandler(KeyValueStore store, StateMaps maps, CatalogState catalog, CatalogHandler rules) {
+  public ListHandler(
+      KeyValueStore store, StateMaps maps, CatalogState catalog, CatalogHandler rules) {
     this.store = store;
     this.catalog = catalog;
     this.rules = rules;
@@ -56,17 +57,32 @@ public final class ListHandler implements StateHandler {
 
   @Override
   public void register(CommandRouter router) {
-    router.on(CommandBody.KindCase.BEGIN_LIST_UPLOAD, (batch, body) -> begin(batch, body.getBeginListUpload()));
-    router.on(CommandBody.KindCase.STAGE_LIST_PIECE, (batch, body) -> stage(batch, body.getStageListPiece()));
-    router.on(CommandBody.KindCase.COMMIT_LIST_UPLOAD, (batch, body) -> commit(batch, body.getCommitListUpload()));
+    router.on(
+        CommandBody.KindCase.BEGIN_LIST_UPLOAD,
+        (batch, body) -> begin(batch, body.getBeginListUpload()));
+    router.on(
+        CommandBody.KindCase.STAGE_LIST_PIECE,
+        (batch, body) -> stage(batch, body.getStageListPiece()));
+    router.on(
+        CommandBody.KindCase.COMMIT_LIST_UPLOAD,
+        (batch, body) -> commit(batch, body.getCommitListUpload()));
     router.on(CommandBody.KindCase.EDIT_LIST, (batch, body) -> edit(batch, body.getEditList()));
-    router.on(CommandBody.KindCase.EXPIRE_LIST_ENTRIES, (batch, body) -> expireEntries(batch, body.getExpireListEntries()));
-    router.on(CommandBody.KindCase.NOTE_LISTS_HELD, (batch, body) -> body.getNoteListsHeld().getHeldList()
-        .forEach(held -> holdings.put(batch, held.getList() + "/" + held.getSite(), held)));
+    router.on(
+        CommandBody.KindCase.EXPIRE_LIST_ENTRIES,
+        (batch, body) -> expireEntries(batch, body.getExpireListEntries()));
+    router.on(
+        CommandBody.KindCase.NOTE_LISTS_HELD,
+        (batch, body) ->
+            body.getNoteListsHeld()
+                .getHeldList()
+                .forEach(held -> holdings.put(batch, held.getList() + "/" + held.getSite(), held)));
   }
 
   @Override
-  public void load() { changed = true; onEntryWritten(); }
+  public void load() {
+    changed = true;
+    onEntryWritten();
+  }
 
   @Override
   @SuppressWarnings("NonAtomicVolatileUpdate") // One thread writes.
@@ -78,16 +94,23 @@ public final class ListHandler implements StateHandler {
   // Reading.
 
   /** It rises after the store has got a new version of any list. */
-  public long changes() { return changes; }
-
-  /** The lists that this log has had a command for. They may be a moment ahead of the store. */
-  public Collection<ListHead> heads() { return heads.values(); }
-
-  public ListHead head(String list) {
-    return Objects.requireNonNullElseGet(heads.get(list), () -> ListHead.newBuilder().setName(list).build());
+  public long changes() {
+    return changes;
   }
 
-  public ListRows rows(String list) { return new ListRows(store, list); }
+  /** The lists that this log has had a command for. They may be a moment ahead of the store. */
+  public Collection<ListHead> heads() {
+    return heads.values();
+  }
+
+  public ListHead head(String list) {
+    return Objects.requireNonNullElseGet(
+        heads.get(list), () -> ListHead.newBuilder().setName(list).build());
+  }
+
+  public ListRows rows(String list) {
+    return new ListRows(store, list);
+  }
 
   /** The version that a site last told of. */
   public ListVersion heldBy(String site, String list) {
@@ -95,23 +118,35 @@ public final class ListHandler implements StateHandler {
     return held == null ? ListVersion.getDefaultInstance() : held.getVersion();
   }
 
-  /** Whether a site's version holds changes that this log has lost. Only an upload replaces such a version. */
+  /**
+   * Whether a site's version holds changes that this log has lost. Only an upload replaces such a
+   * version.
+   */
   public boolean isLost(ListHead head, ListVersion held) {
-    return (!head.hasBaseVersion() || held.getChangedMs() > head.getBaseVersion().getChangedMs()) && !rows(head.getName()).hasHad(held);
+    return (!head.hasBaseVersion() || held.getChangedMs() > head.getBaseVersion().getChangedMs())
+        && !rows(head.getName()).hasHad(held);
   }
 
-  public boolean hasRoomFor(String list) { return heads.get(list) != null || heads.values().size() < MOST_LISTS; }
+  public boolean hasRoomFor(String list) {
+    return heads.get(list) != null || heads.values().size() < MOST_LISTS;
+  }
 
   // Uploads.
 
   private void begin(Batch batch, BeginListUpload begin) {
     ListHead head = head(begin.getList());
-    if (!hasRoomFor(begin.getList())) { return; }
-if (begin.getUpload() == 0) {
-heads.put(batch, head.getName(), head);
-} else if (head.getUpload() != begin.getUpload() && head.getBase().getId() != begin.getUpload()) {
+    if (!hasRoomFor(begin.getList())) {
+      return;
+    }
+    if (begin.getUpload() == 0) {
+      heads.put(batch, head.getName(), head);
+    } else if (head.getUpload() != begin.getUpload()
+        && head.getBase().getId() != begin.getUpload()) {
       dropRuns(batch, head.getName(), head.getUpload());
-      heads.put(batch, head.getName(), head.toBuilder().setUpload(begin.getUpload()).setUploadFloor(head.getVersion()).build());
+      heads.put(
+          batch,
+          head.getName(),
+          head.toBuilder().setUpload(begin.getUpload()).setUploadFloor(head.getVersion()).build());
     }
   }
 
@@ -124,7 +159,8 @@ heads.put(batch, head.getName(), head);
     batch.put(STATE, rows.pieceKey(piece.getRun(), piece.getNumber()), bytes);
     ChangeReader reader = new ChangeReader(bytes);
     reader.seek(ListRows.afterAll(), 1);
-    batch.put(STATE, rows.indexKey(piece.getRun(), reader.change().entry()), Rows.of(piece.getNumber()));
+    batch.put(
+        STATE, rows.indexKey(piece.getRun(), reader.change().entry()), Rows.of(piece.getNumber()));
   }
 
   /** The edits that were made during the upload stay on top of it. */
@@ -141,21 +177,27 @@ heads.put(batch, head.getName(), head);
     }
     ListRows rows = rows(head.getName());
     ListVersion floor = head.getUploadFloor();
-    next.setBase(commit.getBase().toBuilder().setFloor(floor)).setSize(commit.getBase().getChanges()).clearDifference();
+    next.setBase(commit.getBase().toBuilder().setFloor(floor))
+        .setSize(commit.getBase().getChanges())
+        .clearDifference();
     if (commit.hasDifference()) {
       next.setDifference(commit.getDifference().toBuilder().setDifference(true).setFloor(floor));
     }
-    rows.scanFeed(floor.getNumber(), edit -> {
-      boolean uploaded = rows.isIn(commit.getBase(), edit.getTextBytes().toByteArray());
-      next.setSize(next.getSize() + (edit.getPresent() ? 1 : 0) - (uploaded ? 1 : 0));
-      return true;
-    });
+    rows.scanFeed(
+        floor.getNumber(),
+        edit -> {
+          boolean uploaded = rows.isIn(commit.getBase(), edit.getTextBytes().toByteArray());
+          next.setSize(next.getSize() + (edit.getPresent() ? 1 : 0) - (uploaded ? 1 : 0));
+          return true;
+        });
     dropRuns(batch, head.getName(), head.getBase().getId());
-    batch.deleteRange(STATE, rows.feedKey(0, NOTHING), rows.feedKey(floor.getNumber() + 1, NOTHING));
+    batch.deleteRange(
+        STATE, rows.feedKey(0, NOTHING), rows.feedKey(floor.getNumber() + 1, NOTHING));
     batch.deleteRange(STATE, rows.versionKey(-1), rows.versionKey(floor.getNumber()));
     if (floor.equals(head.getVersion())) {
       batch.deleteRange(STATE, rows.editKey(NOTHING), rows.editKey(ListRows.afterAll()));
-      batch.deleteRange(STATE, rows.expiryKey(Long.MIN_VALUE, NOTHING), rows.expiryKey(Long.MAX_VALUE, NOTHING));
+      batch.deleteRange(
+          STATE, rows.expiryKey(Long.MIN_VALUE, NOTHING), rows.expiryKey(Long.MAX_VALUE, NOTHING));
       next.clearNextExpiryMs();
     }
     ListVersion version = versionAfter(head, commit.getAtMs());
@@ -177,14 +219,19 @@ heads.put(batch, head.getName(), head);
     ListHead head = head(edit.getList());
     ListEntry wanted = edit.getEntry();
     Optional<ListEntry> old = rows(head.getName()).find(head, wanted.getText());
-    boolean same = old.map(entry -> entry.toBuilder().clearVersion().build().equals(wanted)).orElse(!wanted.getPresent());
+    boolean same =
+        old.map(entry -> entry.toBuilder().clearVersion().build().equals(wanted))
+            .orElse(!wanted.getPresent());
     if (same || !hasRoomFor(head.getName()) || (old.isEmpty() && head.getSize() >= MOST_ENTRIES)) {
       return;
     }
     ListVersion version = versionAfter(head, edit.getAtMs());
     write(batch, rows(head.getName()), wanted.toBuilder().setVersion(version).build());
-    ListHead.Builder next = head.toBuilder().setSize(head.getSize() + (wanted.getPresent() ? 1 : 0) - (old.isPresent() ? 1 : 0));
-    if (wanted.hasExpiresMs() && (!head.hasNextExpiryMs() || wanted.getExpiresMs() < head.getNextExpiryMs())) {
+    ListHead.Builder next =
+        head.toBuilder()
+            .setSize(head.getSize() + (wanted.getPresent() ? 1 : 0) - (old.isPresent() ? 1 : 0));
+    if (wanted.hasExpiresMs()
+        && (!head.hasNextExpiryMs() || wanted.getExpiresMs() < head.getNextExpiryMs())) {
       next.setNextExpiryMs(wanted.getExpiresMs());
     }
     publish(batch, next, version);
@@ -201,10 +248,14 @@ heads.put(batch, head.getName(), head);
       if (i == EXPIRIES_AT_ONCE || entry.getExpiresMs() > expire.getAtMs()) {
         next.setNextExpiryMs(entry.getExpiresMs());
       } else if (ListRows.counts(head, entry)) {
-        write(batch, rows, ListEntry.newBuilder().setText(entry.getText()).setVersion(version).build());
+        write(
+            batch,
+            rows,
+            ListEntry.newBuilder().setText(entry.getText()).setVersion(version).build());
         next.setSize(next.getSize() - 1);
       } else {
-        batch.delete(STATE, rows.expiryKey(entry.getExpiresMs(), entry.getTextBytes().toByteArray()));
+        batch.delete(
+            STATE, rows.expiryKey(entry.getExpiresMs(), entry.getTextBytes().toByteArray()));
       }
     }
     if (next.getSize() < head.getSize()) {
@@ -232,8 +283,10 @@ heads.put(batch, head.getName(), head);
 
   private static ListVersion versionAfter(ListHead head, long atMs) {
     ListVersion last = head.getVersion();
-    return ListVersion.newBuilder().setNumber(last.getNumber() + 1)
-        .setChangedMs(last.getNumber() == 0 ? atMs : Math.max(atMs, last.getChangedMs() + 1)).build();
+    return ListVersion.newBuilder()
+        .setNumber(last.getNumber() + 1)
+        .setChangedMs(last.getNumber() == 0 ? atMs : Math.max(atMs, last.getChangedMs() + 1))
+        .build();
   }
 
   private void publish(Batch batch, ListHead.Builder head, ListVersion version) {

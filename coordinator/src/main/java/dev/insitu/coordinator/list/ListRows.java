@@ -1,26 +1,27 @@
 package dev.insitu.coordinator.list;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.nio.ByteBuffer;
+import static dev.insitu.coordinator.log.KeyValueStore.Table.STATE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.insitu.coordinator.log.KeyValueStore;
+import dev.insitu.coordinator.log.Rows;
+import dev.insitu.protocol.codec.Protos;
 import dev.insitu.protocol.list.Change;
 import dev.insitu.protocol.list.ChangeReader;
 import dev.insitu.protocol.list.ChangeWriter;
 import dev.insitu.protocol.list.Changes;
-import java.util.Iterator;
-import dev.insitu.coordinator.log.KeyValueStore;
-import java.util.List;
 import dev.insitu.protocol.proto.ListEntry;
 import dev.insitu.protocol.proto.ListHead;
 import dev.insitu.protocol.proto.ListRun;
 import dev.insitu.protocol.proto.ListVersion;
-import org.jspecify.annotations.Nullable;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Optional;
-import dev.insitu.protocol.codec.Protos;
-import dev.insitu.coordinator.log.Rows;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static dev.insitu.coordinator.log.KeyValueStore.Table.STATE;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The rows of one list in the store. Any thread may read them. */
 public final class ListRows {
@@ -31,60 +32,88 @@ public final class ListRows {
 
   /** What was being read has been replaced. */
   public static final class Replaced extends RuntimeException {
-    private Replaced() { super("the list has been replaced", null, false, false); }
+    private Replaced() {
+      super("the list has been replaced", null, false, false);
+    }
   }
 
   private final KeyValueStore store;
   private final String list;
 
-  ListRows(KeyValueStore store, String list) { this.store = store; this.list = list; }
+  ListRows(KeyValueStore store, String list) {
+    this.store = store;
+    this.list = list;
+  }
 
   // The keys. Each kind of row has a prefix of its own.
 
   /** A piece, by run and number. */
-  byte[] pieceKey(long... runAndNumber) { return Rows.of(prefix("piece"), runAndNumber); }
+  byte[] pieceKey(long... runAndNumber) {
+    return Rows.of(prefix("piece"), runAndNumber);
+  }
 
   /** The number of a piece, by run and by its last entry. */
-  byte[] indexKey(long run, byte[] lastEntry) { return join(Rows.of(prefix("index"), run), lastEntry); }
+  byte[] indexKey(long run, byte[] lastEntry) {
+    return join(Rows.of(prefix("index"), run), lastEntry);
+  }
 
   /** The last edit of an entry, by entry. */
-  byte[] editKey(byte[] entry) { return join(prefix("edit"), entry); }
+  byte[] editKey(byte[] entry) {
+    return join(prefix("edit"), entry);
+  }
 
   /** The same, by the number of its version. */
-  byte[] feedKey(long version, byte[] entry) { return join(Rows.of(prefix("feed"), version), entry); }
+  byte[] feedKey(long version, byte[] entry) {
+    return join(Rows.of(prefix("feed"), version), entry);
+  }
 
   /** The same, by its expiry. */
-  byte[] expiryKey(long expiresMs, byte[] entry) { return join(Rows.of(prefix("expiry"), expiresMs), entry); }
+  byte[] expiryKey(long expiresMs, byte[] entry) {
+    return join(Rows.of(prefix("expiry"), expiresMs), entry);
+  }
 
-  byte[] versionKey(long number) { return Rows.of(prefix("version"), number); }
+  byte[] versionKey(long number) {
+    return Rows.of(prefix("version"), number);
+  }
 
-  byte[] headKey() { return Rows.of("list head/" + list); }
+  byte[] headKey() {
+    return Rows.of("list head/" + list);
+  }
 
-  private byte[] prefix(String kind) { return Rows.of("list " + kind + "/" + list + "/"); }
+  private byte[] prefix(String kind) {
+    return Rows.of("list " + kind + "/" + list + "/");
+  }
 
   private static byte[] join(byte[] first, byte[] second) {
     return ByteBuffer.allocate(first.length + second.length).put(first).put(second).array();
   }
 
   /** Comes after every entry, since UTF-8 has no such byte. */
-  static byte[] afterAll() { return new byte[] {(byte) 0xFF}; }
+  static byte[] afterAll() {
+    return new byte[] {(byte) 0xFF};
+  }
 
   // Reading.
 
   /** As the store has it now, which is what the other rows agree with. */
   public ListHead head() {
     byte[] row = store.get(STATE, headKey());
-    return row == null ? ListHead.newBuilder().setName(list).build() : Protos.parse(ListHead.parser(), row);
+    return row == null
+        ? ListHead.newBuilder().setName(list).build()
+        : Protos.parse(ListHead.parser(), row);
   }
 
   /** Whether the list has had this version, since its last upload began. */
   boolean hasHad(ListVersion version) {
-    return version.getNumber() == 0 || Arrays.equals(store.get(STATE, versionKey(version.getNumber())), version.toByteArray());
+    return version.getNumber() == 0
+        || Arrays.equals(store.get(STATE, versionKey(version.getNumber())), version.toByteArray());
   }
 
   byte[] piece(long run, int number) {
     byte[] piece = store.get(STATE, pieceKey(run, number));
-    if (piece == null) { throw new Replaced(); }
+    if (piece == null) {
+      throw new Replaced();
+    }
     return piece;
   }
 
@@ -109,58 +138,75 @@ public final class ListRows {
   }
 
   private static ListEntry uploaded(ListHead head, String text) {
-    return ListEntry.newBuilder().setText(text).setPresent(true).setVersion(head.getBaseVersion()).build();
+    return ListEntry.newBuilder()
+        .setText(text)
+        .setPresent(true)
+        .setVersion(head.getBaseVersion())
+        .build();
   }
 
   boolean isIn(ListRun run, byte[] entry) {
     int number = pieceOf(run, entry);
-    return number < run.getPieces() && new ChangeReader(piece(run.getId(), number)).seek(entry, entry.length);
+    return number < run.getPieces()
+        && new ChangeReader(piece(run.getId(), number)).seek(entry, entry.length);
   }
 
   /** The first piece that ends at or after the entry, or else the number of pieces. */
   private int pieceOf(ListRun run, byte[] entry) {
     int[] number = {run.getPieces()};
-    store.scan(STATE, indexKey(run.getId(), entry), indexKey(run.getId(), afterAll()), (key, row) -> {
-      number[0] = (int) Rows.number(row, 1);
-      return false;
-    });
+    store.scan(
+        STATE,
+        indexKey(run.getId(), entry),
+        indexKey(run.getId(), afterAll()),
+        (key, row) -> {
+          number[0] = (int) Rows.number(row, 1);
+          return false;
+        });
     return number[0];
   }
 
   /** The first entries after this one. */
   public List<ListEntry> page(ListHead head, String after, int limit) {
     List<ListEntry> page = new ArrayList<>();
-    for (Iterator<Change> all = entriesAfter(head, after.getBytes(UTF_8)); page.size() < limit && all.hasNext(); ) {
+    for (Iterator<Change> all = entriesAfter(head, after.getBytes(UTF_8));
+        page.size() < limit && all.hasNext(); ) {
       Change next = all.next();
-      ListEntry edit = head.getVersion().equals(head.getBase().getFloor()) ? null : editRow(next.entry());
+      ListEntry edit =
+          head.getVersion().equals(head.getBase().getFloor()) ? null : editRow(next.entry());
       page.add(edit != null && counts(head, edit) ? edit : uploaded(head, next.text()));
     }
     return page;
   }
 
   /**
-   * The entries after this one, in order. An edit that is made meanwhile may or may not show, and an upload that is committed
-   * meanwhile ends it with {@link Replaced}.
+   * The entries after this one, in order. An edit that is made meanwhile may or may not show, and
+   * an upload that is committed meanwhile ends it with {@link Replaced}.
    */
   public Iterator<Change> entriesAfter(ListHead head, byte[] entry) {
     ListRun base = head.getBase();
     int[] next = {entry.length == 0 ? 0 : pieceOf(base, entry)};
-    Iterator<Change> uploaded = Changes.ofPieces(() -> next[0] < base.getPieces() ? piece(base.getId(), next[0]++) : null);
-    Iterator<Change> merged = Changes.merge(List.of(editsAfter(head, entry), Changes.after(entry, uploaded)));
+    Iterator<Change> uploaded =
+        Changes.ofPieces(() -> next[0] < base.getPieces() ? piece(base.getId(), next[0]++) : null);
+    Iterator<Change> merged =
+        Changes.merge(List.of(editsAfter(head, entry), Changes.after(entry, uploaded)));
     return Changes.filter(merged, Change::present);
   }
 
   private Iterator<Change> editsAfter(ListHead head, byte[] entry) {
     byte[][] last = {entry};
-    return Changes.ofPieces(() -> {
-      ChangeWriter page = new ChangeWriter();
-      List<ListEntry> edits = edits(editKey(join(last[0], new byte[1])), editKey(afterAll()), PAGE_ROWS);
-      for (ListEntry edit : edits) {
-        last[0] = edit.getTextBytes().toByteArray();
-        if (counts(head, edit)) { page.add(new Change(last[0], edit.getPresent())); }
-      }
-      return edits.isEmpty() ? null : page.toBytes().toByteArray();
-    });
+    return Changes.ofPieces(
+        () -> {
+          ChangeWriter page = new ChangeWriter();
+          List<ListEntry> edits =
+              edits(editKey(join(last[0], new byte[1])), editKey(afterAll()), PAGE_ROWS);
+          for (ListEntry edit : edits) {
+            last[0] = edit.getTextBytes().toByteArray();
+            if (counts(head, edit)) {
+              page.add(new Change(last[0], edit.getPresent()));
+            }
+          }
+          return edits.isEmpty() ? null : page.toBytes().toByteArray();
+        });
   }
 
   /** The first edits that expire at all, by their expiry. */
@@ -168,14 +214,24 @@ public final class ListRows {
     return edits(expiryKey(Long.MIN_VALUE, NOTHING), expiryKey(Long.MAX_VALUE, NOTHING), limit);
   }
 
-  /** Shows the visitor the edits after a version, by their versions, as they all were at one moment. */
+  /**
+   * Shows the visitor the edits after a version, by their versions, as they all were at one moment.
+   */
   void scanFeed(long afterVersion, Predicate<ListEntry> visitor) {
-    store.scan(STATE, feedKey(afterVersion + 1, NOTHING), feedKey(Long.MAX_VALUE, NOTHING), (key, row) -> visitor.test(Protos.parse(ListEntry.parser(), row)));
+    store.scan(
+        STATE,
+        feedKey(afterVersion + 1, NOTHING),
+        feedKey(Long.MAX_VALUE, NOTHING),
+        (key, row) -> visitor.test(Protos.parse(ListEntry.parser(), row)));
   }
 
   private List<ListEntry> edits(byte[] from, byte[] until, int limit) {
     List<ListEntry> edits = new ArrayList<>();
-    store.scan(STATE, from, until, (key, row) -> edits.add(Protos.parse(ListEntry.parser(), row)) && edits.size() < limit);
+    store.scan(
+        STATE,
+        from,
+        until,
+        (key, row) -> edits.add(Protos.parse(ListEntry.parser(), row)) && edits.size() < limit);
     return edits;
   }
 }

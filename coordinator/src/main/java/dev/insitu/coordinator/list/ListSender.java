@@ -2,36 +2,42 @@ package dev.insitu.coordinator.list;
 
 import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.coordinator.log.AlertProposer;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
+import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.proto.CommandBody;
 import dev.insitu.protocol.proto.ExpireListEntries;
-import java.util.Iterator;
-import java.util.List;
 import dev.insitu.protocol.proto.ListHead;
 import dev.insitu.protocol.proto.ListHeld;
 import dev.insitu.protocol.proto.ListHolding;
 import dev.insitu.protocol.proto.ListHoldings;
 import dev.insitu.protocol.proto.ListQuestion;
 import dev.insitu.protocol.proto.ListUpdate;
-import java.util.Map;
-import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.proto.MessageBody;
 import dev.insitu.protocol.proto.NoteListsHeld;
-import java.util.Set;
-import dev.insitu.protocol.clock.Time;
-import java.util.TreeMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 
-/** A gateway's side of the lists. It sends its sites what they lack, and logs which versions they hold. */
+/**
+ * A gateway's side of the lists. It sends its sites what they lack, and logs which versions they
+ * hold.
+ */
 public final class ListSender {
   /** All pieces of large lists together. They share the links' threads with the reports. */
   private static final int BULK_BYTES_PER_MS = 8 << 10;
 
   private static final int BULK_BURST_BYTES = 16 * BULK_BYTES_PER_MS;
 
-  /** A site tells of its lists by itself. It is asked in case that was lost, and sooner if nothing is known of a list. */
+  /**
+   * A site tells of its lists by itself. It is asked in case that was lost, and sooner if nothing
+   * is known of a list.
+   */
   private static final long ASK_EVERY_MS = 600_000;
 
   private static final long ASK_UNKNOWN_EVERY_MS = 2_000;
@@ -50,7 +56,9 @@ public final class ListSender {
     final Map<String, ListTransfer> lists = new TreeMap<>();
     long askedMs;
 
-    Follower(long nowMs) { askedMs = nowMs; }
+    Follower(long nowMs) {
+      askedMs = nowMs;
+    }
   }
 
   private record Due(String site, ListTransfer transfer) {}
@@ -68,7 +76,10 @@ public final class ListSender {
   private long polledMs = Time.MIN_TIME;
   private long bulkBytes;
 
-  public ListSender(AlertLogStateMachine alertLog, AlertProposer proposer) { this.alertLog = alertLog; this.proposer = proposer; }
+  public ListSender(AlertLogStateMachine alertLog, AlertProposer proposer) {
+    this.alertLog = alertLog;
+    this.proposer = proposer;
+  }
 
   public void receive(String site, ListHoldings holdings, long nowMs) {
     Follower follower = sites.computeIfAbsent(site, unused -> new Follower(nowMs));
@@ -78,7 +89,11 @@ public final class ListSender {
     }
     for (ListHolding holding : holdings.getListsList()) {
       if (filled().contains(holding.getList())) {
-        follower.lists.computeIfAbsent(holding.getList(), unused -> new ListTransfer(alertLog.lists(), holding)).onAcknowledged(holding, nowMs);
+        follower
+            .lists
+            .computeIfAbsent(
+                holding.getList(), unused -> new ListTransfer(alertLog.lists(), holding))
+            .onAcknowledged(holding, nowMs);
       }
     }
   }
@@ -99,10 +114,15 @@ public final class ListSender {
       tickets.removeIf(AlertProposer.Ticket::isDone);
       if (tickets.isEmpty()) {
         logHoldings();
-        if (lead) { expireEntries(nowMs); }
+        if (lead) {
+          expireEntries(nowMs);
+        }
       }
     }
-    bulkBytes = Math.min(BULK_BURST_BYTES, bulkBytes + Math.min(1_000, Math.abs(nowMs - polledMs)) * BULK_BYTES_PER_MS);
+    bulkBytes =
+        Math.min(
+            BULK_BURST_BYTES,
+            bulkBytes + Math.min(1_000, Math.abs(nowMs - polledMs)) * BULK_BYTES_PER_MS);
     polledMs = nowMs;
     for (boolean sent = true; sent; ) {
       sent = sendOneEach(lines, nowMs);
@@ -115,7 +135,8 @@ public final class ListSender {
     for (Iterator<Due> each = due.iterator(); each.hasNext(); ) {
       Due next = each.next();
       Line line = lines.get(next.site());
-      ListUpdate update = line == null ? null : next.transfer().next(bulkBytes > 0 && !line.isCongested(), nowMs);
+      ListUpdate update =
+          line == null ? null : next.transfer().next(bulkBytes > 0 && !line.isCongested(), nowMs);
       if (line != null && update != null) {
         bulkBytes -= update.getPiece().getChanges().size();
         line.send(new Message.Envelope(MessageBody.newBuilder().setListUpdate(update).build()));
@@ -129,25 +150,40 @@ public final class ListSender {
   private void review(Map<String, ? extends Line> lines, long nowMs) {
     sites.keySet().retainAll(lines.keySet());
     Set<Due> behind = new LinkedHashSet<>();
-    lines.forEach((site, line) -> {
-      Follower follower = sites.computeIfAbsent(site, unused -> new Follower(nowMs));
-      if (Math.abs(nowMs - follower.askedMs) >= (follower.lists.size() < filled().size() ? ASK_UNKNOWN_EVERY_MS : ASK_EVERY_MS)) {
-        follower.askedMs = nowMs;
-        line.send(new Message.Envelope(MessageBody.newBuilder().setListQuestion(ListQuestion.getDefaultInstance()).build()));
-      }
-      follower.lists.values().stream().filter(ListTransfer::isBehind).forEach(transfer -> behind.add(new Due(site, transfer)));
-    });
+    lines.forEach(
+        (site, line) -> {
+          Follower follower = sites.computeIfAbsent(site, unused -> new Follower(nowMs));
+          if (Math.abs(nowMs - follower.askedMs)
+              >= (follower.lists.size() < filled().size() ? ASK_UNKNOWN_EVERY_MS : ASK_EVERY_MS)) {
+            follower.askedMs = nowMs;
+            line.send(
+                new Message.Envelope(
+                    MessageBody.newBuilder()
+                        .setListQuestion(ListQuestion.getDefaultInstance())
+                        .build()));
+          }
+          follower.lists.values().stream()
+              .filter(ListTransfer::isBehind)
+              .forEach(transfer -> behind.add(new Due(site, transfer)));
+        });
     due.removeIf(old -> !behind.remove(old));
     due.addAll(behind);
   }
 
   private void logHoldings() {
     NoteListsHeld.Builder note = NoteListsHeld.newBuilder();
-    sites.forEach((site, follower) -> follower.lists.forEach((list, transfer) -> {
-      if (!transfer.held().equals(alertLog.lists().heldBy(site, list))) {
-        note.addHeld(ListHeld.newBuilder().setList(list).setSite(site).setVersion(transfer.held()));
-      }
-    }));
+    sites.forEach(
+        (site, follower) ->
+            follower.lists.forEach(
+                (list, transfer) -> {
+                  if (!transfer.held().equals(alertLog.lists().heldBy(site, list))) {
+                    note.addHeld(
+                        ListHeld.newBuilder()
+                            .setList(list)
+                            .setSite(site)
+                            .setVersion(transfer.held()));
+                  }
+                }));
     if (note.getHeldCount() > 0) {
       propose(CommandBody.newBuilder().setNoteListsHeld(note));
     }
@@ -156,12 +192,19 @@ public final class ListSender {
   private void expireEntries(long nowMs) {
     for (ListHead head : alertLog.lists().heads()) {
       if (head.hasNextExpiryMs() && head.getNextExpiryMs() <= nowMs) {
-        propose(CommandBody.newBuilder().setExpireListEntries(ExpireListEntries.newBuilder().setList(head.getName()).setAtMs(nowMs)));
+        propose(
+            CommandBody.newBuilder()
+                .setExpireListEntries(
+                    ExpireListEntries.newBuilder().setList(head.getName()).setAtMs(nowMs)));
       }
     }
   }
 
-  private void propose(CommandBody.Builder body) { tickets.add(proposer.propose(new Command.Envelope(body.build()))); }
+  private void propose(CommandBody.Builder body) {
+    tickets.add(proposer.propose(new Command.Envelope(body.build())));
+  }
 
-  private List<String> filled() { return alertLog.catalog().extras().getFilledListsList(); }
+  private List<String> filled() {
+    return alertLog.catalog().extras().getFilledListsList();
+  }
 }

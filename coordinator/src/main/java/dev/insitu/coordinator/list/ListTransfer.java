@@ -1,9 +1,9 @@
 package dev.insitu.coordinator.list;
 
-import java.util.ArrayDeque;
 import com.google.protobuf.ByteString;
 import dev.insitu.protocol.list.Change;
 import dev.insitu.protocol.list.ChangeWriter;
+import dev.insitu.protocol.list.PieceWindow;
 import dev.insitu.protocol.proto.ListEdits;
 import dev.insitu.protocol.proto.ListHead;
 import dev.insitu.protocol.proto.ListHolding;
@@ -11,14 +11,19 @@ import dev.insitu.protocol.proto.ListPiece;
 import dev.insitu.protocol.proto.ListRun;
 import dev.insitu.protocol.proto.ListUpdate;
 import dev.insitu.protocol.proto.ListVersion;
+import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
-import dev.insitu.protocol.list.PieceWindow;
-/** Brings one site's copy of one list up to date. It goes by what the site last said, so any gateway can take it over. */
+
+/**
+ * Brings one site's copy of one list up to date. It goes by what the site last said, so any gateway
+ * can take it over.
+ */
 final class ListTransfer {
   /** A megabyte. */
   private static final int MOST_PIECES = 128;
 
-  // Without an acknowledgement, it sends again after a time that doubles from the first of these to the second.
+  // Without an acknowledgement, it sends again after a time that doubles from the first of these to
+  // the second.
   private static final long FIRST_PATIENCE_MS = 1_000;
   private static final long LAST_PATIENCE_MS = 16_000;
 
@@ -33,15 +38,23 @@ final class ListTransfer {
   private int nextPiece;
   private long patienceMs = FIRST_PATIENCE_MS;
 
-  ListTransfer(ListHandler lists, ListHolding holding) { this.lists = lists; this.holding = holding; }
+  ListTransfer(ListHandler lists, ListHolding holding) {
+    this.lists = lists;
+    this.holding = holding;
+  }
 
-  ListVersion held() { return holding.getHeld(); }
+  ListVersion held() {
+    return holding.getHeld();
+  }
 
   void onAcknowledged(ListHolding later, long nowMs) {
     if (later.equals(holding)) {
       return;
     }
-    int count = later.getRun() == holding.getRun() ? Math.max(1, later.getPieces() - holding.getPieces()) : 1;
+    int count =
+        later.getRun() == holding.getRun()
+            ? Math.max(1, later.getPieces() - holding.getPieces())
+            : 1;
     for (; count > 0 && !sentMs.isEmpty(); count--) {
       long roundTripMs = nowMs - sentMs.remove();
       window.onAcknowledged(roundTripMs);
@@ -53,10 +66,15 @@ final class ListTransfer {
   /** Whether the site lacks the latest version, and can be given it. */
   boolean isBehind() {
     ListHead head = lists.head(holding.getList());
-    return !head.getVersion().equals(held()) && head.getVersion().getNumber() > 0 && !lists.isLost(head, held());
+    return !head.getVersion().equals(held())
+        && head.getVersion().getNumber() > 0
+        && !lists.isLost(head, held());
   }
 
-  /** The next update to send now, if any. Without {@code bulk}, that is no piece of a run but its first. */
+  /**
+   * The next update to send now, if any. Without {@code bulk}, that is no piece of a run but its
+   * first.
+   */
   @Nullable ListUpdate next(boolean bulk, long nowMs) {
     if (!sentMs.isEmpty() && Math.abs(nowMs - sentMs.element()) > patienceMs) {
       patienceMs = Math.min(LAST_PATIENCE_MS, 2 * patienceMs);
@@ -74,8 +92,13 @@ final class ListTransfer {
     try {
       ListRun run = runFor(rows, head);
       int pieces = holding.getRun() == run.getId() ? holding.getPieces() : 0;
-      ListUpdate.Builder update = pieces < run.getPieces() ? piece(rows, run, pieces, bulk) : sentMs.isEmpty() ? edits(rows, head, run) : null;
-      if (update == null) { return null; }
+      ListUpdate.Builder update =
+          pieces < run.getPieces()
+              ? piece(rows, run, pieces, bulk)
+              : sentMs.isEmpty() ? edits(rows, head, run) : null;
+      if (update == null) {
+        return null;
+      }
       sentMs.add(nowMs);
       return update.setList(holding.getList()).build();
     } catch (ListRows.Replaced meanwhile) {
@@ -83,17 +106,23 @@ final class ListTransfer {
     }
   }
 
-  /** The run that the site needs first. It is the default, which has no pieces, if edits are enough. */
+  /**
+   * The run that the site needs first. It is the default, which has no pieces, if edits are enough.
+   */
   private ListRun runFor(ListRows rows, ListHead head) {
     boolean known = rows.hasHad(held());
     if (known && held().getNumber() >= head.getBaseVersion().getNumber()) {
       return ListRun.getDefaultInstance();
     }
-    return known && head.hasDifference() && held().getNumber() >= Math.max(1, head.getDifference().getFloor().getNumber())
-        ? head.getDifference() : head.getBase();
+    return known
+            && head.hasDifference()
+            && held().getNumber() >= Math.max(1, head.getDifference().getFloor().getNumber())
+        ? head.getDifference()
+        : head.getBase();
   }
 
-  private ListUpdate.@Nullable Builder piece(ListRows rows, ListRun run, int received, boolean bulk) {
+  private ListUpdate.@Nullable Builder piece(
+      ListRows rows, ListRun run, int received, boolean bulk) {
     if (sentMs.isEmpty() || sentRun != run.getId()) {
       sentMs.clear();
       sentRun = run.getId();
@@ -103,33 +132,51 @@ final class ListTransfer {
       return null;
     }
     int number = nextPiece++;
-    ListPiece.Builder piece = ListPiece.newBuilder().setNumber(number).setLast(nextPiece == run.getPieces())
-        .setChanges(ByteString.copyFrom(rows.piece(run.getId(), number)));
-    return ListUpdate.newBuilder().setPiece(number == 0 ? piece.setRun(run).setAfter(held()) : piece.setRun(ListRun.newBuilder().setId(run.getId())));
+    ListPiece.Builder piece =
+        ListPiece.newBuilder()
+            .setNumber(number)
+            .setLast(nextPiece == run.getPieces())
+            .setChanges(ByteString.copyFrom(rows.piece(run.getId(), number)));
+    return ListUpdate.newBuilder()
+        .setPiece(
+            number == 0
+                ? piece.setRun(run).setAfter(held())
+                : piece.setRun(ListRun.newBuilder().setId(run.getId())));
   }
 
-  /** The feed has only the last edit of each entry, so the site has a whole version only at its end. */
+  /**
+   * The feed has only the last edit of each entry, so the site has a whole version only at its end.
+   */
   private ListUpdate.@Nullable Builder edits(ListRows rows, ListHead head, ListRun run) {
     ListVersion start = run.getId() == 0 ? held() : run.getFloor();
     ListVersion through = holding.getThrough();
-    boolean resumes = holding.getRun() == run.getId() && through.getNumber() > start.getNumber() && rows.hasHad(through);
+    boolean resumes =
+        holding.getRun() == run.getId()
+            && through.getNumber() > start.getNumber()
+            && rows.hasHad(through);
     ListVersion from = resumes ? through : start;
-    ListEdits.Builder edits = ListEdits.newBuilder().setRun(run.getId()).setFrom(from).setTo(from).setComplete(true);
+    ListEdits.Builder edits =
+        ListEdits.newBuilder().setRun(run.getId()).setFrom(from).setTo(from).setComplete(true);
     ChangeWriter changes = new ChangeWriter();
-    rows.scanFeed(from.getNumber(), edit -> {
-      if (changes.size() >= ChangeWriter.PIECE_BYTES && !edit.getVersion().equals(edits.getTo())) {
-        edits.setComplete(false);
-        return false;
-      }
-      changes.add(new Change(edit.getTextBytes().toByteArray(), edit.getPresent()));
-      edits.setTo(edit.getVersion());
-      return true;
-    });
+    rows.scanFeed(
+        from.getNumber(),
+        edit -> {
+          if (changes.size() >= ChangeWriter.PIECE_BYTES
+              && !edit.getVersion().equals(edits.getTo())) {
+            edits.setComplete(false);
+            return false;
+          }
+          changes.add(new Change(edit.getTextBytes().toByteArray(), edit.getPresent()));
+          edits.setTo(edit.getVersion());
+          return true;
+        });
     if (edits.getComplete() && head.getVersion().getNumber() > edits.getTo().getNumber()) {
       edits.setTo(head.getVersion());
     }
     sentRun = 0;
     // An upload that was committed during the scan has taken rows away.
-    return rows.head().getBase().equals(head.getBase()) ? ListUpdate.newBuilder().setEdits(edits.setChanges(changes.toBytes())) : null;
+    return rows.head().getBase().equals(head.getBase())
+        ? ListUpdate.newBuilder().setEdits(edits.setChanges(changes.toBytes()))
+        : null;
   }
 }

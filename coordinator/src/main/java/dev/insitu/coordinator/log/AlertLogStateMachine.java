@@ -1,6 +1,5 @@
 package dev.insitu.coordinator.log;
 
-import dev.insitu.coordinator.list.ListHandler;
 import static dev.insitu.coordinator.log.KeyValueStore.Table.STATE;
 
 import dev.insitu.coordinator.alerts.AlertHandler;
@@ -15,6 +14,7 @@ import dev.insitu.coordinator.gaps.GapHandler;
 import dev.insitu.coordinator.gaps.LossHandler;
 import dev.insitu.coordinator.gaps.SettleHandler;
 import dev.insitu.coordinator.gaps.SettledBeats;
+import dev.insitu.coordinator.list.ListHandler;
 import dev.insitu.coordinator.log.KeyValueStore.Batch;
 import dev.insitu.coordinator.marks.KnownEvents;
 import dev.insitu.coordinator.marks.SentMarks;
@@ -66,7 +66,7 @@ public final class AlertLogStateMachine {
   private final GapHandler gaps;
   private final LossHandler losses;
   private final CatalogHandler rules;
-private final ListHandler lists;
+  private final ListHandler lists;
   private final PendingHandler pending;
   private final AlertHandler alerts;
   private final CheckpointHandler checkpoints;
@@ -94,7 +94,7 @@ private final ListHandler lists;
                 topology, store, records, catalog, sites, settled, heard, gaps, pending.marks()));
     rules = add(new CatalogHandler(maps, catalog, sites, heard, gaps));
     lists = add(new ListHandler(store, maps, catalog, rules));
-checkpoints = add(new CheckpointHandler(maps, sites));
+    checkpoints = add(new CheckpointHandler(maps, sites));
     webhook = add(new WebhookHandler(maps));
     add(new SiteHandler(topology, records, sites, settled, gaps, rules));
     add(new SettleHandler(settled, pending.knownEvents(), gaps, rules, handlers));
@@ -246,9 +246,11 @@ checkpoints = add(new CheckpointHandler(maps, sites));
     return rules.authorityOf(node);
   }
 
-  public ListHandler lists() { return lists; }
+  public ListHandler lists() {
+    return lists;
+  }
 
-// Sites.
+  // Sites.
 
   public SiteList siteList() {
     return sites.siteList();

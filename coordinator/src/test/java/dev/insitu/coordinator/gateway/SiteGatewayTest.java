@@ -1,9 +1,9 @@
 package dev.insitu.coordinator.gateway;
 
-import dev.insitu.coordinator.list.ListSender;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.coordinator.catalog.CatalogBootstrap;
+import dev.insitu.coordinator.list.ListSender;
 import dev.insitu.coordinator.liveness.Assignment;
 import dev.insitu.coordinator.liveness.ClusterView;
 import dev.insitu.coordinator.liveness.Timeouts;
@@ -147,7 +147,8 @@ class SiteGatewayTest implements Network, SiteGateway.Owner {
         this,
         log,
         new CatalogBootstrap("c1", TOPOLOGY, script, Plan.ADAPTIVE, log, proposer),
-        new IncarnationCheck(log, proposer), new ListSender(log, proposer),
+        new IncarnationCheck(log, proposer),
+        new ListSender(log, proposer),
         view(List.of("c0", "c1"), "c0"),
         this);
   }

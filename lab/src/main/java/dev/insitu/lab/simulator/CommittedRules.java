@@ -49,7 +49,9 @@ final class CommittedRules {
     for (Rule rule : world.script.rules()) {
       inForce.put(rule.name(), rule.text());
       lastVersions.put(rule.name(), 1);
-      changes.add(new Change(rule.name(), rule, 1, Time.MIN_TIME));
+      // Hidden columns get their places from the cluster.
+      Rule placed = rule.lists().isEmpty() ? rule : Script.parseRule(rule.text(), streams);
+      changes.add(new Change(rule.name(), placed, 1, Time.MIN_TIME));
     }
     AlertLogStateMachine replayed = new AlertLogStateMachine(world.topology, new InMemoryStore());
     List<Command> unreplayed = new ArrayList<>();

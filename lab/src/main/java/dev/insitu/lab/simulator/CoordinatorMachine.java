@@ -98,6 +98,7 @@ public final class CoordinatorMachine extends Machine implements Workers {
       throw failures.get(0);
     }
     proposer.onApplied(entry);
+    world.onEntryApplied.accept(this);
     while (offset < records.nextOffset()) {
       AlertPage page = records.read(AlertFilter.ALL, offset, Integer.MAX_VALUE);
       page.items().forEach(item -> world.reader.read(name, item.offset(), item.record()));

@@ -1,33 +1,65 @@
 package dev.insitu.lab.simulator;
 
-import java.util.ArrayList;
 import com.google.protobuf.ByteString;
+import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.list.Change;
 import dev.insitu.protocol.list.ChangeReader;
 import dev.insitu.protocol.list.ChangeWriter;
 import dev.insitu.protocol.list.Changes;
+import dev.insitu.protocol.list.ListCommands;
 import dev.insitu.protocol.message.Command;
-import dev.insitu.protocol.codec.CommandCodec;
+import dev.insitu.protocol.proto.ListRun;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import dev.insitu.protocol.list.ListCommands;
-import dev.insitu.protocol.proto.ListRun;
-import org.jspecify.annotations.Nullable;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
 /** Puts whole lists into a simulated cluster, by the commands that a real coordinator logs. */
 final class ListUploads {
   private ListUploads() {}
 
-  /** One entry of the log. With {@code before}, which the list must hold, it also has the difference. */
-  static byte[] entry(String list, long upload, Set<String> entries, @Nullable Set<String> before, long nowMs) {
-    List<Command> commands = new ArrayList<>(List.of(ListCommands.begin(list, upload)));
-    ListRun base = stage(commands, list, upload, sorted(entries));
-    ListRun difference = before == null ? null : stage(commands, list, upload + 1, Changes.difference(sorted(before), sorted(entries)));
-    commands.add(ListCommands.commit(list, base, difference, nowMs));
+  /** Fills lists as soon as the cluster is founded. */
+  static void fill(World world, Map<String, Set<String>> lists) {
+    world.timeline.after(
+        100,
+        () -> {
+          CoordinatorMachine first = world.coordinators.get(0);
+          if (first.isReady()) {
+            new TreeMap<>(lists)
+                .forEach(
+                    (list, entries) ->
+                        world.alertLog.append(first, entry(list, entries, first.nowMs())));
+          } else {
+            fill(world, lists);
+          }
+        });
+  }
+
+  private static byte[] entry(String list, Set<String> entries, long nowMs) {
+    List<Command> commands = new ArrayList<>(List.of(ListCommands.begin(list, 2)));
+    commands.addAll(afterBegin(list, 2, entries, null, nowMs));
     return CommandCodec.encode(commands);
   }
 
-  private static ListRun stage(List<Command> commands, String list, long run, Iterator<Change> sorted) {
+  /** With what the list held once the upload had begun, they also have the difference. */
+  static List<Command> afterBegin(
+      String list, long upload, Set<String> entries, @Nullable Set<String> before, long nowMs) {
+    List<Command> commands = new ArrayList<>();
+    ListRun base = stage(commands, list, upload, sorted(entries));
+    ListRun difference =
+        before == null
+            ? null
+            : stage(
+                commands, list, upload + 1, Changes.difference(sorted(before), sorted(entries)));
+    commands.add(ListCommands.commit(list, base, difference, nowMs));
+    return commands;
+  }
+
+  private static ListRun stage(
+      List<Command> commands, String list, long run, Iterator<Change> sorted) {
     int pieces = 0;
     long changes = 0;
     do {

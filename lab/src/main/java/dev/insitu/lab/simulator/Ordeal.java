@@ -54,6 +54,12 @@ public final class Ordeal {
    */
   public static final long FIRST_CRAMPED_COORDINATOR_SEED = 300_000_000_000L;
 
+  /**
+   * From this seed on, the limits are the usual ones, and rules have lists that keep changing,
+   * CASE, COALESCE and LENGTH.
+   */
+  public static final long FIRST_LIST_SEED = 900_000_000_000L;
+
   /** From this seed up to twice as far, half of the faults break single links. */
   public static final long FIRST_BROKEN_LINK_SEED = 40_000_000_000L;
 
@@ -81,6 +87,7 @@ public final class Ordeal {
   private final World world;
   private final LaggingRules laggingRules;
   private final StreamChanges streamChanges;
+  private final ListChanges listChanges;
   private final History history;
   private final @Nullable MembershipChanges membershipChanges;
 
@@ -107,8 +114,10 @@ public final class Ordeal {
             ? random.nextLong(5_000_000, 9_000_000)
             : random.nextLong(40_000, 240_000);
     List<String> sites = IntStream.range(0, random.nextInt(2, 9)).mapToObj(i -> "s" + i).toList();
-    boolean extended = seed >= FIRST_CRAMPED_SEED ? seed % 2 == 1 : seed >= FIRST_EXTENDED_SEED;
-    this.workload = new Workload(random.split(), sites, spanMs, extended);
+    boolean withLists = seed >= FIRST_LIST_SEED;
+    boolean extended =
+        withLists || (seed >= FIRST_CRAMPED_SEED ? seed % 2 == 1 : seed >= FIRST_EXTENDED_SEED);
+    this.workload = new Workload(random.split(), sites, spanMs, extended, withLists);
     Plan plan =
         random.nextInt(5) > 0 ? Plan.ADAPTIVE : random.nextBoolean() ? Plan.EVEN : Plan.CENTRAL;
     Topology topology =
@@ -131,6 +140,7 @@ public final class Ordeal {
             true,
             random.nextLong());
     this.streamChanges = new StreamChanges(world, new SplittableRandom(~seed), this.diary);
+    this.listChanges = new ListChanges(world, new SplittableRandom(59 * seed + 41), this.diary);
     // They draw on numbers of their own, so that they change no seed's rules, traffic or faults.
     SplittableRandom forMembers = new SplittableRandom(Long.reverse(seed));
     this.membershipChanges =
@@ -140,10 +150,10 @@ public final class Ordeal {
     world.breaches = history::breached;
     world.listener = new ReceivedPushes(world, history, this::nowMs);
     this.fullSites = isFull ? new FullSites(forRange.split(), world, this.diary) : null;
-    if (seed >= FIRST_CRAMPED_COORDINATOR_SEED) {
+    if (seed >= FIRST_CRAMPED_COORDINATOR_SEED && !withLists) {
       world.pieceLimits = smallPieces(forRange);
       world.workLimits = forRange.nextInt(4) == 0 ? smallLimits(forRange) : WorkLimits.USUAL;
-    } else if (seed >= FIRST_CRAMPED_SEED && !isFullRange) {
+    } else if (seed >= FIRST_CRAMPED_SEED && !isFullRange && !withLists) {
       world.workLimits = smallLimits(new SplittableRandom(47 * seed + 31));
     }
     this.laggingRules =
@@ -172,7 +182,14 @@ public final class Ordeal {
   public Result run() {
     world.reader =
         (coordinator, offset, record) -> {
-          history.seen(coordinator, offset, streamChanges.padded(record), nowMs());
+          long seenMs = nowMs();
+          listChanges.tell(
+              () ->
+                  history.seen(
+                      coordinator,
+                      offset,
+                      listChanges.answered(record, streamChanges::padded),
+                      seenMs));
           fingerprint = 31 * fingerprint + record.hashCode();
           if (hasDiary) {
             diary.accept(coordinator + " serves " + record);
@@ -189,6 +206,7 @@ public final class Ordeal {
     }
     nemesis.start();
     streamChanges.start(spanMs, workload);
+    listChanges.start(spanMs);
     if (membershipChanges != null) {
       membershipChanges.start(spanMs);
     }
@@ -210,6 +228,7 @@ public final class Ordeal {
     world.timeline.runUntil(spanMs + CALM_MS);
     keyFloods.awaitVerdicts(world);
     awaitLevelLogs();
+    listChanges.finish(history);
     readBack();
     Usage usage = Usage.sum(world.meter.minutes());
     return new Result(
@@ -285,7 +304,12 @@ public final class Ordeal {
                     new SavedEvent(
                         receipt.firstSeq() + i, receipt.savedAtMs(), batch.events().get(i)))
             .toList();
-    history.saved(batch.stream().name(), streamChanges.padded(saved), nowMs());
+    long ackedMs = nowMs();
+    listChanges.onSaved(batch.events().get(0).site(), receipt);
+    listChanges.tell(
+        () ->
+            history.saved(
+                batch.stream().name(), listChanges.answered(streamChanges.padded(saved)), ackedMs));
     if (hasDiary) {
       saved.forEach(event -> diary.accept("saved " + event));
     }
@@ -375,7 +399,7 @@ public final class Ordeal {
     do {
       long fromSeq = page.isEmpty() ? 0 : page.get(page.size() - 1).seq() + 1;
       page = site.read(stream, fromSeq, Integer.MAX_VALUE).events();
-      history.served(stream, name, streamChanges.padded(page));
+      history.served(stream, name, listChanges.answered(streamChanges.padded(page)));
     } while (!page.isEmpty());
   }
 }

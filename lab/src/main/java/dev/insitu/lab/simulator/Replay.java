@@ -1,10 +1,10 @@
 package dev.insitu.lab.simulator;
 
-import dev.insitu.reference.Lists;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.codec.link.RuleNames;
 import dev.insitu.protocol.message.Command;
+import dev.insitu.reference.Lists;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
@@ -62,7 +62,7 @@ public final class Replay {
   private final RuleNames ruleNames = new RuleNames();
   private LongSupplier delaysMs = () -> 0;
   private Lists lists = Lists.NONE;
-private long published;
+  private long published;
   private long slowestAlertMs;
 
   public Replay(
@@ -107,23 +107,23 @@ private long published;
   }
 
   /** Fills lists, which the sites get over their lines as soon as the cluster is founded. */
-public Replay fill(Lists contents) { lists = contents; return this; }
+  public Replay fill(Lists contents) {
+    lists = contents;
+    return this;
+  }
 
-private void putLists() {
-CoordinatorMachine first = world.coordinators.get(0);
-if (!first.isReady()) {
- world.timeline.after(100, this::putLists);
- return;
-}
-lists.entries().forEach((list, entries) -> world.alertLog.append(first, ListUploads.entry(list, 2, entries, null, first.nowMs())));
-}
+  private boolean sitesLackLists() {
+    return lists.entries().entrySet().stream()
+        .filter(list -> !list.getValue().isEmpty())
+        .anyMatch(
+            list ->
+                world.sites.values().stream()
+                    .anyMatch(
+                        members ->
+                            members.get(0).site().lists().versions(list.getKey()).isEmpty()));
+  }
 
-private boolean sitesLackLists() {
-return lists.entries().entrySet().stream().filter(list -> !list.getValue().isEmpty())
-  .anyMatch(list -> world.sites.values().stream().anyMatch(members -> members.get(0).site().lists().versions(list.getKey()).isEmpty()));
-}
-
-/** The events must be in time order. */
+  /** The events must be in time order. */
   public Outcome play(Iterator<Event> events) {
     List<Partition> sites =
         world.sites.values().stream().map(members -> members.get(0).partition).toList();
@@ -132,8 +132,10 @@ return lists.entries().entrySet().stream().filter(list -> !list.getValue().isEmp
     world.exactClockOffsetMs = OptionalLong.of(originMs);
     try (ParallelScheduler scheduler = new ParallelScheduler(world.hub, sites, threads)) {
       world.start();
-      if (!lists.entries().isEmpty()) { putLists(); }
-sites.forEach(Partition::flush);
+      if (!lists.entries().isEmpty()) {
+        ListUploads.fill(world, lists.entries());
+      }
+      sites.forEach(Partition::flush);
       Map<String, List<Event>> instant = new LinkedHashMap<>();
       long lastMs = 0;
       for (long read = 0; arrivals.hasNext(); read++) {
@@ -155,15 +157,15 @@ sites.forEach(Partition::flush);
       }
       offer(instant, lastMs);
       long endMs = lastMs;
-advance(scheduler, endMs);
-// A long list may take its line longer than a short trace lasts.
-for (scheduler.await(); sitesLackLists(); scheduler.await()) {
- endMs += DRAIN_MS;
- advance(scheduler, endMs);
-}
-advance(scheduler, endMs + DRAIN_MS);
-// Once more, to learn the rules' names even from the shortest run.
-advance(scheduler, endMs + DRAIN_MS);
+      advance(scheduler, endMs);
+      // A long list may take its line longer than a short trace lasts.
+      for (scheduler.await(); sitesLackLists(); scheduler.await()) {
+        endMs += DRAIN_MS;
+        advance(scheduler, endMs);
+      }
+      advance(scheduler, endMs + DRAIN_MS);
+      // Once more, to learn the rules' names even from the shortest run.
+      advance(scheduler, endMs + DRAIN_MS);
       scheduler.await();
       List<TrafficMeter> meters =
           Stream.concat(Stream.of(world.hub), sites.stream()).map(part -> part.meter).toList();

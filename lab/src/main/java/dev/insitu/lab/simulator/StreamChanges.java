@@ -112,17 +112,7 @@ final class StreamChanges {
         .toList();
   }
 
-  Command.Published padded(Command.Published record) {
-    if (!(record instanceof Command.Alert alert)) {
-      return record;
-    }
-    return alert.withEvidence(
-        alert.evidence().stream()
-            .map(shown -> new Command.Exhibit(shown.seq(), padded(shown.event())))
-            .toList());
-  }
-
-  private Event padded(Event event) {
+  Event padded(Event event) {
     List<Value> values = new ArrayList<>(event.values());
     ADDED.stream()
         .skip(values.size() - first.version())

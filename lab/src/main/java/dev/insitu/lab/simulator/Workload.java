@@ -1,6 +1,7 @@
 package dev.insitu.lab.simulator;
 
 import dev.insitu.lab.traffic.RandomExtendedRules;
+import dev.insitu.lab.traffic.RandomListRules;
 import dev.insitu.lab.traffic.RandomRules;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.rules.Event;
@@ -33,12 +34,20 @@ final class Workload {
   /** The mean time between batches, over all sites. */
   final long gapMs;
 
-  Workload(SplittableRandom random, List<String> sites, long spanMs, boolean extended) {
+  Workload(
+      SplittableRandom random,
+      List<String> sites,
+      long spanMs,
+      boolean extended,
+      boolean withLists) {
     this.random = random;
     this.sites = sites;
     this.gapMs = Math.max(1, spanMs / random.nextInt(200, 1500));
     this.withinMs = Math.min(1_200_000, gapMs * random.nextInt(5, 200));
-    this.source = RandomRules.of(random, sites, withinMs, extended);
+    this.source =
+        withLists
+            ? new RandomListRules(random, sites, withinMs, false)
+            : RandomRules.of(random, sites, withinMs, extended);
     this.harmlessShare = List.of(0.0, 0.7, 0.9, 0.97).get(random.nextInt(4));
     this.keys = 1 + (int) (2 * withinMs / gapMs / random.nextDouble(1, 3 / (1.05 - harmlessShare)));
     this.mobility = List.of(0.02, 0.3, 1.0).get(random.nextInt(3));
@@ -81,7 +90,11 @@ final class Workload {
   /** A key that some events of this subject have. It draws nothing from the run's own stream. */
   String keyOf(Rule rule, int subject) {
     RandomRules sample = RandomRules.of(new SplittableRandom(subject), sites, withinMs, true);
-    Event event = new Event(0, sites.get(0), sample.eventValues(subject));
+    List<Value> values = new ArrayList<>(sample.eventValues(subject));
+    while (values.size() < rule.stream().columns().size()) {
+      values.add(Value.ABSENT);
+    }
+    Event event = new Event(0, sites.get(0), values);
     return rule.keyColumn() == PartitionKey.COMPUTED
         ? rule.keyOf(event)
         : (rule.keyColumn() == 0 ? "k" : "") + subject;

@@ -96,6 +96,7 @@ public final class World {
 
   public Reader reader = (coordinator, offset, record) -> {};
   public Listener listener = (to, from, message) -> {};
+  Consumer<CoordinatorMachine> onEntryApplied = machine -> {};
   private final Map<String, Machine> machines = new LinkedHashMap<>();
 
   public World(Topology topology, Script script, Plan plan, boolean replays, long seed) {

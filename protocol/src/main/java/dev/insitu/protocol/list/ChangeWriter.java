@@ -1,9 +1,8 @@
 package dev.insitu.protocol.list;
 
 import com.google.protobuf.ByteString;
-
-import java.util.Arrays;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import java.util.Arrays;
 import java.util.Iterator;
 
 /**
@@ -22,7 +21,7 @@ public final class ChangeWriter {
   private static final byte[] NOTHING = {};
 
   private byte[] out = NOTHING;
-private int size;
+  private int size;
   private byte[] last = NOTHING;
   private int count;
 
@@ -41,11 +40,11 @@ private int size;
     // At least one byte follows, so that two zeros mean nothing else.
     int shared = differsAt < 0 ? entry.length - 1 : Math.min(differsAt, entry.length - 1);
     out = ByteArrays.grow(out, size + 4 + entry.length);
-size += change.present() ? 0 : 2;
-out[size++] = (byte) shared;
-out[size++] = (byte) (entry.length - shared);
-System.arraycopy(entry, shared, out, size, entry.length - shared);
-size += entry.length - shared;
+    size += change.present() ? 0 : 2;
+    out[size++] = (byte) shared;
+    out[size++] = (byte) (entry.length - shared);
+    System.arraycopy(entry, shared, out, size, entry.length - shared);
+    size += entry.length - shared;
     last = entry;
   }
 

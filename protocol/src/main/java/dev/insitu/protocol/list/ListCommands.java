@@ -1,39 +1,59 @@
 package dev.insitu.protocol.list;
 
-import dev.insitu.protocol.proto.BeginListUpload;
 import com.google.protobuf.ByteString;
 import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.proto.BeginListUpload;
 import dev.insitu.protocol.proto.CommandBody;
 import dev.insitu.protocol.proto.CommitListUpload;
 import dev.insitu.protocol.proto.EditList;
 import dev.insitu.protocol.proto.ListEntry;
 import dev.insitu.protocol.proto.ListRun;
-import org.jspecify.annotations.Nullable;
 import dev.insitu.protocol.proto.StageListPiece;
+import org.jspecify.annotations.Nullable;
+
 /** Makes the commands that change a list. Each may be logged twice. */
 public final class ListCommands {
   private ListCommands() {}
 
-  public static Command create(String list) { return begin(list, 0); }
+  public static Command create(String list) {
+    return begin(list, 0);
+  }
 
   /** The upload's number is even, above 0, and new to the list. */
   public static Command begin(String list, long upload) {
-    return of(CommandBody.newBuilder().setBeginListUpload(BeginListUpload.newBuilder().setList(list).setUpload(upload)));
+    return of(
+        CommandBody.newBuilder()
+            .setBeginListUpload(BeginListUpload.newBuilder().setList(list).setUpload(upload)));
   }
 
   public static Command stage(String list, long run, int number, ByteString changes) {
-    return of(CommandBody.newBuilder().setStageListPiece(StageListPiece.newBuilder().setList(list).setRun(run).setNumber(number).setChanges(changes)));
+    return of(
+        CommandBody.newBuilder()
+            .setStageListPiece(
+                StageListPiece.newBuilder()
+                    .setList(list)
+                    .setRun(run)
+                    .setNumber(number)
+                    .setChanges(changes)));
   }
 
   /** Every piece of the runs must be in the log. */
-  public static Command commit(String list, ListRun base, @Nullable ListRun difference, long nowMs) {
-    CommitListUpload.Builder commit = CommitListUpload.newBuilder().setList(list).setBase(base).setAtMs(nowMs);
-    return of(CommandBody.newBuilder().setCommitListUpload(difference == null ? commit : commit.setDifference(difference)));
+  public static Command commit(
+      String list, ListRun base, @Nullable ListRun difference, long nowMs) {
+    CommitListUpload.Builder commit =
+        CommitListUpload.newBuilder().setList(list).setBase(base).setAtMs(nowMs);
+    return of(
+        CommandBody.newBuilder()
+            .setCommitListUpload(difference == null ? commit : commit.setDifference(difference)));
   }
 
   public static Command edit(String list, ListEntry entry, long nowMs) {
-    return of(CommandBody.newBuilder().setEditList(EditList.newBuilder().setList(list).setEntry(entry).setAtMs(nowMs)));
+    return of(
+        CommandBody.newBuilder()
+            .setEditList(EditList.newBuilder().setList(list).setEntry(entry).setAtMs(nowMs)));
   }
 
-  private static Command of(CommandBody.Builder body) { return new Command.Envelope(body.build()); }
+  private static Command of(CommandBody.Builder body) {
+    return new Command.Envelope(body.build());
+  }
 }

@@ -78,6 +78,16 @@ final class Mistakes extends BaseErrorListener {
           "unexpected U+%04X, %s".formatted(first, Character.getName(first)),
           "this character is invisible, and often comes with pasted text; type a plain space");
     }
+    // CASE is no reserved word, so one that does not parse is taken for a column, and fails just
+    // after.
+    Token before =
+        ((Parser) recognizer).getTokenStream().get(Math.max(0, token.getTokenIndex() - 1));
+    if (before.getType() == RulesParser.CASE) {
+      throw at(
+          before,
+          "this CASE is not complete",
+          "write CASE WHEN test THEN value ELSE value END, where no value is a test");
+    }
     // The cause has a set too, but it can date from a choice that was made some tokens ago.
     IntervalSet expected = ((Parser) recognizer).getExpectedTokens();
     throw at(token, "unexpected " + quote(token), "expected " + describe(expected));

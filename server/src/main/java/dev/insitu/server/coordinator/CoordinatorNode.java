@@ -1,17 +1,17 @@
 package dev.insitu.server.coordinator;
 
-import dev.insitu.server.list.ListService;
-import dev.insitu.api.routes.ListsApi;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.insitu.api.console.Explanation;
 import dev.insitu.api.console.OverviewCollector;
 import dev.insitu.api.health.HealthCollector;
+import dev.insitu.api.http.FeatureGate;
 import dev.insitu.api.http.HttpServer;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.routes.Api;
 import dev.insitu.api.routes.CoordinatorApi;
 import dev.insitu.api.routes.KeySpelling;
+import dev.insitu.api.routes.ListsApi;
 import dev.insitu.connectors.Connector;
 import dev.insitu.connectors.KafkaSink;
 import dev.insitu.connectors.Webhook;
@@ -28,6 +28,7 @@ import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.coordinator.memory.MemoryBudget;
 import dev.insitu.host.config.Connections;
 import dev.insitu.host.config.NodeConfig;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.cluster.SiteList;
 import dev.insitu.protocol.cluster.Topology;
@@ -40,6 +41,7 @@ import dev.insitu.replication.ReplicatedLog;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
 import dev.insitu.server.alertlog.AlertLogService;
+import dev.insitu.server.list.ListService;
 import dev.insitu.server.runtime.CoreThread;
 import dev.insitu.server.runtime.NodeMetrics;
 import dev.insitu.server.runtime.NodeRuntime;
@@ -75,7 +77,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   private final NodeRuntime runtime;
   private final AlertLogService logService;
   private final RuleChanges ruleChanges;
-private final ListService lists;
+  private final ListService lists;
   private final OverviewCollector overviews;
   private final ScratchFile scratch;
   private final WorkerPool workers;
@@ -112,7 +114,7 @@ private final ListService lists;
     coordinator = newCoordinator();
     sites = coordinator.siteList();
     ruleChanges = new RuleChanges(runtime, this::alertLog);
-lists = new ListService(runtime, this::alertLog);
+    lists = new ListService(runtime, this::alertLog);
     CostMonitor costs =
         new CostMonitor(runtime.config().name(), runtime.metrics().registry(), LOG::warn);
     runtime
@@ -210,7 +212,7 @@ lists = new ListService(runtime, this::alertLog);
   @Override
   public void close() {
     lists.close();
-livenessThread.close();
+    livenessThread.close();
     workers.close();
     keyDisk.close();
     logService.close();
@@ -414,12 +416,21 @@ livenessThread.close();
   }
 
   @Override
-public ListsApi lists() { return lists; }
+  public void requireLevel(FeatureLevel level, String feature) {
+    FeatureGate.require(catalog(), level, feature);
+  }
 
-@Override
-public Set<String> listNames() { return lists.names(); }
+  @Override
+  public ListsApi lists() {
+    return lists;
+  }
 
-@Override
+  @Override
+  public Set<String> listNames() {
+    return lists.names();
+  }
+
+  @Override
   public int coordinators() {
     return runtime.topology().coordinators().size();
   }

@@ -1,6 +1,5 @@
 package dev.insitu.server.coordinator;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.insitu.api.http.Precondition;

@@ -1,18 +1,21 @@
 package dev.insitu.server.list;
 
-import java.util.ArrayList;
+import dev.insitu.api.http.Problem;
+import dev.insitu.coordinator.list.ListHandler;
 import dev.insitu.protocol.list.Change;
 import dev.insitu.protocol.list.Changes;
 import java.io.Closeable;
 import java.io.IOException;
-import java.util.stream.IntStream;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import dev.insitu.coordinator.list.ListHandler;
 import java.util.Locale;
-import java.nio.file.Path;
-import dev.insitu.api.http.Problem;
-/** Sorts the entries of an upload and drops repeats, in a heap that does not grow with their number. */
+import java.util.stream.IntStream;
+
+/**
+ * Sorts the entries of an upload and drops repeats, in a heap that does not grow with their number.
+ */
 final class ListSorter implements Closeable {
   private static final long HEAP_BYTES = 8 << 20;
 
@@ -25,11 +28,14 @@ final class ListSorter implements Closeable {
   private long heldBytes;
   private long count;
 
-  ListSorter(Path folder) { this.folder = folder; }
+  ListSorter(Path folder) {
+    this.folder = folder;
+  }
 
   void add(String entry) throws IOException {
     if (++count > ListHandler.MOST_ENTRIES) {
-      throw Problem.tooLarge(String.format(Locale.ROOT, "a list has at most %,d entries", ListHandler.MOST_ENTRIES));
+      throw Problem.tooLarge(
+          String.format(Locale.ROOT, "a list has at most %,d entries", ListHandler.MOST_ENTRIES));
     }
     Change change = Change.of(entry, true);
     held.add(change);
@@ -45,17 +51,24 @@ final class ListSorter implements Closeable {
 
   Iterator<Change> sorted() throws IOException {
     List<Iterator<Change>> parts = new ArrayList<>(List.of(sortHeld()));
-    for (PieceFile part : spilled) { parts.add(part.read()); }
+    for (PieceFile part : spilled) {
+      parts.add(part.read());
+    }
     return Changes.merge(parts);
   }
 
   private Iterator<Change> sortHeld() {
     held.sort(Change.ORDER);
-    return IntStream.range(0, held.size()).filter(i -> i == 0 || Change.ORDER.compare(held.get(i - 1), held.get(i)) != 0).mapToObj(held::get).iterator();
+    return IntStream.range(0, held.size())
+        .filter(i -> i == 0 || Change.ORDER.compare(held.get(i - 1), held.get(i)) != 0)
+        .mapToObj(held::get)
+        .iterator();
   }
 
   @Override
   public void close() throws IOException {
-    for (PieceFile part : spilled) { part.close(); }
+    for (PieceFile part : spilled) {
+      part.close();
+    }
   }
 }

@@ -1,35 +1,35 @@
 package dev.insitu.server.list;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import com.google.protobuf.ByteString;
+import dev.insitu.api.http.Problem;
+import dev.insitu.coordinator.list.ListHandler;
+import dev.insitu.coordinator.list.ListRows;
+import dev.insitu.ingest.ListFile;
+import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.list.Change;
 import dev.insitu.protocol.list.Changes;
+import dev.insitu.protocol.list.ListCommands;
+import dev.insitu.protocol.list.PieceWindow;
 import dev.insitu.protocol.message.Command;
-import dev.insitu.protocol.codec.CommandCodec;
+import dev.insitu.protocol.proto.ListHead;
+import dev.insitu.server.runtime.NodeRuntime;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
-import java.io.IOException;
-import java.util.Iterator;
-import java.util.List;
-import dev.insitu.protocol.list.ListCommands;
-import dev.insitu.ingest.ListFile;
-import dev.insitu.coordinator.list.ListHandler;
-import dev.insitu.protocol.proto.ListHead;
-import dev.insitu.coordinator.list.ListRows;
-import dev.insitu.server.runtime.NodeRuntime;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import dev.insitu.protocol.list.PieceWindow;
-import dev.insitu.api.http.Problem;
-import java.util.function.Supplier;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Replaces one list by a file. It blocks its thread. The pieces go into the log only as fast as they cause no queue there, and
- * change nothing until the last command commits them.
+ * Replaces one list by a file. It blocks its thread. The pieces go into the log only as fast as
+ * they cause no queue there, and change nothing until the last command commits them.
  */
 final class ListUpload {
   private static final int PIECES_AN_ENTRY = 4;
@@ -61,7 +61,8 @@ final class ListUpload {
   }
 
   void run(Path file) throws IOException, InterruptedException {
-    try (PieceFile base = new PieceFile(folder); PieceFile difference = new PieceFile(folder)) {
+    try (PieceFile base = new PieceFile(folder);
+        PieceFile difference = new PieceFile(folder)) {
       try (ListSorter sorter = new ListSorter(folder)) {
         ListFile.read(file, sorter::add);
         base.write(sorter.sorted(), Long.MAX_VALUE);
@@ -69,12 +70,24 @@ final class ListUpload {
       ListHead head = confirm(ListCommands.begin(list, id));
       requireOwn(head);
       Iterator<Change> old = lists.rows(list).entriesAfter(head, new byte[0]);
-      boolean differs = head.getSize() > 0 && difference.write(Changes.difference(old, base.read()), base.bytes() / 2);
+      boolean differs =
+          head.getSize() > 0
+              && difference.write(Changes.difference(old, base.read()), base.bytes() / 2);
       stage(id, base);
-      if (differs) { stage(id + 1, difference); }
-      head = confirm(ListCommands.commit(list, base.asRun(id), differs ? difference.asRun(id + 1) : null, runtime.nowMs()));
+      if (differs) {
+        stage(id + 1, difference);
+      }
+      head =
+          confirm(
+              ListCommands.commit(
+                  list,
+                  base.asRun(id),
+                  differs ? difference.asRun(id + 1) : null,
+                  runtime.nowMs()));
       boolean staysEmpty = base.changes() == 0 && head.getVersion().getNumber() == 0;
-      if (head.getBase().getId() != id && !staysEmpty) { throw overtaken(); }
+      if (head.getBase().getId() != id && !staysEmpty) {
+        throw overtaken();
+      }
     } catch (ListRows.Replaced meanwhile) {
       throw overtaken();
     }
@@ -111,8 +124,12 @@ final class ListUpload {
   }
 
   private Sent send(List<Command> commands) {
-    return new Sent(commands, runtime.monotonicMs(),
-        runtime.forClient(runtime.log().append(CommandCodec.encode(commands)), ListService.UNCONFIRMED).thenApply(result -> runtime.monotonicMs()));
+    return new Sent(
+        commands,
+        runtime.monotonicMs(),
+        runtime
+            .forClient(runtime.log().append(CommandCodec.encode(commands)), ListService.UNCONFIRMED)
+            .thenApply(result -> runtime.monotonicMs()));
   }
 
   private void awaitFewerThan(IntSupplier limit) throws InterruptedException {
@@ -140,8 +157,12 @@ final class ListUpload {
   }
 
   private void requireOwn(ListHead head) {
-    if (head.getUpload() != id) { throw overtaken(); }
+    if (head.getUpload() != id) {
+      throw overtaken();
+    }
   }
 
-  private static Problem overtaken() { return Problem.conflict("a later upload of this list has taken this one's place"); }
+  private static Problem overtaken() {
+    return Problem.conflict("a later upload of this list has taken this one's place");
+  }
 }

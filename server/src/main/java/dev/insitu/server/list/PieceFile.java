@@ -1,24 +1,28 @@
 package dev.insitu.server.list;
 
-import java.util.ArrayList;
-import java.io.BufferedInputStream;
-import java.io.BufferedOutputStream;
 import dev.insitu.protocol.list.Change;
 import dev.insitu.protocol.list.ChangeWriter;
 import dev.insitu.protocol.list.Changes;
+import dev.insitu.protocol.proto.ListRun;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
-import java.nio.file.Files;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import dev.insitu.protocol.proto.ListRun;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
 import java.util.function.Supplier;
-import java.io.UncheckedIOException;
-/** Sorted changes in a scratch file, cut into the pieces that the log takes. There is at least one piece. */
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sorted changes in a scratch file, cut into the pieces that the log takes. There is at least one
+ * piece.
+ */
 final class PieceFile implements Closeable {
   private final Path file;
   private final List<Closeable> readers = new ArrayList<>();
@@ -26,11 +30,17 @@ final class PieceFile implements Closeable {
   private long changes;
   private long bytes;
 
-  PieceFile(Path folder) throws IOException { file = Files.createTempFile(folder, "pieces", null); }
+  PieceFile(Path folder) throws IOException {
+    file = Files.createTempFile(folder, "pieces", null);
+  }
 
-  /** Writes the changes, and tells whether they took no more than so many bytes. If not, it stops early. */
+  /**
+   * Writes the changes, and tells whether they took no more than so many bytes. If not, it stops
+   * early.
+   */
   boolean write(Iterator<Change> sorted, long mostBytes) throws IOException {
-    try (DataOutputStream out = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(file)))) {
+    try (DataOutputStream out =
+        new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(file)))) {
       do {
         ChangeWriter piece = new ChangeWriter();
         for (; piece.size() < ChangeWriter.PIECE_BYTES && sorted.hasNext(); changes++) {
@@ -45,11 +55,17 @@ final class PieceFile implements Closeable {
     return bytes <= mostBytes;
   }
 
-  long bytes() { return bytes; }
+  long bytes() {
+    return bytes;
+  }
 
-  long changes() { return changes; }
+  long changes() {
+    return changes;
+  }
 
-  ListRun asRun(long id) { return ListRun.newBuilder().setId(id).setPieces(pieces).setChanges(changes).build(); }
+  ListRun asRun(long id) {
+    return ListRun.newBuilder().setId(id).setPieces(pieces).setChanges(changes).build();
+  }
 
   /** Gives the pieces in turn, and then null. */
   Supplier<byte @Nullable []> pieces() throws IOException {
@@ -65,11 +81,15 @@ final class PieceFile implements Closeable {
     };
   }
 
-  Iterator<Change> read() throws IOException { return Changes.ofPieces(pieces()); }
+  Iterator<Change> read() throws IOException {
+    return Changes.ofPieces(pieces());
+  }
 
   @Override
   public void close() throws IOException {
-    for (Closeable reader : readers) { reader.close(); }
+    for (Closeable reader : readers) {
+      reader.close();
+    }
     Files.deleteIfExists(file);
   }
 }

@@ -73,7 +73,8 @@ public final class RulesFileCheck {
   static List<String> streamConflicts(Script file, Message.Catalog catalog) {
     List<String> conflicts = new ArrayList<>();
     for (Schema own : file.streams()) {
-      Schema shared = Schema.named(own.name(), catalog.streams()).map(Schema::declared).orElse(null);
+      Schema shared =
+          Schema.named(own.name(), catalog.streams()).map(Schema::declared).orElse(null);
       if (shared == null) {
         conflicts.add("the cluster has no stream " + own.name());
       } else if (SchemaEvolution.refusal(own, shared).isPresent()) {

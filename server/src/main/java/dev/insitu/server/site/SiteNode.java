@@ -1,6 +1,5 @@
 package dev.insitu.server.site;
 
-import java.util.SortedSet;
 import dev.insitu.api.console.SiteStatsReporter;
 import dev.insitu.api.http.HttpServer;
 import dev.insitu.api.http.Problem;
@@ -33,6 +32,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.SortedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -117,8 +117,11 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
     metrics.coreGauge("insitu_site_leading", "1 if this member leads", () -> leading ? 1 : 0);
     metrics.coreGauge("insitu_site_held_events", "Events that have not expired", site::heldEvents);
     metrics.coreGauge("insitu_site_held_bytes", "Their estimated memory", site::heldBytes);
-    metrics.coreGauge("insitu_site_list_bytes", "The part of that which lists take", () -> site.lists().heldBytes());
-gate = new IngestGate(site, CACHE_BUDGET_BYTES, metrics);
+    metrics.coreGauge(
+        "insitu_site_list_bytes",
+        "The part of that which lists take",
+        () -> site.lists().heldBytes());
+    gate = new IngestGate(site, CACHE_BUDGET_BYTES, metrics);
     metrics.coreGauge(
         "insitu_site_unsaved_bytes", "Batches on their way to the log", saves::heldBytes);
   }
@@ -365,22 +368,27 @@ gate = new IngestGate(site, CACHE_BUDGET_BYTES, metrics);
   }
 
   @Override
-  public List<Schema> streams() { return catalog.streams().stream().map(Schema::declared).toList(); }
+  public List<Schema> streams() {
+    return catalog.streams().stream().map(Schema::declared).toList();
+  }
 
-@Override
-public CompletableFuture<List<SiteApi.ListCopy>> lists() {
-return runtime.askUpToDate(() -> {
- SortedSet<String> names = site.lists().names();
- names.addAll(runtime.script().lists());
- site.rules().forEach(rule -> names.addAll(rule.lists()));
- return names.stream().map(name -> new SiteApi.ListCopy(name, site.lists().versions(name))).toList();
-});
-}
+  @Override
+  public CompletableFuture<List<SiteApi.ListCopy>> lists() {
+    return runtime.askUpToDate(
+        () -> {
+          SortedSet<String> names = site.lists().names();
+          names.addAll(runtime.script().lists());
+          site.rules().forEach(rule -> names.addAll(rule.lists()));
+          return names.stream()
+              .map(name -> new SiteApi.ListCopy(name, site.lists().versions(name)))
+              .toList();
+        });
+  }
 
-@Override
-public CompletableFuture<List<String>> listEntries(String list, String after, int limit) {
-return runtime.askUpToDate(() -> site.lists().entries(list, after, limit));
-}
+  @Override
+  public CompletableFuture<List<String>> listEntries(String list, String after, int limit) {
+    return runtime.askUpToDate(() -> site.lists().entries(list, after, limit));
+  }
 
   @Override
   public long monotonicMs() {

@@ -1,6 +1,5 @@
 package dev.insitu.site.admission;
 
-import java.util.function.UnaryOperator;
 import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Estimates a batch's {@link Load} from a random sample of its events, before it is saved. */
@@ -52,8 +52,10 @@ public final class LoadEstimator {
   public LoadEstimate estimate(SiteState state, Batch batch, int encodedBytes) {
     List<Event> events = batch.events();
     List<LaneCache> lanes =
-        state.lanes().stream().filter(cache -> cache.lane().stream().name().equals(batch.stream().name())).toList();
-UnaryOperator<Event> preview = state.store().preview(batch.stream());
+        state.lanes().stream()
+            .filter(cache -> cache.lane().stream().name().equals(batch.stream().name()))
+            .toList();
+    UnaryOperator<Event> preview = state.store().preview(batch.stream());
     int wanted =
         Math.min(LARGEST_SAMPLE, (events.size() + EVENTS_PER_SAMPLE - 1) / EVENTS_PER_SAMPLE);
     Map<String, Long> unitsByRule = new TreeMap<>();
@@ -84,8 +86,6 @@ UnaryOperator<Event> preview = state.store().preview(batch.stream());
     return new LoadEstimate(
         new Load(Math.round(scale * units), Math.round(scale * pushed * pushesEach)), unitsByRule);
   }
-
-  
 
   private static long keyUnits(Lane lane, Event event) {
     return lane.hasKey(event)

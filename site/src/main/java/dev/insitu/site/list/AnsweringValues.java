@@ -1,16 +1,17 @@
 package dev.insitu.site.list;
 
-import java.util.AbstractList;
 import dev.insitu.rules.Event;
-import java.util.List;
 import dev.insitu.rules.ListTest;
-import org.jspecify.annotations.Nullable;
-import java.util.RandomAccess;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Value;
+import java.util.AbstractList;
+import java.util.List;
+import java.util.RandomAccess;
+import org.jspecify.annotations.Nullable;
+
 /**
- * An event's values, with the answers of its lists in the hidden columns. Each is looked up when it is first read, so a
- * rule pays for no other rule's list. Only the site's thread may read them.
+ * An event's values, with the answers of its lists in the hidden columns. Each is looked up when it
+ * is first read, so a rule pays for no other rule's list. Only the site's thread may read them.
  */
 final class AnsweringValues extends AbstractList<Value> implements RandomAccess {
   private final SiteLists lists;
@@ -42,5 +43,7 @@ final class AnsweringValues extends AbstractList<Value> implements RandomAccess 
   }
 
   @Override
-  public int size() { return columns.size(); }
+  public int size() {
+    return columns.size();
+  }
 }

@@ -1,19 +1,22 @@
 package dev.insitu.site.list;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.insitu.protocol.list.Change;
 import dev.insitu.protocol.list.Changes;
+import dev.insitu.rules.ListEntries;
 import java.util.Iterator;
 import java.util.List;
-import dev.insitu.rules.ListEntries;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.stream.Stream;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import org.jspecify.annotations.Nullable;
+
 /**
- * One version of a list: a layer, on top of the contents that it changes. What it holds never changes.
+ * One version of a list: a layer, on top of the contents that it changes. What it holds never
+ * changes.
  *
- * <p>The layer may also be a copy of what lies below. That is passed over while it is being written, and then takes the
- * place of all below it.
+ * <p>The layer may also be a copy of what lies below. That is passed over while it is being
+ * written, and then takes the place of all below it.
  */
 final class Contents {
   static final Contents EMPTY = new Contents(new Edits(), null, false);
@@ -28,7 +31,9 @@ final class Contents {
     this.unfinishedCopy = unfinishedCopy;
   }
 
-  Contents with(SortedRun run) { return new Contents(run, this == EMPTY ? null : this, false); }
+  Contents with(SortedRun run) {
+    return new Contents(run, this == EMPTY ? null : this, false);
+  }
 
   Contents with(List<Change> changes) {
     if (changes.isEmpty()) {
@@ -39,7 +44,9 @@ final class Contents {
         : new Contents(new Edits().with(changes), this == EMPTY ? null : this, false);
   }
 
-  Contents withCopy(SortedRun copy) { return new Contents(copy, this, true); }
+  Contents withCopy(SortedRun copy) {
+    return new Contents(copy, this, true);
+  }
 
   /** Call it on the result of {@link #withCopy}, once the copy is complete. */
   void finishCopy() {
@@ -49,8 +56,10 @@ final class Contents {
 
   /** Whether the text is an entry, or with {@code prefix} begins with one. */
   boolean contains(String text, boolean prefix) {
-    // One character more than any entry has, so that a cut through a pair of surrogates comes too late to match.
-    byte[] bytes = text.substring(0, Math.min(text.length(), ListEntries.MOST_BYTES + 1)).getBytes(UTF_8);
+    // One character more than any entry has, so that a cut through a pair of surrogates comes too
+    // late to match.
+    byte[] bytes =
+        text.substring(0, Math.min(text.length(), ListEntries.MOST_BYTES + 1)).getBytes(UTF_8);
     long hash = EntryHash.START;
     for (int length = 1; length <= Math.min(bytes.length, ListEntries.MOST_BYTES); length++) {
       hash = EntryHash.next(hash, bytes[length - 1]);
@@ -63,7 +72,8 @@ final class Contents {
 
   private boolean has(byte[] text, int length, long hash) {
     for (Contents at = this; at != null; at = at.below) {
-      Layer.Finding finding = at.unfinishedCopy ? Layer.Finding.UNKNOWN : at.layer.find(text, length, hash);
+      Layer.Finding finding =
+          at.unfinishedCopy ? Layer.Finding.UNKNOWN : at.layer.find(text, length, hash);
       if (finding != Layer.Finding.UNKNOWN) {
         return finding == Layer.Finding.PRESENT;
       }
@@ -81,11 +91,17 @@ final class Contents {
   }
 
   /** It has no more entries than this. */
-long mostEntries() { return downwards().filter(at -> !at.unfinishedCopy).mapToLong(at -> at.layer.size()).sum(); }
+  long mostEntries() {
+    return downwards().filter(at -> !at.unfinishedCopy).mapToLong(at -> at.layer.size()).sum();
+  }
 
-/** The entries after this one, in order. */
+  /** The entries after this one, in order. */
   Iterator<Change> entriesAfter(byte[] entry) {
-    List<Iterator<Change>> layers = downwards().filter(at -> !at.unfinishedCopy).map(at -> at.layer.changesFrom(entry)).toList();
+    List<Iterator<Change>> layers =
+        downwards()
+            .filter(at -> !at.unfinishedCopy)
+            .map(at -> at.layer.changesFrom(entry))
+            .toList();
     return Changes.filter(Changes.after(entry, Changes.merge(layers)), Change::present);
   }
 }

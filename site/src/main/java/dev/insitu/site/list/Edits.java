@@ -1,18 +1,18 @@
 package dev.insitu.site.list;
 
+import dev.insitu.protocol.list.Change;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
-import dev.insitu.protocol.list.Change;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableSet;
-import org.jspecify.annotations.Nullable;
 import java.util.TreeSet;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Changes in the order in which they were made, on the heap. Successive versions share one table, and each sees the
- * first {@code count} of them.
+ * Changes in the order in which they were made, on the heap. Successive versions share one table,
+ * and each sees the first {@code count} of them.
  */
 final class Edits implements Layer {
   /** An edit, its entry and its place in the table, with an entry of a usual length. */
@@ -29,18 +29,26 @@ final class Edits implements Layer {
   private final Table table;
   private final int count;
 
-  Edits() { this(new Table(), 0); }
+  Edits() {
+    this(new Table(), 0);
+  }
 
-  private Edits(Table table, int count) { this.table = table; this.count = count; }
+  private Edits(Table table, int count) {
+    this.table = table;
+    this.count = count;
+  }
 
   /** It is not if a transfer has added to the table, and was then dropped. */
-  boolean isExtensible() { return count == table.changes.size(); }
+  boolean isExtensible() {
+    return count == table.changes.size();
+  }
 
   /** These edits and some more. Only for one that {@link #isExtensible}. */
   Edits with(List<Change> more) {
     for (Change change : more) {
       long hash = EntryHash.of(change.entry(), change.entry().length);
-      table.newestByHash.put(hash, new Edit(change, table.changes.size(), table.newestByHash.get(hash)));
+      table.newestByHash.put(
+          hash, new Edit(change, table.changes.size(), table.newestByHash.get(hash)));
       table.changes.add(change);
     }
     return new Edits(table, table.changes.size());
@@ -67,5 +75,7 @@ final class Edits implements Layer {
   }
 
   @Override
-  public long size() { return count; }
+  public long size() {
+    return count;
+  }
 }

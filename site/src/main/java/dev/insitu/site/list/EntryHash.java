@@ -1,6 +1,7 @@
 package dev.insitu.site.list;
 
 import dev.insitu.rules.KeyedHash;
+
 /** The hash of an entry. It is built byte by byte, so that one pass gives that of every prefix. */
 final class EntryHash {
   /** Callers choose the texts, so they must not know which ones collide. */
@@ -15,7 +16,9 @@ final class EntryHash {
 
   static long of(byte[] entry, int length) {
     long hash = START;
-    for (int i = 0; i < length; i++) { hash = next(hash, entry[i]); }
+    for (int i = 0; i < length; i++) {
+      hash = next(hash, entry[i]);
+    }
     return hash;
   }
 }

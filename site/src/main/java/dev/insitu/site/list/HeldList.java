@@ -1,9 +1,8 @@
 package dev.insitu.site.list;
 
-import java.util.ArrayList;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.codec.UnknownFormatException;
 import dev.insitu.protocol.list.ChangeReader;
-import java.util.Collections;
-import java.util.List;
 import dev.insitu.protocol.proto.ListAnchor;
 import dev.insitu.protocol.proto.ListEdits;
 import dev.insitu.protocol.proto.ListHolding;
@@ -11,16 +10,20 @@ import dev.insitu.protocol.proto.ListPiece;
 import dev.insitu.protocol.proto.ListRun;
 import dev.insitu.protocol.proto.ListUpdate;
 import dev.insitu.protocol.proto.ListVersion;
-import org.jspecify.annotations.Nullable;
 import dev.insitu.site.store.PagedLog;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.stream.Stream;
-import dev.insitu.protocol.clock.Time;
-import dev.insitu.protocol.codec.UnknownFormatException;
+import org.jspecify.annotations.Nullable;
+
 /**
- * One list, as the site's log has it: the versions that held events were saved under, and the next one on its way.
+ * One list, as the site's log has it: the versions that held events were saved under, and the next
+ * one on its way.
  *
- * <p>An update takes effect only if it continues from where the list stands, so any may be logged twice or late. A replay
- * can begin at the list's <em>anchor</em>: the last update from which on the log gives the whole list.
+ * <p>An update takes effect only if it continues from where the list stands, so any may be logged
+ * twice or late. A replay can begin at the list's <em>anchor</em>: the last update from which on
+ * the log gives the whole list.
  */
 final class HeldList {
   /**
@@ -34,13 +37,17 @@ final class HeldList {
   record Anchor(long index, long atMs) {}
 
   /** The next version so far. {@code anchor} is set if it owes nothing to the one in use. */
-  private record Transfer(@Nullable SortedRun run, Contents contents, ListVersion through, @Nullable Anchor anchor) {
-    long runId() { return run == null ? 0 : run.id; }
+  private record Transfer(
+      @Nullable SortedRun run, Contents contents, ListVersion through, @Nullable Anchor anchor) {
+    long runId() {
+      return run == null ? 0 : run.id;
+    }
   }
 
   private record Copy(SortedRun run, Contents contents, Anchor anchor) {}
 
-  private static final Use NEVER_FILLED = new Use(ListVersion.getDefaultInstance(), Contents.EMPTY, 0, 0);
+  private static final Use NEVER_FILLED =
+      new Use(ListVersion.getDefaultInstance(), Contents.EMPTY, 0, 0);
 
   final String name;
   private final PagedLog pages;
@@ -53,37 +60,63 @@ final class HeldList {
   private @Nullable Copy copy;
   private long receivedMs = Time.MIN_TIME;
 
-  HeldList(String name, PagedLog pages) { this.name = name; this.pages = pages; }
+  HeldList(String name, PagedLog pages) {
+    this.name = name;
+    this.pages = pages;
+  }
 
-  boolean isFilled() { return !uses.isEmpty(); }
+  boolean isFilled() {
+    return !uses.isEmpty();
+  }
 
-  List<Use> uses() { return Collections.unmodifiableList(uses); }
+  List<Use> uses() {
+    return Collections.unmodifiableList(uses);
+  }
 
-  Use latest() { return uses.isEmpty() ? NEVER_FILLED : uses.get(uses.size() - 1); }
+  Use latest() {
+    return uses.isEmpty() ? NEVER_FILLED : uses.get(uses.size() - 1);
+  }
 
   /** Null if no update has taken effect. */
-  @Nullable Anchor anchor() { return anchor == null && transfer != null ? transfer.anchor() : anchor; }
+  @Nullable Anchor anchor() {
+    return anchor == null && transfer != null ? transfer.anchor() : anchor;
+  }
 
   /** When the unfinished transfer last got on, or {@link Time#MIN_TIME} if there is none. */
-  long receivingMs() { return transfer == null ? Time.MIN_TIME : receivedMs; }
+  long receivingMs() {
+    return transfer == null ? Time.MIN_TIME : receivedMs;
+  }
 
   /** The number of the next piece of this copy, or -1 if it is not being written. */
-  int nextPieceOfCopy(long run) { return copy != null && copy.run().id == run ? copy.run().pieces() : -1; }
+  int nextPieceOfCopy(long run) {
+    return copy != null && copy.run().id == run ? copy.run().pieces() : -1;
+  }
 
   ListHolding holding() {
-    ListHolding.Builder holding = ListHolding.newBuilder().setList(name).setHeld(latest().version());
+    ListHolding.Builder holding =
+        ListHolding.newBuilder().setList(name).setHeld(latest().version());
     if (transfer != null) {
-      holding.setRun(transfer.runId()).setPieces(transfer.run() == null ? 0 : transfer.run().pieces()).setThrough(transfer.through());
+      holding
+          .setRun(transfer.runId())
+          .setPieces(transfer.run() == null ? 0 : transfer.run().pieces())
+          .setThrough(transfer.through());
     }
     return holding.build();
   }
 
-  /** What the event with this number is tested against. The oldest version also stands for all earlier events. */
+  /**
+   * What the event with this number is tested against. The oldest version also stands for all
+   * earlier events.
+   */
   Contents at(long seq) {
     int low = 0;
     for (int high = uses.size() - 1; low < high; ) {
       int middle = (low + high + 1) >>> 1;
-      if (uses.get(middle).fromSeq() <= seq) { low = middle; } else { high = middle - 1; }
+      if (uses.get(middle).fromSeq() <= seq) {
+        low = middle;
+      } else {
+        high = middle - 1;
+      }
     }
     return uses.isEmpty() ? Contents.EMPTY : uses.get(low).contents();
   }
@@ -108,12 +141,15 @@ final class HeldList {
 
   private void add(ListPiece piece, Anchor place) {
     ListRun header = piece.getRun();
-    if (piece.getNumber() == 0 && (transfer == null || transfer.runId() != header.getId())
-        && (!header.getDifference() || (isFilled() && piece.getAfter().equals(latest().version())))) {
+    if (piece.getNumber() == 0
+        && (transfer == null || transfer.runId() != header.getId())
+        && (!header.getDifference()
+            || (isFilled() && piece.getAfter().equals(latest().version())))) {
       SortedRun run = new SortedRun(pages, header);
-      transfer = header.getDifference()
-          ? new Transfer(run, latest().contents().with(run), header.getFloor(), null)
-          : new Transfer(run, Contents.EMPTY.with(run), header.getFloor(), place);
+      transfer =
+          header.getDifference()
+              ? new Transfer(run, latest().contents().with(run), header.getFloor(), null)
+              : new Transfer(run, Contents.EMPTY.with(run), header.getFloor(), place);
       copy = header.getDifference() ? copy : null;
     }
     if (transfer != null && transfer.run() != null && transfer.run().add(piece)) {
@@ -123,7 +159,9 @@ final class HeldList {
 
   private void add(ListEdits edits, Anchor place, long nextSeq, long nextPublicSeq) {
     Transfer before = transfer;
-    if (before == null || before.runId() != edits.getRun() || !before.through().equals(edits.getFrom())
+    if (before == null
+        || before.runId() != edits.getRun()
+        || !before.through().equals(edits.getFrom())
         || (before.run() != null && !before.run().isComplete())) {
       if (edits.getRun() != 0 || !edits.getFrom().equals(latest().version())) {
         return;
@@ -132,10 +170,16 @@ final class HeldList {
     }
     Contents contents = before.contents().with(ChangeReader.all(edits.getChanges().toByteArray()));
     receivedMs = place.atMs();
-    transfer = edits.getComplete() ? null : new Transfer(before.run(), contents, edits.getTo(), before.anchor());
+    transfer =
+        edits.getComplete()
+            ? null
+            : new Transfer(before.run(), contents, edits.getTo(), before.anchor());
     if (edits.getComplete()) {
       anchor = before.anchor() == null ? anchor : before.anchor();
-      uses.add(isFilled() ? new Use(edits.getTo(), contents, nextSeq, nextPublicSeq) : new Use(edits.getTo(), contents, 0, 0));
+      uses.add(
+          isFilled()
+              ? new Use(edits.getTo(), contents, nextSeq, nextPublicSeq)
+              : new Use(edits.getTo(), contents, 0, 0));
     }
   }
 
@@ -145,7 +189,9 @@ final class HeldList {
     if (piece.getNumber() == 0 && isFilled() && piece.getAfter().equals(latest.version())) {
       SortedRun run = new SortedRun(pages, piece.getRun());
       copy = new Copy(run, latest.contents().withCopy(run), place);
-      uses.set(uses.size() - 1, new Use(latest.version(), copy.contents(), latest.fromSeq(), latest.fromPublicSeq()));
+      uses.set(
+          uses.size() - 1,
+          new Use(latest.version(), copy.contents(), latest.fromSeq(), latest.fromPublicSeq()));
       transfer = null;
     }
     if (copy != null && copy.run().add(piece) && copy.run().isComplete()) {
@@ -155,12 +201,17 @@ final class HeldList {
     }
   }
 
-  /** Keeps only the latest version, for a member that holds no event from before this public number. */
+  /**
+   * Keeps only the latest version, for a member that holds no event from before this public number.
+   */
   void restart(ListAnchor logged, long nextPublicSeq) {
     Use latest = latest();
     if (isFilled()) {
       uses.clear();
-      long seq = latest.version().equals(logged.getVersion()) ? logged.getSeq() : logged.getVersion().getNumber() == 0 ? 0 : nextPublicSeq;
+      long seq =
+          latest.version().equals(logged.getVersion())
+              ? logged.getSeq()
+              : logged.getVersion().getNumber() == 0 ? 0 : nextPublicSeq;
       uses.add(new Use(latest.version(), latest.contents(), 0, seq));
     }
   }
@@ -168,13 +219,18 @@ final class HeldList {
   /** Drops the versions that only earlier events were saved under. */
   void expireBefore(long seq) {
     int expired = 0;
-    while (expired + 1 < uses.size() && uses.get(expired + 1).fromSeq() <= seq) { expired++; }
+    while (expired + 1 < uses.size() && uses.get(expired + 1).fromSeq() <= seq) {
+      expired++;
+    }
     uses.subList(0, expired).clear();
   }
 
-  /** The layers of all versions. Each table of edits is there once for each version that shares it. */
+  /**
+   * The layers of all versions. Each table of edits is there once for each version that shares it.
+   */
   Stream<Layer> layers() {
-    return Stream.concat(uses.stream().map(Use::contents), Stream.ofNullable(transfer).map(Transfer::contents))
+    return Stream.concat(
+            uses.stream().map(Use::contents), Stream.ofNullable(transfer).map(Transfer::contents))
         .flatMap(contents -> contents.layers().stream());
   }
 }

@@ -2,9 +2,14 @@ package dev.insitu.site.list;
 
 import dev.insitu.protocol.list.Change;
 import java.util.Iterator;
+
 /** Some changes of a list, which hide what the layers below say of the same entries. */
 interface Layer {
-  enum Finding { PRESENT, REMOVED, UNKNOWN }
+  enum Finding {
+    PRESENT,
+    REMOVED,
+    UNKNOWN
+  }
 
   /** Looks up the first {@code length} bytes of a text, whose {@link EntryHash} is given. */
   Finding find(byte[] text, int length, long hash);

@@ -1,38 +1,48 @@
 package dev.insitu.site.list;
 
+import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.list.Change;
 import dev.insitu.protocol.list.ChangeWriter;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.Iterator;
-import java.util.List;
+import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.proto.ListHoldings;
 import dev.insitu.protocol.proto.ListPiece;
 import dev.insitu.protocol.proto.ListRun;
 import dev.insitu.protocol.proto.ListUpdate;
 import dev.insitu.protocol.proto.ListVersion;
-import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.proto.MessageBody;
-import org.jspecify.annotations.Nullable;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Set;
-import dev.insitu.protocol.clock.Time;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
 /**
- * The leader's side of the lists. It logs the gateway's updates, tells the gateway how far the log has got, and copies each list
- * into the log again, so that the log can be trimmed. It is thrown away when the member stops leading.
+ * The leader's side of the lists. It logs the gateway's updates, tells the gateway how far the log
+ * has got, and copies each list into the log again, so that the log can be trimmed. It is thrown
+ * away when the member stops leading.
  */
 public final class ListKeeper {
-  /** A list that takes less is copied once for each checkpoint, and so hardly holds the log back. */
+  /**
+   * A list that takes less is copied once for each checkpoint, and so hardly holds the log back.
+   */
   private static final long SMALL_BYTES = 256 << 10;
 
   private static final long SMALL_COPY_EVERY_MS = 600_000;
 
-  /** With more layers or edits than this, lookups slow down and the heap grows, so a copy is due at once. */
+  /**
+   * With more layers or edits than this, lookups slow down and the heap grows, so a copy is due at
+   * once.
+   */
   private static final int MOST_LAYERS = 8;
 
   private static final int MOST_EDITS = 20_000;
 
-  /** A copy drops the transfer that is under way, so it waits until that has stood still for so long. */
+  /**
+   * A copy drops the transfer that is under way, so it waits until that has stood still for so
+   * long.
+   */
   private static final long STALLED_MS = 60_000;
 
   // A copy takes about a tenth of the site's thread.
@@ -53,7 +63,10 @@ public final class ListKeeper {
   private @Nullable CompletableFuture<?> pieceInFlight;
   private long workedMs = Time.MIN_TIME;
 
-  public ListKeeper(SiteLists lists, Function<ListUpdate, CompletableFuture<?>> log, Consumer<Message> toGateways) {
+  public ListKeeper(
+      SiteLists lists,
+      Function<ListUpdate, CompletableFuture<?>> log,
+      Consumer<Message> toGateways) {
     this.lists = lists;
     this.log = log;
     this.toGateways = toGateways;
@@ -61,7 +74,10 @@ public final class ListKeeper {
 
   /** Takes any message from a gateway. */
   public void receive(Message message, long nowMs) {
-    MessageBody body = message instanceof Message.Envelope envelope ? envelope.body() : MessageBody.getDefaultInstance();
+    MessageBody body =
+        message instanceof Message.Envelope envelope
+            ? envelope.body()
+            : MessageBody.getDefaultInstance();
     if (message instanceof Message.Subscribe || body.hasListQuestion()) {
       announce();
     } else if (body.hasListUpdate() && accepts(body.getListUpdate())) {
@@ -70,31 +86,45 @@ public final class ListKeeper {
     }
   }
 
-  /** Only a list that the catalog names gets an anchor in checkpoints, and a stale gateway must not take one back in time. */
+  /**
+   * Only a list that the catalog names gets an anchor in checkpoints, and a stale gateway must not
+   * take one back in time.
+   */
   private boolean accepts(ListUpdate update) {
     return lists.isKnown(update.getList())
-        && (update.hasPiece() || (update.hasEdits() && (!update.getEdits().getComplete()
-            || update.getEdits().getTo().getChangedMs() > lists.named(update.getList()).latest().version().getChangedMs()
-            || !lists.named(update.getList()).isFilled())));
+        && (update.hasPiece()
+            || (update.hasEdits()
+                && (!update.getEdits().getComplete()
+                    || update.getEdits().getTo().getChangedMs()
+                        > lists.named(update.getList()).latest().version().getChangedMs()
+                    || !lists.named(update.getList()).isFilled())));
   }
 
   /** Call it once the log has applied an update. */
   public void onApplied(ListUpdate update) {
     if (!update.hasCopy()) {
-      send(ListHoldings.newBuilder().setAcknowledges(true).addLists(lists.named(update.getList()).holding()));
+      send(
+          ListHoldings.newBuilder()
+              .setAcknowledges(true)
+              .addLists(lists.named(update.getList()).holding()));
     } else if (copy != null && update.getCopy().getRun().equals(copy.run())) {
       pieceInFlight = null;
     }
   }
 
-  /** @param keptMs for how long the site keeps its events */
+  /**
+   * @param keptMs for how long the site keeps its events
+   */
   public void poll(long nowMs, long keptMs) {
     if (!announced.equals(lists.filled())) {
       announce();
     }
     if (copy == null && Math.abs(nowMs - workedMs) >= CHECK_EVERY_MS) {
       workedMs = nowMs;
-      lists.all().stream().filter(list -> isCopyDue(list, nowMs, keptMs)).findFirst().ifPresent(list -> beginCopy(list, nowMs));
+      lists.all().stream()
+          .filter(list -> isCopyDue(list, nowMs, keptMs))
+          .findFirst()
+          .ifPresent(list -> beginCopy(list, nowMs));
     } else if (copy != null && pieceInFlight != null) {
       copy = pieceInFlight.isCompletedExceptionally() ? null : copy;
     } else if (copy != null && copy.list().nextPieceOfCopy(copy.run().getId()) != nextPiece) {
@@ -107,12 +137,16 @@ public final class ListKeeper {
   private void announce() {
     announced = lists.filled();
     if (!lists.names().isEmpty()) {
-      send(ListHoldings.newBuilder().addAllLists(lists.names().stream().map(name -> lists.named(name).holding()).toList()));
+      send(
+          ListHoldings.newBuilder()
+              .addAllLists(
+                  lists.names().stream().map(name -> lists.named(name).holding()).toList()));
     }
   }
 
   private void send(ListHoldings.Builder holdings) {
-    toGateways.accept(new Message.Envelope(MessageBody.newBuilder().setListHoldings(holdings).build()));
+    toGateways.accept(
+        new Message.Envelope(MessageBody.newBuilder().setListHoldings(holdings).build()));
   }
 
   /** A large list makes the log up to half as long again. */
@@ -122,14 +156,18 @@ public final class ListKeeper {
       return false;
     }
     List<Layer> layers = list.latest().contents().layers();
-    long bytes = layers.stream().mapToLong(layer -> layer instanceof SortedRun run ? run.bytes() : 0).sum();
+    long bytes =
+        layers.stream().mapToLong(layer -> layer instanceof SortedRun run ? run.bytes() : 0).sum();
     long edits = layers.stream().filter(Edits.class::isInstance).mapToLong(Layer::size).sum();
-    return nowMs - anchor.atMs() >= (bytes < SMALL_BYTES ? SMALL_COPY_EVERY_MS : keptMs / 2) || layers.size() > MOST_LAYERS || edits > MOST_EDITS;
+    return nowMs - anchor.atMs() >= (bytes < SMALL_BYTES ? SMALL_COPY_EVERY_MS : keptMs / 2)
+        || layers.size() > MOST_LAYERS
+        || edits > MOST_EDITS;
   }
 
   private void beginCopy(HeldList list, long nowMs) {
     HeldList.Use latest = list.latest();
-    ListRun run = ListRun.newBuilder().setId(nowMs).setChanges(latest.contents().mostEntries()).build();
+    ListRun run =
+        ListRun.newBuilder().setId(nowMs).setChanges(latest.contents().mostEntries()).build();
     copy = new Copy(list, latest.version(), run, latest.contents().entriesAfter(new byte[0]));
     nextPiece = 0;
     writePiece(copy, nowMs);
@@ -137,8 +175,19 @@ public final class ListKeeper {
 
   private void writePiece(Copy copy, long nowMs) {
     workedMs = nowMs;
-    ListPiece.Builder piece = ListPiece.newBuilder().setRun(copy.run()).setAfter(copy.version()).setNumber(nextPiece++)
-        .setChanges(ChangeWriter.piece(copy.entries(), COPY_PIECE_BYTES)).setLast(!copy.entries().hasNext());
-    pieceInFlight = log.apply(ListUpdate.newBuilder().setList(copy.list().name).setCopy(piece).setAtMs(nowMs).build());
+    ListPiece.Builder piece =
+        ListPiece.newBuilder()
+            .setRun(copy.run())
+            .setAfter(copy.version())
+            .setNumber(nextPiece++)
+            .setChanges(ChangeWriter.piece(copy.entries(), COPY_PIECE_BYTES))
+            .setLast(!copy.entries().hasNext());
+    pieceInFlight =
+        log.apply(
+            ListUpdate.newBuilder()
+                .setList(copy.list().name)
+                .setCopy(piece)
+                .setAtMs(nowMs)
+                .build());
   }
 }

@@ -1,28 +1,30 @@
 package dev.insitu.site.list;
 
-import java.util.ArrayList;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.insitu.protocol.codec.Protos;
 import dev.insitu.protocol.list.Change;
-import java.util.Collection;
-import java.util.stream.Collectors;
-import dev.insitu.rules.Event;
-import java.util.Iterator;
-import java.util.List;
 import dev.insitu.protocol.proto.ListAnchor;
 import dev.insitu.protocol.proto.ListAnchors;
 import dev.insitu.protocol.proto.ListPiece;
-import dev.insitu.rules.ListTest;
 import dev.insitu.protocol.proto.ListUpdate;
 import dev.insitu.protocol.proto.ListVersion;
-import java.util.Map;
-import dev.insitu.site.store.PagedLog;
-import dev.insitu.protocol.codec.Protos;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.ListTest;
 import dev.insitu.rules.Schema;
+import dev.insitu.site.store.PagedLog;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
-import java.util.stream.Stream;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
 /** The lists in a site's log. Every member follows them, even before its first checkpoint. */
 public final class SiteLists {
   /** A version, and the public number of the first event that is tested against it. */
@@ -40,16 +42,29 @@ public final class SiteLists {
   private long lastIndex;
   private long heldBytes;
 
-  public SiteLists(PagedLog pages) { this.pages = pages; }
+  public SiteLists(PagedLog pages) {
+    this.pages = pages;
+  }
 
   // Reading.
 
-  /** The lists that the catalog calls filled. The others are empty to rules, so that all sites agree. */
-  public void setFilled(List<String> names) { filled = Set.copyOf(names); }
+  /**
+   * The lists that the catalog calls filled. The others are empty to rules, so that all sites
+   * agree.
+   */
+  public void setFilled(List<String> names) {
+    filled = Set.copyOf(names);
+  }
 
-  /** Whether events can be tested against these lists. They can't while a first version is on its way. */
+  /**
+   * Whether events can be tested against these lists. They can't while a first version is on its
+   * way.
+   */
   public boolean canTest(Set<String> names) {
-    return names.stream().allMatch(name -> !filled.contains(name) || (lists.containsKey(name) && lists.get(name).isFilled()));
+    return names.stream()
+        .allMatch(
+            name ->
+                !filled.contains(name) || (lists.containsKey(name) && lists.get(name).isFilled()));
   }
 
   /** The event with this number, whose hidden columns are worked out when they are first read. */
@@ -62,18 +77,26 @@ public final class SiteLists {
     return list != null && list.at(seq).contains(text, test.prefix());
   }
 
-  /** The versions that held events, or the next ones, are tested against. The oldest comes first. */
+  /**
+   * The versions that held events, or the next ones, are tested against. The oldest comes first.
+   */
   public List<Version> versions(String name) {
     HeldList list = lists.get(name);
-    return list == null ? List.of() : list.uses().stream().map(use -> new Version(use.version(), use.fromPublicSeq())).toList();
+    return list == null
+        ? List.of()
+        : list.uses().stream().map(use -> new Version(use.version(), use.fromPublicSeq())).toList();
   }
 
   /** The first entries after this one, in the latest version. */
   public List<String> entries(String name, String after, int limit) {
     HeldList list = lists.get(name);
-    Iterator<Change> all = (list == null ? Contents.EMPTY : list.latest().contents()).entriesAfter(after.getBytes(UTF_8));
+    Iterator<Change> all =
+        (list == null ? Contents.EMPTY : list.latest().contents())
+            .entriesAfter(after.getBytes(UTF_8));
     List<String> page = new ArrayList<>();
-    while (page.size() < limit && all.hasNext()) { page.add(all.next().text()); }
+    while (page.size() < limit && all.hasNext()) {
+      page.add(all.next().text());
+    }
     return page;
   }
 
@@ -84,16 +107,26 @@ public final class SiteLists {
     return names;
   }
 
-  boolean isKnown(String name) { return filled.contains(name) || lists.containsKey(name); }
+  boolean isKnown(String name) {
+    return filled.contains(name) || lists.containsKey(name);
+  }
 
-  Set<String> filled() { return filled; }
+  Set<String> filled() {
+    return filled;
+  }
 
-  Collection<HeldList> all() { return lists.values(); }
+  Collection<HeldList> all() {
+    return lists.values();
+  }
 
-  HeldList named(String name) { return lists.containsKey(name) ? lists.get(name) : new HeldList(name, pages); }
+  HeldList named(String name) {
+    return lists.containsKey(name) ? lists.get(name) : new HeldList(name, pages);
+  }
 
   /** About how much of the heap they take. */
-  public long heldBytes() { return heldBytes; }
+  public long heldBytes() {
+    return heldBytes;
+  }
 
   // The log.
 
@@ -117,7 +150,9 @@ public final class SiteLists {
     }
   }
 
-  private HeldList list(String name) { return lists.computeIfAbsent(name, unused -> new HeldList(name, pages)); }
+  private HeldList list(String name) {
+    return lists.computeIfAbsent(name, unused -> new HeldList(name, pages));
+  }
 
   /** For the next checkpoint. It is the default if the site has nothing to do with lists. */
   public ListAnchors anchors() {
@@ -125,8 +160,12 @@ public final class SiteLists {
     for (HeldList list : lists.values()) {
       HeldList.Anchor anchor = list.anchor();
       if (anchor != null) {
-        anchors.addLists(ListAnchor.newBuilder().setList(list.name).setIndex(anchor.index())
-            .setVersion(list.latest().version()).setSeq(list.latest().fromPublicSeq()));
+        anchors.addLists(
+            ListAnchor.newBuilder()
+                .setList(list.name)
+                .setIndex(anchor.index())
+                .setVersion(list.latest().version())
+                .setSeq(list.latest().fromPublicSeq()));
       }
     }
     return names().isEmpty() ? anchors.build() : anchors.setSeenIndex(lastIndex).build();
@@ -134,8 +173,11 @@ public final class SiteLists {
 
   /** The first entry that a replay needs in order to begin at the checkpoint with this index. */
   public static long firstNeeded(ListAnchors anchors, long index) {
-    return anchors.equals(ListAnchors.getDefaultInstance()) ? index
-        : anchors.getListsList().stream().mapToLong(ListAnchor::getIndex).reduce(anchors.getSeenIndex(), Math::min);
+    return anchors.equals(ListAnchors.getDefaultInstance())
+        ? index
+        : anchors.getListsList().stream()
+            .mapToLong(ListAnchor::getIndex)
+            .reduce(anchors.getSeenIndex(), Math::min);
   }
 
   /** Takes up the lists as of a checkpoint, unless the replay has begun too late for that one. */
@@ -143,20 +185,31 @@ public final class SiteLists {
     if (!begun && firstIndex > firstNeeded(anchors, index)) {
       return false;
     }
-    Map<String, ListAnchor> byName = anchors.getListsList().stream().collect(Collectors.toMap(ListAnchor::getList, anchor -> anchor));
+    Map<String, ListAnchor> byName =
+        anchors.getListsList().stream()
+            .collect(Collectors.toMap(ListAnchor::getList, anchor -> anchor));
     for (Early one : early) {
-      ListUpdate update = Protos.parse(ListUpdate.parser(), pages.read(one.position(), one.bytes()));
+      ListUpdate update =
+          Protos.parse(ListUpdate.parser(), pages.read(one.position(), one.bytes()));
       ListAnchor anchor = byName.get(update.getList());
       if (anchor != null && one.index() == anchor.getIndex()) {
         list(update.getList()).beginAt(update);
       }
-      if (anchor == null ? one.index() > anchors.getSeenIndex() : one.index() >= anchor.getIndex()) {
+      if (anchor == null
+          ? one.index() > anchors.getSeenIndex()
+          : one.index() >= anchor.getIndex()) {
         list(update.getList()).apply(one.index(), update, 0, 0);
       }
     }
     early.clear();
     begun = true;
-    lists.values().forEach(list -> list.restart(byName.getOrDefault(list.name, ListAnchor.getDefaultInstance()), nextPublicSeq));
+    lists
+        .values()
+        .forEach(
+            list ->
+                list.restart(
+                    byName.getOrDefault(list.name, ListAnchor.getDefaultInstance()),
+                    nextPublicSeq));
     recount();
     return true;
   }
@@ -173,12 +226,20 @@ public final class SiteLists {
   }
 
   private Stream<SortedRun> runs() {
-    return lists.values().stream().flatMap(HeldList::layers).filter(SortedRun.class::isInstance).map(SortedRun.class::cast).distinct();
+    return lists.values().stream()
+        .flatMap(HeldList::layers)
+        .filter(SortedRun.class::isInstance)
+        .map(SortedRun.class::cast)
+        .distinct();
   }
 
   private void recount() {
-    long edits = lists.values().stream().flatMap(list -> list.latest().contents().layers().stream())
-        .filter(Edits.class::isInstance).mapToLong(Layer::size).sum();
+    long edits =
+        lists.values().stream()
+            .flatMap(list -> list.latest().contents().layers().stream())
+            .filter(Edits.class::isInstance)
+            .mapToLong(Layer::size)
+            .sum();
     heldBytes = runs().mapToLong(SortedRun::heldBytes).sum() + edits * Edits.BYTES_EACH;
   }
 }

@@ -1,22 +1,23 @@
 package dev.insitu.site.list;
 
-import java.util.Arrays;
-import java.util.BitSet;
 import dev.insitu.protocol.list.Change;
 import dev.insitu.protocol.list.ChangeReader;
 import dev.insitu.protocol.list.ChangeWriter;
 import dev.insitu.protocol.list.Changes;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.Iterator;
 import dev.insitu.protocol.proto.ListPiece;
 import dev.insitu.protocol.proto.ListRun;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import dev.insitu.site.store.PagedLog;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Iterator;
 
 /**
- * Sorted changes that lie on the member's pages. The heap holds a Bloom filter and the first entry of each block,
- * which is about 2 bytes for each change. A lookup that passes the filter reads one block.
+ * Sorted changes that lie on the member's pages. The heap holds a Bloom filter and the first entry
+ * of each block, which is about 2 bytes for each change. A lookup that passes the filter reads one
+ * block.
  */
 final class SortedRun implements Layer {
   /** With five bits in one word, about one absent entry in a hundred passes. */
@@ -28,7 +29,7 @@ final class SortedRun implements Layer {
 
   // For each block.
   private byte[] firstEntries = {};
-private int firstEntryBytes;
+  private int firstEntryBytes;
   private final IntArrayList firstEntryEnds = new IntArrayList();
   private final LongArrayList positions = new LongArrayList();
   private final IntArrayList blockBytes = new IntArrayList();
@@ -50,17 +51,27 @@ private int firstEntryBytes;
     this.filter = new long[Math.toIntExact(1 + run.getChanges() * FILTER_BITS / Long.SIZE)];
   }
 
-  int pieces() { return pieces; }
+  int pieces() {
+    return pieces;
+  }
 
-  boolean isComplete() { return complete; }
+  boolean isComplete() {
+    return complete;
+  }
 
   @Override
-  public long size() { return size; }
+  public long size() {
+    return size;
+  }
 
-  long bytes() { return bytes; }
+  long bytes() {
+    return bytes;
+  }
 
   long heldBytes() {
-    return (long) Long.BYTES * filter.length + firstEntries.length + 16L * positions.elements().length;
+    return (long) Long.BYTES * filter.length
+        + firstEntries.length
+        + 16L * positions.elements().length;
   }
 
   /** Takes the piece if it is this run's next, and tells whether it was. */
@@ -75,9 +86,9 @@ private int firstEntryBytes;
       for (int i = 0; i < ChangeWriter.BLOCK_CHANGES && reader.advance(); i++) {
         if (i == 0) {
           firstEntries = ByteArrays.grow(firstEntries, firstEntryBytes + reader.length());
-System.arraycopy(reader.buffer(), 0, firstEntries, firstEntryBytes, reader.length());
-firstEntryBytes += reader.length();
-firstEntryEnds.add(firstEntryBytes);
+          System.arraycopy(reader.buffer(), 0, firstEntries, firstEntryBytes, reader.length());
+          firstEntryBytes += reader.length();
+          firstEntryEnds.add(firstEntryBytes);
         }
         long hash = EntryHash.of(reader.buffer(), reader.length());
         filter[wordOf(hash)] |= bitsOf(hash);
@@ -105,7 +116,9 @@ firstEntryEnds.add(firstEntryBytes);
       return Finding.UNKNOWN;
     }
     ChangeReader reader = new ChangeReader(block(blockOf(text, length)));
-    return !reader.seek(text, length) ? Finding.UNKNOWN : reader.isPresent() ? Finding.PRESENT : Finding.REMOVED;
+    return !reader.seek(text, length)
+        ? Finding.UNKNOWN
+        : reader.isPresent() ? Finding.PRESENT : Finding.REMOVED;
   }
 
   @Override
@@ -119,7 +132,11 @@ firstEntryEnds.add(firstEntryBytes);
   }
 
   private static long bitsOf(long hash) {
-    return 1L << hash | 1L << (hash >>> 6) | 1L << (hash >>> 12) | 1L << (hash >>> 18) | 1L << (hash >>> 24);
+    return 1L << hash
+        | 1L << (hash >>> 6)
+        | 1L << (hash >>> 12)
+        | 1L << (hash >>> 18)
+        | 1L << (hash >>> 24);
   }
 
   private byte[] block(int block) {
@@ -131,7 +148,14 @@ firstEntryEnds.add(firstEntryBytes);
     int low = 0;
     for (int high = positions.size() - 1; low < high; ) {
       int middle = (low + high + 1) >>> 1;
-      if (Arrays.compareUnsigned(firstEntries, firstEntryEnds.getInt(middle - 1), firstEntryEnds.getInt(middle), text, 0, length) <= 0) {
+      if (Arrays.compareUnsigned(
+              firstEntries,
+              firstEntryEnds.getInt(middle - 1),
+              firstEntryEnds.getInt(middle),
+              text,
+              0,
+              length)
+          <= 0) {
         low = middle;
       } else {
         high = middle - 1;

@@ -1,9 +1,9 @@
 package dev.insitu.site.log;
 
-import dev.insitu.protocol.proto.ListAnchors;
-import dev.insitu.protocol.proto.ListUpdate;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Statement;
+import dev.insitu.protocol.proto.ListAnchors;
+import dev.insitu.protocol.proto.ListUpdate;
 import dev.insitu.protocol.proto.SiteEntryBody;
 import dev.insitu.site.admission.Charge;
 import java.util.List;
@@ -27,8 +27,8 @@ public sealed interface Entry {
 
   sealed interface Offer {}
 
-/** It is no move, since it names the place in its list that it continues from. */
-record OfList(ListUpdate update) implements Entry {}
+  /** It is no move, since it names the place in its list that it continues from. */
+  record OfList(ListUpdate update) implements Entry {}
 
   record Fresh(byte[] batch) implements Offer {}
 
@@ -104,5 +104,7 @@ record OfList(ListUpdate update) implements Entry {}
       Message.Catalog catalog,
       long confirmedMs,
       List<Statement> allowances,
-      Map<String, Long> bookmarks, ListAnchors lists) implements Move {}
+      Map<String, Long> bookmarks,
+      ListAnchors lists)
+      implements Move {}
 }

@@ -1,7 +1,5 @@
 package dev.insitu.site.log;
 
-import dev.insitu.protocol.proto.ListAnchors;
-import dev.insitu.protocol.proto.ListUpdate;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.codec.ByteReader;
 import dev.insitu.protocol.codec.ByteWriter;
@@ -10,6 +8,8 @@ import dev.insitu.protocol.codec.Protos;
 import dev.insitu.protocol.codec.UnknownFormatException;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Statement;
+import dev.insitu.protocol.proto.ListAnchors;
+import dev.insitu.protocol.proto.ListUpdate;
 import dev.insitu.protocol.proto.SiteEntryBody;
 import dev.insitu.site.admission.Charge;
 import dev.insitu.site.admission.Load;
@@ -39,10 +39,10 @@ public final class EntryCodec {
   private static final int AT_LEVEL = 9;
 
   private static final int ENVELOPE = 10;
-private static final int OF_LIST = 11;
+  private static final int OF_LIST = 11;
 
-/** Comes before a checkpoint of a site that has lists. */
-private static final int LIST_ANCHORS = 12;
+  /** Comes before a checkpoint of a site that has lists. */
+  private static final int LIST_ANCHORS = 12;
 
   private EntryCodec() {}
 
@@ -78,9 +78,9 @@ private static final int LIST_ANCHORS = 12;
       begin(out, RESUME, resume.step());
       writeDoubt(out, resume.doubt());
     } else if (entry instanceof Entry.OfList ofList) {
-begin(out, OF_LIST, 0);
-out.writeBytes(ofList.update().toByteArray());
-} else if (entry instanceof Entry.Envelope envelope) {
+      begin(out, OF_LIST, 0);
+      out.writeBytes(ofList.update().toByteArray());
+    } else if (entry instanceof Entry.Envelope envelope) {
       begin(out, ENVELOPE, envelope.step());
       out.writeBytes(envelope.body().toByteArray());
     } else if (entry instanceof Entry.Seal seal) {
@@ -88,10 +88,10 @@ out.writeBytes(ofList.update().toByteArray());
     } else if (entry instanceof Entry.Checkpoint checkpoint) {
       needs(out, checkpoint.catalog().level());
       if (!checkpoint.lists().equals(ListAnchors.getDefaultInstance())) {
-begin(out, LIST_ANCHORS, 0);
-out.writeBytes(checkpoint.lists().toByteArray());
-}
-begin(out, CHECKPOINT, checkpoint.step());
+        begin(out, LIST_ANCHORS, 0);
+        out.writeBytes(checkpoint.lists().toByteArray());
+      }
+      begin(out, CHECKPOINT, checkpoint.step());
       out.writeSignedLong(checkpoint.incarnation().sinceMs());
       out.writeSignedLong(checkpoint.incarnation().lostFromMs());
       writeDoubt(out, checkpoint.doubt());
@@ -144,9 +144,10 @@ begin(out, CHECKPOINT, checkpoint.step());
       case RESUME -> new Entry.Resume(step, readDoubt(in));
       case AT_LEVEL -> {
         FeatureLevel.of(step);
-        yield read(in, anchors); }
-case LIST_ANCHORS -> read(in, Protos.parse(ListAnchors.parser(), in.readBytes()));
-case OF_LIST -> new Entry.OfList(Protos.parse(ListUpdate.parser(), in.readBytes()));
+        yield read(in, anchors);
+      }
+      case LIST_ANCHORS -> read(in, Protos.parse(ListAnchors.parser(), in.readBytes()));
+      case OF_LIST -> new Entry.OfList(Protos.parse(ListUpdate.parser(), in.readBytes()));
       case ENVELOPE -> new Entry.Envelope(step, readBody(in));
       case SEAL -> new Entry.Seal(step);
       case CHECKPOINT ->
@@ -162,7 +163,8 @@ case OF_LIST -> new Entry.OfList(Protos.parse(ListUpdate.parser(), in.readBytes(
               Plain.readCatalog(in),
               in.readSignedLong(),
               in.readList(() -> Plain.readStatement(in)),
-              readBookmarks(in), anchors);
+              readBookmarks(in),
+              anchors);
       default -> throw new UnknownFormatException("entries of kind " + type + " in a site's log");
     };
   }

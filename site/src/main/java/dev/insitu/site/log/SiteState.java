@@ -1,8 +1,5 @@
 package dev.insitu.site.log;
 
-import java.util.ArrayList;
-import dev.insitu.protocol.proto.ListUpdate;
-import dev.insitu.site.list.SiteLists;
 import dev.insitu.protocol.catalog.CatalogDelta;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneCompiler;
@@ -11,15 +8,18 @@ import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.codec.ByteReader;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Statement;
+import dev.insitu.protocol.proto.ListUpdate;
 import dev.insitu.site.WorkLimits;
 import dev.insitu.site.index.Indexer;
 import dev.insitu.site.lane.FloodLimits;
 import dev.insitu.site.lane.LaneCache;
 import dev.insitu.site.lane.RuleState;
+import dev.insitu.site.list.SiteLists;
 import dev.insitu.site.report.ReportBuffer;
 import dev.insitu.site.store.EventStore;
 import dev.insitu.site.store.PagedLog;
 import dev.insitu.site.store.SavedEvent;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -49,7 +49,7 @@ public final class SiteState {
   private final FloodLimits floodLimits;
   private final PagedLog tape;
   private final EventStore store;
-private final SiteLists lists;
+  private final SiteLists lists;
   private final Indexer indexer;
   private final Map<Integer, LaneCache> lanes = new TreeMap<>();
   private final LaneCompiler compiler = new LaneCompiler();
@@ -64,8 +64,8 @@ private final SiteLists lists;
 
   private Message.Catalog catalog;
 
-/** The compiled lanes that cover this site, and wait for the first version of a list. */
-private final List<Lane> awaitingLists = new ArrayList<>();
+  /** The compiled lanes that cover this site, and wait for the first version of a list. */
+  private final List<Lane> awaitingLists = new ArrayList<>();
 
   private long step;
   private long epoch;
@@ -86,8 +86,9 @@ private final List<Lane> awaitingLists = new ArrayList<>();
       Topology topology,
       FloodLimits floodLimits,
       PagedLog tape,
-      SiteLists lists, Entry.Checkpoint start) {
-this.lists = lists;
+      SiteLists lists,
+      Entry.Checkpoint start) {
+    this.lists = lists;
     this.floodLimits = floodLimits;
     this.tape = tape;
     this.site = site;
@@ -96,7 +97,7 @@ this.lists = lists;
     this.store =
         new EventStore(site, tape, start.nextSeq(), start.savedAtMs(), start.catalog().streams());
     store.answerFrom(lists);
-this.indexer = new Indexer(this);
+    this.indexer = new Indexer(this);
     this.backlog = new ReportBuffer(start.nextReport());
     this.incarnation = start.incarnation();
     this.bookmarks = new TreeMap<>(start.bookmarks());
@@ -251,7 +252,9 @@ this.indexer = new Indexer(this);
         interrupted ? Math.max(backlog.next(), sinceMs) : backlog.next(),
         catalog,
         confirmedMs,
-        allowances(), bookmarks(), lists.anchors());
+        allowances(),
+        bookmarks(),
+        lists.anchors());
   }
 
   public Map<String, Long> bookmarks() {
@@ -374,8 +377,9 @@ this.indexer = new Indexer(this);
       tape.keepFrom(
           lanes().stream()
               .mapToLong(cache -> cache.histories().firstShelvedPosition())
-              .reduce(lists.firstPosition(), Math::min)); store.expireBefore(floorMs - 2 * Time.EARLIEST_MS);
-lists.expireBefore(store.firstSeq());
+              .reduce(lists.firstPosition(), Math::min));
+      store.expireBefore(floorMs - 2 * Time.EARLIEST_MS);
+      lists.expireBefore(store.firstSeq());
     }
     lanes().forEach(cache -> cache.sweep(closedMs()));
   }
@@ -388,10 +392,12 @@ lists.expireBefore(store.firstSeq());
   /**
    * The first instant that a rule may need which was put since the last confirmation. While the
    * site is in touch, that is later than what it keeps anyway. A rule that has yet to be compiled,
- * or that waits for a list, may need any event.
+   * or that waits for a list, may need any event.
    */
   private long reservedFromMs() {
-    if (!hasAllRules() || !awaitingLists.isEmpty()) { return Time.MIN_TIME; }
+    if (!hasAllRules() || !awaitingLists.isEmpty()) {
+      return Time.MIN_TIME;
+    }
     return Math.max(confirmedMs - CONFIRMATION_SLACK_MS, closedMs() - Time.KEPT_MS)
         - Time.SURE_WINDOW_MS;
   }
@@ -455,38 +461,43 @@ lists.expireBefore(store.firstSeq());
   private void adopt(Message.Catalog later, Map<Integer, Lane> compiled) {
     catalog = later;
     store.adopt(later.streams());
-lists.setFilled(later.extras().getFilledListsList());
-awaitingLists.clear();
+    lists.setFilled(later.extras().getFilledListsList());
+    awaitingLists.clear();
     indexer.onNewRules();
     lanes.keySet().retainAll(compiled.keySet());
     for (Lane lane : compiled.values()) {
       LaneCache known = lanes.get(lane.id());
       if (known != null) {
         known.update(lane);
-      } else if (lane.covers(site)) { awaitingLists.add(lane); } }
-openLanes();
-}
+      } else if (lane.covers(site)) {
+        awaitingLists.add(lane);
+      }
+    }
+    openLanes();
+  }
 
-/** Takes an update of a list. A first version lets the lanes begin that test that list. */
-public void apply(long index, ListUpdate update) {
-lists.apply(index, update, store.nextSeq(), store.publicSeq(store.nextSeq()));
-openLanes();
-}
+  /** Takes an update of a list. A first version lets the lanes begin that test that list. */
+  public void apply(long index, ListUpdate update) {
+    lists.apply(index, update, store.nextSeq(), store.publicSeq(store.nextSeq()));
+    openLanes();
+  }
 
-private void openLanes() {
-for (Lane lane : List.copyOf(awaitingLists)) {
-if (lists.canTest(lane.lists())) {
-awaitingLists.remove(lane);
-indexer.onNewRules();
-lanes.put(lane.id(), new LaneCache(lane, store, tape, closedSeq, floodLimits));
+  private void openLanes() {
+    for (Lane lane : List.copyOf(awaitingLists)) {
+      if (lists.canTest(lane.lists())) {
+        awaitingLists.remove(lane);
+        indexer.onNewRules();
+        lanes.put(lane.id(), new LaneCache(lane, store, tape, closedSeq, floodLimits));
       }
     }
   }
 
-/** For about how long events are kept. */
-public long keptMs() {
-long longestMs = 0;
-for (LaneCache cache : lanes()) { longestMs = Math.max(longestMs, cache.lane().withinMs()); }
-return Time.KEPT_MS + longestMs;
-}
+  /** For about how long events are kept. */
+  public long keptMs() {
+    long longestMs = 0;
+    for (LaneCache cache : lanes()) {
+      longestMs = Math.max(longestMs, cache.lane().withinMs());
+    }
+    return Time.KEPT_MS + longestMs;
+  }
 }

@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The checkpoints in the site's log. Replay may start at one once all terms have been carried past
- * it and all events before it have expired. The log must also keep what that replay needs of the lists.
+ * it and all events before it have expired. The log must also keep what that replay needs of the
+ * lists.
  */
 public final class TrimPoints {
   private record Point(long index, long nextSeq) {}

@@ -1,13 +1,12 @@
 package dev.insitu.site.store;
 
-import dev.insitu.site.list.SiteLists;
-import java.util.function.UnaryOperator;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.codec.ByteReader;
 import dev.insitu.protocol.codec.RowLayout;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.KeyedHash;
 import dev.insitu.rules.Schema;
+import dev.insitu.site.list.SiteLists;
 import dev.insitu.site.log.Batch;
 import dev.insitu.site.log.BatchCodec;
 import dev.insitu.site.log.Receipt;
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,7 +71,7 @@ public final class EventStore {
   private final Map<String, Expired> lastExpired = new HashMap<>();
 
   private @Nullable SiteLists lists;
-private long nextSeq;
+  private long nextSeq;
   private long seqOffset;
   private long expiredThroughMs;
   private long heldBytes;
@@ -148,9 +148,11 @@ private long nextSeq;
   }
 
   /** From now on, hidden columns have the answers of these lists. */
-public void answerFrom(SiteLists held) { lists = held; }
+  public void answerFrom(SiteLists held) {
+    lists = held;
+  }
 
-/** From now on, events are given with the columns of these streams. */
+  /** From now on, events are given with the columns of these streams. */
   public void adopt(List<Schema> streams) {
     versions.adopt(streams);
   }
@@ -440,18 +442,18 @@ public void answerFrom(SiteLists held) { lists = held; }
   }
 
   private Event asRulesSee(StreamVersions.Version version, long seq, Event saved) {
-Event event = version.toCurrent(saved);
-Schema withTests = version.withTests();
-return lists == null || withTests == null ? event : lists.answering(withTests, seq, event);
-}
+    Event event = version.toCurrent(saved);
+    Schema withTests = version.withTests();
+    return lists == null || withTests == null ? event : lists.answering(withTests, seq, event);
+  }
 
-/** Turns events with these columns into what rules would see if they were saved now. */
-public UnaryOperator<Event> preview(Schema stream) {
-StreamVersions.Version version = versions.of(StreamVersions.encode(stream));
-return event -> asRulesSee(version, nextSeq, event);
-}
+  /** Turns events with these columns into what rules would see if they were saved now. */
+  public UnaryOperator<Event> preview(Schema stream) {
+    StreamVersions.Version version = versions.of(StreamVersions.encode(stream));
+    return event -> asRulesSee(version, nextSeq, event);
+  }
 
-private Event[] readAsSaved(Stored stored, int fromRow, int untilRow) {
+  private Event[] readAsSaved(Stored stored, int fromRow, int untilRow) {
     return stored.layout().events(bodyOf(stored), fromRow, untilRow, site);
   }
 

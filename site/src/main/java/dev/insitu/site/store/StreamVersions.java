@@ -1,6 +1,5 @@
 package dev.insitu.site.store;
 
-import org.jspecify.annotations.Nullable;
 import dev.insitu.protocol.codec.ByteReader;
 import dev.insitu.protocol.codec.ByteWriter;
 import dev.insitu.rules.Event;
@@ -12,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The versions of streams that saved batches follow. Each batch names its own columns, so it can be
@@ -29,16 +29,18 @@ public final class StreamVersions {
     final Schema schema;
     private UnaryOperator<Event> toCurrent = UnaryOperator.identity();
     private int fixedBytes;
-private @Nullable Schema withTests;
+    private @Nullable Schema withTests;
 
     private Version(Schema schema) {
       this.schema = schema;
     }
 
     /** The current stream, if that has hidden columns. */
-@Nullable Schema withTests() { return withTests; }
+    @Nullable Schema withTests() {
+      return withTests;
+    }
 
-/** A saved event with the current columns, of which the hidden ones are missing. */
+    /** A saved event with the current columns, of which the hidden ones are missing. */
     Event toCurrent(Event saved) {
       return toCurrent.apply(saved);
     }
@@ -51,7 +53,7 @@ private @Nullable Schema withTests;
     private Version aimAt(List<Schema> streams) {
       Schema wanted = Schema.named(schema.name(), streams).orElse(schema);
       toCurrent = SchemaEvolution.projection(schema, wanted);
-withTests = wanted.version() < wanted.columns().size() ? wanted : null;
+      withTests = wanted.version() < wanted.columns().size() ? wanted : null;
       fixedBytes = VALUE_BYTES * Math.max(schema.columns().size(), wanted.columns().size());
       for (Schema.Column column : wanted.columns()) {
         if (column.whenMissing() instanceof Value.Text text && schema.indexOf(column.name()) < 0) {

@@ -1,0 +1,268 @@
+package dev.insitu.lab.simulator;
+
+import dev.insitu.coordinator.list.ListHandler;
+import dev.insitu.coordinator.list.ListRows;
+import dev.insitu.lab.history.History;
+import dev.insitu.lab.traffic.RandomListRules;
+import dev.insitu.protocol.codec.CommandCodec;
+import dev.insitu.protocol.list.ListCommands;
+import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.proto.ListEntry;
+import dev.insitu.protocol.proto.ListHead;
+import dev.insitu.protocol.proto.ListVersion;
+import dev.insitu.reference.Lists;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Schema;
+import dev.insitu.site.Site;
+import dev.insitu.site.list.SiteLists;
+import dev.insitu.site.log.Receipt;
+import dev.insitu.site.store.SavedEvent;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An operator who edits and replaces the lists of an {@link Ordeal} amid its faults. The checker
+ * must see each event with the answers of the versions that its site names for it. Their columns
+ * are known only at the end, so it is told of nothing before.
+ */
+final class ListChanges {
+  private static final List<String> TEXTS =
+      List.of("a", "ab", "b", "ba", "k", "k0", "k1", "k2", "s0", "s1", "s2");
+
+  private record Version(String list, ListVersion version) {}
+
+  private record Place(String site, long seq) {}
+
+  private final World world;
+  private final SplittableRandom random;
+  private final Consumer<String> diary;
+  private final List<String> names;
+  private final Map<Version, Set<String>> contents = new HashMap<>();
+  private final Map<Place, Lists> listsOfEvents = new HashMap<>();
+  private final List<Runnable> untold = new ArrayList<>();
+
+  /** Null until the end. */
+  private @Nullable Schema stream;
+
+  ListChanges(World world, SplittableRandom random, Consumer<String> diary) {
+    this.world = world;
+    this.random = random;
+    this.diary = diary;
+    this.names = world.script.lists();
+    if (!names.isEmpty()) {
+      world.onEntryApplied = this::noteVersions;
+      ListUploads.fill(world, RandomListRules.LISTS);
+    }
+  }
+
+  void start(long spanMs) {
+    for (int left = names.isEmpty() ? 0 : random.nextInt(5, 80); left > 0; left--) {
+      world.timeline.after(random.nextLong(spanMs), () -> change(spanMs));
+    }
+  }
+
+  private void change(long spanMs) {
+    CoordinatorMachine machine = world.coordinators.get(random.nextInt(world.coordinators.size()));
+    String list = names.get(random.nextInt(names.size()));
+    if (!machine.isReady()) {
+      return;
+    }
+    if (random.nextInt(4) == 0) {
+      replace(machine, list);
+      return;
+    }
+    ListEntry.Builder entry =
+        ListEntry.newBuilder()
+            .setText(TEXTS.get(random.nextInt(TEXTS.size())))
+            .setPresent(random.nextBoolean());
+    if (entry.getPresent() && random.nextInt(3) == 0) {
+      entry.setExpiresMs(machine.nowMs() + random.nextLong(spanMs / 8));
+    }
+    diary.accept("the operator edits " + list + ": " + entry);
+    var unused = append(machine, List.of(ListCommands.edit(list, entry.build(), machine.nowMs())));
+  }
+
+  /** Entries that no event has make some uploads take many pieces. */
+  private void replace(CoordinatorMachine machine, String list) {
+    Set<String> entries = new TreeSet<>();
+    TEXTS.stream().filter(text -> random.nextInt(3) == 0).forEach(entries::add);
+    IntStream.range(0, random.nextBoolean() ? 0 : random.nextInt(20_000))
+        .forEach(i -> entries.add("filler " + Integer.toHexString(i * 0x9E3779B9)));
+    long upload = 2 * random.nextLong(2, 1L << 60);
+    boolean withDifference = random.nextInt(4) > 0;
+    diary.accept("the operator puts " + entries.size() + " entries into " + list);
+    var unused =
+        append(machine, List.of(ListCommands.begin(list, upload)))
+            .thenRun(
+                () ->
+                    world.timeline.after(
+                        random.nextLong(3_000),
+                        () -> {
+                          if (machine.isReady()
+                              && machine.coordinator().alertLog().lists().head(list).getUpload()
+                                  == upload) {
+                            var alsoUnused =
+                                append(
+                                    machine,
+                                    ListUploads.afterBegin(
+                                        list,
+                                        upload,
+                                        entries,
+                                        withDifference ? entriesOf(machine, list) : null,
+                                        machine.nowMs()));
+                          }
+                        }));
+  }
+
+  private CompletableFuture<byte[]> append(CoordinatorMachine machine, List<Command> commands) {
+    return world.alertLog.append(machine, CommandCodec.encode(commands));
+  }
+
+  private void noteVersions(CoordinatorMachine machine) {
+    for (ListHead head : machine.coordinator().alertLog().lists().heads()) {
+      contents.computeIfAbsent(
+          new Version(head.getName(), head.getVersion()),
+          unseen -> entriesOf(machine, head.getName()));
+    }
+  }
+
+  private static Set<String> entriesOf(CoordinatorMachine machine, String list) {
+    ListRows rows = machine.coordinator().alertLog().lists().rows(list);
+    Set<String> entries = new HashSet<>();
+    rows.entriesAfter(rows.head(), new byte[0])
+        .forEachRemaining(entry -> entries.add(entry.text()));
+    return entries;
+  }
+
+  /** Asks the site which versions it has tested these events against. */
+  void onSaved(String site, Receipt.Saved receipt) {
+    Site member = mostAdvanced(site);
+    Map<String, Set<String>> used = new HashMap<>();
+    for (String list : names) {
+      ListVersion version =
+          member.lists().versions(list).stream()
+              .filter(it -> it.seq() <= receipt.firstSeq())
+              .reduce((older, newer) -> newer)
+              .map(SiteLists.Version::version)
+              .orElse(null);
+      used.put(
+          list,
+          contents.get(
+              new Version(
+                  list, Objects.requireNonNullElse(version, ListVersion.getDefaultInstance()))));
+    }
+    for (int i = 0; !names.isEmpty() && i < receipt.count(); i++) {
+      listsOfEvents.putIfAbsent(new Place(site, receipt.firstSeq() + i), new Lists(used));
+    }
+  }
+
+  private Site mostAdvanced(String site) {
+    return Objects.requireNonNull(world.sites.get(site)).stream()
+        .map(SiteMachine::site)
+        .max(Comparator.comparingLong(Site::nextSeq))
+        .orElseThrow();
+  }
+
+  /**
+   * Runs what tells the history of events: at once if there are no lists, and otherwise at the end.
+   */
+  void tell(Runnable telling) {
+    if (names.isEmpty()) {
+      telling.run();
+    } else {
+      untold.add(telling);
+    }
+  }
+
+  /**
+   * Call it when the run is over. It also checks that every member holds the latest version, entry
+   * by entry.
+   */
+  void finish(History history) {
+    CoordinatorMachine coordinator = world.coordinators.get(0);
+    stream = coordinator.coordinator().alertLog().catalog().streams().get(0);
+    untold.forEach(Runnable::run);
+    for (String list : names) {
+      ListHandler logged = coordinator.coordinator().alertLog().lists();
+      Set<String> entries = entriesOf(coordinator, list);
+      if (logged.head(list).getSize() != entries.size()) {
+        history.breached("the size of " + list + " is wrong");
+      }
+      world.sites.forEach(
+          (site, members) -> {
+            if (!logged.heldBy(site, list).equals(logged.head(list).getVersion())
+                || members.stream()
+                    .anyMatch(
+                        member ->
+                            !entries.equals(
+                                Set.copyOf(
+                                    member.site().lists().entries(list, "", Integer.MAX_VALUE))))) {
+              history.breached(site + " lacks the latest version of " + list);
+            }
+          });
+    }
+  }
+
+  /** The events have all declared columns. */
+  List<SavedEvent> answered(List<SavedEvent> events) {
+    return events.stream()
+        .map(
+            saved ->
+                new SavedEvent(
+                    saved.seq(), saved.savedAtMs(), answered(saved.seq(), saved.event())))
+        .toList();
+  }
+
+  /**
+   * The exhibits as the checker has their events. The operator gives an event all declared columns.
+   */
+  Command.Published answered(Command.Published record, UnaryOperator<Event> padding) {
+    return record instanceof Command.Alert alert
+        ? alert.withEvidence(
+            alert.evidence().stream()
+                .map(
+                    shown ->
+                        new Command.Exhibit(
+                            shown.seq(),
+                            answered(shown.seq(), padding.apply(declared(shown.event())))))
+                .toList())
+        : record;
+  }
+
+  private Event declared(Event shown) {
+    Schema columns = stream;
+    return columns == null || names.isEmpty()
+        ? shown
+        : new Event(
+            shown.time(),
+            shown.site(),
+            IntStream.range(0, shown.values().size())
+                .filter(i -> !columns.columns().get(i).isHidden())
+                .mapToObj(shown.values()::get)
+                .toList());
+  }
+
+  private Event answered(long seq, Event padded) {
+    if (stream == null || names.isEmpty()) {
+      return padded;
+    }
+    Event sent =
+        new Event(padded.time(), padded.site(), padded.values().subList(0, stream.version()));
+    return listsOfEvents
+        .getOrDefault(new Place(padded.site(), seq), Lists.NONE)
+        .answer(stream, sent);
+  }
+}
