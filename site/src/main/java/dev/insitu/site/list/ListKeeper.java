@@ -51,6 +51,9 @@ public final class ListKeeper {
 
   private static final long CHECK_EVERY_MS = 5_000;
 
+/** After a cut, many subscriptions arrive at once. */
+private static final long ANNOUNCE_EVERY_MS = 250;
+
   private record Copy(HeldList list, ListVersion version, ListRun run, Iterator<Change> entries) {}
 
   private final SiteLists lists;
@@ -58,6 +61,8 @@ public final class ListKeeper {
   private final Consumer<Message> toGateways;
 
   private Set<String> announced = Set.of();
+private boolean asked;
+private long announcedMs = Time.MIN_TIME;
   private @Nullable Copy copy;
   private int nextPiece;
   private @Nullable CompletableFuture<?> pieceInFlight;
@@ -78,9 +83,7 @@ public final class ListKeeper {
         message instanceof Message.Envelope envelope
             ? envelope.body()
             : MessageBody.getDefaultInstance();
-    if (message instanceof Message.Subscribe || body.hasListQuestion()) {
-      announce();
-    } else if (body.hasListUpdate() && accepts(body.getListUpdate())) {
+    if (body.hasListUpdate() && accepts(body.getListUpdate())) {
       // If it fails, the gateway sends it again.
       var unused = log.apply(body.getListUpdate().toBuilder().setAtMs(nowMs).build());
     }
@@ -116,9 +119,10 @@ public final class ListKeeper {
    * @param keptMs for how long the site keeps its events
    */
   public void poll(long nowMs, long keptMs) {
-    if (!announced.equals(lists.filled())) {
-      announce();
-    }
+    if (!announced.equals(lists.filled()) || (asked && Math.abs(nowMs - announcedMs) >= ANNOUNCE_EVERY_MS)) {
+asked = false;
+announcedMs = nowMs;
+announce(); }
     if (copy == null && Math.abs(nowMs - workedMs) >= CHECK_EVERY_MS) {
       workedMs = nowMs;
       lists.all().stream()
