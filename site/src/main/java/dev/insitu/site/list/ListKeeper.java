@@ -85,9 +85,10 @@ private long announcedMs = Time.MIN_TIME;
             : MessageBody.getDefaultInstance();
     if (body.hasListUpdate() && accepts(body.getListUpdate())) {
       // If it fails, the gateway sends it again.
-      var unused = log.apply(body.getListUpdate().toBuilder().setAtMs(nowMs).build());
-    }
-  }
+      var unused = log.apply(body.getListUpdate().toBuilder().setAtMs(nowMs).build()); } else {
+// A gateway whose update is refused has a wrong idea of this site, perhaps from an earlier leader.
+asked |= message instanceof Message.Subscribe || body.hasListQuestion() || body.hasListUpdate();
+} }
 
   /**
    * Only a list that the catalog names gets an anchor in checkpoints, and a stale gateway must not
