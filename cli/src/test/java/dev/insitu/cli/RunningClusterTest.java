@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import dev.insitu.cli.client.Nodes;
 import dev.insitu.lab.bench.Bench;
 import dev.insitu.lab.bench.BenchReport;
 import dev.insitu.lab.bench.FaultPlan;
@@ -31,6 +32,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
@@ -42,6 +44,7 @@ import org.junit.jupiter.api.io.TempDir;
  */
 @Timeout(300)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+@Tag("slow")
 class RunningClusterTest {
   /** A machine that is slow enough breaks these without any bug. */
   private static final Set<Kind> MATTERS_OF_SPEED = Set.of(Kind.LATE, Kind.UNHEARD, Kind.STATUS);
@@ -210,6 +213,57 @@ class RunningClusterTest {
     assertThat(sendToS0(seconds, "--end-now").err()).contains("epoch seconds");
     assertThat(sendToS0(both, "--only-site", "s0", "--json").json().at("/saved/s0").asInt())
         .isOne();
+  }
+
+  @Test
+  void aFileWithTimesIsSavedOnceHoweverOftenItIsSent() throws Exception {
+    String header = "time,site,caller,callee,duration,premium,abroad\n";
+    String row = System.currentTimeMillis() + ",%s,again,b,1,%s,0\n";
+    String twins = row.formatted("s0", 0).repeat(2);
+    cluster.attempt("send", cluster.file("again.csv", header + twins + row.formatted("s1", 7)));
+    Path mended = cluster.file("again.csv", header + twins + row.formatted("s1", 0));
+    cluster.run("send", mended);
+    cluster.run("send", mended);
+    assertThat(savedAtS0("again")).isEqualTo(2);
+
+    Path grown = cluster.file("again.csv", header + twins + row.formatted("s0", 0));
+    cluster.run("send", grown);
+    cluster.run("send", grown);
+    assertThat(savedAtS0("again")).isEqualTo(3);
+
+    Path other =
+        cluster.file("again.csv", header + row.formatted("s0", 0) + row.formatted("s0", 1));
+    assertThat(cluster.run("send", other).err()).contains("another file was the same up to line 2");
+    cluster.run("send", other);
+    assertThat(savedAtS0("again")).isEqualTo(5);
+  }
+
+  @Test
+  void eventsWithoutTimesAreNewInEveryRunAndAreNotDatedByMistake() throws Exception {
+    String header = "site,caller,callee,duration,premium,abroad";
+    Path untimed = cluster.file("untimed.csv", header + "\ns0,untimed,b,1,0,0\n");
+    Path begun =
+        cluster.file("begun.csv", header + ",begun\ns0,untimed,b,1,0,0,2027-01-04 09:00:00\n");
+
+    assertThat(cluster.run("send", untimed).err()).contains("dated by its arrival");
+    cluster.run("send", untimed);
+    assertThat(cluster.attempt("send", begun).err()).contains("'begun' but no 'time'");
+    assertThat(savedAtS0("untimed")).isEqualTo(2);
+  }
+
+  private static long savedAtS0(String caller) throws Exception {
+    Nodes site =
+        new Nodes(
+            List.of(cluster.processes().node("s0a").url()), cluster.processes().token(), null);
+    long count = 0;
+    for (long from = 0; ; ) {
+      JsonNode page = site.get("/v1/streams/calls/events?limit=5000&from=" + from);
+      if (page.get("events").isEmpty()) {
+        return count;
+      }
+      count += page.findValuesAsText("caller").stream().filter(caller::equals).count();
+      from = page.get("next").asLong();
+    }
   }
 
   private static Run sendToS0(Object... arguments) throws IOException {

@@ -48,7 +48,12 @@ public final class ReferenceCommand implements Callable<Integer> {
         new RulebookMatcher(
             script.rules(), lists.read(script, command.commandLine().getErr()), print);
     long events = 0;
-    try (Trace trace = Trace.open(traceFile, RulesFile.onlyStream(script), timeUnit.newColumn());
+    try (Trace trace =
+            Trace.open(
+                traceFile,
+                RulesFile.onlyStream(script),
+                timeUnit.newColumn(),
+                command.commandLine().getErr()::println);
         Progress progress = new Progress("reference", Files.size(traceFile) >> 20, " MB")) {
       while (trace.hasNext()) {
         matcher.accept(trace.next());
