@@ -77,9 +77,10 @@ public final class ListFile {
       return Optional.of("the entry is in quotes, as in a CSV file: save the list as plain text");
     }
     if (entry.contains("E+") && entry.matches("[0-9]([.,][0-9]+)?E\\+[0-9]{2}")) {
-return Optional.of("a spreadsheet has rounded this number: format the column as text, and export it again");
-}
-return entry.endsWith(",") || entry.endsWith(";") || entry.startsWith("sep=")
+      return Optional.of(
+          "a spreadsheet has rounded this number: format the column as text, and export it again");
+    }
+    return entry.endsWith(",") || entry.endsWith(";") || entry.startsWith("sep=")
         ? Optional.of("the line looks like a row of a table: save one column, as plain text")
         : Optional.empty();
   }

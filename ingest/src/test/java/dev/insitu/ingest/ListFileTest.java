@@ -1,41 +1,60 @@
 package dev.insitu.ingest;
 
-import java.util.ArrayList;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
+import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static java.nio.charset.StandardCharsets.UTF_16;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ListFileTest {
   @TempDir Path folder;
 
   @ParameterizedTest
-  @ValueSource(strings = {"+385\n\u010dak 1", "\ufeff+385\r\n\u010dak 1\r\n", "+385\r\u010dak 1\r", "\n\n +385\t\n \n\u00a0\u010dak 1\u200b\n\n"})
+  @ValueSource(
+      strings = {
+        "+385\n\u010dak 1",
+        "\ufeff+385\r\n\u010dak 1\r\n",
+        "+385\r\u010dak 1\r",
+        "\n\n +385\t\n \n\u00a0\u010dak 1\u200b\n\n"
+      })
   void aFileAsPeopleSaveItGivesTheSameEntries(String text) throws IOException {
     assertThat(read(text.getBytes(UTF_8))).containsExactly("+385", "\u010dak 1");
-    assertThat(read(text.replace("\ufeff", "").getBytes(UTF_16))).containsExactly("+385", "\u010dak 1");
+    assertThat(read(text.replace("\ufeff", "").getBytes(UTF_16)))
+        .containsExactly("+385", "\u010dak 1");
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', value = {"a\tb|a tab", "\"+385\"|in quotes", "+385;;|row of a table", "3.85911E+11|spreadsheet"})
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "a\tb|a tab",
+        "\"+385\"|in quotes",
+        "+385;;|row of a table",
+        "3.85911E+11|spreadsheet"
+      })
   void aLineThatWouldNeverMatchIsRefusedWithItsNumber(String line, String reason) {
-    assertThatThrownBy(() -> read(("fine\r\n\r\n" + line).getBytes(UTF_8))).hasMessageContainingAll("line 3", reason);
+    assertThatThrownBy(() -> read(("fine\r\n\r\n" + line).getBytes(UTF_8)))
+        .hasMessageContainingAll("line 3", reason);
   }
 
   @Test
   void soAreOtherEncodingsAndLongLines() {
-    assertThatThrownBy(() -> read(new byte[] {'a', '\n', (byte) 0xE8, '\n'})).hasMessageContainingAll("line 2", "UTF-8");
-    assertThatThrownBy(() -> read("\u010d".repeat(128).getBytes(UTF_8))).hasMessageContaining("255 bytes");
-    assertThatThrownBy(() -> read("1,".repeat(9_000).getBytes(UTF_8))).hasMessageContaining("one entry a line");
+    assertThatThrownBy(() -> read(new byte[] {'a', '\n', (byte) 0xE8, '\n'}))
+        .hasMessageContainingAll("line 2", "UTF-8");
+    assertThatThrownBy(() -> read("\u010d".repeat(128).getBytes(UTF_8)))
+        .hasMessageContaining("255 bytes");
+    assertThatThrownBy(() -> read("1,".repeat(9_000).getBytes(UTF_8)))
+        .hasMessageContaining("one entry a line");
   }
 
   private List<String> read(byte[] bytes) throws IOException {

@@ -1,42 +1,50 @@
 package dev.insitu.coordinator.list;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.insitu.coordinator.catalog.RuleVersion;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
+import dev.insitu.coordinator.log.InMemoryStore;
+import dev.insitu.protocol.catalog.LaneSpec;
+import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.protocol.cluster.Topology;
+import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.list.Change;
 import dev.insitu.protocol.list.ChangeWriter;
-import java.util.stream.Collectors;
-import dev.insitu.protocol.message.Command;
-import dev.insitu.protocol.proto.CommandBody;
-import dev.insitu.protocol.codec.CommandCodec;
-import dev.insitu.protocol.proto.ExpireListEntries;
-import java.util.HashMap;
-import dev.insitu.coordinator.log.InMemoryStore;
-import java.util.stream.IntStream;
-import java.util.Iterator;
-import dev.insitu.protocol.catalog.LaneSpec;
-import java.util.List;
 import dev.insitu.protocol.list.ListCommands;
+import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.proto.CommandBody;
+import dev.insitu.protocol.proto.ExpireListEntries;
 import dev.insitu.protocol.proto.ListEntry;
 import dev.insitu.protocol.proto.ListHead;
 import dev.insitu.protocol.proto.ListRun;
 import dev.insitu.protocol.proto.ListVersion;
-import java.util.Map;
-import dev.insitu.protocol.message.Message;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.rules.Rule;
-import dev.insitu.coordinator.catalog.RuleVersion;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
-import org.junit.jupiter.api.Test;
-import dev.insitu.protocol.cluster.Topology;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class ListHandlerTest {
-  private static final Topology TOPOLOGY = new Topology(List.of(new Topology.Group("s0", List.of("s0a"))), List.of(new Topology.Group("l0", List.of("c0"))), 500);
-  private static final Script SCRIPT = Script.parse("""
+  private static final Topology TOPOLOGY =
+      new Topology(
+          List.of(new Topology.Group("s0", List.of("s0a"))),
+          List.of(new Topology.Group("l0", List.of("c0"))),
+          500);
+  private static final Script SCRIPT =
+      Script.parse(
+          """
       CREATE STREAM calls (caller TEXT, callee TEXT); CREATE LIST hot;
       CREATE RULE plain ON calls PARTITION BY caller WITHIN 1 HOUR HAVING COUNT(*) > 9;
       CREATE RULE listed ON calls PARTITION BY caller WITHIN 1 HOUR WHERE callee IN LIST hot HAVING COUNT(*) > 9;
@@ -47,7 +55,14 @@ class ListHandlerTest {
   private long nowMs = 1_000;
 
   ListHandlerTest() {
-    apply(new Command.Found("c0", 1, Plan.ADAPTIVE, SCRIPT.streams(), SCRIPT.rules().stream().map(Rule::text).toList(), nowMs));
+    apply(
+        new Command.Found(
+            "c0",
+            1,
+            Plan.ADAPTIVE,
+            SCRIPT.streams(),
+            SCRIPT.rules().stream().map(Rule::text).toList(),
+            nowMs));
   }
 
   @Test
@@ -69,12 +84,22 @@ class ListHandlerTest {
 
   @Test
   void hiddenColumnsKeepTheirPlacesThroughAWiderStreamARefusedRuleAndARestart() {
-    apply(new Command.PutStream(Script.parseStream("CREATE STREAM calls (caller TEXT, callee TEXT, imei TEXT NULL)"), nowMs));
-    apply(new Command.PutRule("CREATE RULE b ON calls WITHIN 1 HOUR WHERE caller IN LIST hot AND nothing HAVING COUNT(*) > 9", nowMs));
+    apply(
+        new Command.PutStream(
+            Script.parseStream("CREATE STREAM calls (caller TEXT, callee TEXT, imei TEXT NULL)"),
+            nowMs));
+    apply(
+        new Command.PutRule(
+            "CREATE RULE b ON calls WITHIN 1 HOUR WHERE caller IN LIST hot AND nothing HAVING COUNT(*) > 9",
+            nowMs));
     log = new AlertLogStateMachine(TOPOLOGY, store);
-    apply(new Command.PutRule("CREATE RULE c ON calls WITHIN 1 HOUR WHERE imei IN LIST hot AND callee NOT IN LIST hot HAVING COUNT(*) > 9", nowMs));
+    apply(
+        new Command.PutRule(
+            "CREATE RULE c ON calls WITHIN 1 HOUR WHERE imei IN LIST hot AND callee NOT IN LIST hot HAVING COUNT(*) > 9",
+            nowMs));
 
-    assertThat(log.catalog().streams().get(0).columns()).extracting(Schema.Column::name)
+    assertThat(log.catalog().streams().get(0).columns())
+        .extracting(Schema.Column::name)
         .containsExactly("caller", "callee", "callee IN LIST hot", "imei", "imei IN LIST hot");
   }
 
@@ -106,15 +131,29 @@ class ListHandlerTest {
     for (int step = 1; step < 300; step++) {
       int kind = random.nextInt(12);
       if (kind == 0) {
-        Set<String> entries = random.ints(random.nextInt(40), 0, 50).mapToObj(i -> "e" + i).collect(Collectors.toSet());
+        Set<String> entries =
+            random
+                .ints(random.nextInt(40), 0, 50)
+                .mapToObj(i -> "e" + i)
+                .collect(Collectors.toSet());
         Map<String, Long> meanwhile = new HashMap<>();
-        upload(2L * step, entries, () -> IntStream.range(0, random.nextInt(3)).forEach(i -> add("e" + random.nextInt(50), nowMs + 1_000_000, meanwhile)));
+        upload(
+            2L * step,
+            entries,
+            () ->
+                IntStream.range(0, random.nextInt(3))
+                    .forEach(i -> add("e" + random.nextInt(50), nowMs + 1_000_000, meanwhile)));
         model.clear();
         entries.forEach(entry -> model.put(entry, 0L));
         model.putAll(meanwhile);
       } else if (kind < 3) {
         long atMs = nowMs;
-        apply(new Command.Envelope(CommandBody.newBuilder().setExpireListEntries(ExpireListEntries.newBuilder().setList("hot").setAtMs(atMs)).build()));
+        apply(
+            new Command.Envelope(
+                CommandBody.newBuilder()
+                    .setExpireListEntries(
+                        ExpireListEntries.newBuilder().setList("hot").setAtMs(atMs))
+                    .build()));
         model.values().removeIf(expiresMs -> expiresMs > 0 && expiresMs <= atMs);
       } else if (kind < 9) {
         add("e" + random.nextInt(50), random.nextBoolean() ? 0 : nowMs + random.nextInt(30), model);
@@ -128,8 +167,15 @@ class ListHandlerTest {
       assertThat(entries()).isEqualTo(model);
       assertThat(head().getSize()).isEqualTo(model.size());
       String probe = "e" + random.nextInt(50);
-      assertThat(log.lists().rows("hot").find(head(), probe).map(ListEntry::getExpiresMs).orElse(null)).isEqualTo(model.get(probe));
-      model.values().stream().filter(expiresMs -> expiresMs > 0).forEach(expiresMs -> assertThat(head().hasNextExpiryMs() && head().getNextExpiryMs() <= expiresMs).isTrue());
+      assertThat(
+              log.lists().rows("hot").find(head(), probe).map(ListEntry::getExpiresMs).orElse(null))
+          .isEqualTo(model.get(probe));
+      model.values().stream()
+          .filter(expiresMs -> expiresMs > 0)
+          .forEach(
+              expiresMs ->
+                  assertThat(head().hasNextExpiryMs() && head().getNextExpiryMs() <= expiresMs)
+                      .isTrue());
     }
   }
 
@@ -139,17 +185,25 @@ class ListHandlerTest {
     model.put(text, expiresMs);
   }
 
-  private void edit(ListEntry.Builder entry) { apply(ListCommands.edit("hot", entry.build(), ++nowMs)); }
+  private void edit(ListEntry.Builder entry) {
+    apply(ListCommands.edit("hot", entry.build(), ++nowMs));
+  }
 
   private void upload(long id, Set<String> entries, Runnable meanwhile) {
     apply(ListCommands.begin("hot", id));
-    Iterator<Change> sorted = entries.stream().map(entry -> Change.of(entry, true)).sorted(Change.ORDER).iterator();
+    Iterator<Change> sorted =
+        entries.stream().map(entry -> Change.of(entry, true)).sorted(Change.ORDER).iterator();
     int pieces = 0;
     do {
       apply(ListCommands.stage("hot", id, pieces++, ChangeWriter.piece(sorted, 20)));
     } while (sorted.hasNext());
     meanwhile.run();
-    Command commit = ListCommands.commit("hot", ListRun.newBuilder().setId(id).setPieces(pieces).setChanges(entries.size()).build(), null, ++nowMs);
+    Command commit =
+        ListCommands.commit(
+            "hot",
+            ListRun.newBuilder().setId(id).setPieces(pieces).setChanges(entries.size()).build(),
+            null,
+            ++nowMs);
     apply(commit);
     apply(commit);
   }
@@ -159,12 +213,17 @@ class ListHandlerTest {
     TreeMap<String, Long> entries = new TreeMap<>();
     for (int before = -1; before < entries.size(); ) {
       before = entries.size();
-      log.lists().rows("hot").page(head(), entries.isEmpty() ? "" : entries.lastKey(), 7).forEach(entry -> entries.put(entry.getText(), entry.getExpiresMs()));
+      log.lists()
+          .rows("hot")
+          .page(head(), entries.isEmpty() ? "" : entries.lastKey(), 7)
+          .forEach(entry -> entries.put(entry.getText(), entry.getExpiresMs()));
     }
     return entries;
   }
 
-  private ListHead head() { return log.lists().rows("hot").head(); }
+  private ListHead head() {
+    return log.lists().rows("hot").head();
+  }
 
   private void apply(Command command) {
     assertThat(log.apply(log.appliedIndex() + 1, CommandCodec.encode(List.of(command)))).isEmpty();

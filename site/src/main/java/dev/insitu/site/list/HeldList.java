@@ -132,10 +132,16 @@ final class HeldList {
     }
   }
 
-  /** Prepares a replay for the update at the anchor. A copy names the version that it is of. */
-  void beginAt(ListUpdate first) {
+  /**
+   * Prepares a replay for the update at the anchor. A copy names the version that it is of. If a
+   * whole list is known to have been completed, nothing took effect on the version before it, so
+   * one that no update names stands in for that.
+   */
+  void beginAt(ListUpdate first, ListAnchor logged) {
     if (first.hasCopy()) {
       uses.add(new Use(first.getCopy().getAfter(), Contents.EMPTY, 0, 0));
+    } else if (first.hasPiece() && logged.getVersion().getNumber() > 0) {
+      uses.add(new Use(ListVersion.newBuilder().setNumber(-1).build(), Contents.EMPTY, 0, 0));
     }
   }
 

@@ -51,8 +51,8 @@ public final class ListKeeper {
 
   private static final long CHECK_EVERY_MS = 5_000;
 
-/** After a cut, many subscriptions arrive at once. */
-private static final long ANNOUNCE_EVERY_MS = 250;
+  /** After a cut, many subscriptions arrive at once. */
+  private static final long ANNOUNCE_EVERY_MS = 250;
 
   private record Copy(HeldList list, ListVersion version, ListRun run, Iterator<Change> entries) {}
 
@@ -61,8 +61,8 @@ private static final long ANNOUNCE_EVERY_MS = 250;
   private final Consumer<Message> toGateways;
 
   private Set<String> announced = Set.of();
-private boolean asked;
-private long announcedMs = Time.MIN_TIME;
+  private boolean asked;
+  private long announcedMs = Time.MIN_TIME;
   private @Nullable Copy copy;
   private int nextPiece;
   private @Nullable CompletableFuture<?> pieceInFlight;
@@ -85,10 +85,14 @@ private long announcedMs = Time.MIN_TIME;
             : MessageBody.getDefaultInstance();
     if (body.hasListUpdate() && accepts(body.getListUpdate())) {
       // If it fails, the gateway sends it again.
-      var unused = log.apply(body.getListUpdate().toBuilder().setAtMs(nowMs).build()); } else {
-// A gateway whose update is refused has a wrong idea of this site, perhaps from an earlier leader.
-asked |= message instanceof Message.Subscribe || body.hasListQuestion() || body.hasListUpdate();
-} }
+      var unused = log.apply(body.getListUpdate().toBuilder().setAtMs(nowMs).build());
+    } else {
+      // A gateway whose update is refused has a wrong idea of this site, perhaps from an earlier
+      // leader.
+      asked |=
+          message instanceof Message.Subscribe || body.hasListQuestion() || body.hasListUpdate();
+    }
+  }
 
   /**
    * Only a list that the catalog names gets an anchor in checkpoints, and a stale gateway must not
@@ -120,10 +124,12 @@ asked |= message instanceof Message.Subscribe || body.hasListQuestion() || body.
    * @param keptMs for how long the site keeps its events
    */
   public void poll(long nowMs, long keptMs) {
-    if (!announced.equals(lists.filled()) || (asked && Math.abs(nowMs - announcedMs) >= ANNOUNCE_EVERY_MS)) {
-asked = false;
-announcedMs = nowMs;
-announce(); }
+    if (!announced.equals(lists.filled())
+        || (asked && Math.abs(nowMs - announcedMs) >= ANNOUNCE_EVERY_MS)) {
+      asked = false;
+      announcedMs = nowMs;
+      announce();
+    }
     if (copy == null && Math.abs(nowMs - workedMs) >= CHECK_EVERY_MS) {
       workedMs = nowMs;
       lists.all().stream()

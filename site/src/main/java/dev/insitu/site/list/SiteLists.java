@@ -193,7 +193,7 @@ public final class SiteLists {
           Protos.parse(ListUpdate.parser(), pages.read(one.position(), one.bytes()));
       ListAnchor anchor = byName.get(update.getList());
       if (anchor != null && one.index() == anchor.getIndex()) {
-        list(update.getList()).beginAt(update);
+        list(update.getList()).beginAt(update, anchor);
       }
       if (anchor == null
           ? one.index() > anchors.getSeenIndex()

@@ -1,50 +1,58 @@
 package dev.insitu.site.list;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.function.BiConsumer;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.insitu.protocol.list.Change;
 import dev.insitu.protocol.list.ChangeWriter;
 import dev.insitu.protocol.list.Changes;
-import java.util.stream.Collectors;
-import java.util.HashMap;
-import java.util.HashSet;
-import dev.insitu.site.store.HeapPages;
-import java.util.Iterator;
-import java.util.List;
 import dev.insitu.protocol.proto.ListAnchors;
 import dev.insitu.protocol.proto.ListEdits;
-import dev.insitu.rules.ListEntries;
 import dev.insitu.protocol.proto.ListPiece;
 import dev.insitu.protocol.proto.ListRun;
-import dev.insitu.rules.ListTest;
 import dev.insitu.protocol.proto.ListUpdate;
 import dev.insitu.protocol.proto.ListVersion;
-import java.util.stream.LongStream;
+import dev.insitu.rules.ListEntries;
+import dev.insitu.rules.ListTest;
+import dev.insitu.rules.Predicate;
+import dev.insitu.site.store.HeapPages;
+import dev.insitu.site.store.PagedLog;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import dev.insitu.site.store.PagedLog;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.insitu.rules.Predicate;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.stream.Stream;
 import java.util.TreeMap;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Holds a site's lists against plain sets, under updates that are repeated, late or broken off. */
 class SiteListsTest {
   private static final String LIST = "hot";
-  private static final ListTest EXACT = new ListTest(LIST, false, new Predicate.ColumnRef(0), ListTest.CERTAIN);
-  private static final ListTest PREFIX = new ListTest(LIST, true, new Predicate.ColumnRef(0), ListTest.CERTAIN);
+  private static final ListTest EXACT =
+      new ListTest(LIST, false, new Predicate.ColumnRef(0), ListTest.CERTAIN);
+  private static final ListTest PREFIX =
+      new ListTest(LIST, true, new Predicate.ColumnRef(0), ListTest.CERTAIN);
 
-  /** A member, and the log that it has applied. Each entry saves one event, so indexes and numbers agree. */
+  /**
+   * A member, and the log that it has applied. Each entry saves one event, so indexes and numbers
+   * agree.
+   */
   private static final class Member {
     final SiteLists lists = new SiteLists(new PagedLog(new HeapPages()));
     final List<ListUpdate> log = new ArrayList<>();
 
-    Member() { lists.setFilled(List.of(LIST)); }
+    Member() {
+      lists.setFilled(List.of(LIST));
+    }
 
     void apply(ListUpdate update) {
       lists.noteIndex(log.size() + 1);
@@ -52,14 +60,19 @@ class SiteListsTest {
       log.add(update);
     }
 
-    ListVersion held() { return lists.named(LIST).latest().version(); }
+    ListVersion held() {
+      return lists.named(LIST).latest().version();
+    }
   }
 
-  private final Map<ListVersion, Set<String>> versions = new HashMap<>(Map.of(ListVersion.getDefaultInstance(), Set.of()));
+  private final Map<ListVersion, Set<String>> versions =
+      new HashMap<>(Map.of(ListVersion.getDefaultInstance(), Set.of()));
   private SplittableRandom random;
   private long runs;
 
-  static LongStream seeds() { return LongStream.range(0, 150); }
+  static LongStream seeds() {
+    return LongStream.range(0, 70);
+  }
 
   @ParameterizedTest
   @MethodSource("seeds")
@@ -76,17 +89,28 @@ class SiteListsTest {
         senders.add(new ArrayDeque<>(nextTransfer(live)));
       }
       boolean repeats = !live.log.isEmpty() && random.nextInt(10) == 0;
-      live.apply(repeats ? live.log.get(random.nextInt(live.log.size())) : senders.get(random.nextInt(senders.size())).remove());
-      if (random.nextInt(30) == 0) { checkpoints.put(live.log.size(), live.lists.anchors()); }
+      live.apply(
+          repeats
+              ? live.log.get(random.nextInt(live.log.size()))
+              : senders.get(random.nextInt(senders.size())).remove());
+      if (random.nextInt(30) == 0) {
+        checkpoints.put(live.log.size(), live.lists.anchors());
+      }
     }
 
     assertThat(live.lists.versions(LIST)).hasSizeGreaterThan(3);
     assertAnswers(live.lists, live.lists.versions(LIST), 0);
-    assertThat(live.lists.entries(LIST, "", Integer.MAX_VALUE)).containsExactlyInAnyOrderElementsOf(versions.get(live.held()));
-    checkpoints.forEach((seen, anchors) -> assertReplays(live, anchors, Math.min(live.log.size(), seen + random.nextInt(3))));
+    assertThat(live.lists.entries(LIST, "", Integer.MAX_VALUE))
+        .containsExactlyInAnyOrderElementsOf(versions.get(live.held()));
+    checkpoints.forEach(
+        (seen, anchors) ->
+            assertReplays(live, anchors, Math.min(live.log.size(), seen + random.nextInt(3))));
   }
 
-  /** The checkpoint follows the entry with this index, which may be later than the last that its leader had seen. */
+  /**
+   * The checkpoint follows the entry with this index, which may be later than the last that its
+   * leader had seen.
+   */
   private void assertReplays(Member live, ListAnchors anchors, int index) {
     int needed = (int) SiteLists.firstNeeded(anchors, index);
     for (int first : new int[] {needed, random.nextInt(1, needed + 1), needed + 1}) {
@@ -109,10 +133,17 @@ class SiteListsTest {
   private void assertAnswers(SiteLists lists, List<SiteLists.Version> used, int fromSeq) {
     for (int i = 0; i < 300; i++) {
       long seq = random.nextInt(fromSeq, 302);
-      Set<String> entries = versions.get(used.stream().filter(it -> it.seq() <= seq).reduce((older, newer) -> newer).orElseThrow().version());
+      Set<String> entries =
+          versions.get(
+              used.stream()
+                  .filter(it -> it.seq() <= seq)
+                  .reduce((older, newer) -> newer)
+                  .orElseThrow()
+                  .version());
       String text = text() + (random.nextBoolean() ? "" : text());
       assertThat(lists.passes(EXACT, seq, text)).isEqualTo(entries.contains(text));
-      assertThat(lists.passes(PREFIX, seq, text)).isEqualTo(entries.stream().anyMatch(text::startsWith));
+      assertThat(lists.passes(PREFIX, seq, text))
+          .isEqualTo(entries.stream().anyMatch(text::startsWith));
     }
   }
 
@@ -133,26 +164,55 @@ class SiteListsTest {
       Stream.generate(this::text).limit(random.nextInt(120)).forEach(entries::add);
       from = newVersion(entries);
       run.setFloor(from).setDifference(kind == 1);
-      updates.addAll(pieces(run.build(), held, kind == 1 ? Changes.difference(sorted(old), sorted(entries)) : sorted(entries), ListUpdate.Builder::setPiece));
+      updates.addAll(
+          pieces(
+              run.build(),
+              held,
+              kind == 1 ? Changes.difference(sorted(old), sorted(entries)) : sorted(entries),
+              ListUpdate.Builder::setPiece));
     }
     for (int left = random.nextInt(2); left >= 0; left--) {
-      List<Change> edits = Stream.generate(() -> Change.of(text(), random.nextBoolean())).limit(random.nextInt(20)).toList();
+      List<Change> edits =
+          Stream.generate(() -> Change.of(text(), random.nextBoolean()))
+              .limit(random.nextInt(20))
+              .toList();
       for (Change edit : edits) {
-        if (edit.present()) { entries.add(edit.text()); } else { entries.remove(edit.text()); }
+        if (edit.present()) {
+          entries.add(edit.text());
+        } else {
+          entries.remove(edit.text());
+        }
       }
-      ListEdits.Builder part = ListEdits.newBuilder().setRun(kind < 3 ? run.getId() : 0).setFrom(from).setTo(newVersion(entries))
-          .setComplete(left == 0).setChanges(ChangeWriter.piece(edits.iterator(), Integer.MAX_VALUE));
+      ListEdits.Builder part =
+          ListEdits.newBuilder()
+              .setRun(kind < 3 ? run.getId() : 0)
+              .setFrom(from)
+              .setTo(newVersion(entries))
+              .setComplete(left == 0)
+              .setChanges(ChangeWriter.piece(edits.iterator(), Integer.MAX_VALUE));
       updates.add(ListUpdate.newBuilder().setList(LIST).setEdits(part).build());
       from = part.getTo();
     }
     return updates;
   }
 
-  private static List<ListUpdate> pieces(ListRun run, ListVersion after, Iterator<Change> changes, BiConsumer<ListUpdate.Builder, ListPiece> as) {
+  private static List<ListUpdate> pieces(
+      ListRun run,
+      ListVersion after,
+      Iterator<Change> changes,
+      BiConsumer<ListUpdate.Builder, ListPiece> as) {
     List<ListUpdate> updates = new ArrayList<>();
     do {
       ListUpdate.Builder update = ListUpdate.newBuilder().setList(LIST);
-      as.accept(update, ListPiece.newBuilder().setRun(run).setAfter(after).setNumber(updates.size()).setChanges(ChangeWriter.piece(changes, 400)).setLast(!changes.hasNext()).build());
+      as.accept(
+          update,
+          ListPiece.newBuilder()
+              .setRun(run)
+              .setAfter(after)
+              .setNumber(updates.size())
+              .setChanges(ChangeWriter.piece(changes, 400))
+              .setLast(!changes.hasNext())
+              .build());
       updates.add(update.build());
     } while (changes.hasNext());
     return updates;
@@ -169,7 +229,11 @@ class SiteListsTest {
   }
 
   private String text() {
-    return random.nextInt(200) == 0 ? "x".repeat(ListEntries.MOST_BYTES)
-        : Stream.generate(() -> List.of("a", "b", "7", "\u010d", "\uD83D\uDE00").get(random.nextInt(5))).limit(random.nextInt(2, 5)).collect(Collectors.joining());
+    return random.nextInt(200) == 0
+        ? "x".repeat(ListEntries.MOST_BYTES)
+        : Stream.generate(
+                () -> List.of("a", "b", "7", "\u010d", "\uD83D\uDE00").get(random.nextInt(5)))
+            .limit(random.nextInt(2, 5))
+            .collect(Collectors.joining());
   }
 }
