@@ -473,6 +473,17 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   }
 
   @Override
+  public FeatureLevel featureLevel() {
+    FeatureGate.require(catalog(), FeatureLevel.OLDEST, "calls");
+    return catalog().level();
+  }
+
+  @Override
+  public CompletableFuture<?> raiseFeatureLevel(FeatureLevel level) {
+    return ruleChanges.raise(level);
+  }
+
+  @Override
   public CompletableFuture<?> catchUp() {
     return runtime.askUpToDate(this::streams);
   }

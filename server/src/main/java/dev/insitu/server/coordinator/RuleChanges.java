@@ -18,6 +18,7 @@ import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.proto.ChangeRule;
 import dev.insitu.protocol.proto.CommandBody;
+import dev.insitu.protocol.proto.RaiseLevel;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.SchemaEvolution;
@@ -281,6 +282,12 @@ final class RuleChanges {
                   .with("reason", reason)
                   .with("current", stream.text());
             });
+  }
+
+  CompletableFuture<?> raise(FeatureLevel level) {
+    RaiseLevel raise = RaiseLevel.newBuilder().setLevel(level.number()).build();
+    return append(new Command.Envelope(CommandBody.newBuilder().setRaiseLevel(raise).build()))
+        .thenCompose(appended -> readLatest(AlertLogStateMachine::catalog));
   }
 
   CompletableFuture<Deletion> delete(String name, Asked asked) {
