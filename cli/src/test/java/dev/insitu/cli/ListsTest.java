@@ -1,39 +1,41 @@
 package dev.insitu.cli;
 
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
-import dev.insitu.lab.cluster.ClusterSpec;
-import java.nio.file.Files;
-import dev.insitu.host.Folders;
-import java.io.IOException;
-import java.util.stream.IntStream;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.List;
+import dev.insitu.host.Folders;
+import dev.insitu.lab.cluster.ClusterSpec;
 import dev.insitu.lab.cluster.LocalCluster;
 import dev.insitu.lab.cluster.LocalNode;
-import java.util.Objects;
-import java.nio.file.Path;
 import dev.insitu.protocol.catalog.Plan;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Lists on real processes, as a desk uses them. The cases build on each other. */
 @Tag("slow")
 @Timeout(300)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class ListsTest {
-  private static final String RULES = """
+  private static final String RULES =
+      """
       CREATE STREAM calls (caller TEXT, callee TEXT);
       CREATE LIST hot; CREATE LIST trusted;
       CREATE RULE hot_calls ON calls PARTITION BY caller WITHIN 1 HOUR
@@ -46,12 +48,15 @@ class ListsTest {
   @BeforeAll
   static void start() throws IOException {
     Path folder = root.resolve("cluster");
-    ClusterSpec shape = new ClusterSpec(2, Files.writeString(root.resolve("rules.sql"), RULES), Plan.ADAPTIVE);
+    ClusterSpec shape =
+        new ClusterSpec(2, Files.writeString(root.resolve("rules.sql"), RULES), Plan.ADAPTIVE);
     cluster = new TestCluster(folder, LocalCluster.up(folder, shape, System.err::println));
   }
 
   @AfterAll
-  static void stop() throws IOException { cluster.processes().close(); }
+  static void stop() throws IOException {
+    cluster.processes().close();
+  }
 
   @Test
   @Order(1)
@@ -60,7 +65,8 @@ class ListsTest {
     call("s1", "early", "+8822");
     call("s0", "kept", "+8823");
     call("s0", "missed", "+9991");
-    cluster.run("lists", "put", "hot", cluster.file("hot.txt", "\ufeff+882\r\n\r\n+883\r\n+882\r\n"));
+    cluster.run(
+        "lists", "put", "hot", cluster.file("hot.txt", "\ufeff+882\r\n\r\n+883\r\n+882\r\n"));
     awaitAlerts("early");
 
     cluster.run("lists", "remove", "hot", "+882");
@@ -70,12 +76,22 @@ class ListsTest {
     call("s1", "kept", "+9993");
     awaitAlerts("early", "kept");
 
-    assertThat(cluster.alerts("hot_calls").get(1).at("/events/0").fieldNames()).toIterable().containsExactly("site", "seq", "time", "caller", "callee");
+    assertThat(cluster.alerts("hot_calls").get(1).at("/events/0").fieldNames())
+        .toIterable()
+        .containsExactly("site", "seq", "time", "caller", "callee");
     JsonNode atSite = cluster.run("lists", "show", "hot", "--site", "s0", "--json").json();
-    assertThat(List.of(atSite.at("/versions/0/seq").asInt(), atSite.get("version").asInt(), atSite.get("seq").asInt())).containsExactly(0, 3, 3);
-    assertThat(cluster.run("lists", "show", "hot").out()).contains("hot_calls", "+883", "seen in a report");
-    assertThat(cluster.run("rules", "list", "--json").json().at("/rules/0/version").asInt()).isOne();
-    assertThat(cluster.run("streams", "list").out().strip()).isEqualTo("CREATE STREAM calls (caller TEXT, callee TEXT);");
+    assertThat(
+            List.of(
+                atSite.at("/versions/0/seq").asInt(),
+                atSite.get("version").asInt(),
+                atSite.get("seq").asInt()))
+        .containsExactly(0, 3, 3);
+    assertThat(cluster.run("lists", "show", "hot").out())
+        .contains("hot_calls", "+883", "seen in a report");
+    assertThat(cluster.run("rules", "list", "--json").json().at("/rules/0/version").asInt())
+        .isOne();
+    assertThat(cluster.run("streams", "list").out().strip())
+        .isEqualTo("CREATE STREAM calls (caller TEXT, callee TEXT);");
   }
 
   @Test
@@ -83,15 +99,24 @@ class ListsTest {
   void anEntryExpires() throws Exception {
     cluster.run("lists", "add", "trusted", "missed", "--for", "1d");
     cluster.run("lists", "add", "trusted", "guest", "--for", "1s");
-    TestCluster.await(() -> entries("trusted", "--site", "s1").equals(List.of("missed")) && entries("trusted").size() == 1);
+    TestCluster.await(
+        () ->
+            entries("trusted", "--site", "s1").equals(List.of("missed"))
+                && entries("trusted").size() == 1);
     assertThat(entries("trusted")).containsExactly("missed");
-    assertThat(cluster.run("lists", "show", "trusted", "missed", "--json").json().has("expires_at")).isTrue();
+    assertThat(cluster.run("lists", "show", "trusted", "missed", "--json").json().has("expires_at"))
+        .isTrue();
   }
 
   @Test
   @Order(3)
   void aFutureRuleSeesEachEventUnderItsOwnVersion() throws Exception {
-    cluster.run("rules", "put", cluster.file("later.sql", """
+    cluster.run(
+        "rules",
+        "put",
+        cluster.file(
+            "later.sql",
+            """
         CREATE STREAM calls (caller TEXT, callee TEXT); CREATE LIST hot; CREATE LIST fresh;
         CREATE RULE later ON calls PARTITION BY caller WITHIN 1 HOUR WHERE caller NOT IN LIST fresh
         HAVING SUM(CASE WHEN LEFT(callee, 4) IN LIST hot THEN 10 ELSE LENGTH(callee) END) > 20;
@@ -99,7 +124,9 @@ class ListsTest {
     call("s0", "missed", "+1");
     call("s0", "kept", "+1");
     TestCluster.await(() -> !cluster.alerts("later").isEmpty());
-    assertThat(cluster.alerts("later")).extracting(alert -> alert.get("key").asText()).containsExactly("kept");
+    assertThat(cluster.alerts("later"))
+        .extracting(alert -> alert.get("key").asText())
+        .containsExactly("kept");
     assertThat(entries("hot")).containsExactly("+883", "+999");
   }
 
@@ -114,14 +141,23 @@ class ListsTest {
     assertRefused("PUT", "/v1/lists/hot/+1", "{\"expiry\": 5}", 400, "no field 'expiry'");
     assertRefused("PUT", "/v1/lists/hot/+1", "because", 400, "JSON object");
     assertRefused("DELETE", "/v1/lists/hot/+1", "", 404, "no such entry");
-    assertRefused("PUT", "/v1/rules/r", "CREATE RULE r ON calls WITHIN 1 HOUR WHERE callee IN LIST hott HAVING COUNT(*) > 1", 400, "column 59: there is no list hott");
+    assertRefused(
+        "PUT",
+        "/v1/rules/r",
+        "CREATE RULE r ON calls WITHIN 1 HOUR WHERE callee IN LIST hott HAVING COUNT(*) > 1",
+        400,
+        "column 59: there is no list hott");
     assertThat(entries("hot")).containsExactly("+883", "+999");
   }
 
   @Test
   @Order(5)
   void aLargeListOutlastsACutAFailoverAndARestart() throws Exception {
-    List<String> many = IntStream.range(0, 400_000).mapToObj(i -> "+7" + (1_000_000_000L + i * 7919L % 1_000_003)).sorted().toList();
+    List<String> many =
+        IntStream.range(0, 400_000)
+            .mapToObj(i -> "+7" + (1_000_000_000L + i * 7919L % 1_000_003))
+            .sorted()
+            .toList();
     cluster.processes().cut("s1");
     cluster.run("lists", "put", "hot", cluster.file("many.txt", String.join("\n", many)));
     String coordinator = nodes(null).get(0).name();
@@ -132,8 +168,12 @@ class ListsTest {
 
     call("s1", "away", many.get(7));
     call("s1", "away", "+8");
-    for (LocalNode member : nodes("s0")) { cluster.processes().kill(member.name()); }
-    for (LocalNode member : nodes("s0")) { cluster.processes().start(member.name()); }
+    for (LocalNode member : nodes("s0")) {
+      cluster.processes().kill(member.name());
+    }
+    for (LocalNode member : nodes("s0")) {
+      cluster.processes().start(member.name());
+    }
     cluster.processes().start(coordinator);
     cluster.processes().heal("s1");
     awaitSites("hot");
@@ -152,15 +192,29 @@ class ListsTest {
       cluster.processes().kill(node.name());
       Folders.delete(Path.of(node.data()));
     }
-    for (LocalNode node : coordinators) { cluster.processes().start(node.name()); }
-    TestCluster.await(() -> cluster.attempt("lists", "show", "trusted", "--json").out().contains("\"holding_lost_changes\":[\"s0\",\"s1\"]"));
-    assertThat(cluster.attempt("lists", "add", "trusted", "friend").err()).contains("has lost changes", "--site s0 --entries");
+    for (LocalNode node : coordinators) {
+      cluster.processes().start(node.name());
+    }
+    TestCluster.await(
+        () ->
+            cluster
+                .attempt("lists", "show", "trusted", "--json")
+                .out()
+                .contains("\"holding_lost_changes\":[\"s0\",\"s1\"]"));
+    assertThat(cluster.attempt("lists", "add", "trusted", "friend").err())
+        .contains("has lost changes", "--site s0 --entries");
     call("s0", "restored", "+8");
     call("s1", "restored", "+8");
     TestCluster.await(() -> alertedKeys().contains("restored"));
     assertThat(alertedKeys()).contains("restored").doesNotContain("away", "missed");
 
-    cluster.run("lists", "put", "trusted", cluster.file("saved.txt", cluster.run("lists", "show", "trusted", "--site", "s0", "--entries").out()));
+    cluster.run(
+        "lists",
+        "put",
+        "trusted",
+        cluster.file(
+            "saved.txt",
+            cluster.run("lists", "show", "trusted", "--site", "s0", "--entries").out()));
     cluster.run("lists", "add", "trusted", "friend");
     awaitSites("trusted");
     assertThat(entries("trusted", "--site", "s1")).containsExactly("friend", "missed");
@@ -173,15 +227,29 @@ class ListsTest {
 
   /** The members of a site, or for null the coordinators. */
   private static List<LocalNode> nodes(String site) throws IOException {
-    return cluster.processes().nodes().stream().filter(node -> Objects.equals(node.site(), site)).toList();
+    return cluster.processes().nodes().stream()
+        .filter(node -> Objects.equals(node.site(), site))
+        .toList();
   }
 
   private static List<String> entries(String... listAndOptions) {
-    return cluster.run(Stream.concat(Stream.of("lists", "show", "--entries"), Stream.of(listAndOptions)).toArray()).out().lines().toList();
+    return cluster
+        .run(
+            Stream.concat(Stream.of("lists", "show", "--entries"), Stream.of(listAndOptions))
+                .toArray())
+        .out()
+        .lines()
+        .toList();
   }
 
   private static List<String> lacking(String list) throws IOException {
-    return cluster.run("lists", "show", list, "--json").json().get("lacking").valueStream().map(JsonNode::asText).toList();
+    return cluster
+        .run("lists", "show", list, "--json")
+        .json()
+        .get("lacking")
+        .valueStream()
+        .map(JsonNode::asText)
+        .toList();
   }
 
   private static void awaitSites(String list) throws Exception {
@@ -190,7 +258,10 @@ class ListsTest {
   }
 
   private static List<String> alertedKeys() throws IOException {
-    return cluster.alerts("hot_calls").stream().filter(record -> record.path("type").asText().equals("alert")).map(alert -> alert.get("key").asText()).toList();
+    return cluster.alerts("hot_calls").stream()
+        .filter(record -> record.path("type").asText().equals("alert"))
+        .map(alert -> alert.get("key").asText())
+        .toList();
   }
 
   private static void awaitAlerts(String... keys) throws Exception {
@@ -198,10 +269,18 @@ class ListsTest {
     assertThat(alertedKeys()).containsExactly(keys);
   }
 
-  private static void assertRefused(String method, String path, String body, int status, String detail) throws Exception {
-    HttpResponse<String> answer = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build().send(
-        HttpRequest.newBuilder(URI.create(nodes(null).get(1).url() + path)).header("Authorization", "Bearer " + cluster.processes().token())
-            .method(method, HttpRequest.BodyPublishers.ofString(body)).build(), HttpResponse.BodyHandlers.ofString());
+  private static void assertRefused(
+      String method, String path, String body, int status, String detail) throws Exception {
+    HttpResponse<String> answer =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .build()
+            .send(
+                HttpRequest.newBuilder(URI.create(nodes(null).get(1).url() + path))
+                    .header("Authorization", "Bearer " + cluster.processes().token())
+                    .method(method, HttpRequest.BodyPublishers.ofString(body))
+                    .build(),
+                HttpResponse.BodyHandlers.ofString());
     assertThat(answer.body()).contains(detail);
     assertThat(answer.statusCode()).isEqualTo(status);
   }

@@ -5,7 +5,6 @@ import dev.insitu.api.console.OverviewCollector;
 import dev.insitu.api.health.HealthCollector;
 import dev.insitu.api.http.ArrivalClock;
 import dev.insitu.api.http.Precondition;
-import dev.insitu.api.http.Problem;
 import dev.insitu.coordinator.alerts.AlertFilter;
 import dev.insitu.coordinator.alerts.AlertPage;
 import dev.insitu.coordinator.catalog.RuleStatus;
@@ -60,9 +59,7 @@ public interface CoordinatorApi extends NodeApi {
     return List.of();
   }
 
-  default ListsApi lists() {
-    throw Problem.notFound("this coordinator has no lists");
-  }
+  ListsApi lists();
 
   /** Refuses a feature, named in the plural, that the cluster is not ready for. */
   default void requireLevel(FeatureLevel level, String feature) {}

@@ -66,6 +66,11 @@ public class FakeCoordinator extends FakeNode implements CoordinatorApi {
   }
 
   @Override
+  public ListsApi lists() {
+    return new FakeLists();
+  }
+
+  @Override
   public long firstOffset() {
     return 0;
   }

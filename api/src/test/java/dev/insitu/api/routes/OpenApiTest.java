@@ -23,7 +23,19 @@ import org.junit.jupiter.api.Test;
 /** Holds the document that coordinators serve against the routes, and against their answers. */
 class OpenApiTest {
   private static final Map<String, String> ARGUMENTS =
-      Map.of("{node}", "s0a", "{stream}", "calls", "{name}", "two", "{key}", "+1", "{offset}", "0");
+      Map.of(
+          "{node}",
+          "s0a",
+          "{stream}",
+          "calls",
+          "{name}",
+          "two",
+          "{entry}",
+          "+1",
+          "{key}",
+          "+1",
+          "{offset}",
+          "0");
 
   private final FakeCoordinator coordinator = new FakeCoordinator();
   private final Map<String, HttpServer> servers;

@@ -36,12 +36,14 @@ class OrdealTest {
   }
 
   @ParameterizedTest
-@ValueSource(longs = {0, 1, 2, 3, 4, 5})
-void everyPromiseHoldsWhileListsChange(long offset) {
-assertThat(new Ordeal(Ordeal.FIRST_LIST_SEED + offset, false, null).run().verdict().violations()).isEmpty();
-}
+  @ValueSource(longs = {0, 1, 2, 3, 4, 5})
+  void everyPromiseHoldsWhileListsChange(long offset) {
+    assertThat(
+            new Ordeal(Ordeal.FIRST_LIST_SEED + offset, false, null).run().verdict().violations())
+        .isEmpty();
+  }
 
-static LongStream extendedSeeds() {
+  static LongStream extendedSeeds() {
     return LongStream.range(0, 10).map(seed -> Ordeal.FIRST_EXTENDED_SEED + seed);
   }
 
