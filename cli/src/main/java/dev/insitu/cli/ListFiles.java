@@ -1,5 +1,6 @@
 package dev.insitu.cli;
 
+import java.util.function.Consumer;
 import dev.insitu.ingest.ListFile;
 import dev.insitu.reference.Lists;
 import dev.insitu.rules.Script;
@@ -22,7 +23,7 @@ public final class ListFiles {
   private List<String> given = List.of();
 
   /** A list that no file is given for is empty, which is worth a warning. */
-  public Lists read(Script script, PrintWriter err) throws IOException {
+  public Lists read(Script script, Consumer<String> notes) throws IOException {
     Map<String, Set<String>> entries = new TreeMap<>();
     for (String pair : given) {
       String[] parts = pair.split("=", 2);
@@ -40,11 +41,11 @@ public final class ListFiles {
         .filter(list -> !entries.containsKey(list))
         .forEach(
             list ->
-                err.printf("warning: the list %s is empty; fill it with --list %1$s=FILE%n", list));
+                notes.accept("warning: the list %s is empty; fill it with --list %1$s=FILE".formatted(list)));
     return new Lists(entries);
   }
 
-  public static void requireDeclared(Script script, String list) {
+  private static void requireDeclared(Script script, String list) {
     if (!script.lists().contains(list)) {
       throw new IllegalArgumentException(
           "the rules declare no list named %s; choose from %s".formatted(list, script.lists()));

@@ -46,7 +46,7 @@ public final class ReferenceCommand implements Callable<Integer> {
         match -> command.commandLine().getOut().println(json.render(alerts++, match.toAlert()));
     RulebookMatcher matcher =
         new RulebookMatcher(
-            script.rules(), lists.read(script, command.commandLine().getErr()), print);
+            script.rules(), lists.read(script, command.commandLine().getErr()::println), print);
     long events = 0;
     try (Trace trace =
             Trace.open(

@@ -101,7 +101,7 @@ public final class SimulateCommand implements Callable<Integer> {
             sites,
             new Replay.Settings(plan, coordinators, beatMs, seed, Math.max(1, threads)),
             record -> command.commandLine().getOut().println(json.render(records++, record)));
-    replay.delay(delaysMs()).fill(lists.read(script, command.commandLine().getErr()));
+    replay.delay(delaysMs()).fill(lists.read(script, command.commandLine().getErr()::println));
     Replay.Outcome outcome;
     try (Trace trace =
             Trace.open(

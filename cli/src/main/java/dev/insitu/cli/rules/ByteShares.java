@@ -1,5 +1,6 @@
 package dev.insitu.cli.rules;
 
+import dev.insitu.reference.Lists;
 import dev.insitu.cli.Output;
 import dev.insitu.cli.RulesFile;
 import dev.insitu.cli.TimeUnitOption;
@@ -31,12 +32,12 @@ record ByteShares(String source, List<Share> rules) {
   record Share(String rule, long bytes, double share) {}
 
   static ByteShares ofTrace(
-      Script script, Plan plan, Path file, TimeUnitOption timeUnit, Consumer<String> notes)
+      Script script, Lists lists, Plan plan, Path file, TimeUnitOption timeUnit, Consumer<String> notes)
       throws IOException {
     Schema stream = RulesFile.onlyStream(script);
     Replay replay =
         new Replay(
-            script, stream, Trace.sites(file), Replay.Settings.of(plan).onAllCores(), record -> {});
+            script, stream, Trace.sites(file), Replay.Settings.of(plan).onAllCores(), record -> {}).fill(lists);
     Map<String, Double> bytes = new TreeMap<>();
     script.rules().forEach(rule -> bytes.put(rule.name(), 0.0));
     try (Trace trace = Trace.open(file, stream, timeUnit.newColumn(), notes)) {

@@ -1,5 +1,6 @@
 package dev.insitu.cli.rules;
 
+import dev.insitu.cli.ListFiles;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.insitu.api.console.Explanation;
 import dev.insitu.cli.Output;
@@ -59,6 +60,8 @@ public final class ExplainCommand implements Callable<Integer> {
 
   @Mixin TimeUnitOption timeUnit;
 
+@Mixin ListFiles lists;
+
   @Mixin Target target;
 
   @Override
@@ -112,7 +115,7 @@ public final class ExplainCommand implements Callable<Integer> {
 
   private @Nullable ByteShares shares(Script script) throws IOException {
     if (trace != null) {
-      return ByteShares.ofTrace(script, plan, trace, timeUnit, output::note);
+      return ByteShares.ofTrace(script, lists.read(script, output::note), plan, trace, timeUnit, output::note);
     }
     if (target.isGiven() && !target.isLocal()) {
       output.note("only the nodes that --url names are counted, and sites send most of the bytes");

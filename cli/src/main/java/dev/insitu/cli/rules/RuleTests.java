@@ -1,5 +1,12 @@
 package dev.insitu.cli.rules;
 
+import java.util.stream.Collectors;
+import java.util.HashMap;
+import dev.insitu.rules.ListEntries;
+import dev.insitu.reference.Lists;
+import java.util.Map;
+import dev.insitu.rules.Script;
+import java.util.Set;
 import dev.insitu.cli.RulesFile;
 import dev.insitu.cli.TimeUnitOption;
 import dev.insitu.host.config.ConfigException;
@@ -24,8 +31,7 @@ import org.jspecify.annotations.Nullable;
 /** A file of tests for rules. Each is some events, and all the alerts that they are due. */
 final class RuleTests {
   private static final String SHAPE =
-      "a file has rules and tests; a test has name, rule, events and alerts; an alert has key, end"
-          + " and probability";
+      "a file has rules, lists and tests; a test has name, rule, lists, events and alerts; an alert has key, end and probability";
 
   /** Expected probabilities are written by hand, to three places. */
   private static final double TOLERANCE = 0.0005;
@@ -62,10 +68,11 @@ final class RuleTests {
       throws IOException {
     List<Outcome> outcomes = new ArrayList<>();
     for (YamlNode suite : YamlNode.documents(file, SHAPE)) {
-      suite.allowOnly("rules", "tests");
-      List<Rule> rules = RulesFile.parse(file.resolveSibling(suite.get("rules").text())).rules();
+      suite.allowOnly("rules", "lists", "tests"); Script script = RulesFile.parse(file.resolveSibling(suite.get("rules").text()));
+Lists shared = listsOf(suite, script, Lists.NONE);
       for (YamlNode test : suite.get("tests").items()) {
-        test.allowOnly("name", "rule", "events", "alerts");
+        test.allowOnly("name", "rule", "lists", "events", "alerts");
+Lists lists = listsOf(test, script, shared);
         String name = test.find("name").map(YamlNode::text).orElse("test " + (outcomes.size() + 1));
         String ruleName = test.get("rule").text();
         String csv = test.get("events").text();
@@ -74,8 +81,9 @@ final class RuleTests {
                 .map(RuleTests::expected)
                 .toList();
         try {
-          Rule rule = RulesFile.named(rules, ruleName);
-          List<Event> events = events(csv, rule.stream(), timeUnit.newColumn(), notes);
+          Rule rule = RulesFile.named(script.rules(), ruleName);
+          List<Event> events = events(csv, rule.stream().declared(), timeUnit.newColumn(), notes);
+events.replaceAll(event -> lists.answer(rule.stream(), event));
           outcomes.add(compare(file, name, expected, new Reference(rule).alerts(events)));
         } catch (IllegalArgumentException mistake) {
           throw new IllegalArgumentException(
@@ -89,7 +97,22 @@ final class RuleTests {
     return outcomes;
   }
 
-  private static Alert expected(YamlNode alert) {
+  /** The lists that a file or a test gives take the place of those with the same names. */
+private static Lists listsOf(YamlNode owner, Script script, Lists inherited) {
+Map<String, Set<String>> lists = new HashMap<>(inherited.entries());
+owner.find("lists").map(YamlNode::entries).orElse(Map.of()).forEach((name, entries) -> {
+ if (!script.lists().contains(name)) { throw entries.mistake("the rules declare no list named " + name); }
+ lists.put(name, entries.items().stream().map(RuleTests::entry).collect(Collectors.toSet()));
+});
+return new Lists(lists);
+}
+
+private static String entry(YamlNode given) {
+ListEntries.refusal(given.text()).ifPresent(reason -> { throw given.mistake(reason); });
+return given.text();
+}
+
+private static Alert expected(YamlNode alert) {
     alert.allowOnly("key", "end", "probability");
     return new Alert(
         alert.get("key").text(),
