@@ -1,17 +1,16 @@
 package dev.insitu.cli;
 
-import java.util.function.Consumer;
 import dev.insitu.ingest.ListFile;
 import dev.insitu.reference.Lists;
 import dev.insitu.rules.Script;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import picocli.CommandLine.Option;
 
 /** The {@code --list} option, for any command that plays a trace to mix in. */
@@ -41,7 +40,9 @@ public final class ListFiles {
         .filter(list -> !entries.containsKey(list))
         .forEach(
             list ->
-                notes.accept("warning: the list %s is empty; fill it with --list %1$s=FILE".formatted(list)));
+                notes.accept(
+                    "warning: the list %s is empty; fill it with --list %1$s=FILE"
+                        .formatted(list)));
     return new Lists(entries);
   }
 

@@ -1,6 +1,5 @@
 package dev.insitu.cli.rules;
 
-import dev.insitu.reference.Lists;
 import dev.insitu.cli.Output;
 import dev.insitu.cli.RulesFile;
 import dev.insitu.cli.TimeUnitOption;
@@ -8,6 +7,7 @@ import dev.insitu.cli.client.Nodes;
 import dev.insitu.lab.simulator.Replay;
 import dev.insitu.lab.simulator.Usage;
 import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.reference.Lists;
 import dev.insitu.reference.trace.Trace;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
@@ -32,12 +32,22 @@ record ByteShares(String source, List<Share> rules) {
   record Share(String rule, long bytes, double share) {}
 
   static ByteShares ofTrace(
-      Script script, Lists lists, Plan plan, Path file, TimeUnitOption timeUnit, Consumer<String> notes)
+      Script script,
+      Lists lists,
+      Plan plan,
+      Path file,
+      TimeUnitOption timeUnit,
+      Consumer<String> notes)
       throws IOException {
     Schema stream = RulesFile.onlyStream(script);
     Replay replay =
         new Replay(
-            script, stream, Trace.sites(file), Replay.Settings.of(plan).onAllCores(), record -> {}).fill(lists);
+                script,
+                stream,
+                Trace.sites(file),
+                Replay.Settings.of(plan).onAllCores(),
+                record -> {})
+            .fill(lists);
     Map<String, Double> bytes = new TreeMap<>();
     script.rules().forEach(rule -> bytes.put(rule.name(), 0.0));
     try (Trace trace = Trace.open(file, stream, timeUnit.newColumn(), notes)) {

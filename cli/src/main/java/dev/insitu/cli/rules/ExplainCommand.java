@@ -1,8 +1,8 @@
 package dev.insitu.cli.rules;
 
-import dev.insitu.cli.ListFiles;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.insitu.api.console.Explanation;
+import dev.insitu.cli.ListFiles;
 import dev.insitu.cli.Output;
 import dev.insitu.cli.RulesFile;
 import dev.insitu.cli.TimeUnitOption;
@@ -60,7 +60,7 @@ public final class ExplainCommand implements Callable<Integer> {
 
   @Mixin TimeUnitOption timeUnit;
 
-@Mixin ListFiles lists;
+  @Mixin ListFiles lists;
 
   @Mixin Target target;
 
@@ -115,7 +115,8 @@ public final class ExplainCommand implements Callable<Integer> {
 
   private @Nullable ByteShares shares(Script script) throws IOException {
     if (trace != null) {
-      return ByteShares.ofTrace(script, lists.read(script, output::note), plan, trace, timeUnit, output::note);
+      return ByteShares.ofTrace(
+          script, lists.read(script, output::note), plan, trace, timeUnit, output::note);
     }
     if (target.isGiven() && !target.isLocal()) {
       output.note("only the nodes that --url names are counted, and sites send most of the bytes");

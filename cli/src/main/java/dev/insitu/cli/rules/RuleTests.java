@@ -1,31 +1,31 @@
 package dev.insitu.cli.rules;
 
-import java.util.stream.Collectors;
-import java.util.HashMap;
-import dev.insitu.rules.ListEntries;
-import dev.insitu.reference.Lists;
-import java.util.Map;
-import dev.insitu.rules.Script;
-import java.util.Set;
 import dev.insitu.cli.RulesFile;
 import dev.insitu.cli.TimeUnitOption;
 import dev.insitu.host.config.ConfigException;
 import dev.insitu.ingest.RowReader;
+import dev.insitu.reference.Lists;
 import dev.insitu.reference.Match;
 import dev.insitu.reference.Reference;
 import dev.insitu.reference.trace.EventFile;
 import dev.insitu.reference.trace.TimeColumn;
 import dev.insitu.rules.Event;
+import dev.insitu.rules.ListEntries;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
+import dev.insitu.rules.Script;
 import java.io.IOException;
 import java.io.StringReader;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A file of tests for rules. Each is some events, and all the alerts that they are due. */
@@ -68,11 +68,12 @@ final class RuleTests {
       throws IOException {
     List<Outcome> outcomes = new ArrayList<>();
     for (YamlNode suite : YamlNode.documents(file, SHAPE)) {
-      suite.allowOnly("rules", "lists", "tests"); Script script = RulesFile.parse(file.resolveSibling(suite.get("rules").text()));
-Lists shared = listsOf(suite, script, Lists.NONE);
+      suite.allowOnly("rules", "lists", "tests");
+      Script script = RulesFile.parse(file.resolveSibling(suite.get("rules").text()));
+      Lists shared = listsOf(suite, script, Lists.NONE);
       for (YamlNode test : suite.get("tests").items()) {
         test.allowOnly("name", "rule", "lists", "events", "alerts");
-Lists lists = listsOf(test, script, shared);
+        Lists lists = listsOf(test, script, shared);
         String name = test.find("name").map(YamlNode::text).orElse("test " + (outcomes.size() + 1));
         String ruleName = test.get("rule").text();
         String csv = test.get("events").text();
@@ -83,7 +84,7 @@ Lists lists = listsOf(test, script, shared);
         try {
           Rule rule = RulesFile.named(script.rules(), ruleName);
           List<Event> events = events(csv, rule.stream().declared(), timeUnit.newColumn(), notes);
-events.replaceAll(event -> lists.answer(rule.stream(), event));
+          events.replaceAll(event -> lists.answer(rule.stream(), event));
           outcomes.add(compare(file, name, expected, new Reference(rule).alerts(events)));
         } catch (IllegalArgumentException mistake) {
           throw new IllegalArgumentException(
@@ -98,21 +99,33 @@ events.replaceAll(event -> lists.answer(rule.stream(), event));
   }
 
   /** The lists that a file or a test gives take the place of those with the same names. */
-private static Lists listsOf(YamlNode owner, Script script, Lists inherited) {
-Map<String, Set<String>> lists = new HashMap<>(inherited.entries());
-owner.find("lists").map(YamlNode::entries).orElse(Map.of()).forEach((name, entries) -> {
- if (!script.lists().contains(name)) { throw entries.mistake("the rules declare no list named " + name); }
- lists.put(name, entries.items().stream().map(RuleTests::entry).collect(Collectors.toSet()));
-});
-return new Lists(lists);
-}
+  private static Lists listsOf(YamlNode owner, Script script, Lists inherited) {
+    Map<String, Set<String>> lists = new HashMap<>(inherited.entries());
+    owner
+        .find("lists")
+        .map(YamlNode::entries)
+        .orElse(Map.of())
+        .forEach(
+            (name, entries) -> {
+              if (!script.lists().contains(name)) {
+                throw entries.mistake("the rules declare no list named " + name);
+              }
+              lists.put(
+                  name, entries.items().stream().map(RuleTests::entry).collect(Collectors.toSet()));
+            });
+    return new Lists(lists);
+  }
 
-private static String entry(YamlNode given) {
-ListEntries.refusal(given.text()).ifPresent(reason -> { throw given.mistake(reason); });
-return given.text();
-}
+  private static String entry(YamlNode given) {
+    ListEntries.refusal(given.text())
+        .ifPresent(
+            reason -> {
+              throw given.mistake(reason);
+            });
+    return given.text();
+  }
 
-private static Alert expected(YamlNode alert) {
+  private static Alert expected(YamlNode alert) {
     alert.allowOnly("key", "end", "probability");
     return new Alert(
         alert.get("key").text(),
