@@ -22,13 +22,16 @@ public final class Api {
   public static HttpServer forCoordinator(HttpServer.Settings settings, CoordinatorApi coordinator)
       throws IOException {
     List<Route> routes = new ArrayList<>(new AlertRoutes(coordinator).routes());
+    routes.addAll(new SearchRoutes(coordinator).routes());
+    routes.addAll(new OneAlertRoutes(coordinator).routes());
+    routes.addAll(new InvestigationRoutes(coordinator).routes());
     KeyQuestionPacer pacer = new KeyQuestionPacer(coordinator);
     routes.addAll(new RuleRoutes(coordinator, pacer).routes());
     routes.add(StreamRoutes.forChanging(coordinator));
     routes.addAll(new ListRoutes(coordinator).routes());
     routes.addAll(new PendingRoutes(coordinator, pacer).routes());
     routes.addAll(new ConsoleRoutes(coordinator).routes());
-    routes.add(HealthRoutes.allNodes(coordinator));
+    routes.add(new NodesRoute(coordinator).route());
     routes.add(CostRoutes.of(coordinator));
     routes.addAll(new UpgradeRoutes(coordinator).routes());
     return serve(settings, coordinator, routes);

@@ -7,24 +7,38 @@ import dev.insitu.api.console.Explanation;
 import dev.insitu.api.console.OverviewCollector;
 import dev.insitu.api.health.HealthCollector;
 import dev.insitu.api.http.Problem;
+import dev.insitu.coordinator.alerts.AlertCounts;
 import dev.insitu.coordinator.alerts.AlertFilter;
 import dev.insitu.coordinator.alerts.AlertPage;
+import dev.insitu.coordinator.alerts.OlderPage;
 import dev.insitu.coordinator.catalog.RuleStatus;
+import dev.insitu.coordinator.investigation.EventCursor;
+import dev.insitu.coordinator.investigation.EventSearch;
+import dev.insitu.coordinator.investigation.Findings;
+import dev.insitu.protocol.catalog.Lane;
+import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Roster;
 import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.message.FoundEvent;
 import dev.insitu.protocol.message.KeyStatus;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.NodeStatus;
 import dev.insitu.protocol.message.Overview;
 import dev.insitu.protocol.message.PendingWindow;
+import dev.insitu.rules.Event;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
+import dev.insitu.rules.Value;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 
@@ -68,6 +82,48 @@ public class FakeCoordinator extends FakeNode implements CoordinatorApi {
   @Override
   public ListsApi lists() {
     return new FakeLists();
+  }
+
+  @Override
+  public CompletableFuture<OlderPage> newestRecords(AlertFilter filter, long before, int limit) {
+    List<AlertPage.Item> items = new ArrayList<>(page(filter, 0, log.size()).items());
+    items.removeIf(item -> item.offset() >= before);
+    Collections.reverse(items);
+    return completedFuture(
+        new OlderPage(items.subList(0, Math.min(limit, items.size())), items.size() > limit));
+  }
+
+  @Override
+  public CompletableFuture<AlertCounts> countAlerts(AlertFilter filter) {
+    AlertCounts counts = new AlertCounts();
+    for (Command.Published record : log) {
+      if (filter.matches(record) && record instanceof Command.Alert alert) {
+        counts.add(alert.rule(), alert.endMs());
+      }
+    }
+    return completedFuture(counts);
+  }
+
+  @Override
+  public OptionalLong coordinatorsTimeMs() {
+    return OptionalLong.of(monotonicMs);
+  }
+
+  @Override
+  public Collection<Lane> lanes() {
+    List<Rule> rules = List.of(Script.parseRule(TWO_PREMIUM_CALLS, streams()));
+    return List.of(new Lane(LaneSpec.of(1, Plan.ADAPTIVE, rules), streams()));
+  }
+
+  @Override
+  public CompletableFuture<Findings> investigate(EventSearch search) {
+    Event call = new Event(100, "s0", List.of(new Value.Text(search.key()), new Value.Chance(0.9)));
+    return completedFuture(
+        new Findings(
+            List.of(new FoundEvent(7, 101, call)),
+            List.of("s1"),
+            Map.of("s0", 50L),
+            new EventCursor(101, "s0", 7)));
   }
 
   @Override

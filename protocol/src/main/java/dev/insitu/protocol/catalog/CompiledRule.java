@@ -23,6 +23,7 @@ final class CompiledRule {
   // Compiled at their first use. Threads that race for one compile equal ones.
   private volatile @Nullable Cost cost;
 
+  private volatile @Nullable Summarizer summarizer;
   private volatile @Nullable PartialTest partialTest;
 
   CompiledRule(Rule rule) {
@@ -30,6 +31,15 @@ final class CompiledRule {
     this.evaluator = Evaluator.of(rule);
     this.patternEvidence = PatternEvidence.of(rule, evaluator);
     this.filters = Filter.of(rule);
+  }
+
+  Summarizer summarizer() {
+    Summarizer known = summarizer;
+    if (known == null) {
+      known = new Summarizer(rule);
+      summarizer = known;
+    }
+    return known;
   }
 
   Cost cost() {

@@ -142,6 +142,19 @@ public final class KeyIndex {
     return found;
   }
 
+  /** Only so many of the highest of those. */
+  LongList before(String key, long fromSeq, long untilSeq, int most) {
+    link();
+    long hash = KeyedHash.of(key);
+    LongList found = new LongArrayList();
+    for (int i = tables.size() - 1; i >= 0 && tables.get(i).lastSeq >= fromSeq; i--) {
+      if (tables.get(i).firstSeq < untilSeq) {
+        tables.get(i).collectBefore(hash, fromSeq, untilSeq, most, found);
+      }
+    }
+    return found;
+  }
+
   /** The first number of the last table that begins before this one, or 0. */
   long tableStartBefore(long seq) {
     return tables.stream()
