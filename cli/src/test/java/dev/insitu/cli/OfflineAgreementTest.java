@@ -90,31 +90,40 @@ class OfflineAgreementTest {
   }
 
   @ParameterizedTest
-@ValueSource(strings = {"reference", "simulate"})
-void listsComeFromFilesAndUncertainValuesAreTestedInEachWorld(String command) throws IOException {
-Path rules = Files.writeString(folder.resolve("lists.sql"), """
+  @ValueSource(strings = {"reference", "simulate"})
+  void listsComeFromFilesAndUncertainValuesAreTestedInEachWorld(String command) throws IOException {
+    Path rules =
+        Files.writeString(
+            folder.resolve("lists.sql"),
+            """
     CREATE STREAM calls (caller TEXT, callee UNCERTAIN TEXT); CREATE LIST hot; CREATE LIST trusted;
     CREATE RULE r ON calls PARTITION BY caller WITHIN 1 MINUTE
     WHERE callee STARTS WITH LIST hot AND callee <> '+883' AND caller NOT IN LIST trusted
     HAVING COUNT(*) >= 2 WITH PROBABILITY >= 0.4;
     """);
-Path trace = Files.writeString(folder.resolve("lists.csv"), """
+    Path trace =
+        Files.writeString(
+            folder.resolve("lists.csv"),
+            """
     time,site,caller,callee
     0,s0,ana,"{""+8821"":0.5,""+883"":0.3,""+49"":0.2}"
     0,s0,bo,+881
     10,s1,ana,+88
     10,s1,bo,+8
     """);
-Path hot = Files.writeString(folder.resolve("hot.txt"), "+88\n");
+    Path hot = Files.writeString(folder.resolve("hot.txt"), "+88\n");
 
-Run run = Run.insitu(command, "--rules", rules, "--list", "hot=" + hot, trace);
+    Run run = Run.insitu(command, "--rules", rules, "--list", "hot=" + hot, trace);
 
-assertThat(alerts(run)).extracting(alert -> alert.get("key").asText() + " " + alert.get("probability")).containsExactly("ana 0.5");
-assertThat(run.err()).contains("the list trusted is empty");
-assertThat(Run.insitu(command, "--rules", rules, "--list", "hott=" + hot, trace).err()).contains("no list named hott");
-}
+    assertThat(alerts(run))
+        .extracting(alert -> alert.get("key").asText() + " " + alert.get("probability"))
+        .containsExactly("ana 0.5");
+    assertThat(run.err()).contains("the list trusted is empty");
+    assertThat(Run.insitu(command, "--rules", rules, "--list", "hott=" + hot, trace).err())
+        .contains("no list named hott");
+  }
 
-/** Probabilities are moved off the ties of rounding, which short decimals give. */
+  /** Probabilities are moved off the ties of rounding, which short decimals give. */
   private static List<String> summaries(Run run) throws IOException {
     return alerts(run).stream()
         .map(
