@@ -28,6 +28,7 @@ import dev.insitu.cli.operations.StatusCommand;
 import dev.insitu.cli.operations.UpgradeCommand;
 import dev.insitu.cli.rules.CostsCommand;
 import dev.insitu.cli.rules.ExplainCommand;
+import dev.insitu.cli.rules.ListsCommand;
 import dev.insitu.cli.rules.RulesCommand;
 import dev.insitu.cli.rules.StreamsCommand;
 import dev.insitu.host.Build;
@@ -54,6 +55,7 @@ import picocli.CommandLine.ScopeType;
       SendCommand.class,
       RulesCommand.class,
       StreamsCommand.class,
+      ListsCommand.class,
       ExplainCommand.class,
       NodeCommand.class,
       ClusterCommand.class,

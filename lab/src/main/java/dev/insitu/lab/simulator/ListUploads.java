@@ -1,0 +1,76 @@
+package dev.insitu.lab.simulator;
+
+import com.google.protobuf.ByteString;
+import dev.insitu.protocol.codec.CommandCodec;
+import dev.insitu.protocol.list.Change;
+import dev.insitu.protocol.list.ChangeReader;
+import dev.insitu.protocol.list.ChangeWriter;
+import dev.insitu.protocol.list.Changes;
+import dev.insitu.protocol.list.ListCommands;
+import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.proto.ListRun;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Puts whole lists into a simulated cluster, by the commands that a real coordinator logs. */
+final class ListUploads {
+  private ListUploads() {}
+
+  /** Fills lists as soon as the cluster is founded. */
+  static void fill(World world, Map<String, Set<String>> lists) {
+    world.timeline.after(
+        100,
+        () -> {
+          CoordinatorMachine first = world.coordinators.get(0);
+          if (first.isReady()) {
+            new TreeMap<>(lists)
+                .forEach(
+                    (list, entries) ->
+                        world.alertLog.append(first, entry(list, entries, first.nowMs())));
+          } else {
+            fill(world, lists);
+          }
+        });
+  }
+
+  private static byte[] entry(String list, Set<String> entries, long nowMs) {
+    List<Command> commands = new ArrayList<>(List.of(ListCommands.begin(list, 2)));
+    commands.addAll(afterBegin(list, 2, entries, null, nowMs));
+    return CommandCodec.encode(commands);
+  }
+
+  /** With what the list held once the upload had begun, they also have the difference. */
+  static List<Command> afterBegin(
+      String list, long upload, Set<String> entries, @Nullable Set<String> before, long nowMs) {
+    List<Command> commands = new ArrayList<>();
+    ListRun base = stage(commands, list, upload, sorted(entries));
+    ListRun difference =
+        before == null
+            ? null
+            : stage(
+                commands, list, upload + 1, Changes.difference(sorted(before), sorted(entries)));
+    commands.add(ListCommands.commit(list, base, difference, nowMs));
+    return commands;
+  }
+
+  private static ListRun stage(
+      List<Command> commands, String list, long run, Iterator<Change> sorted) {
+    int pieces = 0;
+    long changes = 0;
+    do {
+      ByteString piece = ChangeWriter.piece(sorted, ChangeWriter.PIECE_BYTES);
+      changes += ChangeReader.all(piece.toByteArray()).size();
+      commands.add(ListCommands.stage(list, run, pieces++, piece));
+    } while (sorted.hasNext());
+    return ListRun.newBuilder().setId(run).setPieces(pieces).setChanges(changes).build();
+  }
+
+  private static Iterator<Change> sorted(Set<String> entries) {
+    return entries.stream().map(entry -> Change.of(entry, true)).sorted(Change.ORDER).iterator();
+  }
+}
