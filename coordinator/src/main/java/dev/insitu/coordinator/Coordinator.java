@@ -14,6 +14,7 @@ import dev.insitu.coordinator.ingress.Progress;
 import dev.insitu.coordinator.ingress.ReportReceiver;
 import dev.insitu.coordinator.ingress.ShardDispatcher;
 import dev.insitu.coordinator.ingress.SiteStreams;
+import dev.insitu.coordinator.list.ListSender;
 import dev.insitu.coordinator.liveness.Assignment;
 import dev.insitu.coordinator.liveness.ClusterView;
 import dev.insitu.coordinator.liveness.LivenessTracker;
@@ -177,6 +178,7 @@ public final class Coordinator {
             alertLog,
             bootstrap,
             new IncarnationCheck(alertLog, proposer),
+            new ListSender(alertLog, proposer),
             view,
             receiver);
     Predicate<String> near = other -> liveness.topology().isNeighbour(node, other);
@@ -392,6 +394,8 @@ public final class Coordinator {
     if (liveness.isFit()) {
       listing.poll(nowMs);
       bootstrap.poll(nowMs);
+      gateway.sendLists(
+          timeConfirmed && isActive() && view.assignment().lead().equals(node), nowMs);
     }
     router.flush();
     recovery.poll(router::send, nowMs);

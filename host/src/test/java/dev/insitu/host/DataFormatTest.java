@@ -3,6 +3,7 @@ package dev.insitu.host;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.ShardSecret;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,6 +19,18 @@ class DataFormatTest {
     DataFormat.claim(data);
     Files.createDirectory(data.resolve("log"));
     DataFormat.claim(data);
+  }
+
+  @Test
+  void theMarkLetsOlderBuildsInUntilTheLevelIsRaisedAndNeverFalls(@TempDir Path data)
+      throws IOException {
+    DataFormat.claim(data);
+    assertThat(data.resolve("format")).hasContent("8");
+
+    DataFormat.raise(data, FeatureLevel.V9);
+    DataFormat.claim(data);
+    DataFormat.raise(data, FeatureLevel.V8);
+    assertThat(data.resolve("format")).hasContent("9");
   }
 
   @Test

@@ -11,6 +11,8 @@ import dev.insitu.protocol.message.Network;
 import dev.insitu.protocol.message.Request;
 import dev.insitu.protocol.message.RuleWatermark;
 import dev.insitu.protocol.proto.EventQuestions;
+import dev.insitu.protocol.proto.ListAnchors;
+import dev.insitu.protocol.proto.ListUpdate;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
 import dev.insitu.site.admission.AdmissionControl;
@@ -19,6 +21,8 @@ import dev.insitu.site.admission.LoadEstimator;
 import dev.insitu.site.filter.InvariantAudit;
 import dev.insitu.site.lane.FloodLimits;
 import dev.insitu.site.lane.LaneCache;
+import dev.insitu.site.list.ListKeeper;
+import dev.insitu.site.list.SiteLists;
 import dev.insitu.site.log.Batch;
 import dev.insitu.site.log.BatchCodec;
 import dev.insitu.site.log.Entry;
@@ -83,6 +87,9 @@ public final class Site {
   /** Null until the first checkpoint: a trimmed log starts with entries that no longer matter. */
   private @Nullable SiteState state;
 
+  private SiteLists lists;
+  private @Nullable ListKeeper listKeeper;
+
   private WorkLimits limits = WorkLimits.USUAL;
   private @Nullable Consumer<String> breaches;
   private @Nullable InvariantAudit audit;
@@ -131,6 +138,7 @@ public final class Site {
       Function<byte[], CompletableFuture<?>> log) {
     this.floodLimits = floodLimits;
     this.tape = new PagedLog(pages);
+    this.lists = new SiteLists(tape);
 
     this.position = Topology.indexOf(topology.sites(), node);
     this.topology = topology;
@@ -276,6 +284,10 @@ public final class Site {
             .map(rule -> rule.rule);
   }
 
+  public SiteLists lists() {
+    return lists;
+  }
+
   public long savedEvents() {
     return state == null ? 0 : state.store().nextSeq();
   }
@@ -295,6 +307,7 @@ public final class Site {
         ? 0
         : tape.heldBytes()
             + state.store().heldBytes()
+            + lists.heldBytes()
             + state.lanes().stream().mapToLong(LaneCache::heldBytes).sum();
   }
 
@@ -321,6 +334,11 @@ public final class Site {
   /** Takes the next committed entry. For an entry of batches, returns their receipts. */
   public byte[] apply(long index, byte[] bytes) {
     Entry entry = EntryCodec.decode(bytes);
+    lists.noteIndex(index);
+    if (entry instanceof Entry.OfList ofList) {
+      apply(index, ofList.update());
+      return NO_RESULT;
+    }
     if (entry instanceof Entry.Save save) {
       return save(save);
     }
@@ -333,9 +351,13 @@ public final class Site {
     Entry.Move move = (Entry.Move) entry;
     boolean inTurn;
     if (move instanceof Entry.Checkpoint start && (state == null || start.step() > state.step())) {
-      reset();
+      if (!lists.beginAt(start.lists(), index, start.nextSeq() + start.seqOffset())) {
+        return NO_RESULT;
+      }
+      forgetState();
       state =
-          new SiteState(topology.sites().get(position).name(), topology, floodLimits, tape, start);
+          new SiteState(
+              topology.sites().get(position).name(), topology, floodLimits, tape, lists, start);
       state.indexer().setBudget(indexBudgetBytes);
       state.setLimits(limits);
       inTurn = true;
@@ -350,6 +372,17 @@ public final class Site {
       advance();
     }
     return NO_RESULT;
+  }
+
+  private void apply(long index, ListUpdate update) {
+    if (state == null) {
+      lists.apply(index, update, 0, 0);
+      return;
+    }
+    state.apply(index, update);
+    if (listKeeper != null) {
+      listKeeper.onApplied(update);
+    }
   }
 
   /** A new catalog may change how events are read, so the audit then begins anew. */
@@ -431,10 +464,15 @@ public final class Site {
 
   /** Forgets everything, because the log will be replayed from a later place. */
   public void reset() {
-    state = null;
-    caughtUp = false;
+    forgetState();
+    lists = new SiteLists(tape);
     tape.keepFrom(Long.MAX_VALUE);
     tape.discardBefore(tape.end());
+  }
+
+  private void forgetState() {
+    state = null;
+    caughtUp = false;
     trimPoints.clear();
     standDown();
   }
@@ -507,6 +545,7 @@ public final class Site {
     } else if (content instanceof Message.CatalogRequest) {
       feeds.send(path, state.catalog());
     }
+    listKeeper().receive(content, nowMs);
     advance();
   }
 
@@ -596,6 +635,7 @@ public final class Site {
       feeds.clear();
     } else if (state.doubt().equals(RollbackCheck.Doubt.NONE)) {
       feeds.pump(nowMs);
+      listKeeper().poll(nowMs, state.keptMs());
       declineRulesWithoutRoom();
       handover.askForRoom(this::stallsARuleInForce, topology);
       List<Request> oversized = feeds.takeOversized();
@@ -649,7 +689,8 @@ public final class Site {
         Message.Catalog.NONE,
         Time.MAX_TIME,
         List.of(),
-        Map.of());
+        Map.of(),
+        ListAnchors.getDefaultInstance());
   }
 
   private void propose(Entry.Move move) {
@@ -664,7 +705,19 @@ public final class Site {
     return reporter;
   }
 
+  private ListKeeper listKeeper() {
+    if (listKeeper == null) {
+      listKeeper =
+          new ListKeeper(
+              lists,
+              update -> log.apply(EntryCodec.encode(new Entry.OfList(update))),
+              feeds::sendToAll);
+    }
+    return listKeeper;
+  }
+
   private void standDown() {
+    listKeeper = null;
     audit = null;
     rollbacks.standDown();
     ledBeat = NOT_LEADING;

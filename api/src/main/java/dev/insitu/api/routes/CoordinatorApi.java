@@ -25,6 +25,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** What the HTTP API needs of a coordinator. */
@@ -73,6 +74,16 @@ public interface CoordinatorApi extends NodeApi {
   /** The versions that are in force, or still answer for late events. Any thread may ask. */
   default List<Rule> heldRules() {
     return List.of();
+  }
+
+  ListsApi lists();
+
+  /** Refuses a feature, named in the plural, that the cluster is not ready for. */
+  default void requireLevel(FeatureLevel level, String feature) {}
+
+  /** The lists that a rule may test. Any thread may ask. */
+  default Set<String> listNames() {
+    return Set.of();
   }
 
   /** The oldest offset that retention has left. */

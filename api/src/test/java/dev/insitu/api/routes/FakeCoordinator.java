@@ -80,6 +80,11 @@ public class FakeCoordinator extends FakeNode implements CoordinatorApi {
   }
 
   @Override
+  public ListsApi lists() {
+    return new FakeLists();
+  }
+
+  @Override
   public CompletableFuture<OlderPage> newestRecords(AlertFilter filter, long before, int limit) {
     List<AlertPage.Item> items = new ArrayList<>(page(filter, 0, log.size()).items());
     items.removeIf(item -> item.offset() >= before);

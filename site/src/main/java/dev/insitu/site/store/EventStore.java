@@ -6,6 +6,7 @@ import dev.insitu.protocol.codec.RowLayout;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.KeyedHash;
 import dev.insitu.rules.Schema;
+import dev.insitu.site.list.SiteLists;
 import dev.insitu.site.log.Batch;
 import dev.insitu.site.log.BatchCodec;
 import dev.insitu.site.log.Receipt;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,6 +70,7 @@ public final class EventStore {
   /** For each stream, its last batch that has expired. */
   private final Map<String, Expired> lastExpired = new HashMap<>();
 
+  private @Nullable SiteLists lists;
   private long nextSeq;
   private long seqOffset;
   private long expiredThroughMs;
@@ -142,6 +145,11 @@ public final class EventStore {
     this.expiredThroughMs = savedAtMs;
     Expired last = new Expired(savedAtMs, savedAtMs + 2 * Time.EARLIEST_MS);
     streams.forEach(stream -> lastExpired.put(stream.name(), last));
+  }
+
+  /** From now on, hidden columns have the answers of these lists. */
+  public void answerFrom(SiteLists held) {
+    lists = held;
   }
 
   /** From now on, events are given with the columns of these streams. */
@@ -451,9 +459,21 @@ public final class EventStore {
   private Event[] read(Stored stored, int fromRow, int untilRow) {
     Event[] events = readAsSaved(stored, fromRow, untilRow);
     for (int i = 0; i < events.length; i++) {
-      events[i] = stored.version().toCurrent(events[i]);
+      events[i] = asRulesSee(stored.version(), stored.firstSeq() + fromRow + i, events[i]);
     }
     return events;
+  }
+
+  private Event asRulesSee(StreamVersions.Version version, long seq, Event saved) {
+    Event event = version.toCurrent(saved);
+    Schema withTests = version.withTests();
+    return lists == null || withTests == null ? event : lists.answering(withTests, seq, event);
+  }
+
+  /** Turns events with these columns into what rules would see if they were saved now. */
+  public UnaryOperator<Event> preview(Schema stream) {
+    StreamVersions.Version version = versions.of(StreamVersions.encode(stream));
+    return event -> asRulesSee(version, nextSeq, event);
   }
 
   private Event[] readAsSaved(Stored stored, int fromRow, int untilRow) {
