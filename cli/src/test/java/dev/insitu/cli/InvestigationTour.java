@@ -83,6 +83,8 @@ final class InvestigationTour {
     page.click("#key-form button");
     assertThat(events).hasCount(500);
     assertThat(page.locator("#key-rules")).containsText("unknown");
+    page.click("#key-rules button");
+    assertThat(page.locator("#key-rules")).containsText("The whole window gives 0.0% clear");
     page.click("#key-events a:has-text('Older')");
     assertThat(page.locator("#key-events a:has-text('Newest')")).isVisible();
     page.click("#key-events a:has-text('Older')");

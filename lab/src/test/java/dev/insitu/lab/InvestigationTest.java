@@ -85,7 +85,7 @@ class InvestigationTest {
     }
     long startMs = sites.nowMs;
     List<CompletableFuture<Findings>> floods =
-        IntStream.range(0, 6).mapToObj(i -> sites.ask(search("flood"))).toList();
+        IntStream.range(0, 30).mapToObj(i -> sites.ask(search("flood"))).toList();
     sites.pass(1_000);
 
     assertThat(sites.find(search("k")).events()).hasSize(1);

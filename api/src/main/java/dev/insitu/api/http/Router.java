@@ -19,6 +19,7 @@ import java.util.Set;
 /** Finds a request's route and checks its token, before any of its body is kept. */
 final class Router {
   private static final String SCHEME = "Bearer ";
+  private static final String ROLES = "sites take events, and coordinators serve alerts and rules";
 
   /** The token is empty if the route needs none. */
   record Match(
@@ -68,11 +69,11 @@ final class Router {
     }
     rightsOf(head);
     if (otherMethods.isEmpty()) {
-      throw Problem.notFound(
-          "this node has no such path; sites take events, and coordinators serve alerts and rules");
+      throw Problem.notFound("this node has no such path; " + ROLES);
     }
     String allowed = String.join(", ", otherMethods);
-    throw new Problem(405, "this path takes " + allowed).withHeader("Allow", allowed);
+    throw new Problem(405, "here this path takes " + allowed + "; " + ROLES)
+        .withHeader("Allow", allowed);
   }
 
   /**

@@ -24,12 +24,12 @@ public final class Api {
     List<Route> routes = new ArrayList<>(new AlertRoutes(coordinator).routes());
     routes.addAll(new SearchRoutes(coordinator).routes());
     routes.addAll(new OneAlertRoutes(coordinator).routes());
-    routes.addAll(new InvestigationRoutes(coordinator).routes());
     KeyQuestionPacer pacer = new KeyQuestionPacer(coordinator);
     routes.addAll(new RuleRoutes(coordinator, pacer).routes());
     routes.add(StreamRoutes.forChanging(coordinator));
     routes.addAll(new ListRoutes(coordinator).routes());
     routes.addAll(new PendingRoutes(coordinator, pacer).routes());
+    routes.addAll(new InvestigationRoutes(coordinator, pacer).routes());
     routes.addAll(new ConsoleRoutes(coordinator).routes());
     routes.add(new NodesRoute(coordinator).route());
     routes.add(CostRoutes.of(coordinator));

@@ -42,10 +42,12 @@ final class InvestigationRoutes {
   private static final long RULE_UNITS = 50 * WorkBudget.UNITS_PER_MILLISECOND;
 
   private final CoordinatorApi coordinator;
+  private final KeyQuestionPacer pacer;
   private final Executor calculator =
       SideThreads.of("key-standing", 1, 64, "too many keys are being investigated");
 
-  InvestigationRoutes(CoordinatorApi coordinator) {
+  InvestigationRoutes(CoordinatorApi coordinator, KeyQuestionPacer pacer) {
+    this.pacer = pacer;
     this.coordinator = coordinator;
   }
 
@@ -94,10 +96,15 @@ final class InvestigationRoutes {
     }
     String column = request.parameter("column").orElseThrow();
     HealthRoutes.requireServing(coordinator);
-    // Another coordinator may have created the rule a moment ago.
-    CompletableFuture<?> known =
-        lanesOf(stream, column).isEmpty() ? coordinator.catchUp() : completedFuture(true);
-    return known.thenCompose(current -> investigate(request, stream, column));
+    return pacer.ask(
+        request,
+        stream + column + request.parameter("value").orElseThrow(),
+        () -> knowing(stream, column).thenCompose(known -> investigate(request, stream, column)));
+  }
+
+  /** Another coordinator may have created the rule a moment ago. */
+  private CompletableFuture<?> knowing(String stream, String column) {
+    return lanesOf(stream, column).isEmpty() ? coordinator.catchUp() : completedFuture(true);
   }
 
   private CompletableFuture<Reply> investigate(Request request, String stream, String column) {

@@ -1,7 +1,6 @@
 package dev.insitu.api.routes;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.insitu.api.http.Precondition;
@@ -22,16 +21,13 @@ import dev.insitu.rules.RuleException;
 import dev.insitu.rules.Script;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -46,16 +42,7 @@ final class RuleRoutes {
 
   /** Compiling can take seconds, and any reader may ask for it, so it has a thread of its own. */
   private final Executor explainer =
-      new ThreadPoolExecutor(
-          0,
-          1,
-          10,
-          SECONDS,
-          new ArrayBlockingQueue<>(MOST_WAITING_EXPLANATIONS),
-          new DefaultThreadFactory("explain", true),
-          (task, full) -> {
-            throw Problem.overloaded("too many rules are being explained");
-          });
+      SideThreads.of("explain", 1, MOST_WAITING_EXPLANATIONS, "too many rules are being explained");
 
   RuleRoutes(CoordinatorApi coordinator, KeyQuestionPacer pacer) {
     this.pacer = pacer;

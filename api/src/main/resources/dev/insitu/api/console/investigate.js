@@ -1,7 +1,7 @@
 // One key: its events at all sites, its status under every rule, and its alerts.
 
 import { address, get } from "./api.js";
-import { byId, go, html, link, show, span } from "./dom.js";
+import { button, byId, go, html, link, show, span } from "./dom.js";
 import { eventTable, scale, scoresOf, timeAxis, timeline, totalBars, widthOf } from "./events.js";
 import { count, dateTime, percent, some } from "./format.js";
 import { fillForm, onSubmit } from "./forms.js";
@@ -61,7 +61,8 @@ function showAlerts(key) {
 async function investigate(stream, asked, after, isWanted) {
   const path = `v1/streams/${encodeURIComponent(stream)}`;
   const [found, { columns }] = await Promise.all([get(address(`${path}/events`, { ...asked, after, limit: PAGE })), get(path)]);
-  if (isWanted()) show(byId("key-rules"), found.rules?.map(verdict) ?? html("p", { class: "note" }, "See the newest page."));
+  const verdicts = found.rules?.map((rule) => verdict(rule, asked)) ?? [html("p", { class: "note" }, "See the newest page.")];
+  if (isWanted()) byId("key-rules").replaceChildren(...verdicts);
   const { events, unheard, next } = found;
   const sites = new Set(events.map((event) => event.site)).size;
   return [
@@ -91,7 +92,7 @@ function drawing(events, columns) {
   ];
 }
 
-function verdict(rule) {
+function verdict(rule, asked) {
   const why = rule.unheard.length > 0 ? `can't reach ${some(rule.unheard)}` : "not all of its window was read";
   return html("div", { class: "verdict" },
     html("p", { class: "row" },
@@ -99,5 +100,16 @@ function verdict(rule) {
       span("", `${rule.complete ? "" : "≥ "}${percent(rule.probability)} `, span(`pill ${rule.status}`, rule.status)),
       span("note whole", `${count(rule.event_count, "relevant event")} in the window to ${dateTime(rule.end)}`,
         !rule.complete && `; ${why}`)),
-    totalBars(rule.totals, rule.complete));
+    totalBars(rule.totals, rule.complete),
+    rule.status === "unknown" && asked.until === null && wholeVerdict(rule.name, asked.value));
+}
+
+/** It makes the sites send all of a busy key's window, so it waits to be asked for. */
+function wholeVerdict(rule, key) {
+  const ask = async () => {
+    const { status, probability } = await get(`v1/rules/${encodeURIComponent(rule)}/keys/${encodeURIComponent(key)}`);
+    return [`The whole window gives ${status === "pending" ? "at least " : ""}${percent(probability)} `, span(`pill ${status}`, status)];
+  };
+  const holder = html("div", { class: "actions" }, button("Evaluate the whole window", () => load(holder, ask)));
+  return holder;
 }

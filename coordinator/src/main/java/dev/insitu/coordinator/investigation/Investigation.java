@@ -24,7 +24,7 @@ final class Investigation {
   /** A question that has had no answer for so long is asked again, by other ways. */
   static final long RETRY_MS = 400;
 
-  /** A site that has got no further for so long is left out. */
+  /** A site that has not answered for so long is left out. */
   static final long SILENCE_MS = 2_000;
 
   /** A page ends with what it has by then. */
@@ -45,12 +45,12 @@ final class Investigation {
     int step;
     int attempts;
     long askedMs = Time.MIN_TIME;
-    long advancedMs;
+    long answeredMs;
 
     SiteSearch(String name, EventCursor reached, long nowMs) {
       this.name = name;
       this.reached = reached;
-      this.advancedMs = nowMs;
+      this.answeredMs = nowMs;
     }
   }
 
@@ -125,10 +125,10 @@ final class Investigation {
     site.step++;
     site.attempts = 0;
     site.askedMs = Time.MIN_TIME;
+    site.answeredMs = nowMs;
     if (answer.getBusy()) {
       return true;
     }
-    site.advancedMs = nowMs;
     add(found, answer.getEvents().size());
     if (answer.hasKeptFromMs()) {
       keptFromMs.put(name, answer.getKeptFromMs());
@@ -159,7 +159,7 @@ final class Investigation {
   void finishIfDone(Set<String> away, long nowMs) {
     boolean waits = false;
     for (SiteSearch site : List.copyOf(unfinished.values())) {
-      if (isNeeded(site) && nowMs - site.advancedMs >= SILENCE_MS) {
+      if (isNeeded(site) && nowMs - site.answeredMs >= SILENCE_MS) {
         leaveOut(site);
       } else {
         waits |= isNeeded(site) && !isMissing(site, away);
@@ -167,7 +167,8 @@ final class Investigation {
     }
     if (!waits || nowMs - startedMs >= LONGEST_MS) {
       List.copyOf(unfinished.values()).stream()
-          .filter(site -> isNeeded(site) && isMissing(site, away))
+          .filter(this::isNeeded)
+          .filter(site -> isMissing(site, away) || site.reached.equals(search.before()))
           .forEach(this::leaveOut);
       result.complete(findings());
     }

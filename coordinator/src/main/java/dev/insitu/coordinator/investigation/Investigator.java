@@ -29,9 +29,6 @@ public final class Investigator {
   /** It bounds the memory, and the size of a round. */
   static final int MOST_OPEN = 32;
 
-  /** A round ends with the investigation that takes its keys past so many characters. */
-  private static final int ROUND_KEY_CHARS = 1024;
-
   private final String self;
   private final Supplier<Topology> topology;
   private final Network network;
@@ -79,21 +76,14 @@ public final class Investigator {
 
   private void sendRound(long nowMs) {
     Map<SitePaths.Path, EventQuestions.Builder> round = new LinkedHashMap<>();
-    int keyChars = 0;
     for (Investigation investigation : open.values()) {
-      if (keyChars >= ROUND_KEY_CHARS) {
-        break;
-      }
-      int chars = 0;
       for (Investigation.Due due : investigation.takeDue(nowMs)) {
-        chars = due.question().getKey().length();
         for (SitePaths.Path path : paths().to(due.site(), due.attempt(), nowMs)) {
           round
               .computeIfAbsent(path, unused -> EventQuestions.newBuilder())
               .addQuestions(due.question());
         }
       }
-      keyChars += chars;
     }
     round.forEach(
         (path, questions) -> {

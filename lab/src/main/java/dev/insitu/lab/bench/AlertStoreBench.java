@@ -89,6 +89,14 @@ public final class AlertStoreBench {
       slowest = Math.max(slowest, System.nanoTime() - start);
     }
     System.out.printf("slowest search by key: %.1f ms%n", slowest / 1e6);
+    timeCounting("from the records", records);
+    start = System.nanoTime();
+    long blocks = 0;
+    while (records.writeNextColumns()) {
+      blocks++;
+    }
+    System.out.printf("columns: %.1f ms a block%n", (System.nanoTime() - start) / 1e6 / blocks);
+    timeCounting("from their columns", records);
     Path snapshot = Files.createDirectories(Path.of(arguments[0], "snapshot"));
     start = System.nanoTime();
     store.saveSnapshot(snapshot);
@@ -99,6 +107,14 @@ public final class AlertStoreBench {
           files.mapToLong(file -> file.toFile().length()).sum() >> 20);
     }
     store.close();
+  }
+
+  private static void timeCounting(String how, RecordLog records) {
+    for (int run = 0; run < 3; run++) {
+      long start = System.nanoTime();
+      records.count(AlertFilter.ALL);
+      System.out.printf("counting %s: %d ms%n", how, (System.nanoTime() - start) / 1_000_000);
+    }
   }
 
   private static String key() {

@@ -8,6 +8,8 @@ import dev.insitu.protocol.proto.EventQuestion;
 import dev.insitu.protocol.proto.EventQuestions;
 import dev.insitu.protocol.proto.MessageBody;
 import dev.insitu.site.log.SiteState;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 
@@ -45,14 +47,19 @@ public final class LookupServer {
     refill(clockNanos.getAsLong() / 1_000_000);
     EventAnswers.Builder answers =
         EventAnswers.newBuilder().setAsker(asked.getAsker()).setMember(asked.getMember());
-    for (EventQuestion question : asked.getQuestionsList()) {
-      answer(state, question).ifPresent(answers::addAnswers);
+    // Most keys need only one answer, which must not wait for the further ones of busy keys.
+    List<EventQuestion> questions =
+        asked.getQuestionsList().stream()
+            .sorted(Comparator.comparing(EventQuestion::hasBefore))
+            .toList();
+    for (int i = 0; i < questions.size(); i++) {
+      answer(state, questions.get(i), questions.size() - i).ifPresent(answers::addAnswers);
     }
     return new Message.Envelope(MessageBody.newBuilder().setEventAnswers(answers).build());
   }
 
-  private Optional<EventAnswer> answer(SiteState state, EventQuestion question) {
-    if (workNanosLeft <= 0 || bytesLeft <= -BURST_BYTES) {
+  private Optional<EventAnswer> answer(SiteState state, EventQuestion question, int sharers) {
+    if (workNanosLeft <= 0 || bytesLeft <= (question.hasBefore() ? 0 : -BURST_BYTES)) {
       return Optional.of(
           EventAnswer.newBuilder()
               .setId(question.getId())
@@ -61,7 +68,7 @@ public final class LookupServer {
               .build());
     }
     long startNanos = clockNanos.getAsLong();
-    int mostBytes = (int) Math.max(LEAST_BYTES, bytesLeft * 3 / 4);
+    int mostBytes = (int) Math.max(LEAST_BYTES, bytesLeft / sharers);
     Optional<EventAnswer> answer = KeyLookup.answer(state, question, mostBytes);
     workNanosLeft -= clockNanos.getAsLong() - startNanos;
     bytesLeft -= answer.map(EventAnswer::getSerializedSize).orElse(0);
