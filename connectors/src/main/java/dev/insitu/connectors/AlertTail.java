@@ -16,7 +16,7 @@ public final class AlertTail {
   private AlertTail() {}
 
   /**
-   * Where a connector that keeps its own position must go on. That is the position itself, unless
+   * Where a connector must go on that knows only its position and a time. That is the position itself, unless
    * the log has gone back in time. Its new records may then begin at lower offsets, if it did not
    * notice that at once. They were raised after all that the connector has delivered. The
    * coordinator must have applied the whole log.
@@ -50,7 +50,6 @@ public final class AlertTail {
    */
   static AlertPage read(
       CoordinatorApi coordinator,
-      Connector connector,
       Connector.Assignment assignment,
       long offset,
       int limit,
@@ -58,11 +57,9 @@ public final class AlertTail {
       throws ExecutionException, InterruptedException {
     long first = coordinator.firstOffset();
     if (offset < first) {
-      LOG.error(
-          "Retention removed the records from offset {} to {} before {} had delivered them",
-          offset,
-          first - 1,
-          connector.name());
+      assignment.warn(
+          "missed the records from offset %d to %d, which retention removed before it delivered them"
+              .formatted(offset, first - 1));
     }
     AlertPage page =
         coordinator

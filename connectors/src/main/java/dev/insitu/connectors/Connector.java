@@ -31,6 +31,15 @@ public interface Connector {
 
     /** Notes that no record waits. */
     void caughtUp();
+
+    /** Notes what the other system makes it wait for, or with an empty text that nothing does. */
+    void waitsFor(String obstacle);
+
+    /** Notes that so many more records can't be saved, and go to this topic. */
+    void refused(int records, String topic);
+
+    /** Tells the operator that records were or may be lost, in words that follow its name. */
+    void warn(String loss);
   }
 
   /** Names it in the log and in metrics. */

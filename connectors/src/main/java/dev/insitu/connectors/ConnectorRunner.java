@@ -1,5 +1,6 @@
 package dev.insitu.connectors;
 
+import java.util.stream.Stream;
 import dev.insitu.api.health.LagText;
 import dev.insitu.protocol.clock.Time;
 import io.prometheus.metrics.core.metrics.Counter;
@@ -19,11 +20,15 @@ import org.slf4j.LoggerFactory;
 public final class ConnectorRunner implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ConnectorRunner.class);
 
+  /** For how long a loss shows in a node's status. */
+  private static final long LOSS_SHOWN_MS = 10 * 60_000;
+
   private final BooleanSupplier onDuty;
   private final LongSupplier clusterMs;
   private final List<Worker> workers;
   private final Counter records;
   private final Counter failures;
+  private final Counter deadLetters;
   private final List<Thread> threads;
   private volatile boolean closed;
 
@@ -36,6 +41,7 @@ public final class ConnectorRunner implements AutoCloseable {
     this.clusterMs = clusterMs;
     records = counter("insitu_connector_records_total", "Records carried in or out", metrics);
     failures = counter("insitu_connector_failures_total", "Tries that failed", metrics);
+    deadLetters = counter("insitu_connector_dead_letters_total", "Records that could not be saved", metrics);
     workers = connectors.stream().map(Worker::new).toList();
     GaugeWithCallback.builder()
         .name("insitu_connector_lag_seconds")
@@ -61,10 +67,10 @@ public final class ConnectorRunner implements AutoCloseable {
         .register(metrics);
   }
 
-  /** Names the connectors that lag. An exception may quote a secret, so only the log has those. */
+  /** Names the connectors that lag or have lost records. An exception may quote a secret, so only the log has those. */
   public Optional<String> warning() {
     return workers.stream()
-        .flatMap(worker -> worker.warning().stream())
+        .flatMap(Worker::warnings)
         .reduce((first, second) -> first + "; " + second);
   }
 
@@ -73,6 +79,9 @@ public final class ConnectorRunner implements AutoCloseable {
     closed = true;
     threads.forEach(Thread::interrupt);
   }
+
+  /** Something that the operator should hear of, and when it last happened. */
+  private record Loss(String what, long atMs) {}
 
   private final class Worker implements Runnable, Connector.Assignment {
     private final Connector connector;
@@ -84,10 +93,18 @@ public final class ConnectorRunner implements AutoCloseable {
     /** No record waits that is older. It is {@link Time#MAX_TIME} while another node is on duty. */
     private volatile long reachedMs = Time.MAX_TIME;
 
+    private volatile String obstacle = "";
+    private volatile Loss refusal = new Loss("", Time.MIN_TIME);
+    private volatile Loss otherLoss = new Loss("", Time.MIN_TIME);
+
+    /** The dead letters since the status last showed none. */
+    private long refusedInARow;
+
     Worker(Connector connector) {
       this.connector = connector;
       records.initLabelValues(connector.name());
       failures.initLabelValues(connector.name());
+      deadLetters.initLabelValues(connector.name());
     }
 
     @Override
@@ -126,17 +143,49 @@ public final class ConnectorRunner implements AutoCloseable {
       return lasts() ? Math.max(0, clusterMs.getAsLong() - reachedMs) : 0;
     }
 
-    Optional<String> warning() {
+    Stream<String> warnings() {
+      return Stream.concat(
+              lagWarning().stream(), Stream.of(refusal, otherLoss).filter(this::isRecent).map(Loss::what))
+          .map(what -> "the connector " + connector.name() + " " + what);
+    }
+
+    private Optional<String> lagWarning() {
       long lagMs = lagMs();
       String cause =
-          trouble.isEmpty()
-              ? "it is slow or gets no answer"
-              : "it keeps failing (this node's log says why)";
+          !trouble.isEmpty()
+              ? "it keeps failing (this node's log says why)"
+              : obstacle.isEmpty() ? "it is slow or gets no answer" : obstacle;
       return lagMs <= Connector.TIMEOUT_MS
           ? Optional.empty()
-          : Optional.of(
-              "the connector %s lags by %s, as %s"
-                  .formatted(connector.name(), LagText.over(lagMs), cause));
+          : Optional.of("lags by %s, as %s".formatted(LagText.over(lagMs), cause));
+    }
+
+    private boolean isRecent(Loss loss) {
+      return loss.atMs() > clusterMs.getAsLong() - LOSS_SHOWN_MS;
+    }
+
+    @Override
+    public void waitsFor(String obstacle) {
+      this.obstacle = obstacle;
+    }
+
+    /** The count is rounded, since the node logs each change of its status. */
+    @Override
+    public void refused(int count, String topic) {
+      deadLetters.labelValues(connector.name()).inc(count);
+      refusedInARow = count + (isRecent(refusal) ? refusedInARow : 0);
+      long rounded = (long) Math.pow(10, Math.floor(Math.log10((double) refusedInARow)));
+      String what =
+          ("has lately refused %,d or more records, which no rule sees; they are dead letters in"
+                  + " the topic %s, each with its reason in the header insitu-reason")
+              .formatted(rounded, topic);
+      refusal = new Loss(what, clusterMs.getAsLong());
+    }
+
+    @Override
+    public void warn(String loss) {
+      LOG.error("{} {}", connector.name(), loss);
+      otherLoss = new Loss(loss, clusterMs.getAsLong());
     }
 
     @Override

@@ -1,5 +1,12 @@
 package dev.insitu.connectors;
 
+import java.util.Optional;
+import java.util.regex.Matcher;
+import dev.insitu.api.routes.Seen;
+import dev.insitu.api.http.Problem;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.apache.kafka.common.errors.AuthorizationException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.insitu.api.routes.CoordinatorApi;
@@ -31,15 +38,15 @@ import org.apache.kafka.common.TopicPartition;
  * transactional id, so the broker ends the last one's work before the next reads that position.
  */
 public final class KafkaSink implements Connector {
+  private static final Logger LOG = LoggerFactory.getLogger(KafkaSink.class);
+  private static final int OF_ANOTHER_LOG = 409;
   private static final int RECORDS_PER_TRANSACTION = 500;
 
   /** With its headers, this stays under the 1 MiB that clients and brokers take by default. */
   private static final int MOST_RECORD_BYTES = 1_000_000;
 
-  /** With so many, the metadata stays under the 4 KiB that a broker takes by default. */
-  private static final int MOST_JUMPS = 50;
-
-  private static final Pattern METADATA = Pattern.compile("\\d{1,18}( \\d{1,18}-\\d{1,18})*");
+  /** The metadata begins with the time, and ends with the mark if there is one. */
+  private static final Pattern METADATA = Pattern.compile("(\\d{1,18})(?: [-=\\d]+)*(?: #(\\S+))?");
 
   private final KafkaSettings kafka;
   private final String topic;
@@ -58,11 +65,8 @@ public final class KafkaSink implements Connector {
    */
   private long keptOffset;
 
-  /**
-   * The offsets that the copy has jumped over at restores, from the first of each run to the gap
-   * after it. A log that has records there has come back. They are kept in the metadata too.
-   */
-  private final NavigableMap<Long, Long> jumps = new TreeMap<>();
+  /** Names the last copied record, so that a log which has lost it notices and leaves a gap. */
+  private Optional<Seen> seen = Optional.empty();
 
   private final CopiedEnds ends = new CopiedEnds();
 
@@ -98,7 +102,7 @@ public final class KafkaSink implements Connector {
       while (assignment.lasts()) {
         AlertPage page =
             AlertTail.read(
-                coordinator, this, assignment, offset, RECORDS_PER_TRANSACTION, Time.MAX_TIME);
+                coordinator, assignment, offset, RECORDS_PER_TRANSACTION, Time.MAX_TIME);
         // A broker forgets an offset that nobody commits, so it is renewed even without records.
         if (page.next() > offset || coordinator.monotonicMs() - committedMs > CHECKPOINT_MS) {
           commit(clients, page);
@@ -114,27 +118,26 @@ public final class KafkaSink implements Connector {
       throws IOException, ExecutionException, InterruptedException {
     List<TopicPartition> partitions = clients.partitionsOf(topic);
     OffsetAndMetadata position = clients.consumer().committed(Set.of(positionKey)).get(positionKey);
-    jumps.clear();
-    ends.load(position == null ? "" : position.metadata());
+    String metadata = position == null ? "" : position.metadata();
+    ends.load(metadata);
+    // An offset that an operator has set has no metadata.
+    Matcher parts = METADATA.matcher(metadata);
+    boolean dated = parts.matches();
+    newestCopiedMs = dated ? Long.parseLong(parts.group(1)) : 0;
+    seen = dated ? Optional.ofNullable(parts.group(2)).flatMap(Seen::parse) : Optional.empty();
     if (position != null) {
-      // An offset that an operator has set has no metadata.
-      String metadata = CopiedEnds.FORM.matcher(position.metadata()).replaceAll("");
-      boolean dated = METADATA.matcher(metadata).matches();
-      String[] numbers = dated ? metadata.split("[ -]", -1) : new String[] {"0"};
-      newestCopiedMs = Long.parseLong(numbers[0]);
-      for (int i = 1; i < numbers.length; i += 2) {
-        jumps.put(Long.parseLong(numbers[i]), Long.parseLong(numbers[i + 1]));
-      }
       keptOffset = dated ? position.offset() : 0;
       barrier.get().get();
-      OptionalLong exact = ends.resumeIn(coordinator);
-      if (exact.isPresent()) {
-        return exact.getAsLong();
+      if (seen.isPresent()) {
+        witness(seen.get());
       }
-      return Math.min(
-          firstJumpedOver(),
-          AlertTail.resumeAt(
-              coordinator, position.offset(), dated ? newestCopiedMs : Time.MAX_TIME));
+      OptionalLong exact = ends.resumeIn(coordinator);
+      if (exact.isEmpty() && dated) {
+        exact = readBack(clients, partitions);
+      }
+      return exact.isPresent()
+          ? exact.getAsLong()
+          : AlertTail.resumeAt(coordinator, position.offset(), dated ? newestCopiedMs : Time.MAX_TIME);
     }
     if (clients.consumer().endOffsets(partitions).values().stream().anyMatch(end -> end > 0)) {
       throw new IOException(
@@ -146,37 +149,38 @@ public final class KafkaSink implements Connector {
     return 0;
   }
 
-  private long firstJumpedOver() throws ExecutionException, InterruptedException {
-    for (Map.Entry<Long, Long> jump : jumps.entrySet()) {
-      long from = Math.max(jump.getKey(), coordinator.firstOffset());
-      if (from < Math.min(jump.getValue(), coordinator.nextOffset())
-          && coordinator.records(AlertFilter.ALL, from, 1, 0).get().items().stream()
-              .anyMatch(item -> item.offset() < jump.getValue())) {
-        return jump.getKey();
+  private void witness(Seen last) throws ExecutionException, InterruptedException {
+    try {
+      coordinator.witness(last).get();
+    } catch (ExecutionException failure) {
+      // The copy finds its own place in another log.
+      if (!(failure.getCause() instanceof Problem problem && problem.status() == OF_ANOTHER_LOG)) {
+        throw failure;
       }
     }
-    return Long.MAX_VALUE;
   }
 
-  private void noteCopied(AlertPage.Item item) {
-    jumps.values().removeIf(until -> until > item.offset());
-    if (item.offset() > keptOffset
-        && item.record() instanceof Command.Gap gap
-        && gap.site().equals(Command.Gap.ALL_SITES)
-        && gap.rule().isEmpty()) {
-      jumps.put(keptOffset, item.offset());
+  /** For a log that has none of the records at which the copy has ever stopped. */
+  private OptionalLong readBack(KafkaClients clients, List<TopicPartition> partitions)
+      throws IOException, ExecutionException, InterruptedException {
+    if (coordinator.firstOffset() >= keptOffset) {
+      // Retention has overtaken the copy, which the first read reports.
+      return OptionalLong.of(keptOffset);
+    } else if (coordinator.nextOffset() == 0) {
+      return OptionalLong.of(0);
     }
-    if (jumps.size() > MOST_JUMPS) {
-      jumps.pollFirstEntry();
+    try {
+      return new TopicTail(clients.consumer(), coordinator).firstUncopied(partitions);
+    } catch (AuthorizationException forbidden) {
+      LOG.error("{} may not read its topic, and so may miss an alert after this rollback", name());
+      return OptionalLong.empty();
     }
-    keptOffset = item.offset() + 1;
-    newestCopiedMs = Math.max(newestCopiedMs, item.record().raisedAtMs());
   }
 
   private String metadata() {
     StringBuilder text = new StringBuilder(Long.toString(newestCopiedMs));
-    jumps.forEach((from, until) -> text.append(' ').append(from).append('-').append(until));
     ends.appendTo(text);
+    seen.ifPresent(last -> text.append(" #").append(last.text()));
     return newestCopiedMs > 0 ? text.toString() : "";
   }
 
@@ -184,11 +188,13 @@ public final class KafkaSink implements Connector {
     Producer<byte[], byte[]> producer = clients.producer();
     producer.beginTransaction();
     for (AlertPage.Item item : page.items()) {
-      noteCopied(item);
+      keptOffset = item.offset() + 1;
+      newestCopiedMs = Math.max(newestCopiedMs, item.record().raisedAtMs());
       producer.send(recordOf(topic, item, json));
     }
     if (!page.items().isEmpty()) {
       ends.onCopiedUpTo(page.items().get(page.items().size() - 1));
+      seen = coordinator.seenBefore(keptOffset);
     }
     keptOffset = Math.max(keptOffset, page.next());
     producer.sendOffsetsToTransaction(

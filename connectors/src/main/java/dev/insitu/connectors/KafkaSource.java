@@ -1,5 +1,8 @@
 package dev.insitu.connectors;
 
+import java.util.HashSet;
+import dev.insitu.ingest.BadValue;
+import dev.insitu.protocol.clock.Time;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.routes.SiteApi;
 import dev.insitu.coordinator.liveness.Assignment;
@@ -43,9 +46,18 @@ public final class KafkaSource implements Connector {
   /** What holding a record takes besides its content. */
   private static final int RECORD_BYTES = 64;
 
-  /** Once they are trimmed, so many records take 8 MB at most. */
+  /**
+   * Once they are trimmed, so many records take 8 MB at most. Only fresh metadata shows a new
+   * partition, and by default that comes every five minutes.
+   */
   private static final Map<String, Object> CONSUMER =
-      Map.of("max.poll.records", 16, "group.protocol", "classic");
+      Map.of(
+          "max.poll.records", 16, "group.protocol", "classic", "metadata.max.age.ms", CHECKPOINT_MS);
+
+  /** A producer that makes up names for its fields must not fill the heap or the log. */
+  private static final int MOST_EXTRA_FIELDS = 100;
+
+  private static final int LONGEST_EXTRA_FIELD = 200;
 
   private record Offer(
       PartitionBacklog backlog, PartitionBatch batch, CompletableFuture<Receipt> receipt) {}
@@ -54,6 +66,9 @@ public final class KafkaSource implements Connector {
   private final KafkaSettings.Source source;
   private final SiteApi site;
   private final Supplier<CompletableFuture<Map<String, Long>>> savedBookmarks;
+
+  /** The fields that the stream lacked under a catalog that was known to be the site's latest. */
+  private final Set<String> extraFields = new HashSet<>();
 
   public KafkaSource(
       KafkaSettings kafka,
@@ -80,19 +95,21 @@ public final class KafkaSource implements Connector {
     try (KafkaClients clients = KafkaClients.open(kafka, CONSUMER)) {
       Set<String> answered = ConcurrentHashMap.newKeySet();
       TrimmedFetches.install(clients.consumer(), answered);
-      Map<TopicPartition, PartitionBacklog> backlogs = resume(clients);
+      PartitionStarts starts = new PartitionStarts(clients, source.topic(), assignment);
+      Map<TopicPartition, PartitionBacklog> backlogs = starts.seek(savedBookmarks.get().get());
       int partitions = clients.partitionsOf(source.topic()).size();
       if (backlogs.size() < partitions) {
         LOG.warn("Of {}, only {} can be reached and are read", source.topic(), backlogs.keySet());
       }
       long countedMs = site.monotonicMs();
-      Map<TopicPartition, Long> drainedMs = new HashMap<>();
+      Map<TopicPartition, PartitionLag> lags = new HashMap<>();
       while (assignment.lasts()) {
-        if (!save(clients, backlogs, assignment)) {
+        fetch(clients, backlogs);
+        if (!starts.stillHold() || !save(clients, backlogs, assignment)) {
           return;
         }
         if (backlogs.size() == partitions) {
-          noteProgress(clients, answered, drainedMs, assignment);
+          noteProgress(clients, answered, lags, assignment);
         }
         if (site.monotonicMs() - countedMs > CHECKPOINT_MS) {
           countedMs = site.monotonicMs();
@@ -105,117 +122,37 @@ public final class KafkaSource implements Connector {
   }
 
   /**
-   * The producers' clocks are not trusted, so the lag counts from when each partition was last read
-   * to its end. The consumer remembers an end for ever, so that counts only if the partition's
-   * broker has answered since the last look.
+   * Call it when all that was fetched is saved. The consumer remembers an end for ever, so that
+   * counts only if the partition's broker has answered since the last look.
    */
   private void noteProgress(
       KafkaClients clients,
       Set<String> answered,
-      Map<TopicPartition, Long> drainedMs,
+      Map<TopicPartition, PartitionLag> lags,
       Assignment assignment) {
-    Set<TopicPartition> partitions = clients.consumer().assignment();
-    for (TopicPartition partition : partitions) {
-      if (clients.consumer().currentLag(partition).orElse(1) <= 0
-          && TrimmedFetches.brokerOf(clients.consumer(), partition)
-              .filter(answered::contains)
-              .isPresent()) {
-        drainedMs.put(partition, site.clusterMs(site.monotonicMs()));
+    long nowMs = site.clusterMs(site.monotonicMs());
+    long reachedMs = Time.MAX_TIME;
+    String obstacle = "";
+    for (TopicPartition partition : clients.consumer().assignment()) {
+      PartitionLag lag = lags.computeIfAbsent(partition, unknown -> new PartitionLag());
+      TrimmedFetches.Standing standing = TrimmedFetches.standingOf(clients.consumer(), partition);
+      if (standing != null) {
+        if (TrimmedFetches.brokerOf(clients.consumer(), partition)
+            .filter(answered::contains)
+            .isPresent()) {
+          lag.note(standing.position(), standing.end(), nowMs);
+        }
+        if (standing.position() >= standing.stableEnd() && standing.position() < standing.end()) {
+          obstacle = "a producer's open transaction holds back the records of " + partition;
+        }
       }
+      reachedMs = Math.min(reachedMs, lag.reachedMs().orElse(Time.MIN_TIME));
     }
     answered.clear();
-    if (drainedMs.size() == partitions.size()) {
-      assignment.reached(Collections.min(drainedMs.values()));
+    assignment.waitsFor(obstacle);
+    if (reachedMs > Time.MIN_TIME) {
+      assignment.reached(reachedMs);
     }
-  }
-
-  /**
-   * Points the consumer at each partition's bookmark, and returns their empty backlogs. One without
-   * a leader that answers is left out, so that it holds up no other.
-   */
-  private Map<TopicPartition, PartitionBacklog> resume(KafkaClients clients)
-      throws IOException, ExecutionException, InterruptedException {
-    // What Kafka says must be newer than the bookmarks, or it would seem to have lost records.
-    Map<String, Long> saved = savedBookmarks.get().get();
-    List<TopicPartition> partitions = clients.reachablePartitionsOf(source.topic());
-    if (partitions.isEmpty()) {
-      throw new IOException("there is no topic %s, or it has no leader".formatted(source.topic()));
-    }
-    clients.consumer().assign(partitions);
-    Map<TopicPartition, Long> ends = clients.consumer().endOffsets(partitions);
-    int topic = topicOf(clients);
-    Map<TopicPartition, Long> oldest = clients.consumer().beginningOffsets(partitions);
-    // The consumer answers no question about a position while any partition has none.
-    oldest.forEach(clients.consumer()::seek);
-    Map<TopicPartition, PartitionBacklog> backlogs = new HashMap<>();
-    for (TopicPartition partition : partitions) {
-      PartitionBacklog backlog = new PartitionBacklog(partition.toString(), topic, saved);
-      long oldestKept = Objects.requireNonNull(oldest.get(partition));
-      if (backlog.history().isOfOtherTopicThan(topic)) {
-        LOG.error("{} is not of the topic that was read before, so it is read anew", partition);
-        backlog.goBackTo(0);
-      } else if (backlog.bookmark() > oldestKept) {
-        checkForLostEnd(clients, partition, backlog, Objects.requireNonNull(ends.get(partition)));
-      }
-      backlog.onLedIn(TrimmedFetches.leaderEpoch(clients.consumer(), partition));
-      long bookmark = backlog.bookmark();
-      long lost = oldestKept - bookmark;
-      if (bookmark > 0 && lost > 0) {
-        LOG.error("Kafka deleted up to {} records of {} before they were read", lost, partition);
-      }
-      backlogs.put(partition, backlog);
-      // With the epoch, the consumer also fails if the end is lost before it has read a record.
-      Optional<Integer> epoch = lost < 0 ? backlog.history().knownEpoch() : Optional.empty();
-      long first = Math.max(backlog.firstOffset(), oldestKept);
-      clients.consumer().seek(partition, new OffsetAndMetadata(first, epoch, ""));
-    }
-    return backlogs;
-  }
-
-  /** Goes back to the first record that the partition has in place of one that was read. */
-  private static void checkForLostEnd(
-      KafkaClients clients, TopicPartition partition, PartitionBacklog backlog, long end)
-      throws IOException {
-    Optional<Integer> epoch = backlog.history().knownEpoch();
-    long bookmark = backlog.bookmark();
-    if (epoch.isEmpty()) {
-      if (end < bookmark) {
-        LOG.error(
-            "{} ends at offset {}, but was read up to {}. It is read on from its end, and records"
-                + " that were written between the loss and now are not saved",
-            partition,
-            end,
-            bookmark);
-        backlog.goBackTo(end);
-      }
-      return;
-    }
-    try {
-      clients.consumer().seek(partition, new OffsetAndMetadata(bookmark, epoch, ""));
-      clients.consumer().position(partition);
-    } catch (LogTruncationException truncation) {
-      OffsetAndMetadata parting = truncation.divergentOffsets().get(partition);
-      if (parting == null) {
-        LOG.error("Kafka can't tell whether {} has lost records that were read", partition);
-        backlog.forgetEpoch();
-        checkForLostEnd(clients, partition, backlog, end);
-        return;
-      }
-      LOG.error(
-          "Kafka has lost the records of {} from offset {} on, so it is read again from there",
-          partition,
-          parting.offset());
-      backlog.goBackTo(parting.offset());
-    } catch (TimeoutException silence) {
-      throw new IOException(
-          ("no broker that leads %s knows the leader epoch %d, in which it was last read."
-                  + " If Kafka was restored from a backup, create the topic anew")
-              .formatted(partition, epoch.get()));
-    }
-  }
-
-  private int topicOf(KafkaClients clients) {
-    return PartitionHistory.digestOf(TrimmedFetches.topicId(clients.consumer(), source.topic()));
   }
 
   /**
@@ -241,21 +178,16 @@ public final class KafkaSource implements Connector {
     return RECORD_BYTES + (long) record.serializedKeySize() + record.serializedValueSize();
   }
 
-  /** Saves the next records. Returns false if the bookmarks must be looked up again. */
+  /** Saves what was fetched. Returns false if the bookmarks must be looked up again. */
   private boolean save(
       KafkaClients clients, Map<TopicPartition, PartitionBacklog> backlogs, Assignment assignment)
       throws IOException, ExecutionException, InterruptedException {
-    fetch(clients, backlogs);
-    int topic = topicOf(clients);
-    if (backlogs.values().stream().anyMatch(backlog -> backlog.topic() != topic)) {
-      return false;
-    }
-    writeDeadLetters(clients, backlogs.values());
+    writeDeadLetters(clients, backlogs.values(), assignment);
     do {
       if (!settle(offer(backlogs.values()), assignment)) {
         return false;
       }
-      writeDeadLetters(clients, backlogs.values());
+      writeDeadLetters(clients, backlogs.values(), assignment);
       if (backlogs.values().stream().allMatch(PartitionBacklog::isEmpty)) {
         return true;
       }
@@ -263,13 +195,16 @@ public final class KafkaSource implements Connector {
     return false;
   }
 
-  private void writeDeadLetters(KafkaClients clients, Collection<PartitionBacklog> backlogs)
+  private void writeDeadLetters(
+      KafkaClients clients, Collection<PartitionBacklog> backlogs, Assignment assignment)
       throws IOException, ExecutionException, InterruptedException {
     Intake intake = intake();
-    PartitionBatch.send(
-        backlogs.stream().flatMap(backlog -> backlog.takeDeadLetters(intake).stream()).toList(),
-        clients.producer(),
-        source.deadLetters());
+    List<PartitionBatch.DeadLetter> letters =
+        backlogs.stream().flatMap(backlog -> backlog.takeDeadLetters(intake).stream()).toList();
+    if (!letters.isEmpty()) {
+      assignment.refused(letters.size(), source.deadLetters());
+      PartitionBatch.send(letters, clients.producer(), source.deadLetters());
+    }
   }
 
   /** Offers the site the next batch of each partition, as far as that takes little memory. */
@@ -285,8 +220,11 @@ public final class KafkaSource implements Connector {
       }
       PartitionBatch batch = backlog.next(intake);
       bytes += batch.bytes();
-      if (!batch.deadLetters().isEmpty() && !site.isLatest(catalogVersion).get()) {
-        throw new IOException("this member has only just learned of a change of streams or rules");
+      if (!batch.deadLetters().isEmpty() || !extraFields.containsAll(batch.leftOut())) {
+        if (!site.isLatest(catalogVersion).get()) {
+          throw new IOException("this member has only just learned of a change of streams or rules");
+        }
+        batch.leftOut().forEach(this::noteExtraField);
       }
       Batch events = new Batch(intake.stream(), null, backlog.move(batch), 0, batch.events());
       offers.add(
@@ -296,6 +234,18 @@ public final class KafkaSource implements Connector {
               CompletableFuture.completedFuture(events).thenCompose(it -> site.save(it, name()))));
     }
     return offers;
+  }
+
+  private void noteExtraField(String name) {
+    if (extraFields.size() < MOST_EXTRA_FIELDS
+        && name.length() <= LONGEST_EXTRA_FIELD
+        && extraFields.add(name)) {
+      LOG.warn(
+          "Records of {} have the field {}, which is left out, as the stream {} has no such column",
+          source.topic(),
+          BadValue.quote(name),
+          source.stream());
+    }
   }
 
   private Intake intake() throws IOException {

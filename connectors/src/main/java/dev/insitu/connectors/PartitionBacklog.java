@@ -1,5 +1,7 @@
 package dev.insitu.connectors;
 
+import java.util.Set;
+import java.util.OptionalLong;
 import dev.insitu.ingest.Intake;
 import dev.insitu.site.log.Batch;
 import java.util.ArrayList;
@@ -68,10 +70,6 @@ final class PartitionBacklog {
     lastMoveRefused = !awaited.isEmpty();
   }
 
-  int topic() {
-    return topic;
-  }
-
   long bookmark() {
     return bookmark;
   }
@@ -87,8 +85,19 @@ final class PartitionBacklog {
     history = offset == 0 ? new PartitionHistory(topic, -1) : history;
   }
 
-  void forgetEpoch() {
-    history = new PartitionHistory(history.topic(), -1);
+  /**
+   * Goes back to the first record of Kafka's present history that may not have been read. Call it
+   * before any is added.
+   *
+   * @return false if there is no telling where that is
+   */
+  boolean goBackToFirstUnread(ReadEnds.Broker broker) {
+    OptionalLong first =
+        history.knownEpoch().isEmpty()
+            ? OptionalLong.empty()
+            : read.firstUnread(history.epoch(), broker);
+    first.ifPresent(this::goBackTo);
+    return first.isPresent();
   }
 
   /**
@@ -127,7 +136,7 @@ final class PartitionBacklog {
 
   PartitionBatch next(Intake intake) {
     if (records.isEmpty()) {
-      return new PartitionBatch(0, bookmark, List.of(), List.of(), 0);
+      return new PartitionBatch(0, bookmark, List.of(), List.of(), Set.of(), 0);
     }
     return refusal != null
         ? PartitionBatch.refusing(records.get(0), refusal)

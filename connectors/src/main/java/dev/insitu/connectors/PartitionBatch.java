@@ -1,5 +1,7 @@
 package dev.insitu.connectors;
 
+import java.util.Set;
+import java.util.HashSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.insitu.ingest.BadBatch;
@@ -17,9 +19,13 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 
-/** Consecutive records of one partition, sorted into events and dead letters. */
+/**
+ * Consecutive records of one partition, sorted into events and dead letters.
+ *
+ * @param leftOut the names of the fields that the stream has no column for
+ */
 record PartitionBatch(
-    int records, long nextOffset, List<Event> events, List<DeadLetter> deadLetters, long bytes) {
+    int records, long nextOffset, List<Event> events, List<DeadLetter> deadLetters, Set<String> leftOut, long bytes) {
   /**
    * A batch ends with the record that takes it past this size, as it was sent or as it is decoded.
    * A record that was larger when it was sent is refused.
@@ -49,6 +55,7 @@ record PartitionBatch(
   static PartitionBatch of(List<ConsumerRecord<byte[], byte[]>> fetched, Intake intake) {
     List<Event> events = new ArrayList<>();
     List<DeadLetter> deadLetters = new ArrayList<>();
+    Set<String> leftOut = new HashSet<>();
     int taken = 0;
     long bytes = 0;
     for (; taken < fetched.size() && bytes < MAX_BYTES; taken++) {
@@ -62,7 +69,7 @@ record PartitionBatch(
         if (value.length > MAX_BYTES) {
           deadLetters.add(new DeadLetter(record, "the record has over " + MAX_BYTES + " bytes"));
         } else {
-          events.addAll(BatchFormat.NDJSON.decode(value, intake.withUntimedMs(untimedMs)));
+          events.addAll(BatchFormat.decodeRecord(value, intake.withUntimedMs(untimedMs), leftOut::add));
         }
       } catch (BadBatch bad) {
         deadLetters.add(new DeadLetter(record, Objects.requireNonNull(bad.getMessage())));
@@ -70,13 +77,13 @@ record PartitionBatch(
       bytes += Math.max(value.length, sizeOf(events.subList(before, events.size())));
     }
     return new PartitionBatch(
-        taken, fetched.get(taken - 1).offset() + 1, events, deadLetters, bytes);
+        taken, fetched.get(taken - 1).offset() + 1, events, deadLetters, leftOut, bytes);
   }
 
   /** A batch that only passes over this record. */
   static PartitionBatch refusing(ConsumerRecord<byte[], byte[]> record, String reason) {
     return new PartitionBatch(
-        1, record.offset() + 1, List.of(), List.of(new DeadLetter(record, reason)), 0);
+        1, record.offset() + 1, List.of(), List.of(new DeadLetter(record, reason)), Set.of(), 0);
   }
 
   /** Roughly, and with the values that were filled in. */

@@ -1,5 +1,7 @@
 package dev.insitu.connectors;
 
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
@@ -22,6 +24,37 @@ final class ReadEnds {
   private static final int LOWER_BITS = 30;
 
   private final NavigableMap<Integer, Long> ends = new TreeMap<>();
+
+  /** An epoch of a partition's present history, and the offset after its last record. */
+  record EpochEnd(int epoch, long offset) {}
+
+  interface Broker {
+    /** The history's latest epoch that is no later than this one, if the broker can tell. */
+    Optional<EpochEnd> endOf(int epoch);
+  }
+
+  /**
+   * Where the present history may part from all that was read, for a reader whose last record was
+   * of this epoch. Whoever has read a record has read all before it in that record's history. So
+   * this looks for the history's latest epoch in which anything was read.
+   */
+  OptionalLong firstUnread(int lastEpoch, Broker broker) {
+    long first = Long.MAX_VALUE;
+    for (Integer epoch = lastEpoch; epoch != null; ) {
+      EpochEnd found = broker.endOf(epoch).orElse(null);
+      if (found == null) {
+        return OptionalLong.empty();
+      }
+      first = Math.min(first, found.offset());
+      if (found.epoch() == lastEpoch || ends.containsKey(found.epoch())) {
+        return OptionalLong.of(Math.min(first, ends.getOrDefault(found.epoch(), first)));
+      }
+      epoch = ends.lowerKey(found.epoch());
+    }
+    // The records of epochs that it has forgotten would be saved again.
+    boolean knowsAllEpochs = ends.containsKey(lastEpoch) && ends.size() < MOST_EPOCHS;
+    return OptionalLong.of(knowsAllEpochs ? 0 : first);
+  }
 
   static boolean isEnd(long note) {
     return PartitionHistory.ofNote(note).epoch() < -1;

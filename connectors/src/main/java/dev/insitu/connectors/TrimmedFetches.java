@@ -1,5 +1,6 @@
 package dev.insitu.connectors;
 
+import org.apache.kafka.common.IsolationLevel;
 import java.lang.reflect.Field;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
@@ -67,6 +68,24 @@ final class TrimmedFetches {
         .preferredReadReplica(partition, System.currentTimeMillis())
         .or(() -> metadata.currentLeader(partition).leader.map(Node::id))
         .map(String::valueOf);
+  }
+
+  /**
+   * A partition's offsets, as of its last fetch.
+   *
+   * @param stableEnd where the first open transaction begins, or else the end
+   */
+  record Standing(long position, long stableEnd, long end) {}
+
+  /** A consumer of committed records tells only the stable end. It is null until it is known. */
+  static @Nullable Standing standingOf(Consumer<?, ?> consumer, TopicPartition partition) {
+    var state = (SubscriptionState) partOf(consumer, "subscriptions");
+    SubscriptionState.FetchPosition position = state.validPosition(partition);
+    Long stableEnd = state.partitionEndOffset(partition, IsolationLevel.READ_COMMITTED);
+    Long end = state.partitionEndOffset(partition, IsolationLevel.READ_UNCOMMITTED);
+    return position == null || stableEnd == null || end == null
+        ? null
+        : new Standing(position.offset, stableEnd, end);
   }
 
   private static Object partOf(Consumer<?, ?> consumer, String name) {

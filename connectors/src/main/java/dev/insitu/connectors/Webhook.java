@@ -108,7 +108,7 @@ public final class Webhook implements Connector {
         notedMs = coordinator.monotonicMs();
       }
       AlertPage page =
-          AlertTail.read(coordinator, this, assignment, offset, PAGE, waitingSinceMs());
+          AlertTail.read(coordinator, assignment, offset, PAGE, waitingSinceMs());
       for (AlertPage.Item item : page.items()) {
         if (!assignment.lasts()) {
           return;

@@ -47,6 +47,19 @@ public interface CoordinatorApi extends NodeApi {
    */
   CompletableFuture<AlertPage> records(AlertFilter filter, long offset, int limit, long waitMs);
 
+  /** Names the record just before this offset, if there is one. It reads the store. */
+  default Optional<Seen> seenBefore(long offset) {
+    return Optional.empty();
+  }
+
+  /**
+   * Completes once the log holds the record that a reader has seen, or a gap beyond it. It fails
+   * with a 409 if that record is of another log.
+   */
+  default CompletableFuture<?> witness(Seen seen) {
+    return CompletableFuture.completedFuture(true);
+  }
+
   /** How many coordinators the cluster has. */
   default int coordinators() {
     return 3;

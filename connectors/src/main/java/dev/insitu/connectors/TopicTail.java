@@ -1,0 +1,124 @@
+package dev.insitu.connectors;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.insitu.api.routes.CoordinatorApi;
+import dev.insitu.coordinator.alerts.AlertFilter;
+import dev.insitu.coordinator.alerts.AlertPage;
+import dev.insitu.protocol.message.Command;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * Reads the topic of alerts backwards, to find where a log that has gone back in time parts from
+ * what was copied. Records are copied in order, so if the topic has one of the log's records, it
+ * has had all before it.
+ */
+final class TopicTail {
+  private static final int FIRST_STEP = 64;
+  private static final int LONGEST_STEP = 1 << 16;
+  private static final ObjectMapper JSON = new ObjectMapper();
+
+  /** What tells a record from any other that has had its offset, however it is rendered. */
+  private record Copy(long offset, long raisedAtMs, long endMs, String rule, String key) {
+    boolean isOf(AlertPage.Item item) {
+      return item.offset() == offset
+          && item.record().raisedAtMs() == raisedAtMs
+          && (item.record() instanceof Command.Alert alert
+              ? alert.endMs() == endMs && alert.rule().equals(rule) && alert.key().startsWith(key)
+              : ((Command.Gap) item.record()).untilMs() == endMs);
+    }
+  }
+
+  private final Consumer<byte[], byte[]> consumer;
+  private final CoordinatorApi log;
+  private boolean topicIsWhole = true;
+
+  /** The log must be wholly applied. */
+  TopicTail(Consumer<byte[], byte[]> consumer, CoordinatorApi log) {
+    this.consumer = consumer;
+    this.log = log;
+  }
+
+  /** The log's first offset that was not copied, unless Kafka has deleted what would show it. */
+  OptionalLong firstUncopied(List<TopicPartition> partitions)
+      throws IOException, ExecutionException, InterruptedException {
+    long last = -1;
+    for (TopicPartition partition : partitions) {
+      last = Math.max(last, lastSharedIn(partition));
+    }
+    consumer.assign(List.of());
+    if (last >= 0) {
+      return OptionalLong.of(last + 1);
+    }
+    return topicIsWhole ? OptionalLong.of(log.firstOffset()) : OptionalLong.empty();
+  }
+
+  /** The offset in the log of the partition's last record that the log has too, or -1. */
+  private long lastSharedIn(TopicPartition partition)
+      throws IOException, ExecutionException, InterruptedException {
+    List<TopicPartition> only = List.of(partition);
+    consumer.assign(only);
+    long oldest = Objects.requireNonNull(consumer.beginningOffsets(only).get(partition));
+    long until = Objects.requireNonNull(consumer.endOffsets(only).get(partition));
+    for (int step = FIRST_STEP; until > oldest; step = Math.min(LONGEST_STEP, 4 * step)) {
+      long from = Math.max(oldest, until - step);
+      List<Copy> copies = read(partition, from, until);
+      for (int i = copies.size() - 1; i >= 0; i--) {
+        if (isInLog(copies.get(i))) {
+          return copies.get(i).offset;
+        }
+      }
+      until = from;
+    }
+    topicIsWhole &= oldest == 0;
+    return -1;
+  }
+
+  private List<Copy> read(TopicPartition partition, long from, long until) throws IOException {
+    List<Copy> copies = new ArrayList<>();
+    consumer.seek(partition, from);
+    for (long position = from; position < until; ) {
+      for (var record : consumer.poll(Duration.ofMillis(Connector.TIMEOUT_MS))) {
+        if (record.offset() < until) {
+          copies.add(copyOf(record));
+        }
+      }
+      if (consumer.position(partition) == position) {
+        throw new IOException(partition + " gives no answer when it is read back");
+      }
+      position = consumer.position(partition);
+    }
+    return copies;
+  }
+
+  private static Copy copyOf(ConsumerRecord<byte[], byte[]> record) {
+    JsonNode value;
+    try {
+      value = JSON.readTree(Objects.requireNonNullElse(record.value(), new byte[0]));
+    } catch (IOException notOurs) {
+      value = JSON.missingNode();
+    }
+    return new Copy(
+        value.path("offset").asLong(-1),
+        value.path("raised_at").asLong(),
+        value.path(value.has("end") ? "end" : "until").asLong(),
+        value.path("rule").asText(),
+        value.has("abridged") ? "" : value.path("key").asText());
+  }
+
+  private boolean isInLog(Copy copy) throws ExecutionException, InterruptedException {
+    return copy.offset >= log.firstOffset()
+        && copy.offset < log.nextOffset()
+        && log.records(AlertFilter.ALL, copy.offset, 1, 0).get().items().stream()
+            .anyMatch(copy::isOf);
+  }
+}
