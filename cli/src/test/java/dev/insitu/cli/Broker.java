@@ -1,5 +1,6 @@
 package dev.insitu.cli;
 
+import org.apache.kafka.clients.admin.NewPartitions;
 import dev.insitu.host.config.PortBlocks;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -112,6 +113,12 @@ final class Broker implements AutoCloseable {
     try (Admin admin = admin()) {
       NewTopic placed = new NewTopic(topic, Map.of(0, List.of(1), 1, List.of(2)));
       admin.createTopics(List.of(placed)).all().get();
+    }
+  }
+
+  void addPartition(String topic) throws Exception {
+    try (Admin admin = admin()) {
+      admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(PARTITIONS + 1))).all().get();
     }
   }
 

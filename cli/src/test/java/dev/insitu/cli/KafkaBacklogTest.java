@@ -1,5 +1,6 @@
 package dev.insitu.cli;
 
+import dev.insitu.api.routes.Seen;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -75,8 +76,13 @@ class KafkaBacklogTest implements SiteApi, Connector.Assignment {
   private final Map<String, Long> bookmarks = new HashMap<>();
   private Failover failover = Failover.NONE;
   private long passedMs;
-  private long reachedMs;
-  private int recordsLeft;
+  private volatile long reachedMs;
+  private volatile String obstacle = "";
+  private int refused;
+  private boolean catalogIsLatest = true;
+  private final List<String> losses = new ArrayList<>();
+  private final List<Seen> witnessed = new ArrayList<>();
+  private volatile int recordsLeft;
   private long allocatedAtLastSave;
   private long mostAllocatedForASave;
 
@@ -105,6 +111,7 @@ class KafkaBacklogTest implements SiteApi, Connector.Assignment {
 
     assertThat(saved).isEqualTo(LongStream.range(0, 2000).boxed().toList());
     assertThat(broker.read("costly-dead")).hasSize(1);
+    assertThat(refused).isOne();
   }
 
   @Test
@@ -158,15 +165,24 @@ class KafkaBacklogTest implements SiteApi, Connector.Assignment {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "where two histories part is told by when their records were raised",
-      withExceptions = AssertionError.class)
   void anAlertThatWaitedThroughARollbackIsCopiedFromAnOffsetThatIsUsedAgain() throws Exception {
     broker.create("waited");
     copyRaised("waited", 1, 3);
     copyRaised("waited", 1, 2, 11);
 
-    assertThat(raisedTimesIn("waited")).contains(2L);
+    assertThat(raisedTimesIn("waited")).containsExactlyInAnyOrder(1L, 2L, 3L, 11L);
+    assertThat(witnessed).containsExactly(new Seen(1, -1, 7));
+  }
+
+  @Test
+  void aRollbackFarBehindTheTopicsTailRepeatsAndSkipsNothing() throws Exception {
+    broker.create("far");
+    long[] before = LongStream.rangeClosed(1, 1500).map(n -> 2 * n).toArray();
+    long[] after = LongStream.rangeClosed(1, 300).map(n -> n > 200 ? 2 * n - 1 : 2 * n).toArray();
+    copyRaised("far", before);
+    copyRaised("far", after);
+
+    assertThat(raisedTimesIn("far")).doesNotHaveDuplicates().hasSize(1500 + 100);
   }
 
   private static List<Long> raisedTimesIn(String topic) throws Exception {
@@ -196,6 +212,8 @@ class KafkaBacklogTest implements SiteApi, Connector.Assignment {
                   completedFuture(
                       pageOf(offsets, raisedMs, (long) arguments[1], (int) arguments[2]));
               case "nextOffset" -> LongStream.of(offsets).max().orElse(-1) + 1;
+              case "seenBefore" -> Optional.of(new Seen((long) arguments[0] - 1, -1, 7));
+              case "witness" -> completedFuture(witnessed.add((Seen) arguments[0]));
               default -> 0L;
             };
     var coordinator =
@@ -321,6 +339,108 @@ class KafkaBacklogTest implements SiteApi, Connector.Assignment {
       work(topic, 1);
       assertThat(saved).isEqualTo(LongStream.rangeClosed(6, end).boxed().toList());
     }
+  }
+
+  /** Kafka loses two records that the site has not read, and a later leader has them again. */
+  @Test
+  @Timeout(120)
+  void unreadRecordsThatComeBackBelowTheBookmarkAreSaved() throws Exception {
+    broker.create("back", "back-dead");
+    Path file = broker.fileOf("back");
+    write("back", 0, 1);
+    work("back", 1);
+    byte[] shorter = Files.readAllBytes(file);
+    write("back", 1, 3);
+    byte[] longer = Files.readAllBytes(file);
+    restartWith(file, shorter);
+    write("back", 3, 4);
+    work("back", 1);
+    restartWith(file, longer);
+    write("back", 4, 5);
+    work("back", 2);
+    write("back", 5, 6);
+    work("back", 1);
+
+    assertThat(saved).containsExactly(0L, 3L, 1L, 2L, 4L, 5L);
+    assertThat(losses).singleElement().asString().contains("again from offset 1");
+  }
+
+  /** The broker finds the leader epochs anew in the records. */
+  private static void restartWith(Path file, byte[] records) throws Exception {
+    broker.close();
+    Files.write(file, records);
+    Files.deleteIfExists(file.resolveSibling("leader-epoch-checkpoint"));
+    broker.start();
+  }
+
+  @Test
+  void aPartitionThatIsAddedIsSoonNoticed() throws Exception {
+    broker.create("grown", "grown-dead");
+    write("grown", 0, 1);
+    FutureTask<Void> turn = inBackground("grown", 2);
+    TestCluster.await(() -> !saved.isEmpty());
+    broker.addPartition("grown");
+    try (var producer = broker.producer()) {
+      producer.send(new ProducerRecord<>("grown", 3, null, event(1))).get();
+    }
+    turn.get();
+    work("grown", 1);
+
+    assertThat(saved).containsExactly(0L, 1L);
+  }
+
+  @Test
+  void recordsBehindAnOpenTransactionCountAsLag() throws Exception {
+    broker.create("open", "open-dead");
+    FutureTask<Void> turn = inBackground("open", 1);
+    TestCluster.await(() -> reachedMs > 0);
+    Map<String, Object> settings =
+        Map.of("bootstrap.servers", broker.address, "transactional.id", "upstream");
+    try (var producer =
+        new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      producer.send(new ProducerRecord<>("open", 0, null, event(-1))).get();
+      write("open", 0, 1);
+      TestCluster.await(() -> !obstacle.isEmpty());
+      long heldMs = System.currentTimeMillis();
+      Thread.sleep(2_000);
+      assertThat(reachedMs).isLessThanOrEqualTo(heldMs);
+      assertThat(obstacle).contains("open transaction", "open-0");
+      producer.abortTransaction();
+    }
+    turn.get();
+
+    assertThat(saved).containsExactly(0L);
+  }
+
+  private FutureTask<Void> inBackground(String topic, int records) {
+    FutureTask<Void> turn =
+        new FutureTask<>(
+            () -> {
+              work(topic, records);
+              return null;
+            });
+    new Thread(turn).start();
+    return turn;
+  }
+
+  @Test
+  void anExtraFieldIsLeftOutOnlyUnderTheLatestCatalog() throws Exception {
+    broker.create("extra", "extra-dead");
+    catalogIsLatest = false;
+    assertThat(catchThrowable(() -> read("extra", 1, n -> "{\"n\":0,\"channel\":1}")))
+        .hasMessageContaining("only just learned");
+    assertThat(saved).isEmpty();
+
+    catalogIsLatest = true;
+    work("extra", 1);
+    assertThat(saved).containsExactly(0L);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> isLatest(long catalogVersion) {
+    return completedFuture(catalogIsLatest);
   }
 
   @Test
@@ -486,4 +606,13 @@ class KafkaBacklogTest implements SiteApi, Connector.Assignment {
 
   @Override
   public void caughtUp() {}
+
+  @Override
+  public void waitsFor(String obstacle) {this.obstacle = obstacle;}
+
+  @Override
+  public void refused(int records, String topic) {refused += records;}
+
+  @Override
+  public void warn(String loss) {losses.add(loss);}
 }

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(60)
 class ConnectorRunnerTest implements Connector {
   private final CountDownLatch tries = new CountDownLatch(2);
+  private boolean refusesRecords;
 
   @Test
   void aFailingConnectorLagsForAsLongAsItsNodeIsOnDuty() throws InterruptedException {
@@ -34,6 +35,23 @@ class ConnectorRunnerTest implements Connector {
     }
   }
 
+  @Test
+  void deadLettersAndLossesShowForTenMinutes() throws InterruptedException {
+    AtomicLong nowMs = new AtomicLong();
+    AtomicBoolean onDuty = new AtomicBoolean(true);
+    refusesRecords = true;
+    try (var runner =
+        new ConnectorRunner(List.of(this), onDuty::get, nowMs::get, new PrometheusRegistry())) {
+      tries.await();
+      onDuty.set(false);
+      assertThat(runner.warning().orElseThrow())
+          .contains("dead has lately refused 10 or more records", "topic letters", "dead missed 3");
+
+      nowMs.set(600_000);
+      assertThat(runner.warning()).isEmpty();
+    }
+  }
+
   @Override
   public String name() {
     return "dead";
@@ -41,6 +59,10 @@ class ConnectorRunnerTest implements Connector {
 
   @Override
   public void work(Assignment assignment) throws IOException {
+    if (refusesRecords && tries.getCount() == 2) {
+      assignment.refused(20, "letters");
+      assignment.warn("missed 3");
+    }
     tries.countDown();
     throw new IOException("secret");
   }

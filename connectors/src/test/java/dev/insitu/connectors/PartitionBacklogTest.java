@@ -1,5 +1,7 @@
 package dev.insitu.connectors;
 
+import java.util.Random;
+import java.util.TreeMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -56,15 +58,52 @@ class PartitionBacklogTest {
 
   /** The broker says that the epoch 1 ended past the bookmark, which reads as no loss. */
   @Test
-  @ExpectedToFail(
-      value = "a reader goes back only as far as the broker says that an epoch ended",
-      withExceptions = AssertionError.class)
   void unreadRecordsThatComeBackBelowTheBookmarkAreSaved() {
     read(start(TOPIC, 1), 1, 0, 10);
     read(start(TOPIC, 2), 2, 1, 20);
-    read(start(TOPIC, 3), 1, 1, 11, 12);
+    read(startIn(Map.of(1, 3L), 3), 1, 1, 11, 12);
 
-    assertThat(saved).contains(11L, 12L);
+    assertThat(saved).containsExactly(10L, 20L, 11L, 12L);
+  }
+
+  /** Leaders come and go, each with the history of any earlier one, cut anywhere. */
+  @Test
+  void everyRecordOfAHistoryThatIsReadToItsEndIsSavedOnce() {
+    for (int seed = 0; seed < 2_000; seed++) {
+      Random random = new Random(seed);
+      bookmarks.clear();
+      saved.clear();
+      List<List<Long>> histories = new ArrayList<>(List.of(List.of()));
+      for (int epoch = 1; epoch <= 8; epoch++) {
+        List<Long> older = histories.get(random.nextInt(histories.size()));
+        List<Long> history = new ArrayList<>(older.subList(0, random.nextInt(older.size() + 1)));
+        for (int added = random.nextInt(4); added > 0; added--) {
+          history.add(100L * epoch + history.size());
+        }
+        histories.add(history);
+        Map<Integer, Long> ends = new HashMap<>();
+        history.forEach(record -> ends.put((int) (record / 100), record % 100 + 1));
+        PartitionBacklog backlog = startIn(ends, epoch);
+        int until = random.nextBoolean() ? history.size() : random.nextInt(history.size() + 1);
+        for (int offset = (int) backlog.firstOffset(); offset < until; offset++) {
+          read(backlog, (int) (history.get(offset) / 100), offset, history.get(offset).intValue());
+        }
+        assertThat(saved).as("seed %d", seed).doesNotHaveDuplicates();
+        assertThat(saved.containsAll(history.subList(0, until))).as("seed %d", seed).isTrue();
+      }
+    }
+  }
+
+  /** Starts at a broker whose history has epochs with these ends. */
+  private PartitionBacklog startIn(Map<Integer, Long> ends, int leaderEpoch) {
+    PartitionBacklog backlog = new PartitionBacklog("in-0", TOPIC, bookmarks);
+    backlog.goBackToFirstUnread(
+        asked ->
+            Optional.ofNullable(new TreeMap<>(ends).floorEntry(asked))
+                .map(end -> new ReadEnds.EpochEnd(end.getKey(), end.getValue()))
+                .or(() -> Optional.of(new ReadEnds.EpochEnd(asked, 0))));
+    backlog.onLedIn(leaderEpoch);
+    return backlog;
   }
 
   @Test

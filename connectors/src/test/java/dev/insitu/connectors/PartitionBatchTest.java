@@ -40,7 +40,7 @@ class PartitionBatchTest {
   void aBadRecordIsADeadLetterAsAWholeAndHoldsUpNoOther() {
     PartitionBatch batch =
         batch(
-            record(3, NOW_MS, GOOD + "\n{\"m\":1}"),
+            record(3, NOW_MS, GOOD + "\n{\"N\":1}"),
             record(4, NOW_MS, null),
             record(5, NOW_MS - 7_200_000, GOOD),
             record(9, NOW_MS, GOOD));
@@ -49,9 +49,30 @@ class PartitionBatchTest {
     assertThat(batch.deadLetters())
         .extracting(PartitionBatch.DeadLetter::reason)
         .satisfiesExactly(
-            reason -> assertThat(reason).startsWith("line 2: unknown column 'm'"),
+            reason -> assertThat(reason).startsWith("line 2: unknown column 'N'"),
             reason -> assertThat(reason).contains("no events"),
             reason -> assertThat(reason).contains("too old"));
+  }
+
+  @Test
+  void anExtraFieldIsLeftOutUnlessItMayBeAMisspeltColumn() {
+    Schema stream = Script.parseStream("CREATE STREAM s (n INT, country TEXT NULL)");
+    PartitionBatch batch =
+        PartitionBatch.of(
+            List.of(
+                record(0, NOW_MS, "{\n  \"meta\": {\"n\": [1]},\n  \"n\": 1\n}"),
+                record(1, NOW_MS, "{\"n\":1,\"county\":\"a\",\"country\":null}"),
+                record(2, NOW_MS, "{\"n\":1,\"contry\":\"HR\"}"),
+                record(3, NOW_MS, "{\"n\":1,\"timestamp\":5}")),
+            new Intake("s0", stream, NOW_MS, 0));
+
+    assertThat(batch.events()).hasSize(2);
+    assertThat(batch.leftOut()).containsExactlyInAnyOrder("meta", "county");
+    assertThat(batch.deadLetters())
+        .extracting(PartitionBatch.DeadLetter::reason)
+        .satisfiesExactly(
+            reason -> assertThat(reason).contains("unknown column 'contry'"),
+            reason -> assertThat(reason).contains("unknown column 'timestamp'"));
   }
 
   @Test

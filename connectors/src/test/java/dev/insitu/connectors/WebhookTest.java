@@ -169,4 +169,13 @@ class WebhookTest implements Webhook.Progress, Connector.Assignment {
     reachedMs = Long.MAX_VALUE;
     checksLeft = Math.min(checksLeft, 1);
   }
+
+  @Override
+  public void waitsFor(String obstacle) {}
+
+  @Override
+  public void refused(int records, String topic) {}
+
+  @Override
+  public void warn(String loss) {}
 }

@@ -451,9 +451,26 @@ class NodeTest {
         store.saveTerm(LogPosition.nextGeneration(store.term()), "");
       }
     }
+    return snapshot;
+  }
+
+  private void rollBack(List<String> group, Map<Path, byte[]> snapshot) throws IOException {
+    for (Map.Entry<Path, byte[]> file : snapshot.entrySet()) {
+      Files.write(file.getKey(), file.getValue());
+    }
+    for (String name : group) {
+      matchTimeIn(folder.data(name).resolve("log/raft/mark"));
+    }
+  }
+
+  /** The reader is a witness only if no node is. */
+  private void assertRollbackIsNoticedBy(List<String> witnesses) throws Exception {
+    List<String> coordinators = NAMES.subList(3, 6);
+    Map<Path, byte[]> snapshot = stopAndSnapshot(coordinators);
     startAll(coordinators);
     save("a", "+1,3000,1");
     awaitAlert("+1");
+    String seen = witnesses.isEmpty() ? call("z", "GET", "/v1/alerts", "").get("seen").asText() : "";
     assertThat(call("z", "GET", "/v1/alerts", "").findValuesAsText("type"))
         .containsExactly("gap", "alert");
   }
@@ -469,11 +486,41 @@ class NodeTest {
     assertRollbackIsNoticedBy(List.of("z"));
   }
 
-  private void assertRollbackIsNoticedBy(List<String> witnesses) throws Exception {
-    List<String> coordinators = NAMES.subList(3, 6);
+  @Test
+  void aRollbackThatNoNodeOutlivesIsNoticedByAReader() throws Exception {
+    assertRollbackIsNoticedBy(List.of());
+  }
+
+  @Test
+  void aRollbackOfASiteThatNoCoordinatorHasHeardIsNoticedByASender() throws Exception {
+    List<String> members = NAMES.subList(0, 3);
+    String kept = save("a", "+1,1,1").get("seen").asText();
+    NAMES.subList(3, 6).forEach(name -> nodes.remove(name).close());
+    Map<Path, byte[]> snapshot = stopAndSnapshot(members);
+    startAll(members);
+    String lost = save("a", "+2,1,1").get("seen").asText();
+    members.forEach(name -> nodes.remove(name).close());
+    rollBack(members, snapshot);
+    startAll(members);
+    String header = "caller,duration,premium\n";
+    String forged = lost.substring(0, lost.lastIndexOf('.')) + ".0";
+    for (String seen : List.of(kept, forged)) {
+      call("b", "POST", EVENTS, header + seen + ",1,1", "Last-Seen", seen);
+    }
+
+    String refusal = "";
+    while (!refusal.contains("force-vote")) {
+      HttpResponse<String> answer = attempt("b", "POST", EVENTS, header + "+3,1,1", "Last-Seen", lost);
+      assertThat(answer.statusCode()).isEqualTo(503);
+      refusal = answer.body();
+      Thread.sleep(50);
+    }
+  }
+
+  private Map<Path, byte[]> stopAndSnapshot(List<String> group) throws IOException {
     Map<Path, byte[]> snapshot = new HashMap<>();
-    coordinators.forEach(name -> nodes.remove(name).close());
-    for (String name : coordinators) {
+    group.forEach(name -> nodes.remove(name).close());
+    for (String name : group) {
       for (Path file : Folders.list(folder.data(name).resolve("log/raft"))) {
         if (file.getFileName().toString().matches("term|mark|end|segment-.*")) {
           snapshot.put(file, Files.readAllBytes(file));
@@ -493,16 +540,11 @@ class NodeTest {
         Files.deleteIfExists(folder.data(name).resolve("witness"));
       }
     }
-    for (Map.Entry<Path, byte[]> file : snapshot.entrySet()) {
-      Files.write(file.getKey(), file.getValue());
-    }
-    for (String name : coordinators) {
-      matchTimeIn(folder.data(name).resolve("log/raft/mark"));
-    }
+    rollBack(coordinators, snapshot);
 
     startAll(NAMES);
     awaitAlert("+1");
-    assertThat(call("z", "GET", "/v1/alerts?from=1&wait=30000", "").findValuesAsText("type"))
+    assertThat(call("z", "GET", "/v1/alerts?from=1&wait=30000", "", "Last-Seen", seen).findValuesAsText("type"))
         .startsWith("gap");
   }
 
@@ -594,9 +636,9 @@ class NodeTest {
   }
 
   /** Repeats the call for as long as the node answers 503. The body is its own idempotency key. */
-  private JsonNode call(String node, String method, String path, String body) throws Exception {
+  private JsonNode call(String node, String method, String path, String body, String... headers) throws Exception {
     while (true) {
-      HttpResponse<String> response = attempt(node, method, path, body);
+      HttpResponse<String> response = attempt(node, method, path, body, headers);
       if (response.statusCode() != 503) {
         return new ObjectMapper().readTree(response.body());
       }

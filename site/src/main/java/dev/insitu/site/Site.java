@@ -394,6 +394,18 @@ public final class Site {
         : Optional.empty();
   }
 
+  /** Whether it lacks the batch of this receipt, which is a loss if the log is wholly applied. */
+  public boolean lacksBatch(long firstSeq, long savedAtMs) {
+    return state != null && state.lacksBatch(firstSeq, savedAtMs);
+  }
+
+  /** The entry, for any member to append, that makes the site stay out over such a loss. */
+  public Optional<byte[]> entryOnLostBatch(long savedAtMs) {
+    return Optional.ofNullable(state)
+        .map(known -> RollbackCheck.onLostBatch(known, savedAtMs))
+        .map(EntryCodec::encode);
+  }
+
   /** Of a site that stays out, whether its earlier disks would in turn lack batches of these. */
   public boolean hasSavedSinceLoss() {
     return state != null

@@ -54,8 +54,14 @@ final class AlertRoutes {
 
   List<Route> routes() {
     return List.of(
-        new Route("GET", "/v1/alerts", Route.Access.READ, this::read)
+        new Route("GET", "/v1/alerts", Route.Access.READ, this::readAsWitness)
             .withQuery("from", "limit", "wait", "rule", "key", "since", "until"));
+  }
+
+  private CompletableFuture<Reply> readAsWitness(Request request) {
+    return Seen.of(request)
+        .map(seen -> coordinator.witness(seen).thenCompose(held -> read(request)))
+        .orElseGet(() -> read(request));
   }
 
   private CompletableFuture<Reply> read(Request request) {
@@ -128,6 +134,7 @@ final class AlertRoutes {
           }
           json.writeEndArray();
           json.writeNumberField("next", page.nextAfter(count));
+          Seen.write(json, coordinator.seenBefore(page.nextAfter(count)));
         });
   }
 

@@ -123,7 +123,7 @@ final class EventRoutes {
               intake.shiftMs(),
               events,
               correction.sender());
-      return site.save(batch, request.header("Source").orElse(request.connection()))
+      return site.save(batch, request.header("Source").orElse(request.connection()), Seen.of(request))
           .thenCompose(receipt -> withCount(receipt, identity))
           .thenApply(this::answer)
           .thenApplyAsync(
@@ -171,6 +171,7 @@ final class EventRoutes {
             json.writeNumberField("count", saved.count());
             json.writeNumberField("saved_at", saved.savedAtMs());
             json.writeNumberField("shift", saved.shiftMs());
+            Seen.write(json, site.seenOf(saved));
           });
     }
     if (receipt instanceof Receipt.KeyReused reused) {

@@ -1,5 +1,7 @@
 package dev.insitu.api.routes;
 
+import java.io.IOException;
+import com.fasterxml.jackson.core.JsonGenerator;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.http.Request;
 import java.util.Optional;
@@ -15,7 +17,6 @@ import java.util.Optional;
  */
 public record Seen(long position, long content, long seal) {
   public static final String HEADER = "Last-Seen";
-  public static final String FIELD = "seen";
 
   private static final int RADIX = 36;
 
@@ -29,6 +30,12 @@ public record Seen(long position, long content, long seal) {
                 parse(text)
                     .orElseThrow(
                         () -> Problem.badRequest(HEADER + " must be the 'seen' of an answer")));
+  }
+
+  static void write(JsonGenerator json, Optional<Seen> seen) throws IOException {
+    if (seen.isPresent()) {
+      json.writeStringField("seen", seen.get().text());
+    }
   }
 
   public static Optional<Seen> parse(String text) {

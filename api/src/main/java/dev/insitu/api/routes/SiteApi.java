@@ -49,6 +49,16 @@ public interface SiteApi extends NodeApi {
    */
   CompletableFuture<Receipt> save(Batch batch, String source);
 
+  /** The same, but it fails with a 503 if the site has lost the sender's last batch. */
+  default CompletableFuture<Receipt> save(Batch batch, String source, Optional<Seen> last) {
+    return save(batch, source);
+  }
+
+  /** What names this receipt in the sender's next call. */
+  default Optional<Seen> seenOf(Receipt.Saved saved) {
+    return Optional.empty();
+  }
+
   /** The answer that a batch with this idempotency key got, at any member. */
   CompletableFuture<Optional<Receipt>> receiptFor(Batch.Identity identity);
 

@@ -83,6 +83,7 @@ paths:
       parameters:
         - {name: site, in: query, schema: {type: string}, description: A node of another site refuses the batch.}
         - {name: Idempotency-Key, in: header, schema: {type: string}, description: A repeat within the hour saves nothing.}
+        - {name: Last-Seen, in: header, schema: {type: string}, description: The latest receipt's seen. A site that has lost that batch stops.}
         - {name: Source, in: header, schema: {type: string}, description: Names the sender's clock.}
         - {name: Sent-At, in: header, schema: {type: integer}, description: That clock's reading.}
       requestBody: {required: true, content: {application/x-ndjson: {}, text/csv: {}}}
@@ -116,6 +117,7 @@ paths:
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/limit"
         - {name: wait, in: query, schema: {type: integer}, description: Milliseconds to wait for a record.}
+        - {name: Last-Seen, in: header, schema: {type: string}, description: The latest page's seen. A log that has lost that record gets a gap.}
         - {name: rule, in: query, schema: {type: string}, description: Only this rule's records. A name that no rule ever had gets 404.}
         - {name: key, in: query, schema: {type: string}, description: Only this key's records.}
         - {name: since, in: query, schema: {type: integer}, description: Only windows that end at or after this epoch millisecond.}
@@ -346,6 +348,7 @@ components:
         count: {type: integer}
         saved_at: {type: integer}
         shift: {type: integer}
+        seen: {type: string}
     Event:
       type: object
       description: The stream's columns are further properties.
@@ -364,6 +367,7 @@ components:
       properties:
         records: {type: array, items: {$ref: "#/components/schemas/Record"}}
         next: {type: integer}
+        seen: {type: string}
     Record:
       type: object
       description: A gap has site, from, until and perhaps rule; an alert or a revision has the others.

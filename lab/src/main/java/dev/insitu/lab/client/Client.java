@@ -63,6 +63,12 @@ public final class Client {
     return JSON.readTree(send(node, request(node, path, READ_LIMIT_MS)));
   }
 
+  /** A read of the alert log by a client that has last seen this record. */
+  JsonNode getAsWitness(LocalNode node, String path, String seen)
+      throws IOException, InterruptedException {
+    return JSON.readTree(send(node, request(node, path, READ_LIMIT_MS).header("Last-Seen", seen)));
+  }
+
   String getText(LocalNode node, String path) throws IOException, InterruptedException {
     return new String(send(node, request(node, path, READ_LIMIT_MS)), StandardCharsets.UTF_8);
   }

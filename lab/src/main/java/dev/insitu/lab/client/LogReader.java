@@ -31,15 +31,17 @@ public final class LogReader implements Crew.Job {
 
   @Override
   public void run() throws IOException, InterruptedException {
+    String seen = "";
     while (true) {
       try {
-        JsonNode page = client.get(coordinator, "/v1/alerts?wait=1000&from=" + next);
+        JsonNode page = client.getAsWitness(coordinator, "/v1/alerts?wait=1000&from=" + next, seen);
         long atMs = Clock.nowMs();
         for (JsonNode record : page.path("records")) {
           listener.seen(
               coordinator.name(), record.path("offset").asLong(), Answers.record(record), atMs);
         }
         next = page.path("next").asLong();
+        seen = page.path("seen").asText(seen);
       } catch (Client.Refused refused) {
         throw refused;
       } catch (IOException downForNow) {

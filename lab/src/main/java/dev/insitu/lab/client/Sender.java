@@ -1,5 +1,6 @@
 package dev.insitu.lab.client;
 
+import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.insitu.lab.traffic.Traffic;
 import dev.insitu.protocol.clock.Time;
@@ -54,6 +55,7 @@ public final class Sender {
   private final long skewMs;
   private int unanswered;
   private long silentSinceMs;
+  private JsonNode lastReceipt = MissingNode.getInstance();
 
   public Sender(Client.Group members, Crew crew, long skewMs, Listener listener) {
     this.members = members;
@@ -129,11 +131,13 @@ public final class Sender {
                 request
                     .header("Content-Type", "text/csv")
                     .header("Idempotency-Key", key)
+                    .header("Last-Seen", seen())
                     .header("Source", "switch")
                     .header("Sent-At", Long.toString(Clock.nowMs() + skewMs))
                     .POST(BodyPublishers.ofByteArray(body)));
     long atMs = Clock.nowMs();
     long silenceMs = answered(atMs);
+    remember(receipt);
     long seq = receipt.path("first").asLong();
     long savedAtMs = receipt.path("saved_at").asLong();
     long shiftedMs = offsetMs + receipt.path("shift").asLong();
@@ -143,6 +147,16 @@ public final class Sender {
       saved.add(new SavedEvent(seq++, savedAtMs, event));
     }
     listener.acknowledged(new Ack(saved, dueMs, atMs, silenceMs));
+  }
+
+  private synchronized String seen() {
+    return lastReceipt.path("seen").asText();
+  }
+
+  private synchronized void remember(JsonNode receipt) {
+    if (receipt.path("saved_at").asLong() >= lastReceipt.path("saved_at").asLong()) {
+      lastReceipt = receipt;
+    }
   }
 
   private synchronized void asked() {

@@ -1,5 +1,6 @@
 package dev.insitu.server.alertlog;
 
+import dev.insitu.api.routes.Seen;
 import dev.insitu.api.http.Problem;
 import dev.insitu.connectors.Webhook;
 import dev.insitu.coordinator.alerts.AlertFilter;
@@ -51,6 +52,7 @@ public final class AlertLogService implements Webhook.Progress {
   private final AlertReader reader;
   private final Retention retention;
   private final LogWitnesses witnesses;
+  private final ReaderWitnesses readers;
   private final CoreThread witnessThread;
   private final ServedOffset ownMark;
 
@@ -81,6 +83,7 @@ public final class AlertLogService implements Webhook.Progress {
         Retention.byRunningTime(
             state, proposer, config.retention().age().toMillis(), config.retention().bytes());
     witnesses = new LogWitnesses(state, proposer, runtime.links());
+    readers = new ReaderWitnesses(state);
     witnessThread = runtime.newThread("witness");
     ownMark =
         new ServedOffset(
@@ -166,6 +169,30 @@ public final class AlertLogService implements Webhook.Progress {
   /** Takes a witness's answer, on the core thread. */
   public void receive(String from, Message.LogMark mark) {
     witnesses.receive(from, mark);
+  }
+
+  public Optional<Seen> seenBefore(long offset) {
+    return readers.before(offset);
+  }
+
+  /** Completes once the log holds the record that a reader has seen, or a gap beyond it. */
+  public CompletableFuture<?> witness(Seen seen) {
+    return reader
+        .ask(() -> readers.lacks(seen))
+        .thenCompose(lacks -> lacks ? recordLoss(seen) : CompletableFuture.completedFuture(true));
+  }
+
+  private CompletableFuture<Boolean> recordLoss(Seen seen) {
+    if (!runtime.clock().isSet()) {
+      throw Problem.unavailable("this node does not know the time yet");
+    }
+    return runtime
+        .askUpToDate(() -> readers.missingRecord(seen, runtime.nowMs()))
+        .thenCompose(
+            loss ->
+                loss.isEmpty()
+                    ? CompletableFuture.completedFuture(true)
+                    : append(loss.get()).thenCompose(done -> runtime.askUpToDate(() -> true)));
   }
 
   private void watchLeader(ReplicatedLog log) {
@@ -255,8 +282,12 @@ public final class AlertLogService implements Webhook.Progress {
 
   @Override
   public CompletableFuture<?> notePosted(long count, List<Long> refused) {
+    return append(new Command.Posted(count, refused));
+  }
+
+  private CompletableFuture<?> append(Command command) {
     return runtime.forClient(
-        runtime.log().append(CommandCodec.encode(List.of(new Command.Posted(count, refused)))),
+        runtime.log().append(CommandCodec.encode(List.of(command))),
         "the coordinators' log did not confirm an entry");
   }
 

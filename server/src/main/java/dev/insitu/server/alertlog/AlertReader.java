@@ -114,6 +114,11 @@ public final class AlertReader implements AutoCloseable {
     oldestFirst.remove(read);
   }
 
+  /** Answers a question that reads one row, off the caller's thread. */
+  <T> CompletableFuture<T> ask(Supplier<T> question) {
+    return CompletableFuture.supplyAsync(question, quick);
+  }
+
   /** Ends the waits that are under way, as if their time were up. */
   void endWaits() {
     waiting.forEach(Read::expire);

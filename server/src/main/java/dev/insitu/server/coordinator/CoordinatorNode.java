@@ -1,5 +1,6 @@
 package dev.insitu.server.coordinator;
 
+import dev.insitu.api.routes.Seen;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.insitu.api.console.Explanation;
@@ -406,6 +407,16 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   public CompletableFuture<AlertPage> records(
       AlertFilter filter, long offset, int limit, long waitMs) {
     return logService.read(filter, offset, limit, waitMs);
+  }
+
+  @Override
+  public Optional<Seen> seenBefore(long offset) {
+    return logService.seenBefore(offset);
+  }
+
+  @Override
+  public CompletableFuture<?> witness(Seen seen) {
+    return logService.witness(seen);
   }
 
   @Override

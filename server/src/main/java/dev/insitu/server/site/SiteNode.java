@@ -1,5 +1,7 @@
 package dev.insitu.server.site;
 
+import dev.insitu.api.routes.Seen;
+import java.util.function.Supplier;
 import dev.insitu.api.console.SiteStatsReporter;
 import dev.insitu.api.http.HttpServer;
 import dev.insitu.api.http.Problem;
@@ -64,11 +66,11 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   private static final long CATCH_UP_MS = 200;
 
   private static final String LOST_DISKS =
-      "this site's disks lack events that it had acknowledged, as the coordinators know. Put back"
+      "this site's disks lack events that it had acknowledged, as the coordinators or a sender know. Put back"
           + " the disks that it last ran on, or accept the loss with 'insitu force-vote %s'";
 
   private static final String SAVED_SINCE_LOSS =
-      "this site's disks lack events that it had acknowledged, as the coordinators know, and hold"
+      "this site's disks lack events that it had acknowledged, as the coordinators or a sender know, and hold"
           + " later ones that its earlier disks lack. To keep the later ones, accept the loss with"
           + " 'insitu force-vote %s', and send the earlier ones again";
 
@@ -83,6 +85,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   private final SiteStatsReporter statsReporter;
   private final Site site;
   private final SaveQueue saves;
+  private final SenderWitnesses senders;
   private final IngestGate gate;
   private boolean leading;
 
@@ -111,6 +114,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
             statsReporter,
             entry -> runtime.appends().watch(runtime.log().appendAsLeader(entry)));
     site.limitIndexes(INDEX_BYTES);
+    senders = new SenderWitnesses(runtime, site);
     saves = new SaveQueue(this::append, runtime::monotonicMs);
     NodeMetrics metrics = runtime.metrics();
     metrics.coreGauge("insitu_site_leading", "1 if this member leads", () -> leading ? 1 : 0);
@@ -311,13 +315,29 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
 
   @Override
   public CompletableFuture<Receipt> save(Batch batch, String source) {
+    return save(batch, source, Optional.empty());
+  }
+
+  @Override
+  public Optional<Seen> seenOf(Receipt.Saved saved) {
+    return senders.seenOf(saved);
+  }
+
+  @Override
+  public CompletableFuture<Receipt> save(Batch batch, String source, Optional<Seen> last) {
     byte[] encoded = BatchCodec.encode(batch);
     if (encoded.length > MAX_BATCH_BYTES) {
       throw Problem.tooLarge("the batch is too large to save at once: send it in parts")
           .with("max_events", batch.events().size() / 2);
     }
-    CompletableFuture<Receipt> receipt =
-        runtime.core().ask(() -> enqueue(batch, encoded, source)).thenCompose(Function.identity());
+    Supplier<CompletableFuture<Receipt>> checked =
+        () ->
+            last.filter(senders::lacks).isEmpty()
+                ? enqueue(batch, encoded, source)
+                : senders
+                    .confirm(last.get())
+                    .thenComposeAsync(held -> enqueue(batch, encoded, source), runtime.core());
+    CompletableFuture<Receipt> receipt = runtime.core().ask(checked).thenCompose(Function.identity());
     return runtime.forClient(receipt, SaveQueue.UNCONFIRMED);
   }
 

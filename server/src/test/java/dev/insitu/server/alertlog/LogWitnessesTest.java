@@ -1,5 +1,7 @@
 package dev.insitu.server.alertlog;
 
+import dev.insitu.api.routes.Seen;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.coordinator.alerts.AlertFilter;
@@ -83,18 +85,37 @@ class LogWitnessesTest {
     assertThat(lossesFrom(1)).isOne();
   }
 
-  /** A known issue: see journal/coordinators-rolled-back-in-place.md. */
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void aRollbackThatNoWitnessOutlivesIsNoticed() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 10})
+  void aRollbackThatOnlyAReaderOutlivesIsNoticed(int grown) {
     publish(2);
     int copy = entries.size();
     cutOff.addAll(MEMBERS);
     publish(1);
+    Seen seen = new ReaderWitnesses(state).before(3).orElseThrow();
+    assertThat(new ReaderWitnesses(state).missingRecord(seen, nowMs)).isEmpty();
     cutOff.clear();
     restartWith(copy);
+    publish(grown);
+    assertThat(lossesFrom(3)).isZero();
+
+    proposer.propose(new ReaderWitnesses(state).missingRecord(seen, nowMs).orElseThrow());
     pass();
     assertThat(lossesFrom(3)).isOne();
+    assertThat(new ReaderWitnesses(state).missingRecord(seen, nowMs)).isEmpty();
+  }
+
+  @Test
+  void aReaderCanNotMakeUpALossAndIsToldOfAnotherLog() {
+    publish(3);
+    Seen seen = new ReaderWitnesses(state).before(3).orElseThrow();
+    Seen beyond = new Seen(9, seen.content(), seen.seal());
+    assertThat(new ReaderWitnesses(state).missingRecord(beyond, nowMs)).isEmpty();
+
+    restartWith(0);
+    publish(3);
+    assertThatThrownBy(() -> new ReaderWitnesses(state).missingRecord(seen, nowMs))
+        .hasMessageContaining("another alert log");
   }
 
   @Test

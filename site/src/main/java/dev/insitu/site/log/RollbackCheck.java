@@ -18,7 +18,7 @@ public final class RollbackCheck {
    * Where the check stands. It is part of the log, so that any leader can finish it.
    *
    * @param lastBeat at which the log had ended
-   * @param failed whether the coordinators have had a later one
+   * @param failed whether the coordinators have had a later one, or a sender a later receipt
    */
   public record Doubt(long lastBeat, boolean failed) {
     public static final Doubt NONE = new Doubt(Message.Scan.EVERYTHING, false);
@@ -69,6 +69,20 @@ public final class RollbackCheck {
       doubt = heardBeat.getAsLong() > lastBeat ? new Doubt(lastBeat, true) : Doubt.NONE;
     }
     return doubt.equals(state.doubt()) ? null : new Entry.Resume(state.step(), doubt);
+  }
+
+  /** The move that fails the check, if it is due, as the batch of this instant is missing. */
+  public static Entry.@Nullable Move onLostBatch(SiteState state, long savedAtMs) {
+    Doubt doubt = state.doubt();
+    if (doubt.failed() || state.isSealed()) {
+      return null;
+    }
+    long wholeMs =
+        Math.max(state.incarnation().sinceMs(), state.store().lastSavedBefore(savedAtMs));
+    long lastBeat = state.topology().beatOf(wholeMs) - 1;
+    return new Entry.Resume(
+        state.step(),
+        new Doubt(doubt.equals(Doubt.NONE) ? lastBeat : Math.min(lastBeat, doubt.lastBeat()), true));
   }
 
   public void poll(SiteState state, long nowMs) {

@@ -212,6 +212,15 @@ public final class SiteState {
     return doubt.failed() && savedAtMs > topology.timeOf(doubt.lastBeat() + 1);
   }
 
+  /** Whether it lacks an acknowledged batch for which no accepted loss accounts. */
+  public boolean lacksBatch(long firstPublicSeq, long savedAtMs) {
+    boolean beforeLoss =
+        incarnation.followsLoss() && firstPublicSeq < incarnation.sinceMs() * SEQS_PER_MS;
+    return !beforeLoss
+        && savedAtMs >= incarnation.sinceMs()
+        && store.lacks(firstPublicSeq, savedAtMs);
+  }
+
   /** Entries may be missing here, so nothing is saved until a checkpoint begins an incarnation. */
   public void interrupt() {
     sealed = true;

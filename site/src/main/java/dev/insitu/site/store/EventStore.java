@@ -234,6 +234,21 @@ public final class EventStore {
             : new Receipt.KeyReused(stored.count()));
   }
 
+  /** Whether no batch has this public number and this time, although it would not have expired. */
+  public boolean lacks(long firstPublicSeq, long savedAtMs) {
+    int index = countWhile(stored -> stored.firstPublicSeq() <= firstPublicSeq) - 1;
+    return savedAtMs > expiredThroughMs
+        && (index < 0
+            || batches.get(index).firstPublicSeq() != firstPublicSeq
+            || batches.get(index).savedAtMs() != savedAtMs);
+  }
+
+  /** When the last batch before this instant was saved, even if it has expired. */
+  public long lastSavedBefore(long timeMs) {
+    int count = countWhile(stored -> stored.savedAtMs() < timeMs);
+    return count == 0 ? expiredThroughMs : batches.get(count - 1).savedAtMs();
+  }
+
   /** The event with this number, unless it has expired. */
   public @Nullable SavedEvent get(long seq) {
     if (seq < firstSeq()) {

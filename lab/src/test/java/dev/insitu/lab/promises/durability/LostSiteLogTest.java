@@ -182,17 +182,58 @@ class LostSiteLogTest {
     assertThat(save("s2", "+new", 0.9)).isGreaterThan(lost);
   }
 
-  /** A known issue: see journal/site-rolled-back.md. */
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void aRollbackOfTheLastMomentBeforeAStopIsNoticed() {
-    stage.pass(200);
+  /** No coordinator has heard of the batch, so only its receipt can show it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRollbackOfTheLastMomentBeforeAStopIsNoticedByTheSender(boolean numberIsUsedAgain) {
+    Receipt.Saved kept = receiptAfter(200);
     int copy = member().log.length();
-    stage.call("s2", 1, 0.1);
-    stage.pass(50);
+    Receipt.Saved lost = receiptAfter(50);
     restart(member().log::restore, copy, 1_000);
+    assertThat(member().site().entryToAcceptLoss()).isEmpty();
+    if (numberIsUsedAgain) {
+      assertThat(receiptAfter(2_000).firstSeq()).isEqualTo(lost.firstSeq());
+    }
+    assertThat(lacks(kept)).isFalse();
+    assertThat(lacks(lost)).isTrue();
 
-    assertThat(member().site().entryToAcceptLoss()).isPresent();
+    for (int tries = 0; tries < 3; tries++) {
+      member()
+          .site()
+          .entryOnLostBatch(lost.savedAtMs())
+          .ifPresent(entry -> member().log.append(member(), entry));
+      stage.pass(330);
+    }
+    assertThat(member().site().hasSavedSinceLoss()).isEqualTo(numberIsUsedAgain);
+    member().log.append(member(), member().site().entryToAcceptLoss().orElseThrow());
+    stage.pass(5_000);
+    assertOneGapAround(lost.savedAtMs());
+    assertThat(lacks(lost)).isFalse();
+    assertThat(save("s2", "+new", 0.9)).isGreaterThan(lost.firstSeq());
+  }
+
+  @Test
+  void aReceiptOutlivesRestartsAndItsBatchWithoutShowingALoss() {
+    Receipt.Saved receipt = receiptAfter(200);
+    for (int minutes = 0; minutes < 90; minutes += 30) {
+      stage.pass(30 * 60_000);
+      assertThat(lacks(receipt)).isFalse();
+      restart(length -> {}, 0, 1_000);
+      assertThat(lacks(receipt)).isFalse();
+    }
+    assertThat(read(0)).isEmpty();
+  }
+
+  private boolean lacks(Receipt.Saved receipt) {
+    return member().site().lacksBatch(receipt.firstSeq(), receipt.savedAtMs());
+  }
+
+  private Receipt.Saved receiptAfter(long waitMs) {
+    CompletableFuture<Receipt> receipt =
+        member().save(BatchCodec.encode(stage.batch("s2", List.of("+1"), 0.1, member().nowMs())));
+    stage.pass(waitMs);
+    assertThat(receipt).isCompleted();
+    return (Receipt.Saved) receipt.join();
   }
 
   @ParameterizedTest
