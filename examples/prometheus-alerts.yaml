@@ -40,6 +40,12 @@ groups:
         annotations:
           summary: "{{ $labels.connector }} of {{ $labels.group }} is {{ $value }} s behind."
 
+      - alert: InsituDeadLetters
+        expr: sum by (group, connector) (increase(insitu_connector_dead_letters_total[10m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.connector }} of {{ $labels.group }} refuses records, which no rule sees. Its dead letters say why."
+
       - alert: InsituSiteUnreachable
         expr: max(insitu_unreachable_sites) > 0
         for: 2m

@@ -29,7 +29,7 @@ Two cases remain:
 ## Test
 
 `LogWitnessesTest`, and `NodeTest.aRollbackInPlaceOfAllVotersIsNoticedByASiteThatHasRestartedToo`. `RestorableGroupTest.aRebootOfAllThatLosesNothingRecordsNoLoss` shows
-the needless gap, and `LogWitnessesTest.aRollbackThatNoWitnessOutlivesIsNoticed` the other case. Both are expected to fail.
+the needless gap, and is expected to fail. The other case [a reader can show](clients-as-witnesses.md).
 
 ## Cost
 

@@ -30,10 +30,13 @@ That also ends the repeats after a second return to the log that stood in. It co
 
 The webhook needs no such check. Its position is in the alert log, and goes back with it. A voter that has applied lost entries starts anew, and forgets the position that it had in memory.
 
-## What is left
+## An alert that waited through a rollback
 
-At the rollback itself, the log holds none of those records. The copy then goes back to the first record that was raised after all that it has copied. An alert that was raised before that, and waited at a coordinator
-which ran on through the rollback, can land on a reused offset ahead of it, and is skipped. No proposal is retried, so that takes a flood of alerts or a paused coordinator. If any witness has outlived the rollback, the topic gets its `gap` record.
+At the rollback itself, the log holds none of those records. The copy then went back to the first record that was raised after all that it had copied. An alert that was raised before that, and had waited at a coordinator
+which ran on, could land on a reused offset ahead of it, and was skipped.
 
-Checksums of a few earlier records would only show a place before the parting, and the copy would then repeat records after every ordinary restore. Finding the exact place means reading the topic back. We built neither.
-`KafkaBacklogTest.anAlertThatWaitedThroughARollbackIsCopiedFromAnOffsetThatIsUsedAgain` is expected to fail.
+Checksums of a few earlier records would only show a place before the parting, and the copy would repeat records after every ordinary restore. So it now reads each partition of the topic backwards, until it meets a record that the log has too (`TopicTail`).
+It compares the offset, the times, the rule and the key, and not the JSON, which a later version may render otherwise. That made the runs of jumped offsets needless, and they are gone.
+The time remains as the last resort, for a topic that the coordinators may not read, or from which Kafka has deleted all shared records.
+
+`KafkaBacklogTest.anAlertThatWaitedThroughARollbackIsCopiedFromAnOffsetThatIsUsedAgain` and `aRollbackFarBehindTheTopicsTailRepeatsAndSkipsNothing` test it.

@@ -42,5 +42,13 @@ The ends are dropped when the topic has another id. A restored Kafka can use an 
 
 `PartitionBacklogTest` tests it. Each batch from Kafka has up to 80 more bytes. Records are still saved twice if they return after eight further epochs have been read, or have an epoch from 2^18 or an offset from 2^43 on.
 
-One case is open. Records that Kafka lost before the site had read them are missed if they come back below the bookmark, since the reader goes back only to where the broker says that the earlier epoch ended.
-Mending it takes a search through the epochs at each change of leader, which was not tried. `unreadRecordsThatComeBackBelowTheBookmarkAreSaved` is expected to fail.
+## Unread records that came back below the bookmark
+
+Records that Kafka lost before the site had read them were missed if a second election brought them back. The consumer asks a new leader only whether the last epoch ended before its position.
+The broker answers with an earlier epoch if it lacks that one, but the consumer looks only at the offset.
+
+The obvious fix was to read the partition again from its start, since `ReadEnds` drops repeats. But that knows only eight epochs, and a week of older records would have become dead letters.
+Instead the source asks for the ends of epochs itself, going down until it finds one in which it has read (`ReadEnds.firstUnread`). That is one question if nothing was lost. It asks by giving the consumer a position that no log has.
+A running source starts again at each change of a partition's leader, since the consumer would carry on by its own weaker check.
+
+`PartitionBacklogTest` tries 2,000 random sequences of eight elections, and `KafkaBacklogTest.unreadRecordsThatComeBackBelowTheBookmarkAreSaved` one on a real broker.

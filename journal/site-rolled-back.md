@@ -27,7 +27,7 @@ Members that have just started hold batches for up to 2 s, until the answer has 
 ## What can't be told apart
 
 - **Nobody has heard of the lost part.** If the site was cut off from the snapshot until the rollback, every disk and every coordinator is as it would be had the site stopped at the snapshot. The same holds for the last beat before any stop.
-- **The rollback is only of the last moment.** A batch is acknowledged before its beat is closed, and the alert log has that beat up to a beat later. So a rollback of half a second can go unnoticed, or of about a second if the gateway stops too. Only waiting for the coordinators before each acknowledgement would close that, and a site must save without them. A test in `LostSiteLogTest` shows this, and is expected to fail.
+- **The rollback is only of the last moment.** A batch is acknowledged before its beat is closed, and the alert log has that beat up to a beat later. So a rollback of half a second can go unnoticed, or of about a second if the gateway stops too. Only waiting for the coordinators before each acknowledgement would close that, and a site must save without them. [The sender can show it](clients-as-witnesses.md).
 - **The site can't ask.** It must save while it is cut off, and number its events without gaps after a mere restart. So if no coordinator answers within 2 s, it uses the numbers again. The loss is found when the link returns, and the `gap` covers those events too. `/ready` then does not advise to put the earlier disks back, since those lack the new batches.
 
 ## Test

@@ -284,7 +284,7 @@ class RunningClusterTest {
             .results()
             .map(MatchResult::group)
             // This cluster has no connectors. ConnectorsTest reads their lag.
-            .filter(name -> !name.equals("insitu_connector_lag_seconds"))
+            .filter(name -> !name.startsWith("insitu_connector_"))
             .toList();
 
     assertThat(names).isNotEmpty();

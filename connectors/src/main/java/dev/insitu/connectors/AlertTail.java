@@ -16,10 +16,10 @@ public final class AlertTail {
   private AlertTail() {}
 
   /**
-   * Where a connector must go on that knows only its position and a time. That is the position itself, unless
-   * the log has gone back in time. Its new records may then begin at lower offsets, if it did not
-   * notice that at once. They were raised after all that the connector has delivered. The
-   * coordinator must have applied the whole log.
+   * Where a connector must go on that knows only its position and a time. That is the position
+   * itself, unless the log has gone back in time. Its new records may then begin at lower offsets,
+   * if it did not notice that at once. They were raised after all that the connector has delivered.
+   * The coordinator must have applied the whole log.
    */
   public static long resumeAt(CoordinatorApi coordinator, long position, long newestDeliveredMs)
       throws ExecutionException, InterruptedException {

@@ -1,6 +1,5 @@
 package dev.insitu.connectors;
 
-import java.util.stream.Stream;
 import dev.insitu.api.health.LagText;
 import dev.insitu.protocol.clock.Time;
 import io.prometheus.metrics.core.metrics.Counter;
@@ -13,6 +12,7 @@ import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,7 +41,8 @@ public final class ConnectorRunner implements AutoCloseable {
     this.clusterMs = clusterMs;
     records = counter("insitu_connector_records_total", "Records carried in or out", metrics);
     failures = counter("insitu_connector_failures_total", "Tries that failed", metrics);
-    deadLetters = counter("insitu_connector_dead_letters_total", "Records that could not be saved", metrics);
+    deadLetters =
+        counter("insitu_connector_dead_letters_total", "Records that could not be saved", metrics);
     workers = connectors.stream().map(Worker::new).toList();
     GaugeWithCallback.builder()
         .name("insitu_connector_lag_seconds")
@@ -67,7 +68,10 @@ public final class ConnectorRunner implements AutoCloseable {
         .register(metrics);
   }
 
-  /** Names the connectors that lag or have lost records. An exception may quote a secret, so only the log has those. */
+  /**
+   * Names the connectors that lag or have lost records. An exception may quote a secret, so only
+   * the log has those.
+   */
   public Optional<String> warning() {
     return workers.stream()
         .flatMap(Worker::warnings)
@@ -145,7 +149,8 @@ public final class ConnectorRunner implements AutoCloseable {
 
     Stream<String> warnings() {
       return Stream.concat(
-              lagWarning().stream(), Stream.of(refusal, otherLoss).filter(this::isRecent).map(Loss::what))
+              lagWarning().stream(),
+              Stream.of(refusal, otherLoss).filter(this::isRecent).map(Loss::what))
           .map(what -> "the connector " + connector.name() + " " + what);
     }
 

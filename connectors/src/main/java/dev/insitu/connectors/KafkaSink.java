@@ -1,17 +1,11 @@
 package dev.insitu.connectors;
 
-import java.util.Optional;
-import java.util.regex.Matcher;
-import dev.insitu.api.routes.Seen;
-import dev.insitu.api.http.Problem;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import org.apache.kafka.common.errors.AuthorizationException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.insitu.api.http.Problem;
 import dev.insitu.api.routes.CoordinatorApi;
 import dev.insitu.api.routes.RecordJson;
-import dev.insitu.coordinator.alerts.AlertFilter;
+import dev.insitu.api.routes.Seen;
 import dev.insitu.coordinator.alerts.AlertPage;
 import dev.insitu.host.config.KafkaSettings;
 import dev.insitu.protocol.clock.Time;
@@ -19,18 +13,21 @@ import dev.insitu.protocol.message.Command;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.AuthorizationException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Copies the alert log to a topic, each record once. The transaction that writes some records also
@@ -101,8 +98,7 @@ public final class KafkaSink implements Connector {
       long committedMs = coordinator.monotonicMs();
       while (assignment.lasts()) {
         AlertPage page =
-            AlertTail.read(
-                coordinator, assignment, offset, RECORDS_PER_TRANSACTION, Time.MAX_TIME);
+            AlertTail.read(coordinator, assignment, offset, RECORDS_PER_TRANSACTION, Time.MAX_TIME);
         // A broker forgets an offset that nobody commits, so it is renewed even without records.
         if (page.next() > offset || coordinator.monotonicMs() - committedMs > CHECKPOINT_MS) {
           commit(clients, page);
@@ -137,7 +133,8 @@ public final class KafkaSink implements Connector {
       }
       return exact.isPresent()
           ? exact.getAsLong()
-          : AlertTail.resumeAt(coordinator, position.offset(), dated ? newestCopiedMs : Time.MAX_TIME);
+          : AlertTail.resumeAt(
+              coordinator, position.offset(), dated ? newestCopiedMs : Time.MAX_TIME);
     }
     if (clients.consumer().endOffsets(partitions).values().stream().anyMatch(end -> end > 0)) {
       throw new IOException(

@@ -1,13 +1,12 @@
 package dev.insitu.connectors;
 
-import java.util.HashSet;
-import dev.insitu.ingest.BadValue;
-import dev.insitu.protocol.clock.Time;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.routes.SiteApi;
 import dev.insitu.coordinator.liveness.Assignment;
 import dev.insitu.host.config.KafkaSettings;
+import dev.insitu.ingest.BadValue;
 import dev.insitu.ingest.Intake;
+import dev.insitu.protocol.clock.Time;
 import dev.insitu.rules.Schema;
 import dev.insitu.site.log.Batch;
 import dev.insitu.site.log.Receipt;
@@ -15,12 +14,11 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -28,10 +26,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
-import org.apache.kafka.clients.consumer.LogTruncationException;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.TimeoutException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -52,7 +47,12 @@ public final class KafkaSource implements Connector {
    */
   private static final Map<String, Object> CONSUMER =
       Map.of(
-          "max.poll.records", 16, "group.protocol", "classic", "metadata.max.age.ms", CHECKPOINT_MS);
+          "max.poll.records",
+          16,
+          "group.protocol",
+          "classic",
+          "metadata.max.age.ms",
+          CHECKPOINT_MS);
 
   /** A producer that makes up names for its fields must not fill the heap or the log. */
   private static final int MOST_EXTRA_FIELDS = 100;
@@ -222,7 +222,8 @@ public final class KafkaSource implements Connector {
       bytes += batch.bytes();
       if (!batch.deadLetters().isEmpty() || !extraFields.containsAll(batch.leftOut())) {
         if (!site.isLatest(catalogVersion).get()) {
-          throw new IOException("this member has only just learned of a change of streams or rules");
+          throw new IOException(
+              "this member has only just learned of a change of streams or rules");
         }
         batch.leftOut().forEach(this::noteExtraField);
       }

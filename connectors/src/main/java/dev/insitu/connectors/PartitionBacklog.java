@@ -1,7 +1,5 @@
 package dev.insitu.connectors;
 
-import java.util.Set;
-import java.util.OptionalLong;
 import dev.insitu.ingest.Intake;
 import dev.insitu.site.log.Batch;
 import java.util.ArrayList;
@@ -9,6 +7,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeSet;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;

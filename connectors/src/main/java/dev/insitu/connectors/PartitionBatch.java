@@ -1,7 +1,5 @@
 package dev.insitu.connectors;
 
-import java.util.Set;
-import java.util.HashSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.insitu.ingest.BadBatch;
@@ -11,8 +9,10 @@ import dev.insitu.rules.Event;
 import dev.insitu.rules.Value;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -25,7 +25,12 @@ import org.apache.kafka.clients.producer.ProducerRecord;
  * @param leftOut the names of the fields that the stream has no column for
  */
 record PartitionBatch(
-    int records, long nextOffset, List<Event> events, List<DeadLetter> deadLetters, Set<String> leftOut, long bytes) {
+    int records,
+    long nextOffset,
+    List<Event> events,
+    List<DeadLetter> deadLetters,
+    Set<String> leftOut,
+    long bytes) {
   /**
    * A batch ends with the record that takes it past this size, as it was sent or as it is decoded.
    * A record that was larger when it was sent is refused.
@@ -69,7 +74,8 @@ record PartitionBatch(
         if (value.length > MAX_BYTES) {
           deadLetters.add(new DeadLetter(record, "the record has over " + MAX_BYTES + " bytes"));
         } else {
-          events.addAll(BatchFormat.decodeRecord(value, intake.withUntimedMs(untimedMs), leftOut::add));
+          events.addAll(
+              BatchFormat.decodeRecord(value, intake.withUntimedMs(untimedMs), leftOut::add));
         }
       } catch (BadBatch bad) {
         deadLetters.add(new DeadLetter(record, Objects.requireNonNull(bad.getMessage())));

@@ -79,7 +79,8 @@ final class PartitionStarts {
   private void seek(TopicPartition partition, PartitionBacklog backlog, long oldestKept, long end)
       throws IOException {
     if (backlog.history().isOfOtherTopicThan(topicDigest)) {
-      assignment.warn("found that %s was created anew, and reads it from its start".formatted(topic));
+      assignment.warn(
+          "found that %s was created anew, and reads it from its start".formatted(topic));
       backlog.goBackTo(0);
     } else if (backlog.bookmark() > oldestKept) {
       goBackToFirstUnread(partition, backlog, end);

@@ -1,10 +1,10 @@
 package dev.insitu.connectors;
 
-import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 

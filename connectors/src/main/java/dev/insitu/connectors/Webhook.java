@@ -107,8 +107,7 @@ public final class Webhook implements Connector {
         noted = reached;
         notedMs = coordinator.monotonicMs();
       }
-      AlertPage page =
-          AlertTail.read(coordinator, assignment, offset, PAGE, waitingSinceMs());
+      AlertPage page = AlertTail.read(coordinator, assignment, offset, PAGE, waitingSinceMs());
       for (AlertPage.Item item : page.items()) {
         if (!assignment.lasts()) {
           return;

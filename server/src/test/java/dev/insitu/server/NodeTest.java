@@ -451,26 +451,9 @@ class NodeTest {
         store.saveTerm(LogPosition.nextGeneration(store.term()), "");
       }
     }
-    return snapshot;
-  }
-
-  private void rollBack(List<String> group, Map<Path, byte[]> snapshot) throws IOException {
-    for (Map.Entry<Path, byte[]> file : snapshot.entrySet()) {
-      Files.write(file.getKey(), file.getValue());
-    }
-    for (String name : group) {
-      matchTimeIn(folder.data(name).resolve("log/raft/mark"));
-    }
-  }
-
-  /** The reader is a witness only if no node is. */
-  private void assertRollbackIsNoticedBy(List<String> witnesses) throws Exception {
-    List<String> coordinators = NAMES.subList(3, 6);
-    Map<Path, byte[]> snapshot = stopAndSnapshot(coordinators);
     startAll(coordinators);
     save("a", "+1,3000,1");
     awaitAlert("+1");
-    String seen = witnesses.isEmpty() ? call("z", "GET", "/v1/alerts", "").get("seen").asText() : "";
     assertThat(call("z", "GET", "/v1/alerts", "").findValuesAsText("type"))
         .containsExactly("gap", "alert");
   }
@@ -510,7 +493,8 @@ class NodeTest {
 
     String refusal = "";
     while (!refusal.contains("force-vote")) {
-      HttpResponse<String> answer = attempt("b", "POST", EVENTS, header + "+3,1,1", "Last-Seen", lost);
+      HttpResponse<String> answer =
+          attempt("b", "POST", EVENTS, header + "+3,1,1", "Last-Seen", lost);
       assertThat(answer.statusCode()).isEqualTo(503);
       refusal = answer.body();
       Thread.sleep(50);
@@ -527,9 +511,27 @@ class NodeTest {
         }
       }
     }
+    return snapshot;
+  }
+
+  private void rollBack(List<String> group, Map<Path, byte[]> snapshot) throws IOException {
+    for (Map.Entry<Path, byte[]> file : snapshot.entrySet()) {
+      Files.write(file.getKey(), file.getValue());
+    }
+    for (String name : group) {
+      matchTimeIn(folder.data(name).resolve("log/raft/mark"));
+    }
+  }
+
+  /** The reader is a witness only if no node is. */
+  private void assertRollbackIsNoticedBy(List<String> witnesses) throws Exception {
+    List<String> coordinators = NAMES.subList(3, 6);
+    Map<Path, byte[]> snapshot = stopAndSnapshot(coordinators);
     startAll(coordinators);
     save("a", "+1,3000,1");
     awaitAlert("+1");
+    String seen =
+        witnesses.isEmpty() ? call("z", "GET", "/v1/alerts", "").get("seen").asText() : "";
     Path witness = folder.data("b").resolve("witness");
     for (int tries = 0; tries < 600 && Files.notExists(witness); tries++) {
       Thread.sleep(50);
@@ -544,7 +546,9 @@ class NodeTest {
 
     startAll(NAMES);
     awaitAlert("+1");
-    assertThat(call("z", "GET", "/v1/alerts?from=1&wait=30000", "", "Last-Seen", seen).findValuesAsText("type"))
+    assertThat(
+            call("z", "GET", "/v1/alerts?from=1&wait=30000", "", "Last-Seen", seen)
+                .findValuesAsText("type"))
         .startsWith("gap");
   }
 
@@ -636,7 +640,8 @@ class NodeTest {
   }
 
   /** Repeats the call for as long as the node answers 503. The body is its own idempotency key. */
-  private JsonNode call(String node, String method, String path, String body, String... headers) throws Exception {
+  private JsonNode call(String node, String method, String path, String body, String... headers)
+      throws Exception {
     while (true) {
       HttpResponse<String> response = attempt(node, method, path, body, headers);
       if (response.statusCode() != 503) {

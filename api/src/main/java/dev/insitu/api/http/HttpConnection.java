@@ -1,5 +1,6 @@
 package dev.insitu.api.http;
 
+import io.netty.handler.codec.http.HttpVersion;
 import static io.netty.handler.codec.http.HttpVersion.HTTP_1_1;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -45,6 +46,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private Client client;
   private boolean keepAlive;
   private boolean wantsOnlyHead;
+  private boolean takesChunks;
   private int lastSentBytes;
 
   /** Gives up the read that waits for its turn, if there is one. */
@@ -95,6 +97,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private void begin(HttpRequest head) {
     keepAlive = HttpUtil.isKeepAlive(head) && head.protocolVersion().equals(HTTP_1_1);
     wantsOnlyHead = head.method().equals(HttpMethod.HEAD);
+    takesChunks = !head.protocolVersion().equals(HttpVersion.HTTP_1_0);
+    if (wantsOnlyHead) {
+      head.setMethod(HttpMethod.GET);
+    }
     incoming =
         new Exchange(
             head, client.address(), String.valueOf(context.channel().remoteAddress()), server);
@@ -141,9 +147,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       write(whole);
     } else if (reply instanceof Reply.Endless endless) {
       HttpResponse head = headOf(200, endless.mediaType());
-      HttpUtil.setTransferEncodingChunked(head, true);
+      HttpUtil.setTransferEncodingChunked(head, takesChunks && !wantsOnlyHead);
       context.write(head);
-      send(new byte[0], false, () -> pump(endless));
+      keepAlive = false;
+      send(new byte[0], wantsOnlyHead, wantsOnlyHead ? this::onAnswered : () -> pump(endless));
     }
   }
 
@@ -183,7 +190,6 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
               if (failure == null) {
                 send(chunk, false, () -> pump(reply));
               } else {
-                keepAlive = false;
                 send(new byte[0], true, this::onAnswered);
               }
             },

@@ -1,5 +1,6 @@
 package dev.insitu.api.http;
 
+import java.util.regex.Pattern;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -20,6 +21,9 @@ import java.util.Set;
 final class Router {
   private static final String SCHEME = "Bearer ";
 
+  /** What a proxy puts before the path (RFC 9112, 3.2.2). */
+  private static final Pattern ORIGIN = Pattern.compile("(?i)^https?://[^/?]*");
+
   /** The token is empty if the route needs none. */
   record Match(
       Route route, List<String> arguments, Map<String, List<String>> query, String token) {}
@@ -38,11 +42,12 @@ final class Router {
 
   /** The request's route, or else a {@link Problem}. */
   Match route(HttpRequest head) {
+    String target = ORIGIN.matcher(head.uri()).replaceFirst("");
     List<String> segments;
     Map<String, List<String>> query;
     try {
       QueryStringDecoder uri =
-          QueryStringDecoder.builder().semicolonIsNormalChar(true).build(escaped(head.uri()));
+          QueryStringDecoder.builder().semicolonIsNormalChar(true).build(escaped(target));
       segments =
           Arrays.stream(uri.rawPath().split("/", -1))
               .map(QueryStringDecoder::decodeComponent)
@@ -61,6 +66,7 @@ final class Router {
           require(Right.valueOf(route.access().name()), head);
         }
         route.checkQuery(query);
+        refuseCompressedBody(head);
         String token = route.access() == Route.Access.ANYONE ? "" : tokenOf(head);
         return new Match(route, arguments.get(), query, token);
       }
@@ -90,6 +96,13 @@ final class Router {
       throw Problem.badRequest("the address is not UTF-8");
     }
     return text.toString();
+  }
+
+  private static void refuseCompressedBody(HttpRequest head) {
+    if (!head.headers().get("Content-Encoding", "identity").equalsIgnoreCase("identity")) {
+      throw new Problem(415, "send the body uncompressed, without a Content-Encoding")
+          .withHeader("Accept-Encoding", "identity");
+    }
   }
 
   private void require(Right needed, HttpRequest head) {

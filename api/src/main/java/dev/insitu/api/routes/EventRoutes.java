@@ -123,7 +123,8 @@ final class EventRoutes {
               intake.shiftMs(),
               events,
               correction.sender());
-      return site.save(batch, request.header("Source").orElse(request.connection()), Seen.of(request))
+      return site.save(
+              batch, request.header("Source").orElse(request.connection()), Seen.of(request))
           .thenCompose(receipt -> withCount(receipt, identity))
           .thenApply(this::answer)
           .thenApplyAsync(

@@ -1,9 +1,9 @@
 package dev.insitu.api.routes;
 
-import java.io.IOException;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.http.Request;
+import java.io.IOException;
 import java.util.Optional;
 
 /**

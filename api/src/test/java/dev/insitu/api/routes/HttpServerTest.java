@@ -52,6 +52,35 @@ class HttpServerTest {
   }
 
   @Test
+  void headAndAbsoluteTargetsAreServedAndCompressedBodiesRefused() throws IOException {
+    TestClient client = serve(HttpLimits.DEFAULT);
+
+    assertThat(client.converse("HEAD /ready HTTP/1.0\r\n\r\n"))
+        .startsWith("HTTP/1.1 200")
+        .endsWith("\r\n\r\n");
+    assertThat(client.converse("GET http://localhost/ready HTTP/1.0\r\n\r\n"))
+        .startsWith("HTTP/1.1 200");
+    Answer compressed =
+        client.call("POST", EVENTS, BATCH, "Content-Type", "text/csv", "Content-Encoding", "gzip");
+    assertThat(compressed.status()).isEqualTo(415);
+    assertThat(compressed.body()).contains("Content-Encoding");
+  }
+
+  @Test
+  void anEventStreamHasNoChunksForAnOldClientAndNoBodyForHead() throws IOException {
+    server = Api.forCoordinator(TestClient.settings(HttpLimits.DEFAULT), new FakeCoordinator());
+    TestClient client = new TestClient(server);
+    String rest = "\r\nAccept: text/event-stream\r\n" + TestClient.AUTHORIZATION + "\r\n";
+
+    try (Socket socket = client.open("GET /v1/alerts HTTP/1.0" + rest)) {
+      assertThat(TestClient.readThrough(socket, "\r\n\r\n"))
+          .contains("text/event-stream")
+          .doesNotContainIgnoringCase("chunked");
+    }
+    assertThat(client.converse("HEAD /v1/alerts HTTP/1.1" + rest)).endsWith("nosniff\r\n\r\n");
+  }
+
+  @Test
   void pipelinedRequestsAreAnsweredInOrder() throws IOException {
     TestClient client = serve(HttpLimits.DEFAULT);
     site.disk = new CompletableFuture<>();

@@ -1,7 +1,7 @@
 package dev.insitu.server.alertlog;
 
-import dev.insitu.api.routes.Seen;
 import dev.insitu.api.http.Problem;
+import dev.insitu.api.routes.Seen;
 import dev.insitu.connectors.Webhook;
 import dev.insitu.coordinator.alerts.AlertFilter;
 import dev.insitu.coordinator.alerts.AlertPage;

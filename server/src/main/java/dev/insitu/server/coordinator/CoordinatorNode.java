@@ -1,6 +1,5 @@
 package dev.insitu.server.coordinator;
 
-import dev.insitu.api.routes.Seen;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.insitu.api.console.Explanation;
@@ -11,6 +10,7 @@ import dev.insitu.api.http.Problem;
 import dev.insitu.api.routes.Api;
 import dev.insitu.api.routes.CoordinatorApi;
 import dev.insitu.api.routes.KeySpelling;
+import dev.insitu.api.routes.Seen;
 import dev.insitu.connectors.Connector;
 import dev.insitu.connectors.KafkaSink;
 import dev.insitu.connectors.Webhook;

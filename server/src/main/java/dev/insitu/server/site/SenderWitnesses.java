@@ -64,7 +64,8 @@ final class SenderWitnesses {
       return Optional.empty();
     }
     // Keys are hashed with the halves in the other order, so a seal tells nothing of a shard.
-    String receipt = "receipt " + runtime.config().group().name() + " " + firstSeq + " " + savedAtMs;
+    String receipt =
+        "receipt " + runtime.config().group().name() + " " + firstSeq + " " + savedAtMs;
     return Optional.of(
         new Seen(firstSeq, savedAtMs, KeyedHash.of(receipt, secret.high(), secret.low())));
   }

@@ -1,11 +1,10 @@
 package dev.insitu.server.site;
 
-import dev.insitu.api.routes.Seen;
-import java.util.function.Supplier;
 import dev.insitu.api.console.SiteStatsReporter;
 import dev.insitu.api.http.HttpServer;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.routes.Api;
+import dev.insitu.api.routes.Seen;
 import dev.insitu.api.routes.SiteApi;
 import dev.insitu.connectors.Connector;
 import dev.insitu.connectors.KafkaSource;
@@ -36,6 +35,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -337,7 +337,8 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
                 : senders
                     .confirm(last.get())
                     .thenComposeAsync(held -> enqueue(batch, encoded, source), runtime.core());
-    CompletableFuture<Receipt> receipt = runtime.core().ask(checked).thenCompose(Function.identity());
+    CompletableFuture<Receipt> receipt =
+        runtime.core().ask(checked).thenCompose(Function.identity());
     return runtime.forClient(receipt, SaveQueue.UNCONFIRMED);
   }
 

@@ -82,7 +82,8 @@ public final class RollbackCheck {
     long lastBeat = state.topology().beatOf(wholeMs) - 1;
     return new Entry.Resume(
         state.step(),
-        new Doubt(doubt.equals(Doubt.NONE) ? lastBeat : Math.min(lastBeat, doubt.lastBeat()), true));
+        new Doubt(
+            doubt.equals(Doubt.NONE) ? lastBeat : Math.min(lastBeat, doubt.lastBeat()), true));
   }
 
   public void poll(SiteState state, long nowMs) {
