@@ -29,6 +29,9 @@ A site looks at the seal only if it lacks the batch. A deployment without that s
 Our first plan for a site was to skip the check for receipts that are newer than the member's start. That trusts the clock just after a rollback, which has taken back the clock's file too.
 The check is instead one search among the batches' heads, in the call to the core thread that admits the batch anyway. Only a miss costs a barrier.
 
+We also thought that a batch's first `seq` and its `saved_at` name it. The test on real nodes then failed in four runs of five: at a site that restarts without coordinators, the time of saving stands still for a while,
+so the batch that took the lost one's place had the same of both. `SavedBatch` adds a digest of the size, the idempotency key and the body.
+
 ## Who uses it
 
 `insitu send`, `insitu alerts`, the console, the lab's sender and reader, and the copy to Kafka, which keeps its `seen` beside its position.

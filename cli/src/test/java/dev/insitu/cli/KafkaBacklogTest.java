@@ -1,6 +1,5 @@
 package dev.insitu.cli;
 
-import dev.insitu.api.routes.Seen;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +9,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.sun.management.ThreadMXBean;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.routes.CoordinatorApi;
+import dev.insitu.api.routes.Seen;
 import dev.insitu.api.routes.SiteApi;
 import dev.insitu.connectors.Connector;
 import dev.insitu.connectors.KafkaSink;
@@ -56,7 +56,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A backlog in a real topic, read into a site that takes only so much at once. */
 @Timeout(60)
@@ -581,7 +580,7 @@ class KafkaBacklogTest implements SiteApi, Connector.Assignment {
 
   @Override
   public long monotonicMs() {
-    return 0;
+    return System.nanoTime() / 1_000_000;
   }
 
   @Override
@@ -608,11 +607,17 @@ class KafkaBacklogTest implements SiteApi, Connector.Assignment {
   public void caughtUp() {}
 
   @Override
-  public void waitsFor(String obstacle) {this.obstacle = obstacle;}
+  public void waitsFor(String obstacle) {
+    this.obstacle = obstacle;
+  }
 
   @Override
-  public void refused(int records, String topic) {refused += records;}
+  public void refused(int records, String topic) {
+    refused += records;
+  }
 
   @Override
-  public void warn(String loss) {losses.add(loss);}
+  public void warn(String loss) {
+    losses.add(loss);
+  }
 }

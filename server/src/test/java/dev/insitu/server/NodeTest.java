@@ -485,6 +485,7 @@ class NodeTest {
     members.forEach(name -> nodes.remove(name).close());
     rollBack(members, snapshot);
     startAll(members);
+    assertThat(call("a", "GET", EVENTS, "").findValuesAsText("caller")).containsExactly("+1");
     String header = "caller,duration,premium\n";
     String forged = lost.substring(0, lost.lastIndexOf('.')) + ".0";
     for (String seen : List.of(kept, forged)) {

@@ -1,5 +1,6 @@
 package dev.insitu.site;
 
+import dev.insitu.site.log.SavedBatch;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.ClusterClock;
 import dev.insitu.protocol.clock.Time;
@@ -394,9 +395,9 @@ public final class Site {
         : Optional.empty();
   }
 
-  /** Whether it lacks the batch of this receipt, which is a loss if the log is wholly applied. */
-  public boolean lacksBatch(long firstSeq, long savedAtMs) {
-    return state != null && state.lacksBatch(firstSeq, savedAtMs);
+  /** Whether it lacks this acknowledged batch, which is a loss if the log is wholly applied. */
+  public boolean lacks(SavedBatch batch) {
+    return state != null && state.lacks(batch);
   }
 
   /** The entry, for any member to append, that makes the site stay out over such a loss. */

@@ -1,5 +1,6 @@
 package dev.insitu.api.routes;
 
+import dev.insitu.site.log.SavedBatch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.insitu.api.http.Problem;
@@ -126,7 +127,7 @@ final class EventRoutes {
       return site.save(
               batch, request.header("Source").orElse(request.connection()), Seen.of(request))
           .thenCompose(receipt -> withCount(receipt, identity))
-          .thenApply(this::answer)
+          .thenApply(receipt -> answer(receipt, identity))
           .thenApplyAsync(
               saved -> {
                 correction.learn().run();
@@ -143,7 +144,7 @@ final class EventRoutes {
       }
       // What is bad now may have been saved before it grew too old.
       return site.receiptFor(identity.orElseThrow(() -> problem))
-          .thenApply(receipt -> answer(receipt.orElseThrow(() -> problem)));
+          .thenApply(receipt -> answer(receipt.orElseThrow(() -> problem), identity));
     }
   }
 
@@ -163,7 +164,7 @@ final class EventRoutes {
     return new Batch.Identity(ofKey.getLong(), ofKey.getLong(), ofBody.getLong());
   }
 
-  private Reply answer(Receipt receipt) {
+  private Reply answer(Receipt receipt, Optional<Batch.Identity> identity) {
     if (receipt instanceof Receipt.Saved saved) {
       return Reply.json(
           json -> {
@@ -172,7 +173,7 @@ final class EventRoutes {
             json.writeNumberField("count", saved.count());
             json.writeNumberField("saved_at", saved.savedAtMs());
             json.writeNumberField("shift", saved.shiftMs());
-            Seen.write(json, site.seenOf(saved));
+            Seen.write(json, site.seenOf(SavedBatch.of(saved, identity.orElse(null))));
           });
     }
     if (receipt instanceof Receipt.KeyReused reused) {

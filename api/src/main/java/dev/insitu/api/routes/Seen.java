@@ -12,7 +12,7 @@ import java.util.Optional;
  * were rolled back. To the client it is an opaque text.
  *
  * @param position the record's offset, or the batch's first {@code seq}
- * @param content what tells it from another at that position: a checksum, or its {@code saved_at}
+ * @param content what tells it from another at that position: a checksum, and for a batch its time
  * @param seal made with a secret of the cluster, so that a client can't make up a loss
  */
 public record Seen(long position, long content, long seal) {

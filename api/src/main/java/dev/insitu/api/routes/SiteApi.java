@@ -1,5 +1,6 @@
 package dev.insitu.api.routes;
 
+import dev.insitu.site.log.SavedBatch;
 import dev.insitu.ingest.Intake;
 import dev.insitu.site.log.Batch;
 import dev.insitu.site.log.Receipt;
@@ -54,8 +55,8 @@ public interface SiteApi extends NodeApi {
     return save(batch, source);
   }
 
-  /** What names this receipt in the sender's next call. */
-  default Optional<Seen> seenOf(Receipt.Saved saved) {
+  /** What names this batch in the sender's next call. */
+  default Optional<Seen> seenOf(SavedBatch saved) {
     return Optional.empty();
   }
 

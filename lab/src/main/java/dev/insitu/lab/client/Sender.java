@@ -1,7 +1,7 @@
 package dev.insitu.lab.client;
 
-import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.insitu.lab.traffic.Traffic;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.reference.trace.Cells;

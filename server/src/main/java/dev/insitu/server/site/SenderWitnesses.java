@@ -1,5 +1,6 @@
 package dev.insitu.server.site;
 
+import dev.insitu.site.log.SavedBatch;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.routes.Seen;
 import dev.insitu.protocol.cluster.ShardSecret;
@@ -31,13 +32,13 @@ final class SenderWitnesses {
   }
 
   /** There is none in a deployment without a secret. Any thread may ask. */
-  Optional<Seen> seenOf(Receipt.Saved saved) {
-    return seal(saved.firstSeq(), saved.savedAtMs());
+  Optional<Seen> seenOf(SavedBatch batch) {
+    return seal(batch.firstSeq(), batch.savedAtMs() << SavedBatch.DIGEST_BITS | batch.digest());
   }
 
   /** On the core thread. It may be so only because this member is behind. */
   boolean lacks(Seen seen) {
-    return site.lacksBatch(seen.position(), seen.content())
+    return site.lacks(batchOf(seen))
         && seal(seen.position(), seen.content()).equals(Optional.of(seen));
   }
 
@@ -48,7 +49,7 @@ final class SenderWitnesses {
           if (!lacks(seen)) {
             return true;
           }
-          site.entryOnLostBatch(seen.content())
+          site.entryOnLostBatch(batchOf(seen).savedAtMs())
               .ifPresent(
                   entry -> {
                     LOG.error("A sender holds the receipt of a batch that this site's disks lack");
@@ -59,14 +60,19 @@ final class SenderWitnesses {
         });
   }
 
-  private Optional<Seen> seal(long firstSeq, long savedAtMs) {
+  private static SavedBatch batchOf(Seen seen) {
+    int digest = Math.floorMod(seen.content(), 1 << SavedBatch.DIGEST_BITS);
+    return new SavedBatch(seen.position(), seen.content() >>> SavedBatch.DIGEST_BITS, digest);
+  }
+
+  private Optional<Seen> seal(long firstSeq, long content) {
     if (secret.equals(ShardSecret.NONE)) {
       return Optional.empty();
     }
     // Keys are hashed with the halves in the other order, so a seal tells nothing of a shard.
     String receipt =
-        "receipt " + runtime.config().group().name() + " " + firstSeq + " " + savedAtMs;
+        "receipt " + runtime.config().group().name() + " " + firstSeq + " " + content;
     return Optional.of(
-        new Seen(firstSeq, savedAtMs, KeyedHash.of(receipt, secret.high(), secret.low())));
+        new Seen(firstSeq, content, KeyedHash.of(receipt, secret.high(), secret.low())));
   }
 }

@@ -1,5 +1,6 @@
 package dev.insitu.server.site;
 
+import dev.insitu.site.log.SavedBatch;
 import dev.insitu.api.console.SiteStatsReporter;
 import dev.insitu.api.http.HttpServer;
 import dev.insitu.api.http.Problem;
@@ -319,7 +320,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   }
 
   @Override
-  public Optional<Seen> seenOf(Receipt.Saved saved) {
+  public Optional<Seen> seenOf(SavedBatch saved) {
     return senders.seenOf(saved);
   }
 

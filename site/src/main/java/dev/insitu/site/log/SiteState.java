@@ -213,12 +213,11 @@ public final class SiteState {
   }
 
   /** Whether it lacks an acknowledged batch for which no accepted loss accounts. */
-  public boolean lacksBatch(long firstPublicSeq, long savedAtMs) {
+  public boolean lacks(SavedBatch batch) {
     boolean beforeLoss =
-        incarnation.followsLoss() && firstPublicSeq < incarnation.sinceMs() * SEQS_PER_MS;
+        incarnation.followsLoss() && batch.firstSeq() < incarnation.sinceMs() * SEQS_PER_MS;
     return !beforeLoss
-        && savedAtMs >= incarnation.sinceMs()
-        && store.lacks(firstPublicSeq, savedAtMs);
+        && batch.savedAtMs() >= incarnation.sinceMs() && store.lacks(batch);
   }
 
   /** Entries may be missing here, so nothing is saved until a checkpoint begins an incarnation. */

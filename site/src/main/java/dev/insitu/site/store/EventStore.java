@@ -1,5 +1,6 @@
 package dev.insitu.site.store;
 
+import dev.insitu.site.log.SavedBatch;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.codec.ByteReader;
 import dev.insitu.protocol.codec.RowLayout;
@@ -234,13 +235,15 @@ public final class EventStore {
             : new Receipt.KeyReused(stored.count()));
   }
 
-  /** Whether no batch has this public number and this time, although it would not have expired. */
-  public boolean lacks(long firstPublicSeq, long savedAtMs) {
-    int index = countWhile(stored -> stored.firstPublicSeq() <= firstPublicSeq) - 1;
-    return savedAtMs > expiredThroughMs
-        && (index < 0
-            || batches.get(index).firstPublicSeq() != firstPublicSeq
-            || batches.get(index).savedAtMs() != savedAtMs);
+  /** Whether it does not hold this batch, which would not have expired. */
+  public boolean lacks(SavedBatch batch) {
+    int index = countWhile(stored -> stored.firstPublicSeq() <= batch.firstSeq()) - 1;
+    if (batch.savedAtMs() <= expiredThroughMs || index < 0) {
+      return batch.savedAtMs() > expiredThroughMs;
+    }
+    Stored stored = batches.get(index);
+    var receipt = new Receipt.Saved(stored.firstPublicSeq(), stored.count(), stored.savedAtMs(), 0);
+    return !batch.equals(SavedBatch.of(receipt, stored.header().identity()));
   }
 
   /** When the last batch before this instant was saved, even if it has expired. */

@@ -1,5 +1,6 @@
 package dev.insitu.lab.promises.durability;
 
+import dev.insitu.site.log.SavedBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.lab.promises.Stage;
@@ -21,7 +22,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A site loses the end of its log, or all of it, while the coordinators remember. */
 class LostSiteLogTest {
@@ -225,7 +225,7 @@ class LostSiteLogTest {
   }
 
   private boolean lacks(Receipt.Saved receipt) {
-    return member().site().lacksBatch(receipt.firstSeq(), receipt.savedAtMs());
+    return member().site().lacks(SavedBatch.of(receipt, null));
   }
 
   private Receipt.Saved receiptAfter(long waitMs) {
