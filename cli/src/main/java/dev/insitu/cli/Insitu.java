@@ -2,7 +2,9 @@ package dev.insitu.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.insitu.cli.alerts.AlertCommand;
 import dev.insitu.cli.alerts.AlertsCommand;
+import dev.insitu.cli.events.EventsCommand;
 import dev.insitu.cli.events.SendCommand;
 import dev.insitu.cli.lab.BenchCommand;
 import dev.insitu.cli.lab.DemoCommand;
@@ -26,6 +28,7 @@ import dev.insitu.cli.operations.StatusCommand;
 import dev.insitu.cli.operations.UpgradeCommand;
 import dev.insitu.cli.rules.CostsCommand;
 import dev.insitu.cli.rules.ExplainCommand;
+import dev.insitu.cli.rules.ListsCommand;
 import dev.insitu.cli.rules.RulesCommand;
 import dev.insitu.cli.rules.StreamsCommand;
 import dev.insitu.host.Build;
@@ -47,9 +50,12 @@ import picocli.CommandLine.ScopeType;
       StatusCommand.class,
       CostsCommand.class,
       AlertsCommand.class,
+      AlertCommand.class,
+      EventsCommand.class,
       SendCommand.class,
       RulesCommand.class,
       StreamsCommand.class,
+      ListsCommand.class,
       ExplainCommand.class,
       NodeCommand.class,
       ClusterCommand.class,

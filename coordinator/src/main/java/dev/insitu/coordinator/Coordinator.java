@@ -14,6 +14,7 @@ import dev.insitu.coordinator.ingress.Progress;
 import dev.insitu.coordinator.ingress.ReportReceiver;
 import dev.insitu.coordinator.ingress.ShardDispatcher;
 import dev.insitu.coordinator.ingress.SiteStreams;
+import dev.insitu.coordinator.list.ListSender;
 import dev.insitu.coordinator.liveness.Assignment;
 import dev.insitu.coordinator.liveness.ClusterView;
 import dev.insitu.coordinator.liveness.LivenessTracker;
@@ -34,6 +35,7 @@ import dev.insitu.coordinator.shard.ShardOutput;
 import dev.insitu.coordinator.shard.ShardStats;
 import dev.insitu.coordinator.shard.Workers;
 import dev.insitu.coordinator.state.SiteIds;
+import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.cluster.SiteList;
@@ -46,6 +48,7 @@ import dev.insitu.protocol.message.PendingWindow;
 import dev.insitu.protocol.message.Request;
 import dev.insitu.rules.Script;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -175,6 +178,7 @@ public final class Coordinator {
             alertLog,
             bootstrap,
             new IncarnationCheck(alertLog, proposer),
+            new ListSender(alertLog, proposer),
             view,
             receiver);
     Predicate<String> near = other -> liveness.topology().isNeighbour(node, other);
@@ -237,6 +241,11 @@ public final class Coordinator {
    */
   public boolean hasCompiledRules() {
     return dispatcher.hasCompiledCatalog();
+  }
+
+  /** The compiled rules. Any thread may ask. */
+  public Collection<Lane> lanes() {
+    return dispatcher.compiledLanes();
   }
 
   /** The sites that verdicts leave out, as far as this coordinator knows. */
@@ -385,6 +394,8 @@ public final class Coordinator {
     if (liveness.isFit()) {
       listing.poll(nowMs);
       bootstrap.poll(nowMs);
+      gateway.sendLists(
+          timeConfirmed && isActive() && view.assignment().lead().equals(node), nowMs);
     }
     router.flush();
     recovery.poll(router::send, nowMs);

@@ -1,6 +1,5 @@
 package dev.insitu.api.routes;
 
-import dev.insitu.site.log.SavedBatch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.insitu.api.http.Problem;
@@ -15,6 +14,7 @@ import dev.insitu.ingest.Json;
 import dev.insitu.rules.Schema;
 import dev.insitu.site.log.Batch;
 import dev.insitu.site.log.Receipt;
+import dev.insitu.site.log.SavedBatch;
 import dev.insitu.site.store.SavedEvent;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.nio.ByteBuffer;

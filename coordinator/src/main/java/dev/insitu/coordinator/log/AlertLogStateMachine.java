@@ -14,6 +14,7 @@ import dev.insitu.coordinator.gaps.GapHandler;
 import dev.insitu.coordinator.gaps.LossHandler;
 import dev.insitu.coordinator.gaps.SettleHandler;
 import dev.insitu.coordinator.gaps.SettledBeats;
+import dev.insitu.coordinator.list.ListHandler;
 import dev.insitu.coordinator.log.KeyValueStore.Batch;
 import dev.insitu.coordinator.marks.KnownEvents;
 import dev.insitu.coordinator.marks.SentKeys;
@@ -66,6 +67,7 @@ public final class AlertLogStateMachine {
   private final GapHandler gaps;
   private final LossHandler losses;
   private final CatalogHandler rules;
+  private final ListHandler lists;
   private final PendingHandler pending;
   private final AlertHandler alerts;
   private final CheckpointHandler checkpoints;
@@ -92,6 +94,7 @@ public final class AlertLogStateMachine {
             new AlertHandler(
                 topology, store, records, catalog, sites, settled, heard, gaps, pending.marks()));
     rules = add(new CatalogHandler(maps, catalog, sites, heard, gaps));
+    lists = add(new ListHandler(store, maps, catalog, rules));
     checkpoints = add(new CheckpointHandler(maps, sites));
     webhook = add(new WebhookHandler(maps));
     add(new SiteHandler(topology, records, sites, settled, gaps, rules));
@@ -242,6 +245,10 @@ public final class AlertLogStateMachine {
 
   public long authorityOf(String node) {
     return rules.authorityOf(node);
+  }
+
+  public ListHandler lists() {
+    return lists;
   }
 
   // Sites.

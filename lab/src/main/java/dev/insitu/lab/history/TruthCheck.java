@@ -4,6 +4,7 @@ import dev.insitu.lab.history.Evidence.Seen;
 import dev.insitu.lab.history.History.Saved;
 import dev.insitu.lab.history.Violation.Kind;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.message.AlertSummary;
 import dev.insitu.protocol.message.Command.Alert;
 import dev.insitu.protocol.message.Command.Exhibit;
 import dev.insitu.rules.Event;
@@ -67,6 +68,14 @@ final class TruthCheck {
               alert.probability(), basis.size(), alert.asOfMs(), alert.unheard(), exact));
     } else if (exact < rule.threshold() - 2 * Rule.TOLERANCE) {
       report(Kind.FALSE_ALERT, alert, "is below the threshold, at " + exact);
+    }
+    AlertSummary summary = alert.summary();
+    if (summary != null
+        && (summary.complete()
+            ? summary.eventCount() != basis.size()
+            : summary.eventCount() > basis.size())) {
+      report(
+          Kind.FALSE_ALERT, alert, "has %d events, but says %s".formatted(basis.size(), summary));
     }
   }
 

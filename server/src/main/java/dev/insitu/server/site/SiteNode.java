@@ -15,6 +15,9 @@ import dev.insitu.ingest.Intake;
 import dev.insitu.protocol.clock.ClusterClock;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.proto.EventAnswers;
+import dev.insitu.protocol.proto.EventQuestions;
+import dev.insitu.protocol.proto.MessageBody;
 import dev.insitu.replication.RaftLog;
 import dev.insitu.replication.ReplicatedLog;
 import dev.insitu.rules.Schema;
@@ -27,6 +30,7 @@ import dev.insitu.site.Site;
 import dev.insitu.site.log.Batch;
 import dev.insitu.site.log.BatchCodec;
 import dev.insitu.site.log.Receipt;
+import dev.insitu.site.lookup.LookupServer;
 import dev.insitu.site.store.EventPage;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
@@ -34,6 +38,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.SortedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -88,6 +93,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   private final SaveQueue saves;
   private final SenderWitnesses senders;
   private final IngestGate gate;
+  private final LookupServer lookups = new LookupServer(System::nanoTime);
   private boolean leading;
 
   // What the HTTP thread needs to know of the core, as of its last poll.
@@ -121,6 +127,10 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
     metrics.coreGauge("insitu_site_leading", "1 if this member leads", () -> leading ? 1 : 0);
     metrics.coreGauge("insitu_site_held_events", "Events that have not expired", site::heldEvents);
     metrics.coreGauge("insitu_site_held_bytes", "Their estimated memory", site::heldBytes);
+    metrics.coreGauge(
+        "insitu_site_list_bytes",
+        "The part of that which lists take",
+        () -> site.lists().heldBytes());
     gate = new IngestGate(site, CACHE_BUDGET_BYTES, metrics);
     metrics.coreGauge(
         "insitu_site_unsaved_bytes", "Batches on their way to the log", saves::heldBytes);
@@ -200,12 +210,29 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
 
   @Override
   public void receive(String from, Message message) {
-    if (!(message instanceof Message.KeepMark keep)) {
+    if (message instanceof Message.Envelope envelope && envelope.body().hasEventQuestions()) {
+      lookUp(from, envelope.body().getEventQuestions());
+    } else if (!(message instanceof Message.KeepMark keep)) {
       site.receive(from, message);
       site.takeSuccessor().ifPresent(this::handOver);
     } else if (runtime.topology().coordinators().contains(from)) {
       runtime.links().send(from, witness.receive(keep));
     }
+  }
+
+  /** A member that can't show all that its site has acknowledged says nothing, and another does. */
+  private void lookUp(String coordinator, EventQuestions questions) {
+    if (runtime.topology().coordinators().contains(coordinator) && hindrance().isEmpty()) {
+      var unused =
+          runtime
+              .askUpToDate(() -> site.lookUp(lookups, questions))
+              .thenAccept(answers -> answers.ifPresent(it -> send(coordinator, it)));
+    }
+  }
+
+  private void send(String coordinator, EventAnswers answers) {
+    MessageBody body = MessageBody.newBuilder().setEventAnswers(answers).build();
+    runtime.links().send(coordinator, new Message.Envelope(body));
   }
 
   private void handOver(String successor) {
@@ -386,7 +413,25 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
 
   @Override
   public List<Schema> streams() {
-    return catalog.streams();
+    return catalog.streams().stream().map(Schema::declared).toList();
+  }
+
+  @Override
+  public CompletableFuture<List<SiteApi.ListCopy>> lists() {
+    return runtime.askUpToDate(
+        () -> {
+          SortedSet<String> names = site.lists().names();
+          names.addAll(runtime.script().lists());
+          site.rules().forEach(rule -> names.addAll(rule.lists()));
+          return names.stream()
+              .map(name -> new SiteApi.ListCopy(name, site.lists().versions(name)))
+              .toList();
+        });
+  }
+
+  @Override
+  public CompletableFuture<List<String>> listEntries(String list, String after, int limit) {
+    return runtime.askUpToDate(() -> site.lists().entries(list, after, limit));
   }
 
   @Override
