@@ -1,13 +1,12 @@
 package dev.insitu.server.site;
 
-import dev.insitu.site.log.SavedBatch;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.routes.Seen;
 import dev.insitu.protocol.cluster.ShardSecret;
 import dev.insitu.rules.KeyedHash;
 import dev.insitu.server.runtime.NodeRuntime;
 import dev.insitu.site.Site;
-import dev.insitu.site.log.Receipt;
+import dev.insitu.site.log.SavedBatch;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -70,8 +69,7 @@ final class SenderWitnesses {
       return Optional.empty();
     }
     // Keys are hashed with the halves in the other order, so a seal tells nothing of a shard.
-    String receipt =
-        "receipt " + runtime.config().group().name() + " " + firstSeq + " " + content;
+    String receipt = "receipt " + runtime.config().group().name() + " " + firstSeq + " " + content;
     return Optional.of(
         new Seen(firstSeq, content, KeyedHash.of(receipt, secret.high(), secret.low())));
   }

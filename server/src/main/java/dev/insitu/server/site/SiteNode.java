@@ -1,6 +1,5 @@
 package dev.insitu.server.site;
 
-import dev.insitu.site.log.SavedBatch;
 import dev.insitu.api.console.SiteStatsReporter;
 import dev.insitu.api.http.HttpServer;
 import dev.insitu.api.http.Problem;
@@ -30,6 +29,7 @@ import dev.insitu.site.Site;
 import dev.insitu.site.log.Batch;
 import dev.insitu.site.log.BatchCodec;
 import dev.insitu.site.log.Receipt;
+import dev.insitu.site.log.SavedBatch;
 import dev.insitu.site.lookup.LookupServer;
 import dev.insitu.site.store.EventPage;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;

@@ -1,6 +1,5 @@
 package dev.insitu.lab.promises.durability;
 
-import dev.insitu.site.log.SavedBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.lab.promises.Stage;
@@ -12,6 +11,7 @@ import dev.insitu.rules.Value;
 import dev.insitu.site.log.Batch;
 import dev.insitu.site.log.BatchCodec;
 import dev.insitu.site.log.Receipt;
+import dev.insitu.site.log.SavedBatch;
 import dev.insitu.site.store.SavedEvent;
 import java.util.List;
 import java.util.Random;
