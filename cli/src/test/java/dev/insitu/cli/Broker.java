@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -112,6 +113,12 @@ final class Broker implements AutoCloseable {
     try (Admin admin = admin()) {
       NewTopic placed = new NewTopic(topic, Map.of(0, List.of(1), 1, List.of(2)));
       admin.createTopics(List.of(placed)).all().get();
+    }
+  }
+
+  void addPartition(String topic) throws Exception {
+    try (Admin admin = admin()) {
+      admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(PARTITIONS + 1))).all().get();
     }
   }
 

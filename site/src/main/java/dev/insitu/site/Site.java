@@ -29,6 +29,7 @@ import dev.insitu.site.log.Entry;
 import dev.insitu.site.log.EntryCodec;
 import dev.insitu.site.log.Receipt;
 import dev.insitu.site.log.RollbackCheck;
+import dev.insitu.site.log.SavedBatch;
 import dev.insitu.site.log.SenderShifts;
 import dev.insitu.site.log.SiteState;
 import dev.insitu.site.log.TrimPoints;
@@ -434,6 +435,18 @@ public final class Site {
     return state != null && isRefused(state)
         ? Optional.of(entryToAcceptLoss(state.incarnation()))
         : Optional.empty();
+  }
+
+  /** Whether it lacks this acknowledged batch, which is a loss if the log is wholly applied. */
+  public boolean lacks(SavedBatch batch) {
+    return state != null && state.lacks(batch);
+  }
+
+  /** The entry, for any member to append, that makes the site stay out over such a loss. */
+  public Optional<byte[]> entryOnLostBatch(long savedAtMs) {
+    return Optional.ofNullable(state)
+        .map(known -> RollbackCheck.onLostBatch(known, savedAtMs))
+        .map(EntryCodec::encode);
   }
 
   /** Of a site that stays out, whether its earlier disks would in turn lack batches of these. */

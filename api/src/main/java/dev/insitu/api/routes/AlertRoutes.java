@@ -51,8 +51,14 @@ final class AlertRoutes {
 
   List<Route> routes() {
     return List.of(
-        new Route("GET", "/v1/alerts", Route.Access.READ, this::read)
+        new Route("GET", "/v1/alerts", Route.Access.READ, this::readAsWitness)
             .withQuery(AlertQuery.and("from", "limit", "wait")));
+  }
+
+  private CompletableFuture<Reply> readAsWitness(Request request) {
+    return Seen.of(request)
+        .map(seen -> coordinator.witness(seen).thenCompose(held -> read(request)))
+        .orElseGet(() -> read(request));
   }
 
   private CompletableFuture<Reply> read(Request request) {
@@ -108,6 +114,7 @@ final class AlertRoutes {
           }
           json.writeEndArray();
           json.writeNumberField("next", page.nextAfter(count));
+          Seen.write(json, coordinator.seenBefore(page.nextAfter(count)));
         });
   }
 
