@@ -47,8 +47,8 @@ public final class AlertCommand implements Callable<Integer> {
     if (alert.has("event_count")) {
       output.line(
           (alert.get("complete").asBoolean()
-                  ? "The window has %,d relevant events."
-                  : "%,d events were counted. The window may have more, and higher totals.")
+                  ? "Relevant events in the window: %,d."
+                  : "Events counted: %,d. The window may have more, and higher totals.")
               .formatted(alert.get("event_count").asLong()));
       alert.get("totals").forEach(total -> output.line("  " + RecordCsv.total(total)));
     }

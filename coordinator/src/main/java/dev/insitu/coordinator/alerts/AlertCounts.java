@@ -24,17 +24,35 @@ public final class AlertCounts {
   private long firstMs = Long.MAX_VALUE;
   private long lastMs = Long.MIN_VALUE;
 
+  // Neighbours in the log mostly share their rule and their period, so those are looked up once.
+  private String latestRule = "";
+  private long[] latestRing = {};
+  private long latestPeriodFromMs = Long.MAX_VALUE;
+  private int latestPlace;
+
+  @SuppressWarnings("ReferenceEquality") // An equal name is only looked up again.
   public void add(String rule, long endMs) {
-    if (endMs < firstMs || endMs > lastMs) {
-      long fromMs = Math.min(firstMs, endMs);
-      long untilMs = Math.max(lastMs, endMs);
-      while (periodOf(untilMs) - periodOf(fromMs) >= MOST_PERIODS) {
-        grow();
-      }
-      firstMs = fromMs;
-      lastMs = untilMs;
+    if (endMs < latestPeriodFromMs || endMs >= latestPeriodFromMs + periodMs) {
+      reach(endMs);
+      latestPeriodFromMs = periodOf(endMs) * periodMs;
+      latestPlace = placeOf(periodOf(endMs));
     }
-    byRule.computeIfAbsent(rule, unused -> new long[MOST_PERIODS])[placeOf(periodOf(endMs))]++;
+    if (rule != latestRule) {
+      latestRule = rule;
+      latestRing = byRule.computeIfAbsent(rule, unused -> new long[MOST_PERIODS]);
+    }
+    latestRing[latestPlace]++;
+  }
+
+  private void reach(long endMs) {
+    long fromMs = Math.min(firstMs, endMs);
+    long untilMs = Math.max(lastMs, endMs);
+    while (periodOf(untilMs) - periodOf(fromMs) >= MOST_PERIODS) {
+      grow();
+      latestRule = "";
+    }
+    firstMs = fromMs;
+    lastMs = untilMs;
   }
 
   public long periodMs() {
