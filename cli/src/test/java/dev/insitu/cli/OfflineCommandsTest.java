@@ -70,6 +70,34 @@ class OfflineCommandsTest {
         .isBetween(0.999, 1.001);
   }
 
+  /** The second rule shares the first one's lane, and no event is relevant to it. */
+  @Test
+  void explainChargesAllRecordsToTheRulesThatNeedThem(@TempDir Path folder) throws IOException {
+    Path trace = folder.resolve("calls.csv");
+    Path report = folder.resolve("report.json");
+    Path rules =
+        Files.writeString(
+            folder.resolve("rules.sql"),
+            Files.readString(EXAMPLES.resolve("rules.sql"))
+                + """
+                CREATE RULE endless ON calls PARTITION BY caller WITHIN 10 MINUTES
+                WHERE duration > 10000000 HAVING COUNT(*) >= 3 WITH PROBABILITY >= 0.8;
+                """);
+    insitu("traffic", "storm", "--sites", 20, "--phones", 600, "--minutes", 6, "--out", trace);
+    insitu("simulate", "--rules", rules, "--report", report, trace);
+    double simulated =
+        Output.JSON.readTree(report.toFile()).findValues("record_bytes").stream().mapToDouble(JsonNode::asDouble).sum();
+
+    JsonNode shares =
+        insitu("explain", "endless", "--rules", rules, "--trace", trace, "--json").json().at("/bytes/rules");
+
+    assertThat(shares.findValues("bytes").stream().mapToDouble(JsonNode::asDouble).sum())
+        .isBetween(0.9 * simulated, 1.1 * simulated);
+    assertThat(shares.valueStream().filter(one -> one.get("rule").asText().equals("endless")))
+        .singleElement()
+        .satisfies(one -> assertThat(one.get("share").asDouble()).isLessThan(0.001));
+  }
+
   @Test
   void explainSharesLessThanAHitAmongTheSites() throws IOException {
     JsonNode explained = insitu("explain", "premium_roaming", "--sites", 100, "--json").json();

@@ -1,5 +1,7 @@
 package dev.insitu.cli.lab;
 
+import java.io.PrintWriter;
+
 import dev.insitu.cli.Failures;
 import dev.insitu.cli.RulesFile;
 import dev.insitu.lab.cluster.ClusterSpec;
@@ -23,6 +25,8 @@ import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -35,6 +39,8 @@ import picocli.CommandLine.Option;
     showDefaultValues = true,
     sortOptions = false)
 public final class RigCommand implements Callable<Integer> {
+  @Spec private CommandSpec command;
+
   @Option(names = "--seconds", paramLabel = "SECONDS", description = "When the calls end.")
   private long seconds = 120;
 
@@ -173,12 +179,19 @@ public final class RigCommand implements Callable<Integer> {
     Path root =
         folder == null ? Files.createTempDirectory("insitu-rig-") : Files.createDirectories(folder);
     Path rules = Files.writeString(root.resolve("examples.sql"), RulesFile.examplesText());
-    Rig rig = new Rig(root, rules, spec, System.out::println);
-    // This also runs after an interrupt, which would leave the coordinators behind.
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> cleanUp(rig)));
-    RigReport report = rig.run(stopsAtFailure);
-    System.out.println(report);
-    return report.failures().isEmpty() ? 0 : Failures.FAILED;
+    PrintWriter out = command.commandLine().getOut();
+    Rig rig = new Rig(root, rules, spec, out::println);
+    // Coordinators would outlive an interrupted command.
+    Thread onInterrupt = new Thread(() -> cleanUp(rig));
+    Runtime.getRuntime().addShutdownHook(onInterrupt);
+    try {
+      RigReport report = rig.run(stopsAtFailure);
+      out.println(report);
+      return report.failures().isEmpty() ? 0 : Failures.FAILED;
+    } finally {
+      cleanUp(rig);
+      Runtime.getRuntime().removeShutdownHook(onInterrupt);
+    }
   }
 
   private static void cleanUp(Rig rig) {

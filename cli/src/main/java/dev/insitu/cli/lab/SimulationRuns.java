@@ -11,11 +11,17 @@ import java.util.function.Supplier;
 import picocli.CommandLine.Option;
 
 /** Runs independent simulations side by side, in the order given, and shows the progress. */
-final class SimulationRuns {
+public final class SimulationRuns {
   @Option(names = "--threads", paramLabel = "N", description = "How many simulations run at once.")
   int threads = Runtime.getRuntime().availableProcessors();
 
-  <T> List<T> all(String task, List<Supplier<T>> runs) throws InterruptedException {
+  SimulationRuns() {}
+
+  public SimulationRuns(int threads) {
+    this.threads = threads;
+  }
+
+  public <T> List<T> all(String task, List<Supplier<T>> runs) throws InterruptedException {
     ExecutorService pool = Executors.newFixedThreadPool(Math.max(1, threads));
     try (Progress progress = new Progress(task, runs.size(), " runs")) {
       List<T> results = new ArrayList<>();

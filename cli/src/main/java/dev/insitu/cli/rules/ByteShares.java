@@ -22,29 +22,17 @@ import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Each rule's part of the bytes that cross between sites, the costliest first. */
-record ByteShares(String source, List<Share> rules) {
+/**
+ * Each rule's part of the bytes that cross between sites, the costliest first.
+ *
+ * @param counted which records the bytes are of
+ */
+record ByteShares(String counted, String source, List<Share> rules) {
   private static final Pattern SERIES =
       Pattern.compile(
           "^insitu_rule_record_bytes_total\\{rule=\"(.*)\"} (\\S+)$", Pattern.MULTILINE);
 
   record Share(String rule, long bytes, double share) {}
-
-  static ByteShares ofTrace(
-      Script script, Plan plan, Path file, TimeUnitOption timeUnit, Consumer<String> notes)
-      throws IOException {
-    Schema stream = RulesFile.onlyStream(script);
-    Replay replay =
-        new Replay(
-            script, stream, Trace.sites(file), Replay.Settings.of(plan).onAllCores(), record -> {});
-    Map<String, Double> bytes = new TreeMap<>();
-    script.rules().forEach(rule -> bytes.put(rule.name(), 0.0));
-    try (Trace trace = Trace.open(file, stream, timeUnit.newColumn(), notes)) {
-      Usage usage = Usage.sum(replay.play(trace).minutes());
-      bytes.putAll(usage.rules);
-      return of(String.format(Locale.ROOT, "simulated, for %,d events", usage.events), bytes);
-    }
-  }
 
   /** Each node counts what it has sent itself. One that does not answer is left out. */
   static ByteShares ofCluster(Nodes nodes, List<String> rules) {
@@ -56,23 +44,23 @@ record ByteShares(String source, List<Share> rules) {
         bytes.merge(line.group(1), Double.parseDouble(line.group(2)), Double::sum);
       }
     }
-    return of(
+    return of("statements and requests", 
         "sent by %d of %d nodes since each started".formatted(readings.size(), nodes.size()),
         bytes);
   }
 
-  private static ByteShares of(String source, Map<String, Double> bytes) {
+  static ByteShares of(String counted, String source, Map<String, Double> bytes) {
     double total = bytes.values().stream().mapToDouble(Double::doubleValue).sum();
     List<Share> shares = new ArrayList<>();
     bytes.forEach(
         (rule, own) -> shares.add(new Share(rule, Math.round(own), total == 0 ? 0 : own / total)));
     shares.sort(Comparator.comparingDouble(Share::share).reversed());
-    return new ByteShares(source, shares);
+    return new ByteShares(counted, source, shares);
   }
 
   void print(Output output) {
     output.line("");
-    output.line("Bytes of statements and requests, " + source + ":");
+    output.line("Bytes of " + counted + ", " + source + ":");
     List<List<String>> rows = new ArrayList<>(List.of(List.of("RULE", "BYTES", "SHARE")));
     for (Share one : rules) {
       rows.add(

@@ -54,7 +54,7 @@ public final class ExplainCommand implements Callable<Integer> {
       names = "--trace",
       paramLabel = "FILE",
       description =
-          "Simulates all the rules on this trace, and adds each one's share of the bytes.")
+          "Simulates the rules on this trace, alone and together, and adds each one's share of the bytes.")
   @Nullable Path trace;
 
   @Mixin TimeUnitOption timeUnit;
@@ -110,9 +110,9 @@ public final class ExplainCommand implements Callable<Integer> {
             .toList());
   }
 
-  private @Nullable ByteShares shares(Script script) throws IOException {
+  private @Nullable ByteShares shares(Script script) throws IOException, InterruptedException {
     if (trace != null) {
-      return ByteShares.ofTrace(script, plan, trace, timeUnit, output::note);
+      return new TraceCosts(script, plan, trace, timeUnit).simulate(output::note);
     }
     if (target.isGiven() && !target.isLocal()) {
       output.note("only the nodes that --url names are counted, and sites send most of the bytes");

@@ -181,7 +181,7 @@ public final class Rig implements AutoCloseable {
   }
 
   /** Removes the nodes' data, which takes gigabytes. Their logs stay. */
-  public void deleteData() throws IOException {
+  public synchronized void deleteData() throws IOException {
     for (LocalNode node : cluster.nodes()) {
       Folders.delete(Path.of(node.data()));
     }

@@ -21,7 +21,6 @@ public final class RigReport {
 
   private final List<String> lines = new ArrayList<>();
   private final List<String> failures;
-  private final int checkedAlerts;
 
   RigReport(
       Timetable timetable,
@@ -41,7 +40,6 @@ public final class RigReport {
             .toList());
     List<Long> planted = rows.stream().flatMap(row -> row.alertsMs().stream()).toList();
     add("planted matches: %s; %d late, %d never seen", delays(planted), lateMatches, unseenMatches);
-    checkedAlerts = verdict.delays().size();
     add(
         "checked, one key in %d with %,d calls: %s",
         verdict.oneIn(),
@@ -122,11 +120,6 @@ public final class RigReport {
   /** Empty if every promise held. */
   public List<String> failures() {
     return List.copyOf(failures);
-  }
-
-  /** The sample's alerts that were held against the reference and their deadlines. */
-  public int checkedAlerts() {
-    return checkedAlerts;
   }
 
   @Override

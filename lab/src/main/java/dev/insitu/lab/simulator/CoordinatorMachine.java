@@ -1,5 +1,7 @@
 package dev.insitu.lab.simulator;
 
+import java.util.ArrayList;
+
 import dev.insitu.coordinator.Coordinator;
 import dev.insitu.coordinator.alerts.AlertFilter;
 import dev.insitu.coordinator.alerts.AlertPage;
@@ -92,18 +94,31 @@ public final class CoordinatorMachine extends Machine implements Workers {
   byte[] apply(long index, byte[] entry) {
     RecordLog records = coordinator.alertLog().records();
     long offset = records.nextOffset();
+    List<Runnable> effects = new ArrayList<>(List.of(() -> proposer.onApplied(entry)));
+    Runnable tell = () -> effects.forEach(Runnable::run);
+    Processor processor = processor();
+    if (processor == null) {
+      applyToState(index, entry);
+    } else {
+      processor.apply(entry.length, !log.isCaughtUp(this), () -> applyToState(index, entry), tell);
+    }
+    while (offset < records.nextOffset()) {
+      AlertPage page = records.read(AlertFilter.ALL, offset, Integer.MAX_VALUE);
+      effects.add(() -> page.items().forEach(item -> world.reader.read(name, item.offset(), item.record())));
+      offset = page.next();
+    }
+    if (processor == null) {
+      tell.run();
+    }
+    return new byte[0];
+  }
+
+  private void applyToState(long index, byte[] entry) {
     List<RuntimeException> failures = coordinator.alertLog().apply(index, entry);
     if (!failures.isEmpty()) {
       // A node would skip the command, but here a bug must show.
       throw failures.get(0);
     }
-    proposer.onApplied(entry);
-    while (offset < records.nextOffset()) {
-      AlertPage page = records.read(AlertFilter.ALL, offset, Integer.MAX_VALUE);
-      page.items().forEach(item -> world.reader.read(name, item.offset(), item.record()));
-      offset = page.next();
-    }
-    return new byte[0];
   }
 
   @Override
@@ -172,6 +187,7 @@ public final class CoordinatorMachine extends Machine implements Workers {
   }
 
   private Coordinator newCoordinator() {
+    Processor processor = processor();
     return new Coordinator(
         name,
         topology,
@@ -183,7 +199,7 @@ public final class CoordinatorMachine extends Machine implements Workers {
                 : new MemoryBudget(world.budgetBytes, new InMemoryKeyDisk(), world.pageStore))
             .withLeastQuota(world.leastQuotaBytes),
         this,
-        new AlertLogStateMachine(world.topology, new InMemoryStore()),
+        new AlertLogStateMachine(world.topology, processor == null ? new InMemoryStore() : new ChargedStore(processor::chargeStore)),
         proposer,
         this,
         world.signer);

@@ -6,7 +6,7 @@ import java.lang.management.ThreadMXBean;
 
 /**
  * Charges one life of a machine for processor time. One thread takes the messages and the polls. A
- * coordinator's other cores run its shards and code its messages, and its liveness costs nothing.
+ * coordinator has another that applies the log. Its other cores run its shards and code its messages, and its liveness costs nothing. Each thread also pays for its calls of the store.
  * journal/simulated-takeovers.md says where the profile comes from.
  */
 final class Processor {
@@ -19,6 +19,8 @@ final class Processor {
   private static final double POLL = 10;
   private static final double SHARD_TURN = 10;
   private static final double SHARD_STATEMENT = 17;
+  private static final double LOG_ENTRY = 50;
+  private static final double LOG_BYTE = 0.1;
   private static final double SITE_EVENT = 2.6;
   private static final double SITE_RECORD = 5;
 
@@ -37,10 +39,14 @@ final class Processor {
   final long startedMs;
   final SimulatedThreads control;
   final SimulatedThreads workers;
+  final SimulatedThreads log;
   private final Machine machine;
   private final boolean measured;
   private final double slowdown;
   private boolean pollWaits;
+
+  /** What the store has charged in this life. */
+  private double storeMicros;
 
   Processor(Machine machine, Hardware hardware) {
     boolean coordinator = machine instanceof CoordinatorMachine;
@@ -49,6 +55,7 @@ final class Processor {
     this.measured = coordinator && hardware.measured();
     this.slowdown = coordinator ? hardware.slowdown() : 1;
     this.control = new SimulatedThreads(machine, 1);
+    this.log = new SimulatedThreads(machine, 1);
     this.workers = new SimulatedThreads(machine, Math.max(1, hardware.cores() - 1));
   }
 
@@ -64,6 +71,27 @@ final class Processor {
             poll.run();
           });
     }
+  }
+
+  void chargeStore(double micros) {
+    storeMicros += micros;
+  }
+
+  /**
+   * Applies an entry at once, but tells of it only when the log's thread would have got that far.
+   * Entries grow with the load while their number does not, so only their contents are slowed down.
+   *
+   * @param isReplayed whether a real node would have had it from a snapshot, at no cost
+   */
+  void apply(int entryBytes, boolean isReplayed, Runnable apply, Runnable tell) {
+    double micros = LOG_ENTRY + slowdown * (LOG_BYTE * entryBytes + storeMicrosOf(apply));
+    log.submit(isReplayed ? 0 : micros, tell);
+  }
+
+  private double storeMicrosOf(Runnable task) {
+    double beforeMicros = storeMicros;
+    task.run();
+    return storeMicros - beforeMicros;
   }
 
   void takeTurn(Runnable turn) {
@@ -120,15 +148,15 @@ final class Processor {
 
   private void submit(SimulatedThreads threads, double micros, Runnable task) {
     if (!measured) {
-      threads.submit(slowdown * micros, task);
+      threads.submitTimed(slowdown * micros, () -> slowdown * storeMicrosOf(task));
       return;
     }
     threads.submitTimed(
         0,
         () -> {
           long startNanos = THREADS.getCurrentThreadCpuTime();
-          task.run();
-          return slowdown * (THREADS.getCurrentThreadCpuTime() - startNanos) / 1000;
+          double inStore = storeMicrosOf(task);
+          return slowdown * (inStore + (THREADS.getCurrentThreadCpuTime() - startNanos) / 1000.0);
         });
   }
 }

@@ -42,12 +42,11 @@ public final class Replay {
 
     /** Beyond eight threads, the coordinators' turn takes nearly all the time. */
     public Settings onAllCores() {
-      return new Settings(
-          plan,
-          coordinators,
-          beatMs,
-          seed,
-          Math.min(8, Runtime.getRuntime().availableProcessors()));
+      return on(Math.min(8, Runtime.getRuntime().availableProcessors()));
+    }
+
+    public Settings on(int otherThreads) {
+      return new Settings(plan, coordinators, beatMs, seed, otherThreads);
     }
   }
 

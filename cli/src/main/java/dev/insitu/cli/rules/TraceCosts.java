@@ -1,0 +1,93 @@
+package dev.insitu.cli.rules;
+
+import java.util.ArrayList;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.io.IOException;
+import dev.insitu.protocol.catalog.Lane;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.nio.file.Path;
+import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.lab.simulator.Replay;
+import dev.insitu.rules.Rule;
+import dev.insitu.cli.RulesFile;
+import dev.insitu.rules.Schema;
+import dev.insitu.rules.Script;
+import dev.insitu.cli.lab.SimulationRuns;
+import java.util.stream.Stream;
+import java.util.function.Supplier;
+import dev.insitu.cli.TimeUnitOption;
+import dev.insitu.reference.trace.Trace;
+import java.util.TreeMap;
+import java.io.UncheckedIOException;
+import dev.insitu.lab.simulator.Usage;
+
+/**
+ * What each rule costs on a trace: all its records, the alert log's included.
+ *
+ * <p>The rules of a lane share claims, events and marks, and no record tells how much each of them
+ * needs it. So a lane's bytes are divided in proportion to what each of its rules costs alone.
+ */
+final class TraceCosts {
+  private final Script script;
+  private final Plan plan;
+  private final Path file;
+  private final TimeUnitOption timeUnit;
+  private final Schema stream;
+  private final List<String> sites;
+  private final Map<List<Rule>, Usage> usages = new ConcurrentHashMap<>();
+
+  TraceCosts(Script script, Plan plan, Path file, TimeUnitOption timeUnit) throws IOException {
+    this.script = script;
+    this.plan = plan;
+    this.file = file;
+    this.timeUnit = timeUnit;
+    this.stream = RulesFile.onlyStream(script);
+    this.sites = Trace.sites(file);
+  }
+
+  /** The notes are the reader's, about the file. */
+  ByteShares simulate(Consumer<String> notes) throws InterruptedException {
+    List<List<Rule>> lanes = Lane.group(script.rules());
+    List<List<Rule>> books =
+        Stream.concat(lanes.stream(), script.rules().stream().map(List::of)).distinct().toList();
+    int cores = Replay.Settings.of(plan).onAllCores().threads();
+    int threadsEach = Math.max(1, cores / books.size());
+    List<Supplier<Usage>> runs = new ArrayList<>();
+    for (List<Rule> book : books) {
+      Consumer<String> ownNotes = runs.isEmpty() ? notes : note -> {};
+      runs.add(() -> play(book, threadsEach, ownNotes));
+    }
+    long events = new SimulationRuns(cores).all("explain", runs).get(0).events;
+
+    Map<String, Double> bytes = new TreeMap<>();
+    for (List<Rule> lane : lanes) {
+      double sumAlone = lane.stream().mapToLong(rule -> bytesOf(List.of(rule))).sum();
+      for (Rule rule : lane) {
+        double part = sumAlone == 0 ? 1.0 / lane.size() : bytesOf(List.of(rule)) / sumAlone;
+        bytes.put(rule.name(), part * bytesOf(lane));
+      }
+    }
+    return ByteShares.of(
+        "all records", String.format(Locale.ROOT, "simulated, for %,d events", events), bytes);
+  }
+
+  private long bytesOf(List<Rule> book) {
+    return Objects.requireNonNull(usages.get(book)).recordBytes;
+  }
+
+  private Usage play(List<Rule> book, int threads, Consumer<String> notes) {
+    Replay.Settings settings = Replay.Settings.of(plan).on(threads);
+    Replay replay = new Replay(new Script(script.streams(), book), stream, sites, settings, record -> {});
+    try (Trace trace = Trace.open(file, stream, timeUnit.newColumn(), notes)) {
+      Usage usage = Usage.sum(replay.play(trace).minutes());
+      usages.put(book, usage);
+      return usage;
+    } catch (IOException unreadable) {
+      throw new UncheckedIOException(unreadable);
+    }
+  }
+}
