@@ -86,10 +86,14 @@ class OfflineCommandsTest {
     insitu("traffic", "storm", "--sites", 20, "--phones", 600, "--minutes", 6, "--out", trace);
     insitu("simulate", "--rules", rules, "--report", report, trace);
     double simulated =
-        Output.JSON.readTree(report.toFile()).findValues("record_bytes").stream().mapToDouble(JsonNode::asDouble).sum();
+        Output.JSON.readTree(report.toFile()).findValues("record_bytes").stream()
+            .mapToDouble(JsonNode::asDouble)
+            .sum();
 
     JsonNode shares =
-        insitu("explain", "endless", "--rules", rules, "--trace", trace, "--json").json().at("/bytes/rules");
+        insitu("explain", "endless", "--rules", rules, "--trace", trace, "--json")
+            .json()
+            .at("/bytes/rules");
 
     assertThat(shares.findValues("bytes").stream().mapToDouble(JsonNode::asDouble).sum())
         .isBetween(0.9 * simulated, 1.1 * simulated);

@@ -29,7 +29,8 @@ class RigTest {
         .containsPattern("planted matches: 6\\d alerts timed.* [1-9]\\d* late, 0 never seen")
         .contains("such as [late: premium_roaming/+999")
         .doesNotContain("false alert", "missed:", "repeated:");
-    assertThat(ProcessHandle.current().descendants().flatMap(it -> it.info().commandLine().stream()))
+    assertThat(
+            ProcessHandle.current().descendants().flatMap(it -> it.info().commandLine().stream()))
         .noneMatch(command -> command.contains(folder.toString()));
   }
 

@@ -1,7 +1,5 @@
 package dev.insitu.cli.lab;
 
-import java.io.PrintWriter;
-
 import dev.insitu.cli.Failures;
 import dev.insitu.cli.RulesFile;
 import dev.insitu.lab.cluster.ClusterSpec;
@@ -13,6 +11,7 @@ import dev.insitu.lab.rig.RigSpec;
 import dev.insitu.lab.traffic.Scenario;
 import dev.insitu.protocol.clock.Time;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -25,10 +24,10 @@ import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Spec;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 @Command(
     name = "rig",

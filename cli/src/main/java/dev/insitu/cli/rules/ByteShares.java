@@ -1,24 +1,13 @@
 package dev.insitu.cli.rules;
 
 import dev.insitu.cli.Output;
-import dev.insitu.cli.RulesFile;
-import dev.insitu.cli.TimeUnitOption;
 import dev.insitu.cli.client.Nodes;
-import dev.insitu.lab.simulator.Replay;
-import dev.insitu.lab.simulator.Usage;
-import dev.insitu.protocol.catalog.Plan;
-import dev.insitu.reference.trace.Trace;
-import dev.insitu.rules.Schema;
-import dev.insitu.rules.Script;
-import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -44,7 +33,8 @@ record ByteShares(String counted, String source, List<Share> rules) {
         bytes.merge(line.group(1), Double.parseDouble(line.group(2)), Double::sum);
       }
     }
-    return of("statements and requests", 
+    return of(
+        "statements and requests",
         "sent by %d of %d nodes since each started".formatted(readings.size(), nodes.size()),
         bytes);
   }

@@ -1,29 +1,29 @@
 package dev.insitu.cli.rules;
 
-import java.util.ArrayList;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
-import java.io.IOException;
+import dev.insitu.cli.RulesFile;
+import dev.insitu.cli.TimeUnitOption;
+import dev.insitu.cli.lab.SimulationRuns;
+import dev.insitu.lab.simulator.Replay;
+import dev.insitu.lab.simulator.Usage;
 import dev.insitu.protocol.catalog.Lane;
+import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.reference.trace.Trace;
+import dev.insitu.rules.Rule;
+import dev.insitu.rules.Schema;
+import dev.insitu.rules.Script;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.nio.file.Path;
-import dev.insitu.protocol.catalog.Plan;
-import dev.insitu.lab.simulator.Replay;
-import dev.insitu.rules.Rule;
-import dev.insitu.cli.RulesFile;
-import dev.insitu.rules.Schema;
-import dev.insitu.rules.Script;
-import dev.insitu.cli.lab.SimulationRuns;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
-import dev.insitu.cli.TimeUnitOption;
-import dev.insitu.reference.trace.Trace;
 import java.util.TreeMap;
-import java.io.UncheckedIOException;
-import dev.insitu.lab.simulator.Usage;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * What each rule costs on a trace: all its records, the alert log's included.
@@ -81,7 +81,8 @@ final class TraceCosts {
 
   private Usage play(List<Rule> book, int threads, Consumer<String> notes) {
     Replay.Settings settings = Replay.Settings.of(plan).on(threads);
-    Replay replay = new Replay(new Script(script.streams(), book), stream, sites, settings, record -> {});
+    Replay replay =
+        new Replay(new Script(script.streams(), book), stream, sites, settings, record -> {});
     try (Trace trace = Trace.open(file, stream, timeUnit.newColumn(), notes)) {
       Usage usage = Usage.sum(replay.play(trace).minutes());
       usages.put(book, usage);

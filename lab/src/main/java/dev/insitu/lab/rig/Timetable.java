@@ -26,7 +26,12 @@ record Timetable(RigSpec spec, long startMs) {
   }
 
   private static long leadMs(RigSpec.Calls calls) {
-    return calls.historyMs() / calls.historySpeed() + WARM_UP_MS;
+    return calls.historyMs() / calls.historySpeed() + rampMs(calls) / 2 + WARM_UP_MS;
+  }
+
+  /** The history gathers speed for so long, as it begins with cold code and a claim on every key. */
+  private static long rampMs(RigSpec.Calls calls) {
+    return calls.historyMs() / calls.historySpeed() / 2;
   }
 
   /** When the first call is saved. */
@@ -60,8 +65,13 @@ record Timetable(RigSpec spec, long startMs) {
 
   /** The traffic's time up to which calls are due at this instant. */
   long playedMs(long nowMs) {
-    long toWarmUpMs = Math.max(0, startMs - WARM_UP_MS - nowMs);
-    return nowMs - originMs() - toWarmUpMs * (spec.calls().historySpeed() - 1);
+    if (nowMs >= startMs - WARM_UP_MS) {
+      return nowMs - originMs();
+    }
+    long rampMs = Math.max(1, rampMs(spec.calls()));
+    long sinceMs = nowMs - firstMs();
+    long atFullSpeedMs = sinceMs < rampMs ? sinceMs * Math.abs(sinceMs) / (2 * rampMs) : sinceMs - rampMs / 2;
+    return atFullSpeedMs * spec.calls().historySpeed();
   }
 
   Traffic traffic() {

@@ -1,13 +1,11 @@
 package dev.insitu.lab.simulator;
 
-import dev.insitu.site.log.Batch;
 import dev.insitu.coordinator.log.InMemoryStore;
 import dev.insitu.coordinator.log.KeyValueStore;
-import org.jspecify.annotations.Nullable;
-import dev.insitu.benchmarks.peer.Table;
-
+import dev.insitu.site.log.Batch;
 import java.util.function.BiPredicate;
 import java.util.function.DoubleConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** A store on the heap that tells what each call would have taken on RocksDB. */
 final class ChargedStore implements KeyValueStore {

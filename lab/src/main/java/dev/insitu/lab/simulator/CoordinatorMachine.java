@@ -1,7 +1,5 @@
 package dev.insitu.lab.simulator;
 
-import java.util.ArrayList;
-
 import dev.insitu.coordinator.Coordinator;
 import dev.insitu.coordinator.alerts.AlertFilter;
 import dev.insitu.coordinator.alerts.AlertPage;
@@ -18,6 +16,7 @@ import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.rules.WorkBudget;
 import dev.insitu.server.runtime.NodeRuntime;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -104,7 +103,9 @@ public final class CoordinatorMachine extends Machine implements Workers {
     }
     while (offset < records.nextOffset()) {
       AlertPage page = records.read(AlertFilter.ALL, offset, Integer.MAX_VALUE);
-      effects.add(() -> page.items().forEach(item -> world.reader.read(name, item.offset(), item.record())));
+      effects.add(
+          () ->
+              page.items().forEach(item -> world.reader.read(name, item.offset(), item.record())));
       offset = page.next();
     }
     if (processor == null) {
@@ -199,7 +200,9 @@ public final class CoordinatorMachine extends Machine implements Workers {
                 : new MemoryBudget(world.budgetBytes, new InMemoryKeyDisk(), world.pageStore))
             .withLeastQuota(world.leastQuotaBytes),
         this,
-        new AlertLogStateMachine(world.topology, processor == null ? new InMemoryStore() : new ChargedStore(processor::chargeStore)),
+        new AlertLogStateMachine(
+            world.topology,
+            processor == null ? new InMemoryStore() : new ChargedStore(processor::chargeStore)),
         proposer,
         this,
         world.signer);

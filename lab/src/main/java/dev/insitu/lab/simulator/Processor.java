@@ -6,7 +6,8 @@ import java.lang.management.ThreadMXBean;
 
 /**
  * Charges one life of a machine for processor time. One thread takes the messages and the polls. A
- * coordinator has another that applies the log. Its other cores run its shards and code its messages, and its liveness costs nothing. Each thread also pays for its calls of the store.
+ * coordinator has another that applies the log. Its other cores run its shards and code its
+ * messages, and its liveness costs nothing. Each thread also pays for its calls of the store.
  * journal/simulated-takeovers.md says where the profile comes from.
  */
 final class Processor {

@@ -239,7 +239,8 @@ public final class RecoveryRun {
     Map<String, Long> heldByLocation = new HashMap<>();
     for (CoordinatorMachine machine : world.coordinators) {
       Processor processor = QueuedNetwork.processorOf(machine);
-      for (SimulatedThreads threads : List.of(processor.control, processor.workers, processor.log)) {
+      for (SimulatedThreads threads :
+          List.of(processor.control, processor.workers, processor.log)) {
         mostBusyMs = Math.max(mostBusyMs, threads.busyMs() - busyMs.getOrDefault(threads, 0.0));
         busyMs.put(threads, threads.busyMs());
       }
