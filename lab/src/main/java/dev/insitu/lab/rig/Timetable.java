@@ -29,7 +29,9 @@ record Timetable(RigSpec spec, long startMs) {
     return calls.historyMs() / calls.historySpeed() + rampMs(calls) / 2 + WARM_UP_MS;
   }
 
-  /** The history gathers speed for so long, as it begins with cold code and a claim on every key. */
+  /**
+   * The history gathers speed for so long, as it begins with cold code and a claim on every key.
+   */
   private static long rampMs(RigSpec.Calls calls) {
     return calls.historyMs() / calls.historySpeed() / 2;
   }
@@ -70,7 +72,8 @@ record Timetable(RigSpec spec, long startMs) {
     }
     long rampMs = Math.max(1, rampMs(spec.calls()));
     long sinceMs = nowMs - firstMs();
-    long atFullSpeedMs = sinceMs < rampMs ? sinceMs * Math.abs(sinceMs) / (2 * rampMs) : sinceMs - rampMs / 2;
+    long atFullSpeedMs =
+        sinceMs < rampMs ? sinceMs * Math.abs(sinceMs) / (2 * rampMs) : sinceMs - rampMs / 2;
     return atFullSpeedMs * spec.calls().historySpeed();
   }
 
