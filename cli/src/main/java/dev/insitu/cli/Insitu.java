@@ -2,7 +2,9 @@ package dev.insitu.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.insitu.cli.alerts.AlertCommand;
 import dev.insitu.cli.alerts.AlertsCommand;
+import dev.insitu.cli.events.EventsCommand;
 import dev.insitu.cli.events.SendCommand;
 import dev.insitu.cli.lab.BenchCommand;
 import dev.insitu.cli.lab.DemoCommand;
@@ -47,6 +49,8 @@ import picocli.CommandLine.ScopeType;
       StatusCommand.class,
       CostsCommand.class,
       AlertsCommand.class,
+      AlertCommand.class,
+      EventsCommand.class,
       SendCommand.class,
       RulesCommand.class,
       StreamsCommand.class,

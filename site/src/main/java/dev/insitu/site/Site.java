@@ -10,6 +10,8 @@ import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Network;
 import dev.insitu.protocol.message.Request;
 import dev.insitu.protocol.message.RuleWatermark;
+import dev.insitu.protocol.proto.EventAnswers;
+import dev.insitu.protocol.proto.EventQuestions;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
 import dev.insitu.site.admission.AdmissionControl;
@@ -27,6 +29,7 @@ import dev.insitu.site.log.RollbackCheck;
 import dev.insitu.site.log.SenderShifts;
 import dev.insitu.site.log.SiteState;
 import dev.insitu.site.log.TrimPoints;
+import dev.insitu.site.lookup.LookupServer;
 import dev.insitu.site.report.Feeds;
 import dev.insitu.site.report.Handover;
 import dev.insitu.site.report.Reporter;
@@ -217,6 +220,13 @@ public final class Site {
     return state == null
         ? new EventPage(new Schema(stream, List.of()), List.of())
         : state.store().page(stream, fromSeq, limit);
+  }
+
+  /** Looks keys up for people. There are no answers while this member would give wrong ones. */
+  public Optional<EventAnswers> lookUp(LookupServer server, EventQuestions questions) {
+    return state == null || !isReady() || state.isResuming() || isRefused(state)
+        ? Optional.empty()
+        : Optional.of(server.answer(state, questions));
   }
 
   /** The rules that are in force, or about to be. */

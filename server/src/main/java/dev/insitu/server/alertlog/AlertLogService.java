@@ -1,6 +1,7 @@
 package dev.insitu.server.alertlog;
 
 import dev.insitu.api.http.Problem;
+import dev.insitu.api.routes.SideThreads;
 import dev.insitu.connectors.Webhook;
 import dev.insitu.coordinator.alerts.AlertFilter;
 import dev.insitu.coordinator.alerts.AlertPage;
@@ -10,6 +11,7 @@ import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.coordinator.log.AlertProposer;
 import dev.insitu.host.Folders;
 import dev.insitu.host.config.NodeConfig;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
@@ -28,6 +30,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -49,6 +53,8 @@ public final class AlertLogService implements Webhook.Progress {
   private final AlertLogReplica replica;
   private final AlertProposer proposer;
   private final AlertReader reader;
+  private final Executor searchers =
+      SideThreads.of("alert-search", 2, 64, "too many searches of the alert log are waiting");
   private final Retention retention;
   private final LogWitnesses witnesses;
   private final CoreThread witnessThread;
@@ -137,6 +143,7 @@ public final class AlertLogService implements Webhook.Progress {
             : new MirrorFeed(context, log, applyThread, this::isCoordinator);
     mirroring = Optional.of(end);
     applyThread.repeat(NodeRuntime.POLL_MS, end::poll);
+    applyThread.repeat(NodeRuntime.POLL_MS, this::writeColumns);
     ledMs = runtime.monotonicMs();
     applyThread.repeat(NodeRuntime.POLL_MS, () -> watchLeader(log));
     return log;
@@ -168,6 +175,12 @@ public final class AlertLogService implements Webhook.Progress {
     witnesses.receive(from, mark);
   }
 
+  private void writeColumns() {
+    if (state.catalog().level().allows(FeatureLevel.V9)) {
+      state.records().writeNextColumns();
+    }
+  }
+
   private void watchLeader(ReplicatedLog log) {
     Optional<String> trouble = log.unavailability();
     long nowMs = runtime.monotonicMs();
@@ -193,7 +206,7 @@ public final class AlertLogService implements Webhook.Progress {
    */
   public CompletableFuture<AlertPage> read(
       AlertFilter filter, long offset, int limit, long waitMs) {
-    return readHere(filter, offset, limit, waitMs)
+    return readHere(filter, () -> reader.read(filter, offset, limit, waitMs))
         .thenApply(
             page -> {
               Optional<String> reason = cutOff;
@@ -204,8 +217,27 @@ public final class AlertLogService implements Webhook.Progress {
             });
   }
 
-  private CompletableFuture<AlertPage> readHere(
-      AlertFilter filter, long offset, int limit, long waitMs) {
+  /** A search may take long, and must not pass an old end of the log off as the newest. */
+  public <T> CompletableFuture<T> search(AlertFilter filter, Function<RecordLog, T> search) {
+    return cutOff
+        .map(reason -> CompletableFuture.<T>failedFuture(Problem.unavailable(reason)))
+        .orElseGet(
+            () ->
+                readHere(
+                    filter,
+                    () -> CompletableFuture.supplyAsync(() -> searchHere(search), searchers)));
+  }
+
+  private <T> T searchHere(Function<RecordLog, T> search) {
+    try {
+      return search.apply(state.records());
+    } catch (UncheckedIOException storeFailure) {
+      throw Problem.unavailable("this node's alert store has failed");
+    }
+  }
+
+  private <T> CompletableFuture<T> readHere(
+      AlertFilter filter, Supplier<CompletableFuture<T>> read) {
     ReplicatedLog log = runtime.log();
     if (log.failure().isPresent() || !log.isCaughtUp()) {
       return CompletableFuture.failedFuture(
@@ -221,10 +253,10 @@ public final class AlertLogService implements Webhook.Progress {
                 if (refusal.isPresent()) {
                   throw refusal.get();
                 }
-                return reader.read(filter, offset, limit, waitMs);
+                return read.get();
               });
     }
-    return reader.read(filter, offset, limit, waitMs);
+    return read.get();
   }
 
   private Optional<Problem> refusalOfRule(String rule) {

@@ -1,0 +1,196 @@
+package dev.insitu.site.lookup;
+
+import com.google.protobuf.ByteString;
+import dev.insitu.protocol.catalog.Lane;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.message.FoundEvent;
+import dev.insitu.protocol.proto.EventAnswer;
+import dev.insitu.protocol.proto.EventPlace;
+import dev.insitu.protocol.proto.EventQuestion;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.PartitionKey;
+import dev.insitu.rules.Schema;
+import dev.insitu.site.index.LaneIndex;
+import dev.insitu.site.lane.LaneCache;
+import dev.insitu.site.log.SiteState;
+import dev.insitu.site.store.EventStore;
+import dev.insitu.site.store.SavedEvent;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongComparators;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Comparator;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers one question about a key's events, in a few milliseconds at most. It goes back through
+ * three stretches: the events that are too new for the key's index, the index, and those that are
+ * too old for it. Where it has to stop, the answer says what is left.
+ */
+public final class KeyLookup {
+  /** So many events without an index are read for one answer. It is a beat of a busy site. */
+  static final int MOST_SCANNED = 16_384;
+
+  /** And so many of those that the index offers. */
+  static final int MOST_CANDIDATES = 4_096;
+
+  private final EventStore store;
+  private final EventQuestion question;
+  private final Schema stream;
+  private final PartitionKey key;
+  private final @Nullable LaneIndex index;
+  private final int mostBytes;
+  private final long sinceMs;
+  private final long untilMs;
+  private final FoundEvent.Packer found;
+  private int count;
+
+  /** The events from this number on have been searched. */
+  private long searchedFrom;
+
+  private KeyLookup(
+      EventStore store,
+      EventQuestion question,
+      Schema stream,
+      PartitionKey key,
+      @Nullable LaneIndex index,
+      int mostBytes) {
+    this.store = store;
+    this.question = question;
+    this.stream = stream;
+    this.key = key;
+    this.index = index;
+    this.mostBytes = mostBytes;
+    this.sinceMs = question.hasSinceMs() ? question.getSinceMs() : Time.MIN_TIME;
+    this.untilMs = question.hasUntilMs() ? question.getUntilMs() : Time.MAX_TIME;
+    this.found = new FoundEvent.Packer(question.getKey());
+  }
+
+  /**
+   * The events end with the one that takes them past {@code mostBytes}. There is no answer if this
+   * site has yet to hear of the stream or of the key.
+   */
+  public static Optional<EventAnswer> answer(
+      SiteState state, EventQuestion question, int mostBytes) {
+    Optional<Schema> stream = Schema.named(question.getStream(), state.catalog().streams());
+    Optional<PartitionKey> key =
+        state.allLanes().stream()
+            .filter(lane -> lane.hasKeyNamed(question.getStream(), question.getColumn()))
+            .map(Lane::key)
+            .findAny();
+    if (stream.isEmpty() || key.isEmpty()) {
+      return Optional.empty();
+    }
+    LaneIndex index =
+        state.lanes().stream()
+            .filter(cache -> cache.lane().hasKeyNamed(question.getStream(), question.getColumn()))
+            .map(LaneCache::index)
+            .filter(LaneIndex::hasEveryEvent)
+            .min(Comparator.comparingLong(LaneIndex::firstSeq))
+            .orElse(null);
+    return Optional.of(
+        new KeyLookup(state.store(), question, stream.get(), key.get(), index, mostBytes).run());
+  }
+
+  private EventAnswer run() {
+    long neededFrom = store.firstDatedFrom(sinceMs);
+    long indexedFrom = Math.max(neededFrom, index == null ? store.nextSeq() : index.firstSeq());
+    // Without an index, a search either covers all older events or does not begin.
+    long from = indexedFrom - neededFrom <= MOST_SCANNED ? neededFrom : indexedFrom;
+    searchedFrom = firstExcluded();
+    boolean goesOn =
+        index == null
+            || (scanBackTo(Math.max(indexedFrom, index.resumeSeq()))
+                && followBackTo(index, indexedFrom));
+    if (goesOn) {
+      scanBackTo(from);
+    }
+
+    EventAnswer.Builder answer =
+        EventAnswer.newBuilder()
+            .setId(question.getId())
+            .setStep(question.getStep())
+            .setEvents(ByteString.copyFrom(found.toByteArray()));
+    if (searchedFrom > from) {
+      answer.setRest(
+          EventPlace.newBuilder()
+              .setSavedByMs(Objects.requireNonNull(store.get(searchedFrom - 1)).savedAtMs())
+              .setSeq(store.publicSeq(searchedFrom - 1) + 1));
+    }
+    long keptFromMs = from > neededFrom ? store.datedBeforeMs(from - 1) : store.keptFromMs(stream);
+    if (keptFromMs > sinceMs) {
+      answer.setKeptFromMs(keptFromMs);
+    }
+    return answer.build();
+  }
+
+  private long firstExcluded() {
+    if (!question.hasBefore()) {
+      return store.nextSeq();
+    }
+    EventPlace before = question.getBefore();
+    long seq = store.firstSavedAfter(before.getSavedByMs());
+    return before.hasSeq() ? Math.min(seq, store.firstFromPublic(before.getSeq())) : seq;
+  }
+
+  /** Returns whether it got there. */
+  private boolean scanBackTo(long seq) {
+    long from = Math.max(seq, searchedFrom - MOST_SCANNED);
+    LongList matching = new LongArrayList();
+    if (from < searchedFrom) {
+      store.scan(
+          stream,
+          from,
+          searchedFrom,
+          saved -> !matches(saved.event()) || matching.add(saved.seq()));
+    }
+    matching.sort(LongComparators.OPPOSITE_COMPARATOR);
+    return take(matching, from) && from == seq;
+  }
+
+  /** Likewise. */
+  private boolean followBackTo(LaneIndex index, long seq) {
+    LongList candidates = index.before(question.getKey(), seq, searchedFrom, MOST_CANDIDATES);
+    if (candidates.size() < MOST_CANDIDATES) {
+      return take(candidates, seq);
+    }
+    if (take(candidates, candidates.getLong(MOST_CANDIDATES - 1))) {
+      // A flooding key may have millions of events after the span that is wanted.
+      searchedFrom = store.lastDatedBy(untilMs, searchedFrom) + 1;
+    }
+    return false;
+  }
+
+  /**
+   * Takes those that match of some candidates, which are all there are from a number on, highest
+   * first. Returns false if one had no room.
+   */
+  private boolean take(LongList candidates, long from) {
+    for (int i = 0; i < candidates.size(); i++) {
+      long seq = candidates.getLong(i);
+      SavedEvent saved = isInSpan(store.timeOf(seq)) ? store.get(seq) : null;
+      if (saved == null || store.eventOf(stream, seq) == null || !matches(saved.event())) {
+        continue;
+      }
+      if (count >= question.getMostEvents() || found.size() >= mostBytes) {
+        searchedFrom = seq + 1;
+        return false;
+      }
+      found.add(new FoundEvent(store.publicSeq(seq), saved.savedAtMs(), saved.event()));
+      count++;
+    }
+    searchedFrom = Math.min(searchedFrom, from);
+    return true;
+  }
+
+  private boolean matches(Event event) {
+    return isInSpan(event.time())
+        && key.isPresent(event)
+        && key.of(event).equals(question.getKey());
+  }
+
+  private boolean isInSpan(long timeMs) {
+    return timeMs >= sinceMs && timeMs <= untilMs;
+  }
+}
