@@ -28,10 +28,13 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /**
  * The check across machines, on the files that a faultless cluster, or a faulty one, would leave.
  */
+@Execution(ExecutionMode.SAME_THREAD) // A shelf has a fixed port.
 class ExaminerTest {
   private static final int SITES = 5;
   private static final long START_MS = 1_800_000_000_000L;
