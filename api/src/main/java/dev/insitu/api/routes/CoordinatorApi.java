@@ -25,6 +25,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** What the HTTP API needs of a coordinator. */
@@ -54,6 +55,19 @@ public interface CoordinatorApi extends NodeApi {
    */
   CompletableFuture<AlertPage> records(AlertFilter filter, long offset, int limit, long waitMs);
 
+  /** Names the record just before this offset, if there is one. It reads the store. */
+  default Optional<Seen> seenBefore(long offset) {
+    return Optional.empty();
+  }
+
+  /**
+   * Completes once the log holds the record that a reader has seen, or a gap beyond it. It fails
+   * with a 409 if that record is of another log.
+   */
+  default CompletableFuture<?> witness(Seen seen) {
+    return CompletableFuture.completedFuture(true);
+  }
+
   /** The last matching records before an offset. */
   CompletableFuture<OlderPage> newestRecords(AlertFilter filter, long before, int limit);
 
@@ -73,6 +87,16 @@ public interface CoordinatorApi extends NodeApi {
   /** The versions that are in force, or still answer for late events. Any thread may ask. */
   default List<Rule> heldRules() {
     return List.of();
+  }
+
+  ListsApi lists();
+
+  /** Refuses a feature, named in the plural, that the cluster is not ready for. */
+  default void requireLevel(FeatureLevel level, String feature) {}
+
+  /** The lists that a rule may test. Any thread may ask. */
+  default Set<String> listNames() {
+    return Set.of();
   }
 
   /** The oldest offset that retention has left. */

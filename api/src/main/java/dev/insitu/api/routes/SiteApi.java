@@ -1,9 +1,12 @@
 package dev.insitu.api.routes;
 
 import dev.insitu.ingest.Intake;
+import dev.insitu.site.list.SiteLists;
 import dev.insitu.site.log.Batch;
 import dev.insitu.site.log.Receipt;
+import dev.insitu.site.log.SavedBatch;
 import dev.insitu.site.store.EventPage;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -49,9 +52,31 @@ public interface SiteApi extends NodeApi {
    */
   CompletableFuture<Receipt> save(Batch batch, String source);
 
+  /** The same, but it fails with a 503 if the site has lost the sender's last batch. */
+  default CompletableFuture<Receipt> save(Batch batch, String source, Optional<Seen> last) {
+    return save(batch, source);
+  }
+
+  /** What names this batch in the sender's next call. */
+  default Optional<Seen> seenOf(SavedBatch saved) {
+    return Optional.empty();
+  }
+
   /** The answer that a batch with this idempotency key got, at any member. */
   CompletableFuture<Optional<Receipt>> receiptFor(Batch.Identity identity);
 
   /** The first events from a number on, of all that were acknowledged before the call. */
   CompletableFuture<EventPage> read(String stream, long fromSeq, int limit);
+
+  /** A list, and the versions that the site's events are tested against. */
+  record ListCopy(String name, List<SiteLists.Version> versions) {}
+
+  default CompletableFuture<List<ListCopy>> lists() {
+    return CompletableFuture.completedFuture(List.of());
+  }
+
+  /** The first entries after this one, in the site's latest version. */
+  default CompletableFuture<List<String>> listEntries(String list, String after, int limit) {
+    return CompletableFuture.completedFuture(List.of());
+  }
 }

@@ -251,7 +251,7 @@ public final class RecoveryCommand implements Callable<Integer> {
             roundTrips,
             cores,
             Objects.requireNonNullElse(slowdown, usualSlowdown),
-            measured),
+            measured, true),
         budget == null ? Long.MAX_VALUE : Math.round(budget * 1e6),
         faults(),
         changes(script),

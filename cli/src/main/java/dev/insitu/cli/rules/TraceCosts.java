@@ -1,5 +1,7 @@
 package dev.insitu.cli.rules;
 
+import dev.insitu.reference.Lists;
+
 import dev.insitu.cli.RulesFile;
 import dev.insitu.cli.TimeUnitOption;
 import dev.insitu.cli.lab.SimulationRuns;
@@ -33,6 +35,7 @@ import java.util.stream.Stream;
  */
 final class TraceCosts {
   private final Script script;
+  private final Lists lists;
   private final Plan plan;
   private final Path file;
   private final TimeUnitOption timeUnit;
@@ -40,8 +43,9 @@ final class TraceCosts {
   private final List<String> sites;
   private final Map<List<Rule>, Usage> usages = new ConcurrentHashMap<>();
 
-  TraceCosts(Script script, Plan plan, Path file, TimeUnitOption timeUnit) throws IOException {
+  TraceCosts(Script script, Lists lists, Plan plan, Path file, TimeUnitOption timeUnit) throws IOException {
     this.script = script;
+    this.lists = lists;
     this.plan = plan;
     this.file = file;
     this.timeUnit = timeUnit;
@@ -82,7 +86,7 @@ final class TraceCosts {
   private Usage play(List<Rule> book, int threads, Consumer<String> notes) {
     Replay.Settings settings = Replay.Settings.of(plan).on(threads);
     Replay replay =
-        new Replay(new Script(script.streams(), book), stream, sites, settings, record -> {});
+        new Replay(new Script(script.streams(), book, script.lists()), stream, sites, settings, record -> {}).fill(lists);
     try (Trace trace = Trace.open(file, stream, timeUnit.newColumn(), notes)) {
       Usage usage = Usage.sum(replay.play(trace).minutes());
       usages.put(book, usage);

@@ -1,5 +1,9 @@
 package dev.insitu.lab.cluster;
 
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.insitu.host.config.Address;
@@ -25,6 +29,8 @@ import java.util.stream.Stream;
 public final class WideArea {
   private static final double LOCATION_MEGABITS = 10_000;
 
+  private static final int SITES_PER_THREAD = 100;
+
   record Request(Topology topology, int roundTripMs, double siteMegabits) {}
 
   /**
@@ -44,7 +50,11 @@ public final class WideArea {
   private final Map<String, Endpoints> addresses = new LinkedHashMap<>();
   private final Map<String, Map<String, Endpoints>> detours = new LinkedHashMap<>();
   private final Set<String> locations = new HashSet<>();
-  private final Shaper shaper;
+  private final Map<String, Shaper> shapersOfSites = new HashMap<>();
+
+  /** The first joins the locations. Each has a thread, and counts a location's line by itself. */
+  private final List<Shaper> shapers = new ArrayList<>();
+
   private String controlUrl = "";
 
   public static void main(String[] files) throws IOException {
@@ -58,7 +68,13 @@ public final class WideArea {
     Map<String, Double> bandwidths = new LinkedHashMap<>();
     topology.sites().forEach(site -> bandwidths.put(site.name(), request.siteMegabits()));
     topology.teams().forEach(team -> bandwidths.put(team.name(), LOCATION_MEGABITS));
-    shaper = new Shaper(bandwidths, request.roundTripMs());
+    int threads = 1 + topology.sites().size() / SITES_PER_THREAD;
+    while (shapers.size() < threads) {
+      shapers.add(new Shaper(bandwidths, request.roundTripMs()));
+    }
+    for (Group site : topology.sites()) {
+      shapersOfSites.put(site.name(), shapers.get(threads == 1 ? 0 : 1 + shapersOfSites.size() % (threads - 1)));
+    }
     bandwidths.keySet().forEach(place -> detours.put(place, new LinkedHashMap<>()));
     for (Group group :
         Stream.concat(topology.sites().stream(), topology.teams().stream()).toList()) {
@@ -84,6 +100,7 @@ public final class WideArea {
     detours.forEach(
         (from, ways) -> {
           if (!from.equals(to) && (locations.contains(from) || locations.contains(to))) {
+            Shaper shaper = shapersOfSites.getOrDefault(from, shapersOfSites.getOrDefault(to, shapers.get(0)));
             Address link = shaper.route(from, to, Kind.LINK, direct.link());
             Address replication =
                 locations.contains(from) && locations.contains(to)
@@ -104,9 +121,9 @@ public final class WideArea {
     }
     boolean reading = verb.equals("traffic");
     if (!reading) {
-      shaper.setCut(object, !verb.equals("heal"), verb.equals("cut"));
+      shapers.forEach(it -> it.setCut(object, !verb.equals("heal"), verb.equals("cut")));
     }
-    return shaper.traffic(reading && object.equals("reset"));
+    return Traffic.sum(shapers.stream().map(it -> it.traffic(reading && object.equals("reset"))).toList());
   }
 
   private void obey(HttpExchange exchange) throws IOException {

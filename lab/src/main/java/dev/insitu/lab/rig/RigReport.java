@@ -54,9 +54,9 @@ public final class RigReport {
               : "took %,d ms".formatted(load.untilMs() - load.fromMs());
       add("the load from second %d %s", (load.fromMs() - timetable.startMs()) / 1000, took);
     }
-    long lagMs = highest(rows, row -> row.news().slowestMs());
+    long lagMs = highest(rows, Row::lagMs);
     add(
-        "the sites lagged by at most %,d ms%s",
+        "the sites and the network lagged by at most %,d ms%s",
         lagMs, lagMs > TOLERABLE_LAG_MS ? ", so this machine was too busy for the run" : "");
     double foreignCores =
         (double) sum(rows, row -> row.spent().foreignMs())

@@ -1,5 +1,7 @@
 package dev.insitu.lab.simulator;
 
+import org.jspecify.annotations.Nullable;
+
 import dev.insitu.coordinator.Coordinator;
 import dev.insitu.coordinator.alerts.AlertFilter;
 import dev.insitu.coordinator.alerts.AlertPage;
@@ -93,9 +95,11 @@ public final class CoordinatorMachine extends Machine implements Workers {
   byte[] apply(long index, byte[] entry) {
     RecordLog records = coordinator.alertLog().records();
     long offset = records.nextOffset();
-    List<Runnable> effects = new ArrayList<>(List.of(() -> proposer.onApplied(entry)));
+    List<Runnable> effects = new ArrayList<>();
+    effects.add(() -> proposer.onApplied(entry));
+    effects.add(() -> world.onEntryApplied.accept(this));
     Runnable tell = () -> effects.forEach(Runnable::run);
-    Processor processor = processor();
+    Processor processor = storagePayer();
     if (processor == null) {
       applyToState(index, entry);
     } else {
@@ -187,8 +191,14 @@ public final class CoordinatorMachine extends Machine implements Workers {
                 : log.append(this, entry));
   }
 
+  /** The processor, if it pays for the log and the store. */
+  private @Nullable Processor storagePayer() {
+    Hardware hardware = world.hardware;
+    return hardware != null && hardware.chargesStorage() ? processor() : null;
+  }
+
   private Coordinator newCoordinator() {
-    Processor processor = processor();
+    Processor processor = storagePayer();
     return new Coordinator(
         name,
         topology,

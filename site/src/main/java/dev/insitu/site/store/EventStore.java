@@ -6,9 +6,11 @@ import dev.insitu.protocol.codec.RowLayout;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.KeyedHash;
 import dev.insitu.rules.Schema;
+import dev.insitu.site.list.SiteLists;
 import dev.insitu.site.log.Batch;
 import dev.insitu.site.log.BatchCodec;
 import dev.insitu.site.log.Receipt;
+import dev.insitu.site.log.SavedBatch;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
@@ -18,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,6 +71,7 @@ public final class EventStore {
   /** For each stream, its last batch that has expired. */
   private final Map<String, Expired> lastExpired = new HashMap<>();
 
+  private @Nullable SiteLists lists;
   private long nextSeq;
   private long seqOffset;
   private long expiredThroughMs;
@@ -142,6 +146,11 @@ public final class EventStore {
     this.expiredThroughMs = savedAtMs;
     Expired last = new Expired(savedAtMs, savedAtMs + 2 * Time.EARLIEST_MS);
     streams.forEach(stream -> lastExpired.put(stream.name(), last));
+  }
+
+  /** From now on, hidden columns have the answers of these lists. */
+  public void answerFrom(SiteLists held) {
+    lists = held;
   }
 
   /** From now on, events are given with the columns of these streams. */
@@ -232,6 +241,23 @@ public final class EventStore {
             ? new Receipt.Saved(
                 stored.firstPublicSeq(), stored.count(), stored.savedAtMs(), header.shiftMs())
             : new Receipt.KeyReused(stored.count()));
+  }
+
+  /** Whether it does not hold this batch, which would not have expired. */
+  public boolean lacks(SavedBatch batch) {
+    int index = countWhile(stored -> stored.firstPublicSeq() <= batch.firstSeq()) - 1;
+    if (batch.savedAtMs() <= expiredThroughMs || index < 0) {
+      return batch.savedAtMs() > expiredThroughMs;
+    }
+    Stored stored = batches.get(index);
+    var receipt = new Receipt.Saved(stored.firstPublicSeq(), stored.count(), stored.savedAtMs(), 0);
+    return !batch.equals(SavedBatch.of(receipt, stored.header().identity()));
+  }
+
+  /** When the last batch before this instant was saved, even if it has expired. */
+  public long lastSavedBefore(long timeMs) {
+    int count = countWhile(stored -> stored.savedAtMs() < timeMs);
+    return count == 0 ? expiredThroughMs : batches.get(count - 1).savedAtMs();
   }
 
   /** The event with this number, unless it has expired. */
@@ -451,9 +477,21 @@ public final class EventStore {
   private Event[] read(Stored stored, int fromRow, int untilRow) {
     Event[] events = readAsSaved(stored, fromRow, untilRow);
     for (int i = 0; i < events.length; i++) {
-      events[i] = stored.version().toCurrent(events[i]);
+      events[i] = asRulesSee(stored.version(), stored.firstSeq() + fromRow + i, events[i]);
     }
     return events;
+  }
+
+  private Event asRulesSee(StreamVersions.Version version, long seq, Event saved) {
+    Event event = version.toCurrent(saved);
+    Schema withTests = version.withTests();
+    return lists == null || withTests == null ? event : lists.answering(withTests, seq, event);
+  }
+
+  /** Turns events with these columns into what rules would see if they were saved now. */
+  public UnaryOperator<Event> preview(Schema stream) {
+    StreamVersions.Version version = versions.of(StreamVersions.encode(stream));
+    return event -> asRulesSee(version, nextSeq, event);
   }
 
   private Event[] readAsSaved(Stored stored, int fromRow, int untilRow) {
