@@ -115,7 +115,8 @@ public final class ExplainCommand implements Callable<Integer> {
 
   private @Nullable ByteShares shares(Script script) throws IOException, InterruptedException {
     if (trace != null) {
-      return new TraceCosts(script, lists.read(script, output::note), plan, trace, timeUnit).simulate(output::note);
+      return new TraceCosts(script, lists.read(script, output::note), plan, trace, timeUnit)
+          .simulate(output::note);
     }
     if (target.isGiven() && !target.isLocal()) {
       output.note("only the nodes that --url names are counted, and sites send most of the bytes");

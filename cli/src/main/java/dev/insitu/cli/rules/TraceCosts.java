@@ -1,7 +1,5 @@
 package dev.insitu.cli.rules;
 
-import dev.insitu.reference.Lists;
-
 import dev.insitu.cli.RulesFile;
 import dev.insitu.cli.TimeUnitOption;
 import dev.insitu.cli.lab.SimulationRuns;
@@ -9,6 +7,7 @@ import dev.insitu.lab.simulator.Replay;
 import dev.insitu.lab.simulator.Usage;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.reference.Lists;
 import dev.insitu.reference.trace.Trace;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
@@ -43,7 +42,8 @@ final class TraceCosts {
   private final List<String> sites;
   private final Map<List<Rule>, Usage> usages = new ConcurrentHashMap<>();
 
-  TraceCosts(Script script, Lists lists, Plan plan, Path file, TimeUnitOption timeUnit) throws IOException {
+  TraceCosts(Script script, Lists lists, Plan plan, Path file, TimeUnitOption timeUnit)
+      throws IOException {
     this.script = script;
     this.lists = lists;
     this.plan = plan;
@@ -86,7 +86,13 @@ final class TraceCosts {
   private Usage play(List<Rule> book, int threads, Consumer<String> notes) {
     Replay.Settings settings = Replay.Settings.of(plan).on(threads);
     Replay replay =
-        new Replay(new Script(script.streams(), book, script.lists()), stream, sites, settings, record -> {}).fill(lists);
+        new Replay(
+                new Script(script.streams(), book, script.lists()),
+                stream,
+                sites,
+                settings,
+                record -> {})
+            .fill(lists);
     try (Trace trace = Trace.open(file, stream, timeUnit.newColumn(), notes)) {
       Usage usage = Usage.sum(replay.play(trace).minutes());
       usages.put(book, usage);

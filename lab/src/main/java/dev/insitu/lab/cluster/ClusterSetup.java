@@ -38,7 +38,8 @@ record ClusterSetup(DeploymentFolder folder, ClusterSpec spec) {
     JsonFiles.write(
         request, new WideArea.Request(topology, spec.roundTripMs(), spec.siteMegabits()));
     Daemon network =
-        Daemon.start(log, JavaOptions.forNetwork(spec.sites()), WideArea.class.getName(), request, answer);
+        Daemon.start(
+            log, JavaOptions.forNetwork(spec.sites()), WideArea.class.getName(), request, answer);
     try {
       Patience.await(NETWORK_START_MS, () -> Files.exists(answer) || !network.isRunning());
       if (!Files.exists(answer)) {

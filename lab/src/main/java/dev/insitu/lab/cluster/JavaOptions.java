@@ -1,9 +1,8 @@
 package dev.insitu.lab.cluster;
 
-import java.util.stream.Stream;
-
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** How to run many Java processes on one machine. */
 public final class JavaOptions {
@@ -26,7 +25,8 @@ public final class JavaOptions {
   static List<String> forNetwork(int sites) {
     return sites < MANY_SITES
         ? List.of("-XX:-UsePerfData", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-Xmn16m")
-        : Stream.concat(OPTIMIZED.stream(), Stream.of("-Xms512m", "-XX:ParallelGCThreads=2")).toList();
+        : Stream.concat(OPTIMIZED.stream(), Stream.of("-Xms512m", "-XX:ParallelGCThreads=2"))
+            .toList();
   }
 
   /** What the user puts in {@code INSITU_NODE_JAVA_OPTIONS} comes last, and so prevails. */

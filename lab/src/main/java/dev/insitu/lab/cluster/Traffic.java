@@ -2,7 +2,6 @@ package dev.insitu.lab.cluster;
 
 import java.util.Collections;
 import java.util.Comparator;
-
 import java.util.List;
 
 /**
@@ -14,7 +13,8 @@ import java.util.List;
  * @param peakSecondBytes what that link carried in that second, headers included
  * @param lagMs the longest that the network's own process was kept from its work
  */
-public record Traffic(long elapsedMs, List<Flow> flows, String busiestLink, long peakSecondBytes, long lagMs) {
+public record Traffic(
+    long elapsedMs, List<Flow> flows, String busiestLink, long peakSecondBytes, long lagMs) {
   public enum Kind {
     LINK,
     REPLICATION

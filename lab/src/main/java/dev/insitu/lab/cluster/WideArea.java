@@ -1,9 +1,5 @@
 package dev.insitu.lab.cluster;
 
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.List;
-
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.insitu.host.config.Address;
@@ -16,8 +12,11 @@ import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.cluster.Topology.Group;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -73,7 +72,8 @@ public final class WideArea {
       shapers.add(new Shaper(bandwidths, request.roundTripMs()));
     }
     for (Group site : topology.sites()) {
-      shapersOfSites.put(site.name(), shapers.get(threads == 1 ? 0 : 1 + shapersOfSites.size() % (threads - 1)));
+      shapersOfSites.put(
+          site.name(), shapers.get(threads == 1 ? 0 : 1 + shapersOfSites.size() % (threads - 1)));
     }
     bandwidths.keySet().forEach(place -> detours.put(place, new LinkedHashMap<>()));
     for (Group group :
@@ -100,7 +100,8 @@ public final class WideArea {
     detours.forEach(
         (from, ways) -> {
           if (!from.equals(to) && (locations.contains(from) || locations.contains(to))) {
-            Shaper shaper = shapersOfSites.getOrDefault(from, shapersOfSites.getOrDefault(to, shapers.get(0)));
+            Shaper shaper =
+                shapersOfSites.getOrDefault(from, shapersOfSites.getOrDefault(to, shapers.get(0)));
             Address link = shaper.route(from, to, Kind.LINK, direct.link());
             Address replication =
                 locations.contains(from) && locations.contains(to)
@@ -123,7 +124,8 @@ public final class WideArea {
     if (!reading) {
       shapers.forEach(it -> it.setCut(object, !verb.equals("heal"), verb.equals("cut")));
     }
-    return Traffic.sum(shapers.stream().map(it -> it.traffic(reading && object.equals("reset"))).toList());
+    return Traffic.sum(
+        shapers.stream().map(it -> it.traffic(reading && object.equals("reset"))).toList());
   }
 
   private void obey(HttpExchange exchange) throws IOException {

@@ -51,7 +51,8 @@ final class CostMeter {
     busyMs = cores.busyMs();
     long foreignMs = Math.max(0, busyMs - earlierBusyMs - activeMs - otherMs);
     Traffic traffic = cluster.resetTraffic();
-    return new Row.Spent(spanMs, traffic.wireBytes(), activeMs, otherMs, foreignMs, traffic.lagMs());
+    return new Row.Spent(
+        spanMs, traffic.wireBytes(), activeMs, otherMs, foreignMs, traffic.lagMs());
   }
 
   /** The first figure of a thread's {@code schedstat} is its processor time in nanoseconds. */

@@ -54,7 +54,13 @@ record Row(
    * @param otherMs that of those, the other locations, the sites and the network
    * @param foreignMs that of all other programs on the same cores
    */
-  record Spent(long spanMs, long wireBytes, long coordinatorMs, long otherMs, long foreignMs, long networkLagMs) {}
+  record Spent(
+      long spanMs,
+      long wireBytes,
+      long coordinatorMs,
+      long otherMs,
+      long foreignMs,
+      long networkLagMs) {}
 
   /** The latest readings of the active coordinators. */
   record Gauges(

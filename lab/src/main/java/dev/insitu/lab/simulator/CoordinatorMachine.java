@@ -1,7 +1,5 @@
 package dev.insitu.lab.simulator;
 
-import org.jspecify.annotations.Nullable;
-
 import dev.insitu.coordinator.Coordinator;
 import dev.insitu.coordinator.alerts.AlertFilter;
 import dev.insitu.coordinator.alerts.AlertPage;
@@ -21,6 +19,7 @@ import dev.insitu.server.runtime.NodeRuntime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A simulated coordinator. Unless it has a {@link Processor}, its shards take their first turn at

@@ -14,9 +14,9 @@ import java.util.List;
  * @param measured whether the cores' work is charged by this machine's processor time, in place of
  *     the profile. That sees costs which the profile does not know, but no two runs are the same.
  * @param chargesStorage whether coordinators pay for applying the log and for each call of their
- *     store, as they always do under {@code insitu recovery}. That shows a read for every key, and a
- *     log that can't keep up. It is off in the tests whose slowdown was chosen without it. Turn it
- *     on in new ones. See journal/rig.md.
+ *     store, as they always do under {@code insitu recovery}. That shows a read for every key, and
+ *     a log that can't keep up. It is off in the tests whose slowdown was chosen without it. Turn
+ *     it on in new ones. See journal/rig.md.
  */
 public record Hardware(
     double siteMbits,
@@ -27,7 +27,13 @@ public record Hardware(
     boolean measured,
     boolean chargesStorage) {
   /** With a log and a store that cost nothing. */
-  public Hardware(double siteMbits, double locationMbits, List<Integer> roundTripsMs, int cores, double slowdown, boolean measured) {
+  public Hardware(
+      double siteMbits,
+      double locationMbits,
+      List<Integer> roundTripsMs,
+      int cores,
+      double slowdown,
+      boolean measured) {
     this(siteMbits, locationMbits, roundTripsMs, cores, slowdown, measured, false);
   }
 

@@ -96,23 +96,18 @@ class RecoveryRunTest {
       List<PlannedChange> changes,
       int threads)
       throws IOException {
-    return run(new Hardware(siteMbits, 10, List.of(80), 4, slowdown, false), faults, changes, threads);
+    return run(
+        new Hardware(siteMbits, 10, List.of(80), 4, slowdown, false), faults, changes, threads);
   }
 
-  private static RecoveryReport run(Hardware hardware, List<PlannedFault> faults, List<PlannedChange> changes, int threads) throws IOException {
+  private static RecoveryReport run(
+      Hardware hardware, List<PlannedFault> faults, List<PlannedChange> changes, int threads)
+      throws IOException {
     TrafficSpec traffic =
         TrafficSpec.of(Scenario.MIXED, 1, 4, 4_000, SPAN_MS).withFraudsPerMinute(120, 1_000);
     return new RecoveryRun(
             new RecoveryRun.Settings(
-                script(),
-                List.of(traffic),
-                50,
-                6,
-                hardware,
-                Long.MAX_VALUE,
-                faults,
-                changes,
-                true))
+                script(), List.of(traffic), 50, 6, hardware, Long.MAX_VALUE, faults, changes, true))
         .run(threads, step -> {});
   }
 

@@ -207,7 +207,12 @@ public final class Shaper implements AutoCloseable {
     Map.Entry<String, Long> busiest =
         peaks.entrySet().stream().max(Map.Entry.comparingByValue()).orElse(Map.entry("none", 0L));
     long elapsedMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - countingSinceNanos);
-    return new Traffic(elapsedMs, flows, busiest.getKey(), busiest.getValue(), TimeUnit.NANOSECONDS.toMillis(lagNanos));
+    return new Traffic(
+        elapsedMs,
+        flows,
+        busiest.getKey(),
+        busiest.getValue(),
+        TimeUnit.NANOSECONDS.toMillis(lagNanos));
   }
 
   private <T> T onLoop(Callable<T> task) {
