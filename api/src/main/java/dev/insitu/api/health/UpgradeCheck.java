@@ -13,36 +13,9 @@ public record UpgradeCheck(HealthCollector.Report report) {
   /** So many names fit in a message. */
   private static final int MOST_NAMED = 12;
 
-  private static final NodeBuild FIRST_BUILD =
-      NodeBuild.newBuilder()
-          .setVersion(FeatureLevel.V8.firstBuild())
-          .setNewestLevel(FeatureLevel.V8.number())
-          .setLevel(FeatureLevel.V8.number())
-          .build();
-
-  /**
-   * Empty if it is not known. The first build does not name itself, and as a coordinator it drops
-   * the names in the answers that it passes on.
-   */
-  public Optional<NodeBuild> buildOf(NodeStatus node) {
-    if (node.state() == NodeStatus.State.NO_ANSWER) {
-      return Optional.empty();
-    } else if (!isOfFirstBuild(node)) {
-      return Optional.of(node.build());
-    }
-    List<NodeStatus> coordinators =
-        report.groups().stream()
-            .filter(group -> group.role().equals("coordinator"))
-            .flatMap(group -> group.nodes().stream())
-            .toList();
-    return coordinators.contains(node)
-            || coordinators.stream().noneMatch(UpgradeCheck::isOfFirstBuild)
-        ? Optional.of(FIRST_BUILD)
-        : Optional.empty();
-  }
-
-  private static boolean isOfFirstBuild(NodeStatus node) {
-    return node.state() != NodeStatus.State.NO_ANSWER && node.build().getVersion().isEmpty();
+  /** Empty if the node is silent, or if a coordinator of 0.1.0 has passed its answer on. */
+  public static Optional<NodeBuild> buildOf(NodeStatus node) {
+    return Optional.of(node.build()).filter(build -> !build.getVersion().isEmpty());
   }
 
   /**
@@ -53,12 +26,16 @@ public record UpgradeCheck(HealthCollector.Report report) {
   public Optional<String> obstacleTo(FeatureLevel level, Set<String> excused) {
     List<String> tooOld = new ArrayList<>();
     List<String> silent = new ArrayList<>();
+    List<String> unknown = new ArrayList<>();
     for (HealthCollector.Group group : report.groups()) {
       for (NodeStatus node : group.nodes()) {
         if (buildOf(node).filter(build -> build.getNewestLevel() < level.number()).isPresent()) {
           tooOld.add(node.node());
-        } else if (node.state() == NodeStatus.State.NO_ANSWER
-            && !excused.contains(node.node())
+        } else if (node.state() != NodeStatus.State.NO_ANSWER) {
+          if (buildOf(node).isEmpty()) {
+            unknown.add(node.node());
+          }
+        } else if (!excused.contains(node.node())
             && !(group.role().equals("site") && excused.contains(group.name()))) {
           silent.add(node.node());
         }
@@ -70,6 +47,9 @@ public record UpgradeCheck(HealthCollector.Report report) {
     }
     if (!silent.isEmpty()) {
       reasons.add("bring back %s, whose build is not known".formatted(list(silent)));
+    }
+    if (reasons.isEmpty() && !unknown.isEmpty()) {
+      reasons.add("upgrade the coordinator through which %s answered".formatted(list(unknown)));
     }
     return reasons.isEmpty() ? Optional.empty() : Optional.of(String.join(", and ", reasons));
   }

@@ -92,7 +92,7 @@ final class UpgradeRoutes {
               json.writeStringField("name", node.node());
               json.writeStringField("group", group.name());
               json.writeStringField("state", node.state().name().toLowerCase(Locale.ROOT));
-              Optional<NodeBuild> build = check.buildOf(node);
+              Optional<NodeBuild> build = UpgradeCheck.buildOf(node);
               if (build.isPresent()) {
                 json.writeStringField("build", build.get().getVersion());
                 json.writeNumberField("level", build.get().getLevel());

@@ -36,19 +36,22 @@ class UpgradeCheckTest {
 
   @Test
   void aMemberBehindAnOldCoordinatorIsNotBlamed() {
-    UpgradeCheck check = check(old("c0"), old("s0a"));
-
-    assertThat(check.buildOf(old("s0a"))).isEmpty();
-    assertThat(check.obstacleTo(FeatureLevel.V9, Set.of()))
+    assertThat(check(old("c0"), nameless("s0a")).obstacleTo(FeatureLevel.V9, Set.of()))
         .contains("upgrade c0 to 0.2.0 or later");
+    assertThat(check(fresh("c0"), nameless("s0a")).obstacleTo(FeatureLevel.V9, Set.of("s0a")))
+        .contains("upgrade the coordinator through which s0a answered");
   }
 
   private static NodeStatus old(String node) {
+    return nameless(node).with(HealthCollector.FIRST_BUILD);
+  }
+
+  private static NodeStatus nameless(String node) {
     return new NodeStatus(node, NodeStatus.State.READY, "");
   }
 
   private static NodeStatus fresh(String node) {
-    return old(node).with(NEW);
+    return nameless(node).with(NEW);
   }
 
   private static UpgradeCheck check(NodeStatus coordinator, NodeStatus member) {
