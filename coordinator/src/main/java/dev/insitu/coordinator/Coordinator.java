@@ -42,6 +42,7 @@ import dev.insitu.protocol.message.KeyStatus;
 import dev.insitu.protocol.message.MemberStatus;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Network;
+import dev.insitu.protocol.message.PendingPage;
 import dev.insitu.protocol.message.PendingWindow;
 import dev.insitu.protocol.message.Request;
 import dev.insitu.rules.Script;
@@ -273,9 +274,15 @@ public final class Coordinator {
   }
 
   /** The first pending windows after a cursor; of one key, unless that is empty. */
-  public CompletableFuture<List<PendingWindow>> pending(
+  public CompletableFuture<PendingPage> pendingPage(
       String key, PendingWindow.Cursor after, int limit, long nowMs) {
     return queryClient.pending(key, after, limit, nowMs);
+  }
+
+  /** Only the windows of that page. */
+  public CompletableFuture<List<PendingWindow>> pending(
+      String key, PendingWindow.Cursor after, int limit, long nowMs) {
+    return pendingPage(key, after, limit, nowMs).thenApply(PendingPage::windows);
   }
 
   /** The sites that this coordinator is the active gateway of. */

@@ -11,6 +11,7 @@ import dev.insitu.coordinator.catalog.RuleStatus;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.KeyStatus;
 import dev.insitu.protocol.message.Overview;
+import dev.insitu.protocol.message.PendingPage;
 import dev.insitu.protocol.message.PendingWindow;
 import dev.insitu.protocol.proto.ChangeSetId;
 import dev.insitu.rules.Rule;
@@ -94,5 +95,5 @@ public interface CoordinatorApi extends NodeApi {
   CompletableFuture<KeyStatus> keyStatus(String rule, String key);
 
   /** The first pending windows after a cursor. An empty key stands for all keys. */
-  CompletableFuture<List<PendingWindow>> pending(String key, PendingWindow.Cursor after, int limit);
+  CompletableFuture<PendingPage> pending(String key, PendingWindow.Cursor after, int limit);
 }

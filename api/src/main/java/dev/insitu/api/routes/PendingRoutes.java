@@ -7,6 +7,7 @@ import dev.insitu.api.http.Reply;
 import dev.insitu.api.http.Request;
 import dev.insitu.api.http.Route;
 import dev.insitu.ingest.Json;
+import dev.insitu.protocol.message.PendingPage;
 import dev.insitu.protocol.message.PendingWindow;
 import dev.insitu.protocol.message.PendingWindow.Cursor;
 import java.io.ByteArrayInputStream;
@@ -15,12 +16,10 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Base64;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import java.util.zip.DeflaterInputStream;
 import java.util.zip.InflaterInputStream;
 
@@ -53,28 +52,22 @@ final class PendingRoutes {
         key.isEmpty() ? Set.of(key) : KeySpelling.all(coordinator.heldRules(), null, key);
     String carried = String.join("", keys) + after.rule() + after.key();
     // One more than is shown tells whether another page follows.
-    Supplier<CompletableFuture<List<PendingWindow>>> question =
-        () -> windowsOf(keys, after, limit + 1);
+    Supplier<CompletableFuture<PendingPage>> question = () -> windowsOf(keys, after, limit + 1);
     return (carried.isEmpty() ? question.get() : pacer.ask(request, carried, question))
-        .thenApplyAsync(windows -> page(windows, limit), request.thread());
+        .thenApplyAsync(page -> reply(page, limit), request.thread());
   }
 
   /** The first windows of each of these keys, in the order of the list. */
-  private CompletableFuture<List<PendingWindow>> windowsOf(
-      Set<String> keys, Cursor after, int limit) {
+  private CompletableFuture<PendingPage> windowsOf(Set<String> keys, Cursor after, int limit) {
     return keys.stream()
         .map(key -> coordinator.pending(key, after, limit))
-        .reduce((one, other) -> one.thenCombine(other, PendingRoutes::merge))
+        .reduce(
+            (one, other) -> one.thenCombine(other, (first, second) -> first.merge(second, limit)))
         .orElseThrow();
   }
 
-  private static List<PendingWindow> merge(List<PendingWindow> one, List<PendingWindow> other) {
-    return Stream.concat(one.stream(), other.stream())
-        .sorted(Comparator.comparing(PendingWindow::cursor))
-        .toList();
-  }
-
-  private static Reply page(List<PendingWindow> windows, int limit) {
+  private static Reply reply(PendingPage page, int limit) {
+    List<PendingWindow> windows = page.windows();
     return Reply.json(
         json -> {
           json.writeArrayFieldStart("windows");
@@ -91,6 +84,9 @@ final class PendingRoutes {
             json.writeEndObject();
           }
           json.writeEndArray();
+          if (!page.complete()) {
+            json.writeBooleanField("complete", false);
+          }
           if (windows.size() > limit) {
             json.writeStringField("next", encode(windows.get(limit - 1).cursor()));
           }

@@ -455,6 +455,7 @@ components:
       type: object
       required: [windows]
       properties:
+        complete: {type: boolean, description: "There only if false: a match that waits for no site may be missing."}
         next: {type: string}
         windows:
           type: array

@@ -18,6 +18,7 @@ import dev.insitu.protocol.message.KeyStatus;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.NodeStatus;
 import dev.insitu.protocol.message.Overview;
+import dev.insitu.protocol.message.PendingPage;
 import dev.insitu.protocol.message.PendingWindow;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
@@ -157,13 +158,14 @@ public class FakeCoordinator extends FakeNode implements CoordinatorApi {
   }
 
   @Override
-  public CompletableFuture<List<PendingWindow>> pending(
-      String key, PendingWindow.Cursor after, int limit) {
+  public CompletableFuture<PendingPage> pending(String key, PendingWindow.Cursor after, int limit) {
     return completedFuture(
-        windows.stream()
-            .filter(window -> key.isEmpty() || window.key().equals(key))
-            .filter(window -> window.cursor().compareTo(after) > 0)
-            .limit(limit)
-            .toList());
+        new PendingPage(
+            windows.stream()
+                .filter(window -> key.isEmpty() || window.key().equals(key))
+                .filter(window -> window.cursor().compareTo(after) > 0)
+                .limit(limit)
+                .toList(),
+            true));
   }
 }

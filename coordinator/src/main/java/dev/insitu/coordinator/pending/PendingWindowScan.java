@@ -15,6 +15,7 @@ import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.Span;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.message.PendingPage;
 import dev.insitu.protocol.message.PendingWindow;
 import dev.insitu.protocol.message.PendingWindow.Cursor;
 import java.util.ArrayDeque;
@@ -39,14 +40,11 @@ import org.jspecify.annotations.Nullable;
 public final class PendingWindowScan {
   private static final int WINDOWS_PER_READ = 64;
 
-  /** A key that the sites take longer to restate is listed as evaluating. */
-  private static final long PATIENCE_MS = Timeouts.ALERT_DEADLINE_MS / 2;
+  /** A page waits so long for the keys that are due, and then lists them as evaluating. */
+  private static final long PATIENCE_MS = 5 * Timeouts.ROUND_TRIP_MS / 2;
 
-  /**
-   * The first page of the list has waited that long already. Pages are worked out one at a time, so
-   * a few clients that each waited as long for every page would all be given up.
-   */
-  private static final long LATER_PAGES_PATIENCE_MS = PATIENCE_MS / 4;
+  /** A window that ended so long ago should have its verdict. */
+  private static final long OVERDUE_MS = Timeouts.ALERT_DEADLINE_MS / 2;
 
   /** The first windows after a cursor; of one key, unless that is empty. */
   public record Page(String key, Cursor after, int limit) {}
@@ -64,6 +62,7 @@ public final class PendingWindowScan {
   private final Deque<PendingWindow> read = new ArrayDeque<>();
   private @Nullable List<OpenKey> fetching;
   private @Nullable Deque<Range> unread;
+  private boolean complete;
 
   /**
    * @param hasAllKeys whether every key is open or listed that the last owner may have left open
@@ -83,10 +82,10 @@ public final class PendingWindowScan {
     this.askedMs = nowMs();
   }
 
-  /** Whether it has waited so long that keys which are still due are listed as evaluating. */
-  public boolean isLate() {
-    boolean isLaterPage = page.key().isEmpty() && !page.after().equals(Cursor.START);
-    return nowMs() - askedMs >= (isLaterPage ? LATER_PAGES_PATIENCE_MS : PATIENCE_MS);
+  private boolean isLate() {
+    // The first page of a list has waited already, and pages are worked out one at a time.
+boolean isLaterPage = !page.after().equals(Cursor.START);
+return nowMs() - askedMs >= (isLaterPage ? PATIENCE_MS / 4 : PATIENCE_MS);
   }
 
   /**
@@ -123,14 +122,12 @@ public final class PendingWindowScan {
         && lanesWithUnheard().stream().noneMatch(lane -> lane.lister.hasDue());
   }
 
-  /**
-   * A page that lists the keys of a replay needs only their names. The whole list has them only if
-   * they may wait for a site.
-   */
+  /** The whole list needs the keys of a replay only if they may wait for a site, or are due. */
   private boolean awaitsReplay() {
-    return page.key().isEmpty() && lanesWithUnheard().isEmpty()
-        ? isReplayOverdue.getAsBoolean()
-        : !hasAllKeys.getAsBoolean();
+    return !hasAllKeys.getAsBoolean()
+        && (!page.key().isEmpty()
+            || !lanesWithUnheard().isEmpty()
+            || isReplayOverdue.getAsBoolean());
   }
 
   private long nowMs() {
@@ -138,15 +135,17 @@ public final class PendingWindowScan {
   }
 
   /** Looks at one more window. Returns them all once there are enough, or no more. */
-  public Optional<List<PendingWindow>> advance() {
+  public Optional<PendingPage> advance() {
     if (unread == null) {
       unread = new ArrayDeque<>(ranges());
+      complete = !page.key().isEmpty() || !isReplayOverdue.getAsBoolean();
       lanes.forEach(this::listOverdue);
     }
     if (read.isEmpty() && !unread.isEmpty()) {
       Range range = unread.remove();
-      read.addAll(listed.read(range.after(), range.last(), WINDOWS_PER_READ));
-      if (read.size() == WINDOWS_PER_READ) {
+      int limit = Math.min(page.limit(), WINDOWS_PER_READ);
+      read.addAll(listed.read(range.after(), range.last(), limit));
+      if (read.size() == limit) {
         unread.addFirst(new Range(read.getLast().cursor(), range.last()));
       }
     }
@@ -160,7 +159,7 @@ public final class PendingWindowScan {
     if (!full && !(read.isEmpty() && unread.isEmpty())) {
       return Optional.empty();
     }
-    return Optional.of(List.copyOf(found.values()));
+    return Optional.of(new PendingPage(List.copyOf(found.values()), complete));
   }
 
   private List<LaneEvaluator> lanesWithUnheard() {
@@ -340,7 +339,7 @@ public final class PendingWindowScan {
   /**
    * Whether the key has waited too long for anything else. Few of the keys that a replay names have
    * a hit, and they would drown all others. So they count only if they may have to wait for a site,
-   * or are asked for.
+   * are asked for, or are overdue and known at several sites. A site names its own matches first.
    */
   private boolean isHeldUp(LaneEvaluator lane, LaneRule rule, OpenKey key, Span ends) {
     long nowMs = lane.state.context().nowMs();
@@ -355,8 +354,10 @@ public final class PendingWindowScan {
             || isLate() && isRestated(key)
             || !key.isUrgent() && !page.key().isEmpty();
     boolean isComplete = lane.state.coverage().isComplete(key.state.key);
-    boolean isOld = nowMs - ends.firstMs() > PATIENCE_MS;
+    boolean isOld = nowMs - ends.firstMs() > OVERDUE_MS;
     if ((isOld || !isComplete) && lane.state.mayWaitForASite(key.state.key, rule, ends)) {
+      return true;
+    } else if (!isComplete && !complete && key.state.parties().size() > 1) {
       return true;
     }
     return overdue
@@ -376,7 +377,7 @@ public final class PendingWindowScan {
         && pull.isSlow(context.nowMs())
         && context.keepsUp(rule)
         && !ends.isEmpty()
-        && context.nowMs() - ends.firstMs() > PATIENCE_MS;
+        && context.nowMs() - ends.firstMs() > OVERDUE_MS;
   }
 
   private boolean hasListedWindow(LaneEvaluator lane, LaneRule rule, String key) {

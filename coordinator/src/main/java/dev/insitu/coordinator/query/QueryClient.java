@@ -6,16 +6,14 @@ import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.message.KeyStatus;
 import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.message.PendingPage;
 import dev.insitu.protocol.message.PendingWindow;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
-import java.util.stream.Stream;
 
 /** Asks the owners of shards, again and again until they answer or the question is given up. */
 public final class QueryClient {
@@ -23,7 +21,7 @@ public final class QueryClient {
 
   private static final class Question<T> {
     final CompletableFuture<T> answer = new CompletableFuture<>();
-    final List<PendingWindow> windows = new ArrayList<>();
+    PendingPage gathered = PendingPage.EMPTY;
     final Message query;
     final long sinceMs;
     long unanswered;
@@ -38,7 +36,7 @@ public final class QueryClient {
 
   private final BiConsumer<String, Message> send;
   private final Map<Long, Question<KeyStatus>> keys = new LinkedHashMap<>();
-  private final Map<Long, Question<List<PendingWindow>>> pages = new LinkedHashMap<>();
+  private final Map<Long, Question<PendingPage>> pages = new LinkedHashMap<>();
 
   private long nextId;
 
@@ -52,7 +50,7 @@ public final class QueryClient {
     return ask(keys, id, new Question<>(new Message.KeyQuery(id, rule, key), shardsOf(key), nowMs));
   }
 
-  public CompletableFuture<List<PendingWindow>> pending(
+  public CompletableFuture<PendingPage> pending(
       String key, PendingWindow.Cursor after, int limit, long nowMs) {
     long id = newId(nowMs);
     long shards = key.isEmpty() ? Shards.ALL : shardsOf(key);
@@ -66,18 +64,22 @@ public final class QueryClient {
   }
 
   public void receive(Message.PendingAnswer answer) {
-    Question<List<PendingWindow>> question = pages.get(answer.id());
+    Question<PendingPage> question = pages.get(answer.id());
     if (question == null) {
       return;
     }
-    answer.windows().stream()
-        .filter(window -> Shards.contains(question.unanswered, Shards.of(window.key())))
-        .forEach(question.windows::add);
+    List<PendingWindow> unseen =
+        answer.page().windows().stream()
+            .filter(window -> Shards.contains(question.unanswered, Shards.of(window.key())))
+            .toList();
+    question.gathered =
+        question.gathered.merge(
+            new PendingPage(unseen, answer.page().complete()),
+            ((Message.PendingQuery) question.query).limit());
     question.unanswered &= ~answer.shards();
     if (question.unanswered == Shards.NONE) {
       pages.remove(answer.id());
-      question.answer.complete(
-          firstOf(question.windows.stream(), ((Message.PendingQuery) question.query).limit()));
+      question.answer.complete(question.gathered);
     }
   }
 
@@ -93,10 +95,6 @@ public final class QueryClient {
 
   static long shardsOf(String key) {
     return Shards.only(Shards.of(key));
-  }
-
-  static List<PendingWindow> firstOf(Stream<PendingWindow> windows, int limit) {
-    return windows.sorted(Comparator.comparing(PendingWindow::cursor)).limit(limit).toList();
   }
 
   /**

@@ -9,7 +9,7 @@ import dev.insitu.coordinator.shard.LaneEvaluator;
 import dev.insitu.coordinator.shard.LaneState;
 import dev.insitu.coordinator.shard.ShardEnvironment;
 import dev.insitu.protocol.message.KeyStatus;
-import dev.insitu.protocol.message.PendingWindow;
+import dev.insitu.protocol.message.PendingPage;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -40,8 +40,7 @@ public final class QueryExecutor {
     }
   }
 
-  private record PageQuestion(
-      PendingWindowScan scan, CompletableFuture<List<PendingWindow>> answer) {}
+  private record PageQuestion(PendingWindowScan scan, CompletableFuture<PendingPage> answer) {}
 
   private final Collection<LaneState> lanes;
   private final Collection<LaneEvaluator> evaluators;
@@ -81,7 +80,7 @@ public final class QueryExecutor {
     }
   }
 
-  public void ask(PendingWindowScan.Page page, CompletableFuture<List<PendingWindow>> answer) {
+  public void ask(PendingWindowScan.Page page, CompletableFuture<PendingPage> answer) {
     pages.add(
         new PageQuestion(
             new PendingWindowScan(page, evaluators, listed, hasAllKeys, isReplayOverdue), answer));

@@ -1,13 +1,12 @@
 package dev.insitu.coordinator.query;
 
 import dev.insitu.coordinator.ingress.ShardDispatcher;
+import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.message.KeyStatus;
 import dev.insitu.protocol.message.Message;
-import dev.insitu.protocol.message.PendingWindow;
-import java.util.ArrayList;
+import dev.insitu.protocol.message.PendingPage;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -27,18 +26,13 @@ public final class QueryServer {
     final long sinceMs;
 
     /** Null until it is its turn. */
-    @Nullable Scan scan;
+    @Nullable PageMerge scan;
 
     PageQuestion(Message.PendingQuery query, long sinceMs) {
       this.query = query;
       this.sinceMs = sinceMs;
     }
   }
-
-  private record Scan(
-      long shards,
-      List<CompletableFuture<List<PendingWindow>>> parts,
-      CompletableFuture<List<PendingWindow>> page) {}
 
   private final ShardDispatcher shards;
   private final BiConsumer<String, Message> send;
@@ -50,7 +44,10 @@ public final class QueryServer {
     this.send = send;
   }
 
-  /** The answer will count all that was saved before now. */
+  /**
+   * The answer will count all that was saved before now. A site whose clock is ahead has dated some
+   * of that a little later, so the window ends later too.
+   */
   public void receive(String from, Message.KeyQuery query, long nowMs) {
     Asker asker = new Asker(from, query.id());
     long shard = QueryClient.shardsOf(query.key()) & shards.owned();
@@ -59,7 +56,9 @@ public final class QueryServer {
       keys.put(
           asker,
           new KeyQuestion(
-              shards.shard(Shards.of(query.key())).keyStatus(query.rule(), query.key(), nowMs),
+              shards
+                  .shard(Shards.of(query.key()))
+                  .keyStatus(query.rule(), query.key(), nowMs + Time.CLOCK_TOLERANCE_MS),
               nowMs));
     }
   }
@@ -89,7 +88,7 @@ public final class QueryServer {
         question.scan = begin(question.query, QueryClient.shardsOf(question.query.key()));
       } else if (question.scan == null && !scanning) {
         scanning = true;
-        Scan scan = begin(question.query, Shards.ALL);
+        PageMerge scan = begin(question.query, Shards.ALL);
         pages.values().stream()
             .filter(other -> isSamePage(other.query, question.query))
             .forEach(other -> other.scan = scan);
@@ -97,19 +96,8 @@ public final class QueryServer {
     }
   }
 
-  private Scan begin(Message.PendingQuery query, long wanted) {
-    List<CompletableFuture<List<PendingWindow>>> parts = new ArrayList<>();
-    Shards.forEach(
-        wanted & shards.owned(),
-        id -> parts.add(shards.shard(id).pending(query.key(), query.after(), query.limit())));
-    return new Scan(
-        wanted & shards.owned(),
-        parts,
-        CompletableFuture.allOf(parts.toArray(CompletableFuture[]::new))
-            .thenApply(
-                all ->
-                    QueryClient.firstOf(
-                        parts.stream().flatMap(part -> part.join().stream()), query.limit())));
+  private PageMerge begin(Message.PendingQuery query, long wanted) {
+    return new PageMerge(shards, query, wanted & shards.owned());
   }
 
   private boolean finish(Asker asker, KeyQuestion question, long nowMs) {
@@ -121,12 +109,12 @@ public final class QueryServer {
   }
 
   private boolean finish(Asker asker, PageQuestion question, long nowMs) {
-    Scan scan = question.scan;
-    if (scan != null && scan.page().isDone()) {
-      if (!scan.page().isCompletedExceptionally()) {
-        send.accept(
-            asker.node(), new Message.PendingAnswer(asker.id(), scan.shards(), scan.page().join()));
-      }
+    PageMerge scan = question.scan;
+    PendingPage page = scan == null ? null : scan.poll();
+    if (scan != null && page != null) {
+      send.accept(asker.node(), new Message.PendingAnswer(asker.id(), scan.shards(), page));
+      return true;
+    } else if (scan != null && scan.isCancelled()) {
       return true;
     }
     boolean givenUp = QueryClient.isGivenUp(question.sinceMs, nowMs);
@@ -138,7 +126,7 @@ public final class QueryServer {
 
   private static void cancel(PageQuestion question) {
     if (question.scan != null) {
-      question.scan.parts().forEach(part -> part.cancel(false));
+      question.scan.cancel();
     }
   }
 

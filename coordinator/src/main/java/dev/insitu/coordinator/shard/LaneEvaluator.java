@@ -161,7 +161,7 @@ public final class LaneEvaluator {
 
   void tick() {
     floods.poll(state, environment.memory());
-    for (Obligation owed : open.table.waitingFor(Blocker.COSTLY_KEY).toList()) {
+    for (Obligation owed : costly()) {
       if (owed.background != null && deletedRules.mayGiveUp(owed.key, owed.background)) {
         owed.cancelBackground();
         open.wake(owed);
@@ -170,24 +170,28 @@ public final class LaneEvaluator {
   }
 
   /** Adds the keys whose verdicts wait for their own cost, and counts their work so far. */
-  void collectCostly(List<ShardStats.CostlyKey> costly) {
-    for (Obligation owed : open.table.waitingFor(Blocker.COSTLY_KEY).toList()) {
+  void collectCostly(List<ShardStats.CostlyKey> keys) {
+    for (Obligation owed : costly()) {
       KeyState key = owed.key.state;
       LargeKeyTransfer.Delay delay = owed.key.backlog.delayOf(owed.rule);
       if (owed.background != null) {
         String rule = owed.background.ruleName();
         workByRule.merge(rule, owed.background.work.takeSpent(), Long::sum);
-        costly.add(
+        keys.add(
             new ShardStats.CostlyKey(rule, key.key, key.events().size(), owed.background.sinceMs));
       } else if (delay != null && delay.isLong(state.context().nowMs())) {
-        costly.add(
+        keys.add(
             new ShardStats.CostlyKey(delay.rule(), key.key, key.events().size(), delay.sinceMs()));
       }
     }
   }
 
-  void cancelBackground() {
-    open.table.waitingFor(Blocker.COSTLY_KEY).forEach(Obligation::cancelBackground);
+  private List<Obligation> costly() {
+return open.size() == 0 ? List.of() : open.table.waitingFor(Blocker.COSTLY_KEY).toList();
+}
+
+void cancelBackground() {
+costly().forEach(Obligation::cancelBackground);
   }
 
   public boolean hasDue(WorkClass workClass) {

@@ -166,6 +166,7 @@ public final class ParkedKeys {
     }
     return !lane.coverage().isComplete(key.state.key)
             && !key.isUrgent()
+            && key.state.parties().size() == 1
             && lane.lane().members().stream()
                 .noneMatch(rule -> lane.mayWaitForASite(key.state.key, rule, ends))
         ? Awaited.REPLAY

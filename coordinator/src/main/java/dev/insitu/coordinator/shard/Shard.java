@@ -5,6 +5,7 @@ import dev.insitu.coordinator.pending.PendingWindowScan;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.KeyStatus;
+import dev.insitu.protocol.message.PendingPage;
 import dev.insitu.protocol.message.PendingWindow;
 import java.util.List;
 import java.util.Objects;
@@ -164,11 +165,11 @@ public final class Shard {
   }
 
   /** The shard's first pending windows after a cursor; of one key, unless that is empty. */
-  public CompletableFuture<List<PendingWindow>> pending(
-      String key, PendingWindow.Cursor after, int limit) {
-    CompletableFuture<List<PendingWindow>> answer = new CompletableFuture<>();
+  public CompletableFuture<PendingPage> pending(String key, PendingWindow.Cursor after, int limit) {
+    CompletableFuture<PendingPage> answer = new CompletableFuture<>();
     whileOwned(owned -> owned.queries().ask(new PendingWindowScan.Page(key, after, limit), answer));
-    return onceMarked(answer, page -> page.stream().map(PendingWindow::key).distinct().toList());
+    return onceMarked(
+        answer, page -> page.windows().stream().map(PendingWindow::key).distinct().toList());
   }
 
   /**

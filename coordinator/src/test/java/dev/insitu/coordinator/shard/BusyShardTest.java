@@ -19,6 +19,7 @@ import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.message.PendingPage;
 import dev.insitu.protocol.message.PendingWindow;
 import dev.insitu.protocol.message.Statement;
 import dev.insitu.rules.Script;
@@ -63,7 +64,8 @@ class BusyShardTest implements Workers {
   @Test
   void aPageIsAnsweredAllTheSameAndListsThoseKeysAsEvaluating() {
     shard.acquire(new Command.Checkpoint(Shards.only(0), 0, Map.of(), List.of()), batch(START_MS));
-    CompletableFuture<List<PendingWindow>> page = shard.pending("", PendingWindow.Cursor.START, 10);
+    CompletableFuture<List<PendingWindow>> page =
+        shard.pending("", PendingWindow.Cursor.START, 10).thenApply(PendingPage::windows);
     for (long nowMs = START_MS + 500; nowMs <= START_MS + 1_500; nowMs += 500) {
       shard.deliver(batch(nowMs), nowMs);
       turns.remove().run();
@@ -77,7 +79,8 @@ class BusyShardTest implements Workers {
   void aLaterPageDoesNotWaitAsLongAgainAndLacksNoneOfThoseKeys() {
     shard.acquire(new Command.Checkpoint(Shards.only(0), 0, Map.of(), List.of()), batch(START_MS));
     PendingWindow.Cursor after = new PendingWindow.Cursor("any", "60250/1989", Time.MAX_TIME);
-    CompletableFuture<List<PendingWindow>> page = shard.pending("", after, 10);
+    CompletableFuture<List<PendingWindow>> page =
+        shard.pending("", after, 10).thenApply(PendingPage::windows);
     shard.deliver(batch(START_MS + 250), START_MS + 250);
     turns.remove().run();
 

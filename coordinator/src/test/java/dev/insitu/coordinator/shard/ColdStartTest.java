@@ -23,6 +23,7 @@ import dev.insitu.protocol.cluster.Slots;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.message.PendingPage;
 import dev.insitu.protocol.message.PendingWindow;
 import dev.insitu.protocol.message.Request;
 import dev.insitu.protocol.message.Statement;
@@ -227,7 +228,7 @@ class ColdStartTest implements Workers {
     List<PendingWindow> own = windows.stream().filter(it -> Shards.of(it.key()) == 0).toList();
     acquire(whileSecondIsLost(IntList.of()));
     CompletableFuture<List<PendingWindow>> listing =
-        shard.pending("", PendingWindow.Cursor.START, 1_000);
+        shard.pending("", PendingWindow.Cursor.START, 1_000).thenApply(PendingPage::windows);
     takeTurns();
     assertThat(lookedUp).hasSizeBetween(100, 200);
     assertThat(listing.getNow(List.of())).containsExactlyInAnyOrderElementsOf(own);

@@ -20,6 +20,7 @@ import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.message.PendingPage;
 import dev.insitu.protocol.message.PendingWindow;
 import dev.insitu.protocol.message.Statement;
 import dev.insitu.rules.Script;
@@ -135,7 +136,7 @@ class PostponedBacklogTest implements Workers {
   }
 
   private CompletableFuture<List<PendingWindow>> askForPage(int limit) {
-    return shard.pending("", PendingWindow.Cursor.START, limit);
+    return shard.pending("", PendingWindow.Cursor.START, limit).thenApply(PendingPage::windows);
   }
 
   private void passASecond(boolean isAnyIdle) {

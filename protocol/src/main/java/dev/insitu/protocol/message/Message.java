@@ -435,7 +435,7 @@ public sealed interface Message {
       implements Message {}
 
   /** The part of a page that lies in these {@link Shards}. */
-  record PendingAnswer(long id, long shards, List<PendingWindow> windows) implements Message {}
+  record PendingAnswer(long id, long shards, PendingPage page) implements Message {}
 
   // Between a team's lead, which votes in the alert log, and a teammate that mirrors that log.
 

@@ -281,7 +281,7 @@ class LinkCodecTest {
     } else if (message instanceof Message.Restatements restated) {
       return restated.statements().stream().filter(Statement.OfKey.class::isInstance).count();
     } else if (message instanceof Message.PendingAnswer answer) {
-      return answer.windows().size();
+      return answer.page().windows().size();
     }
     return message instanceof Message.KeyQuery
             || message instanceof Message.KeyAnswer

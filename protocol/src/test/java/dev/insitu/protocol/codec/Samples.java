@@ -17,6 +17,7 @@ import dev.insitu.protocol.message.MemberStatus;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.NodeStatus;
 import dev.insitu.protocol.message.Overview;
+import dev.insitu.protocol.message.PendingPage;
 import dev.insitu.protocol.message.PendingWindow;
 import dev.insitu.protocol.message.Projection;
 import dev.insitu.protocol.message.Request;
@@ -118,7 +119,8 @@ final class Samples {
               number(),
               new KeyStatus(oneOf(KeyStatus.Verdict.values()), instant(), real(), texts(), flag()));
       case 6 -> new Message.PendingQuery(number(), text(), window().cursor(), integer());
-      case 7 -> new Message.PendingAnswer(number(), number(), few(this::window));
+      case 7 ->
+          new Message.PendingAnswer(number(), number(), new PendingPage(few(this::window), true));
       case 8 -> new Message.Ping(time());
       case 9 -> new Message.Pong(time(), time(), integer());
       case 10, 11 -> new Message.Requests(flag(), batch(this::request));

@@ -33,6 +33,7 @@ import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.KeyStatus;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Overview;
+import dev.insitu.protocol.message.PendingPage;
 import dev.insitu.protocol.message.PendingWindow;
 import dev.insitu.replication.ReplicatedLog;
 import dev.insitu.rules.Rule;
@@ -508,9 +509,8 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   }
 
   @Override
-  public CompletableFuture<List<PendingWindow>> pending(
-      String key, PendingWindow.Cursor after, int limit) {
-    return askActiveLocation(() -> coordinator.pending(key, after, limit, runtime.nowMs()));
+  public CompletableFuture<PendingPage> pending(String key, PendingWindow.Cursor after, int limit) {
+    return askActiveLocation(() -> coordinator.pendingPage(key, after, limit, runtime.nowMs()));
   }
 
   @Override

@@ -7,7 +7,6 @@ import dev.insitu.protocol.message.KeyStatus;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A site whose clock is 100 ms ahead dates a match 80 ms after a question that followed it. All
@@ -20,9 +19,6 @@ class FreshEventTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "An answer waits only for the beat that the coordinator's own clock is in.",
-      withExceptions = AssertionError.class)
   void soItDoesIfABeatEndsBetweenThem() {
     assertThat(probabilityIfAskedAt(450)).isOne();
   }

@@ -23,7 +23,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What clients are told while the coordinators work off the backlog of a site that is back. */
 class ListedBacklogTest {
@@ -186,9 +185,6 @@ class ListedBacklogTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "While a site is unheard, the whole list does not wait for a replay's lookups.",
-      withExceptions = AssertionError.class)
   void theWholeListDoesNotLeaveOutAMatchThatIsDueWhileAnotherSiteIsAway() {
     Stage stage = stage(BUDGET_BYTES, 100);
     List<String> phones = phones(8_000);

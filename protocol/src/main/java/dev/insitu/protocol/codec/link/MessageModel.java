@@ -11,6 +11,7 @@ import dev.insitu.protocol.message.KeyStatus;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.NodeStatus;
 import dev.insitu.protocol.message.Overview;
+import dev.insitu.protocol.message.PendingPage;
 import dev.insitu.protocol.message.PendingWindow;
 import dev.insitu.protocol.message.Request;
 import dev.insitu.protocol.proto.MessageBody;
@@ -47,7 +48,7 @@ final class MessageModel {
           new Message.KeyQuery(0, "", ""),
           new Message.KeyAnswer(0, new KeyStatus(KeyStatus.Verdict.CLEAR, 0, 0, List.of())),
           new Message.PendingQuery(0, "", PendingWindow.Cursor.START, 0),
-          new Message.PendingAnswer(0, 0, List.of()),
+          new Message.PendingAnswer(0, 0, PendingPage.EMPTY),
           Message.Vitals.NONE,
           new Message.OverviewQuery(0, 0, false),
           new Message.OverviewAnswer(0, new Overview(List.of(), List.of(), Overview.Costs.NONE)),

@@ -1,5 +1,6 @@
 package dev.insitu.protocol.codec.link;
 
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.codec.coding.Coder;
 import dev.insitu.protocol.codec.coding.DoubleModel;
 import dev.insitu.protocol.codec.coding.FlagModel;
@@ -12,6 +13,7 @@ import dev.insitu.protocol.message.Message.KeyAnswer;
 import dev.insitu.protocol.message.Message.KeyQuery;
 import dev.insitu.protocol.message.Message.PendingAnswer;
 import dev.insitu.protocol.message.Message.PendingQuery;
+import dev.insitu.protocol.message.PendingPage;
 import dev.insitu.protocol.message.PendingWindow;
 import java.util.List;
 
@@ -53,7 +55,7 @@ final class QueryModel {
   Message code(Message given) {
     double startBits = coder.positionBits();
     Message coded = fields(given);
-    int records = coded instanceof PendingAnswer answer ? answer.windows().size() : 1;
+    int records = coded instanceof PendingAnswer answer ? answer.page().windows().size() : 1;
     meter.add(records, coder.positionBits() - startBits);
     return coded;
   }
@@ -73,9 +75,14 @@ final class QueryModel {
     }
     PendingAnswer answer = (PendingAnswer) given;
     return new PendingAnswer(
-        id(answer.id()),
-        numbers.code(SHARDS, answer.shards()),
-        numbers.list(COUNT, answer.windows(), BLANK_WINDOW, this::window));
+        id(answer.id()), numbers.code(SHARDS, answer.shards()), page(answer.page()));
+  }
+
+  private PendingPage page(PendingPage given) {
+    return new PendingPage(
+        numbers.list(COUNT, given.windows(), BLANK_WINDOW, this::window),
+        coder.format() < FeatureLevel.V9.linkFormat()
+            || numbers.code(COUNT, given.complete() ? 1 : 0) == 1);
   }
 
   private KeyStatus status(KeyStatus given) {
