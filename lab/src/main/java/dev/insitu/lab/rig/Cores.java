@@ -4,7 +4,9 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -47,6 +49,18 @@ final class Cores {
     HALF_OF_RESERVED
   }
 
+  /** For how long all the cores together have been busy, with any program. */
+  long busyMs() throws IOException {
+    Set<String> names = all.stream().map(core -> "cpu" + core).collect(Collectors.toSet());
+    // After the name come hundredths of a second: user, nice, system, and then those that are idle.
+    return Files.readAllLines(Path.of("/proc/stat")).stream()
+        .map(line -> line.split(" +"))
+        .filter(words -> names.contains(words[0]))
+        .flatMap(words -> Arrays.stream(words, 1, 4))
+        .mapToLong(ticks -> 10 * Long.parseLong(ticks))
+        .sum();
+  }
+
   int sharedCount() {
     return shared.size();
   }
@@ -59,12 +73,20 @@ final class Cores {
   /** Leaves out the JIT compilers, whose work does not shrink with the number of phones. */
   void confine(long pid, Share share) throws IOException, InterruptedException {
     taskset("-apc", listOf(share), Long.toString(pid));
-    File[] threads = new File("/proc/" + pid + "/task").listFiles();
-    for (File thread : threads == null ? new File[0] : threads) {
-      if (nameOf(thread.toPath()).contains("Compiler")) {
-        taskset("-pc", listOf(Share.SHARED), thread.getName());
-      }
+    for (Path thread : compilersOf(pid)) {
+      taskset("-pc", listOf(Share.SHARED), thread.getFileName().toString());
     }
+  }
+
+  /** The folders in which the kernel describes these threads. */
+  static List<Path> compilersOf(long pid) {
+    File[] threads = new File("/proc/" + pid + "/task").listFiles();
+    return threads == null
+        ? List.of()
+        : Stream.of(threads)
+            .map(File::toPath)
+            .filter(it -> nameOf(it).contains("Compiler"))
+            .toList();
   }
 
   private static String nameOf(Path thread) {

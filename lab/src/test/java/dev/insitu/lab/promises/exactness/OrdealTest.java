@@ -6,9 +6,8 @@ import dev.insitu.lab.history.Violation;
 import dev.insitu.lab.simulator.Ordeal;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -17,7 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * A sample of what {@code insitu ordeal} runs by the thousand. Of those, about 0.2% have a late
  * alert, and none of them is in this sample: see docs/faults.md.
  */
-@Execution(ExecutionMode.CONCURRENT)
+@Tag("slow")
 class OrdealTest {
   /** Seed 3 floods a key beyond what a coordinator holds. */
   static LongStream seeds() {

@@ -29,6 +29,7 @@ import java.util.Random;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -39,6 +40,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * coordinator may fail or hang, and a rule of the other sites must go on.
  */
 @Isolated("It has a limit in real time.")
+@Tag("real-time")
 class HostileSiteTest {
   private static final String RULES =
       Stage.RULES
