@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Runs on the active lead. It activates or refuses each version that is preparing, and logs what
  * users should see of every rule. It compares what it sees with what the log says, so the next lead
- * simply goes on.
+ * simply goes on. Any other owner of shards only logs the lags of its own.
  */
 public final class RuleSupervisor {
   /** Time for an activation to reach the other coordinators before it takes effect. */
@@ -87,6 +87,9 @@ public final class RuleSupervisor {
     /** Whether the lag has been only a backlog of this lead's, whose end nothing can feign. */
     boolean isOwnBacklog;
 
+    /** The last lag that the lead has logged or seen. Any other comes from a teammate. */
+    long knownLagMs;
+
     boolean overdueAtFirstSight;
     long seenMs;
     long watchedMs;
@@ -102,7 +105,7 @@ public final class RuleSupervisor {
 
   /**
    * By name. A rule also lags while a version that it has replaced does, and until the shards have
-   * worked off what the sites have sent late. This coordinator's shards stand for all.
+   * worked off what the sites have sent late.
    */
   private final Map<String, Long> backlogSinceMs = new HashMap<>();
 
@@ -130,13 +133,15 @@ public final class RuleSupervisor {
     }
     Set<VersionId> running = new HashSet<>();
     Map<String, NamedRule> rules = alertLog.ruleSet().named();
-    List<EvaluationContext> lanes = lead ? shards.contexts(nowMs) : List.of();
+    List<EvaluationContext> lanes = shards.owned() == Shards.NONE ? List.of() : shards.contexts(nowMs);
     failedSets = lead ? alertLog.ruleSet().failedSets(nowMs - LONGEST_PREPARATION_MS) : Map.of();
-    expiredEvents.poll(lanes);
+    expiredEvents.poll(lead ? lanes : List.of());
     backlogSinceMs.clear();
     OwedWork.ofAll(shards.stats())
         .forEach((name, work) -> backlogSinceMs.put(name, nowMs - work.lagMs()));
-    lanes.forEach(this::noteRetiredLags);
+    if (lead) {
+      lanes.forEach(this::noteRetiredLags);
+    }
     lateBacklogs
         .poll(lanes, nowMs)
         .forEach((name, sinceMs) -> backlogSinceMs.merge(name, sinceMs, Math::min));
@@ -151,8 +156,13 @@ public final class RuleSupervisor {
             && version.version() == member.version()
             && nowMs < member.untilMs()
             && running.add(id)) {
-          supervise(context, member, version, watches.computeIfAbsent(id, unused -> new Watch()));
-        } else if (isHopeless(context, member) && running.add(id)) {
+          Watch watch = watches.computeIfAbsent(id, unused -> new Watch());
+          if (lead) {
+            supervise(context, member, version, watch);
+          } else if (timeConfirmed && !member.isPreparing()) {
+            logOwnLag(version, watch, nowMs);
+          }
+        } else if (lead && isHopeless(context, member) && running.add(id)) {
           abandon(context, member, watches.computeIfAbsent(id, unused -> new Watch()));
         }
       }
@@ -252,6 +262,27 @@ public final class RuleSupervisor {
     }
   }
 
+  /** It is repeated while it lasts, and the lead ends it once it no longer is. */
+  private void logOwnLag(RuleVersion version, Watch watch, long nowMs) {
+    RuleProgress logged = alertLog.progressOf(version);
+    long lagMs = nowMs - backlogSinceMs.getOrDefault(logged.name(), Time.MAX_TIME);
+    if (lagMs >= Timeouts.ALERT_DEADLINE_MS
+        && nowMs - watch.loggedMs >= PROGRESS_EVERY_MS
+        && (watch.ticket == null || watch.ticket.isDone())) {
+      watch.loggedMs = nowMs;
+      // A repeat must differ from what the log has, or the lead would not notice it.
+      long shownMs = lagMs == logged.lagMs() ? lagMs + 1 : lagMs;
+      watch.ticket =
+          proposer.propose(
+              new RuleProgress(
+                  logged.name(),
+                  logged.version(),
+                  logged.percent(),
+                  shownMs,
+                  logged.eventsPerSecond()));
+    }
+  }
+
   private void supervise(
       EvaluationContext context, LaneRule member, RuleVersion version, Watch watch) {
     if (watch.ticket != null && !watch.ticket.isDone()) {
@@ -268,12 +299,15 @@ public final class RuleSupervisor {
     Assessment now = assess(context, member, behindSinceMs, watch);
     watch.behindSinceMs = now.behindSinceMs();
     RuleProgress progress = shown(now, member, logged, nowMs);
+    boolean isOthersLag = logged.lagMs() > 0 && logged.lagMs() != watch.knownLagMs;
+    watch.knownLagMs = logged.lagMs();
     watch.onTimeSinceMs =
-        progress.lagMs() > 0 || member.isPreparing() || shards.isReplaying()
+        progress.lagMs() > 0 || isOthersLag || member.isPreparing() || shards.isReplaying()
             ? Time.MAX_TIME
             : Math.min(watch.onTimeSinceMs, nowMs);
     watch.isOwnBacklog =
         now.behindSinceMs() == Time.MAX_TIME
+            && !isOthersLag
             && (logged.lagMs() > 0 ? watch.isOwnBacklog : lateBacklogs.isLate(name));
     if (progress.lagMs() == 0
         && !watch.isOwnBacklog
@@ -295,6 +329,7 @@ public final class RuleSupervisor {
           proposer.propose(new Command.ActivateRule(name, member.version(), nowMs + NOTICE_MS));
     } else if (!progress.equals(logged) && nowMs - watch.loggedMs >= PROGRESS_EVERY_MS) {
       watch.loggedMs = nowMs;
+      watch.knownLagMs = progress.lagMs();
       watch.ticket = proposer.propose(progress);
     }
   }

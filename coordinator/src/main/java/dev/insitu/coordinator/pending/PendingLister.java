@@ -45,12 +45,19 @@ public final class PendingLister {
     }
   }
 
+  /** Ends that have waited for their listing since an instant. */
+  private record Change(Span ends, long sinceMs) {
+    Change with(Change later) {
+      return new Change(ends.hull(later.ends), sinceMs);
+    }
+  }
+
   private final LaneEvaluator evaluator;
   private final LaneState lane;
   private final ListedWindows listed;
 
   /** The ends that have been evaluated since they were last listed, in the order of their turns. */
-  private final Map<Subject, Span> changed = new LinkedHashMap<>();
+  private final Map<Subject, Change> changed = new LinkedHashMap<>();
 
   /**
    * By key and rule, the listed ends that wait for the key's next evaluation. The key may have been
@@ -77,7 +84,7 @@ public final class PendingLister {
   }
 
   private void noteChange(int rule, String key, Span ends) {
-    changed.merge(new Subject(rule, key), ends, (one, more) -> one.hull(more));
+    changed.merge(new Subject(rule, key), new Change(ends, lane.context().nowMs()), Change::with);
   }
 
   private void awaitEvaluation(LaneRule rule, String key, Span ends) {
@@ -95,29 +102,39 @@ public final class PendingLister {
     return changed.keySet().stream().map(Subject::key);
   }
 
-  public void advanceNext() {
+  /** Since when the key has waited for its listing under a rule, or {@link Time#MAX_TIME}. */
+  long dueSinceMs(LaneRule rule, String key) {
+    Change change = changed.get(new Subject(rule.id(), key));
+    return change == null ? Time.MAX_TIME : change.sinceMs();
+  }
+
+  /** Lists some windows of the next key, and returns the work that their probabilities took. */
+  public long advanceNext() {
     Subject subject = changed.keySet().iterator().next();
-    Span ends = Objects.requireNonNull(changed.remove(subject));
+    Change change = Objects.requireNonNull(changed.remove(subject));
+    Span ends = change.ends();
     LaneRule rule = lane.lane().member(subject.rule());
     Span own = rule == null ? null : ends.within(rule.fromMs(), rule.untilMs() - 1);
     if (rule == null || own == null || own.isEmpty()) {
-      return;
+      return 0;
     }
     if (!lane.coverage().isComplete(subject.key())) {
       // A site that has just returned makes the key incomplete, and has it evaluated again.
       if (lane.openKey(subject.key()) != null && !read(rule, subject.key(), own, 1).isEmpty()) {
         awaitEvaluation(rule, subject.key(), own);
       }
-      return;
+      return 0;
     }
-    long lastMs = list(rule, subject.key(), own);
+    WorkBudget work = WorkBudget.of(4 * BackgroundWork.INLINE_UNITS);
+    long lastMs = list(rule, subject.key(), own, work);
     if (lastMs < own.lastMs()) {
-      changed.put(subject, new Span(lastMs + 1, own.lastMs()));
+      changed.put(subject, new Change(new Span(lastMs + 1, own.lastMs()), change.sinceMs()));
     }
+    return work.spent();
   }
 
   /** Lists the first of these ends anew, and returns the last that it has got to. */
-  private long list(LaneRule rule, String name, Span ends) {
+  private long list(LaneRule rule, String name, Span ends, WorkBudget work) {
     List<PendingWindow> before = read(rule, name, ends, ROWS_PER_STEP);
     long lastMs = before.size() < ROWS_PER_STEP ? ends.lastMs() : lastOf(before).endMs();
     OpenKey key = lane.openKey(name);
@@ -132,7 +149,7 @@ public final class PendingLister {
       return ends.lastMs();
     } else if (key != null && !lane.context().unheard().isEmpty()) {
       try {
-        found = find(rule, key, new Span(ends.firstMs(), lastMs));
+        found = find(rule, key, new Span(ends.firstMs(), lastMs), work);
         key.holdsHit |= found.stream().anyMatch(window -> ListedWindows.isHit(rule, window));
       } catch (WorkBudget.Exceeded overrun) {
         listAsEvaluating(rule, key, ends);
@@ -166,7 +183,7 @@ public final class PendingLister {
     return !lane.parked().isEmpty() && lane.peek(key).parked != null;
   }
 
-  private List<PendingWindow> find(LaneRule rule, OpenKey key, Span ends) {
+  private List<PendingWindow> find(LaneRule rule, OpenKey key, Span ends, WorkBudget work) {
     Span open =
         ends.within(Math.max(key.openFromMs(), lane.context().horizonMs()), Time.MAX_TIME - 1);
     if (open.isEmpty()) {
@@ -179,7 +196,7 @@ public final class PendingLister {
             ? lastListedMs(
                 rule, key, new Span(open.firstMs() - rule.withinMs(), open.firstMs() - 1))
             : Time.MIN_TIME,
-        WorkBudget.of(4 * BackgroundWork.INLINE_UNITS));
+        work);
   }
 
   /**

@@ -84,8 +84,8 @@ public final class PendingWindowScan {
 
   private boolean isLate() {
     // The first page of a list has waited already, and pages are worked out one at a time.
-boolean isLaterPage = !page.after().equals(Cursor.START);
-return nowMs() - askedMs >= (isLaterPage ? PATIENCE_MS / 4 : PATIENCE_MS);
+    boolean isLaterPage = !page.after().equals(Cursor.START);
+    return nowMs() - askedMs >= (isLaterPage ? PATIENCE_MS / 4 : PATIENCE_MS);
   }
 
   /**
@@ -310,10 +310,14 @@ return nowMs() - askedMs >= (isLaterPage ? PATIENCE_MS / 4 : PATIENCE_MS);
     }
     Span waiting = key.inProgressUnder(rule);
     if (isUnlisted || awaitsTurn(lane, key, owed)) {
-      // The page can't wait for its turn.
+      // The page can't wait for its turn. The windows that it has listed will do for a moment.
       Span open = Span.hull(waiting, key.pendingUnder(rule));
-      return open == null
-              || !isUnlisted && waiting == null && hasListedWindow(evaluator, rule, key.state.key)
+      boolean isOverdue =
+          key.any(it -> (it.ends != null || it == key.ofAllRules) && it.isOverdue(context.nowMs()))
+              || isUnlisted
+                  && evaluator.lister.dueSinceMs(rule, key.state.key)
+                      < context.nowMs() - OVERDUE_MS;
+      return open == null || !isOverdue && hasListedWindow(evaluator, rule, key.state.key)
           ? Time.MAX_TIME
           : firstEndMs(lane, rule, key.state.key, open);
     } else if (waiting == null) {

@@ -187,11 +187,11 @@ public final class LaneEvaluator {
   }
 
   private List<Obligation> costly() {
-return open.size() == 0 ? List.of() : open.table.waitingFor(Blocker.COSTLY_KEY).toList();
-}
+    return open.size() == 0 ? List.of() : open.table.waitingFor(Blocker.COSTLY_KEY).toList();
+  }
 
-void cancelBackground() {
-costly().forEach(Obligation::cancelBackground);
+  void cancelBackground() {
+    costly().forEach(Obligation::cancelBackground);
   }
 
   public boolean hasDue(WorkClass workClass) {

@@ -35,10 +35,10 @@ public record OwedWork(long queuedKeys, long queuedMs, long lagMs, long lateKeys
   /** Merges what a lane's rules are owed into the map. It takes the same time for any backlog. */
   static void collect(LaneState lane, long replaySinceMs, Map<String, OwedWork> byRule) {
     ParkedKeys parked = lane.parked();
-if (lane.open().size() == 0 && parked.isEmpty()) {
-return;
-}
-long nowMs = lane.context().nowMs();
+    if (lane.open().size() == 0 && parked.isEmpty()) {
+      return;
+    }
+    long nowMs = lane.context().nowMs();
     Obligations table = lane.open().table;
     Wait forRoom = new Wait(Wait.Cause.OVERDUE_KEYS, nowMs - parked.inProgressSinceMs());
     OwedWork ofAllRules = waits(table, Obligation.ALL_RULES, nowMs);

@@ -78,7 +78,10 @@ final class ShardProcessor {
   private final Scheduler scheduler = new Scheduler();
 
   private Set<String> unheard = Set.of();
-  private long nowMs;
+
+  /** It is not known until there is a lane. */
+  private long nowMs = Time.MAX_TIME;
+
   private long mailboxUnits;
 
   /** The last instant at which some site had a new leader or path. */
@@ -135,7 +138,6 @@ final class ShardProcessor {
       }
     }
     apply(first);
-    owedReplay.onAsked(nowMs);
   }
 
   QueryExecutor queries() {
@@ -144,9 +146,10 @@ final class ShardProcessor {
 
   void apply(ShardBatch batch) {
     Set<String> unheardBefore = unheard;
+    boolean begins = nowMs == Time.MAX_TIME;
     updateLanes(batch.contexts());
     boolean returned = progress.update(batch.sites());
-    if (returned || progress.hasAskedForReplay()) {
+    if (begins || returned || progress.hasAskedForReplay()) {
       owedReplay.onAsked(nowMs);
     }
     if (!unheardBefore.containsAll(unheard)) {
@@ -319,7 +322,7 @@ final class ShardProcessor {
   private long listNext() {
     long units = 0;
     for (LaneEvaluator lane : evaluators.values()) {
-      units += lane.lister.hasDue() ? step(lane.lister::advanceNext) : 0;
+      units += lane.lister.hasDue() ? STEP_UNITS + lane.lister.advanceNext() : 0;
     }
     return units;
   }

@@ -5,5 +5,8 @@
  * statements, and a {@link dev.insitu.coordinator.shard.LaneEvaluator} for each lane evaluates the
  * keys that they touch. After a takeover, its {@link dev.insitu.coordinator.shard.KeyCoverage}
  * holds a key back until the sites have restated it.
+ *
+ * <p>What is undecided stands in one table, {@link dev.insitu.coordinator.shard.Obligations}, and a
+ * {@link dev.insitu.coordinator.shard.Scheduler} gives each class of work its share of the turns.
  */
 package dev.insitu.coordinator.shard;

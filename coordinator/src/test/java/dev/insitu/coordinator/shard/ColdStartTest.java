@@ -2,6 +2,7 @@ package dev.insitu.coordinator.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import dev.insitu.coordinator.evaluation.Allowances;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.SitePosition;
@@ -31,6 +32,7 @@ import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -284,7 +286,29 @@ class ColdStartTest implements Workers {
     assertThat(pulledKeys.indexOf("+0")).isBetween(0, 1);
   }
 
-  /** Each beat has the shard look at all open keys, which must not leave the turn a few of them. */
+  /** Time would vary with the machine, so this counts what the thread allocates. */
+  @Test
+  void aBeatATickAndACheckpointCostNextToNothingForEachKeyThatWaits() {
+    allowances = allowances.with(LANE, RULE, SECOND, Steps.NONE);
+    List<Statement.OfKey> claims = claims(WeightLevel.WHOLE + 1);
+    acquire(batch(true, claims));
+    takeTurns();
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long leastBytes = Long.MAX_VALUE;
+    for (int beat = 0; beat < 3; beat++) {
+      long startBytes = threads.getCurrentThreadAllocatedBytes();
+      shard.deliver(batch(true, List.of()), NOW_MS);
+      shard.tick();
+      shard.checkpoint(beat, new Command.Checkpoint(Shards.only(0), 100, Map.of(), List.of()));
+      takeTurns();
+      leastBytes = Math.min(leastBytes, threads.getCurrentThreadAllocatedBytes() - startBytes);
+    }
+
+    assertThat(shard.stats().openKeys()).isEqualTo(claims.size());
+    assertThat(leastBytes).isLessThan(8L * claims.size());
+  }
+
+  /** A burst of statements must not leave their turn only a few of the keys that they open. */
   @Test
   void aBacklogShrinksByAFixedPartWithEachBeat() {
     allowances = allowances.with(LANE, RULE, SECOND, Steps.NONE);

@@ -99,6 +99,16 @@ class PostponedBacklogTest implements Workers {
     assertThat(alerted.stream().sorted().toList()).isEqualTo(KEYS);
   }
 
+  /** A restored log replays from beat 0, which says nothing of when the keys fell behind. */
+  @Test
+  void theirLagIsNotCountedFromTheBeginningOfTime() {
+    passASecond(false);
+    passASecond(false);
+
+    assertThat(OwedWork.ofAll(List.of(shard.stats())).get("any").lagMs())
+        .isBetween(2_000L, 11_000L);
+  }
+
   @Test
   void thoseThatAreParkedStayOnTheList() {
     for (int second = 0; second < 5; second++) {

@@ -200,6 +200,26 @@ class ListedBacklogTest {
   }
 
   @Test
+  void aPageSaysThatItMayLackMatchesUntilAnOverdueReplayIsDone() {
+    Stage stage = stage(BUDGET_BYTES, 100);
+    stage.cut("s2");
+    returnAfterATakeover(stage, phones(8_000));
+    stage.pass(6_000);
+
+    List<Boolean> complete = new ArrayList<>();
+    for (int second = 0; second < 60; second++) {
+      stage
+          .active()
+          .coordinator()
+          .pendingPage("", PendingWindow.Cursor.START, 10, now(stage))
+          .thenAccept(page -> complete.add(page.complete()));
+      stage.pass(1_000);
+    }
+
+    assertThat(complete).startsWith(false).endsWith(true).isSorted();
+  }
+
+  @Test
   void theWholeListDoesNotLeaveOutAMatchThatIsDueAfterAShortOutageOfAllCoordinators() {
     Stage stage = stage(BUDGET_BYTES, 100);
     List<String> phones = phones(8_000);
