@@ -25,7 +25,7 @@ public final class RulesFile {
       names = "--rules",
       required = true,
       paramLabel = "FILE",
-      description = "The CREATE STREAM and CREATE RULE statements.")
+      description = "The CREATE STREAM, CREATE LIST and CREATE RULE statements.")
   private Path file;
 
   public Script parse() throws IOException {
@@ -51,6 +51,17 @@ public final class RulesFile {
             DECLARATION.matcher(text).find()
                 ? Script.parse(text).rules()
                 : List.of(Script.parseRule(text, streams)));
+  }
+
+  /** Such a file also declares its lists. Any other holds one rule for a cluster. */
+  public static boolean declaresStreams(Path file) throws IOException {
+    return DECLARATION.matcher(TextFile.readWhole(file)).find();
+  }
+
+  /** Refuses a file's one rule if it tests any other list. */
+  public static void requireLists(List<Schema> streams, List<String> lists, Path file)
+      throws IOException {
+    parse(file, text -> Script.parseRule(text, streams, lists));
   }
 
   public static Rule named(List<Rule> rules, String name) {
@@ -89,7 +100,8 @@ public final class RulesFile {
   }
 
   public static Schema onlyStream(Script script) {
-    List<Schema> streams = script.rules().stream().map(Rule::stream).distinct().toList();
+    List<Schema> streams =
+        script.rules().stream().map(rule -> rule.stream().declared()).distinct().toList();
     if (streams.size() != 1) {
       throw new IllegalArgumentException(
           "a trace holds one stream, but the rules are on " + streams.size());

@@ -10,6 +10,10 @@ import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Network;
 import dev.insitu.protocol.message.Request;
 import dev.insitu.protocol.message.RuleWatermark;
+import dev.insitu.protocol.proto.EventAnswers;
+import dev.insitu.protocol.proto.EventQuestions;
+import dev.insitu.protocol.proto.ListAnchors;
+import dev.insitu.protocol.proto.ListUpdate;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
 import dev.insitu.site.admission.AdmissionControl;
@@ -18,6 +22,8 @@ import dev.insitu.site.admission.LoadEstimator;
 import dev.insitu.site.filter.InvariantAudit;
 import dev.insitu.site.lane.FloodLimits;
 import dev.insitu.site.lane.LaneCache;
+import dev.insitu.site.list.ListKeeper;
+import dev.insitu.site.list.SiteLists;
 import dev.insitu.site.log.Batch;
 import dev.insitu.site.log.BatchCodec;
 import dev.insitu.site.log.Entry;
@@ -27,6 +33,7 @@ import dev.insitu.site.log.RollbackCheck;
 import dev.insitu.site.log.SenderShifts;
 import dev.insitu.site.log.SiteState;
 import dev.insitu.site.log.TrimPoints;
+import dev.insitu.site.lookup.LookupServer;
 import dev.insitu.site.report.Feeds;
 import dev.insitu.site.report.Handover;
 import dev.insitu.site.report.Reporter;
@@ -81,6 +88,9 @@ public final class Site {
   /** Null until the first checkpoint: a trimmed log starts with entries that no longer matter. */
   private @Nullable SiteState state;
 
+  private SiteLists lists;
+  private @Nullable ListKeeper listKeeper;
+
   private WorkLimits limits = WorkLimits.USUAL;
   private @Nullable Consumer<String> breaches;
   private @Nullable InvariantAudit audit;
@@ -129,6 +139,7 @@ public final class Site {
       Function<byte[], CompletableFuture<?>> log) {
     this.floodLimits = floodLimits;
     this.tape = new PagedLog(pages);
+    this.lists = new SiteLists(tape);
 
     this.position = Topology.indexOf(topology.sites(), node);
     this.topology = topology;
@@ -219,6 +230,13 @@ public final class Site {
         : state.store().page(stream, fromSeq, limit);
   }
 
+  /** Looks keys up for people. There are no answers while this member would give wrong ones. */
+  public Optional<EventAnswers> lookUp(LookupServer server, EventQuestions questions) {
+    return state == null || !isReady() || state.isResuming() || isRefused(state)
+        ? Optional.empty()
+        : Optional.of(server.answer(state, questions));
+  }
+
   /** The rules that are in force, or about to be. */
   public List<Rule> rules() {
     return (state == null ? List.<LaneCache>of() : state.lanes())
@@ -267,6 +285,10 @@ public final class Site {
             .map(rule -> rule.rule);
   }
 
+  public SiteLists lists() {
+    return lists;
+  }
+
   public long savedEvents() {
     return state == null ? 0 : state.store().nextSeq();
   }
@@ -286,6 +308,7 @@ public final class Site {
         ? 0
         : tape.heldBytes()
             + state.store().heldBytes()
+            + lists.heldBytes()
             + state.lanes().stream().mapToLong(LaneCache::heldBytes).sum();
   }
 
@@ -312,6 +335,11 @@ public final class Site {
   /** Takes the next committed entry. For an entry of batches, returns their receipts. */
   public byte[] apply(long index, byte[] bytes) {
     Entry entry = EntryCodec.decode(bytes);
+    lists.noteIndex(index);
+    if (entry instanceof Entry.OfList ofList) {
+      apply(index, ofList.update());
+      return NO_RESULT;
+    }
     if (entry instanceof Entry.Save save) {
       return save(save);
     }
@@ -324,9 +352,13 @@ public final class Site {
     Entry.Move move = (Entry.Move) entry;
     boolean inTurn;
     if (move instanceof Entry.Checkpoint start && (state == null || start.step() > state.step())) {
-      reset();
+      if (!lists.beginAt(start.lists(), index, start.nextSeq() + start.seqOffset())) {
+        return NO_RESULT;
+      }
+      forgetState();
       state =
-          new SiteState(topology.sites().get(position).name(), topology, floodLimits, tape, start);
+          new SiteState(
+              topology.sites().get(position).name(), topology, floodLimits, tape, lists, start);
       state.indexer().setBudget(indexBudgetBytes);
       state.setLimits(limits);
       inTurn = true;
@@ -341,6 +373,17 @@ public final class Site {
       advance();
     }
     return NO_RESULT;
+  }
+
+  private void apply(long index, ListUpdate update) {
+    if (state == null) {
+      lists.apply(index, update, 0, 0);
+      return;
+    }
+    state.apply(index, update);
+    if (listKeeper != null) {
+      listKeeper.onApplied(update);
+    }
   }
 
   /** A new catalog may change how events are read, so the audit then begins anew. */
@@ -422,10 +465,15 @@ public final class Site {
 
   /** Forgets everything, because the log will be replayed from a later place. */
   public void reset() {
-    state = null;
-    caughtUp = false;
+    forgetState();
+    lists = new SiteLists(tape);
     tape.keepFrom(Long.MAX_VALUE);
     tape.discardBefore(tape.end());
+  }
+
+  private void forgetState() {
+    state = null;
+    caughtUp = false;
     trimPoints.clear();
     standDown();
   }
@@ -498,6 +546,7 @@ public final class Site {
     } else if (content instanceof Message.CatalogRequest) {
       feeds.send(path, state.catalog());
     }
+    listKeeper().receive(content, nowMs);
     advance();
   }
 
@@ -587,6 +636,7 @@ public final class Site {
       feeds.clear();
     } else if (state.doubt().equals(RollbackCheck.Doubt.NONE)) {
       feeds.pump(nowMs);
+      listKeeper().poll(nowMs, state.keptMs());
       declineRulesWithoutRoom();
       handover.askForRoom(this::stallsARuleInForce, topology);
       List<Request> oversized = feeds.takeOversized();
@@ -640,7 +690,8 @@ public final class Site {
         Message.Catalog.NONE,
         Time.MAX_TIME,
         List.of(),
-        Map.of());
+        Map.of(),
+        ListAnchors.getDefaultInstance());
   }
 
   private void propose(Entry.Move move) {
@@ -655,7 +706,19 @@ public final class Site {
     return reporter;
   }
 
+  private ListKeeper listKeeper() {
+    if (listKeeper == null) {
+      listKeeper =
+          new ListKeeper(
+              lists,
+              update -> log.apply(EntryCodec.encode(new Entry.OfList(update))),
+              feeds::sendToAll);
+    }
+    return listKeeper;
+  }
+
   private void standDown() {
+    listKeeper = null;
     audit = null;
     rollbacks.standDown();
     ledBeat = NOT_LEADING;

@@ -5,24 +5,33 @@ import dev.insitu.api.http.Route;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Starts the HTTP server of each kind of node, with the routes that it has. */
 public final class Api {
   private Api() {}
 
   public static HttpServer forSite(HttpServer.Settings settings, SiteApi site) throws IOException {
-    return serve(settings, site, new EventRoutes(site).routes());
+    return serve(
+        settings,
+        site,
+        Stream.concat(new EventRoutes(site).routes().stream(), SiteListRoutes.of(site).stream())
+            .toList());
   }
 
   public static HttpServer forCoordinator(HttpServer.Settings settings, CoordinatorApi coordinator)
       throws IOException {
     List<Route> routes = new ArrayList<>(new AlertRoutes(coordinator).routes());
+    routes.addAll(new SearchRoutes(coordinator).routes());
+    routes.addAll(new OneAlertRoutes(coordinator).routes());
+    routes.addAll(new InvestigationRoutes(coordinator).routes());
     KeyQuestionPacer pacer = new KeyQuestionPacer(coordinator);
     routes.addAll(new RuleRoutes(coordinator, pacer).routes());
     routes.add(StreamRoutes.forChanging(coordinator));
+    routes.addAll(new ListRoutes(coordinator).routes());
     routes.addAll(new PendingRoutes(coordinator, pacer).routes());
     routes.addAll(new ConsoleRoutes(coordinator).routes());
-    routes.add(HealthRoutes.allNodes(coordinator));
+    routes.add(new NodesRoute(coordinator).route());
     routes.add(CostRoutes.of(coordinator));
     routes.addAll(new UpgradeRoutes(coordinator).routes());
     return serve(settings, coordinator, routes);

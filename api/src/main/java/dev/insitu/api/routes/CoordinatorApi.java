@@ -5,9 +5,14 @@ import dev.insitu.api.console.OverviewCollector;
 import dev.insitu.api.health.HealthCollector;
 import dev.insitu.api.http.ArrivalClock;
 import dev.insitu.api.http.Precondition;
+import dev.insitu.coordinator.alerts.AlertCounts;
 import dev.insitu.coordinator.alerts.AlertFilter;
 import dev.insitu.coordinator.alerts.AlertPage;
+import dev.insitu.coordinator.alerts.OlderPage;
 import dev.insitu.coordinator.catalog.RuleStatus;
+import dev.insitu.coordinator.investigation.EventSearch;
+import dev.insitu.coordinator.investigation.Findings;
+import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.KeyStatus;
@@ -17,9 +22,11 @@ import dev.insitu.protocol.message.PendingWindow;
 import dev.insitu.protocol.proto.ChangeSetId;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** What the HTTP API needs of a coordinator. */
@@ -49,6 +56,17 @@ public interface CoordinatorApi extends NodeApi {
    */
   CompletableFuture<AlertPage> records(AlertFilter filter, long offset, int limit, long waitMs);
 
+  /** The last matching records before an offset. */
+  CompletableFuture<OlderPage> newestRecords(AlertFilter filter, long before, int limit);
+
+  CompletableFuture<AlertCounts> countAlerts(AlertFilter filter);
+
+  /** The compiled rules, with those that are preparing or retired. Any thread may ask. */
+  Collection<Lane> lanes();
+
+  /** Asks all sites for a key's events. It fails with a 409 until they can all answer. */
+  CompletableFuture<Findings> investigate(EventSearch search);
+
   /** How many coordinators the cluster has. */
   default int coordinators() {
     return 3;
@@ -57,6 +75,16 @@ public interface CoordinatorApi extends NodeApi {
   /** The versions that are in force, or still answer for late events. Any thread may ask. */
   default List<Rule> heldRules() {
     return List.of();
+  }
+
+  ListsApi lists();
+
+  /** Refuses a feature, named in the plural, that the cluster is not ready for. */
+  default void requireLevel(FeatureLevel level, String feature) {}
+
+  /** The lists that a rule may test. Any thread may ask. */
+  default Set<String> listNames() {
+    return Set.of();
   }
 
   /** The oldest offset that retention has left. */

@@ -11,15 +11,21 @@ import dev.insitu.api.http.Problem;
 import dev.insitu.api.routes.Api;
 import dev.insitu.api.routes.CoordinatorApi;
 import dev.insitu.api.routes.KeySpelling;
+import dev.insitu.api.routes.ListsApi;
 import dev.insitu.connectors.Connector;
 import dev.insitu.connectors.KafkaSink;
 import dev.insitu.connectors.Webhook;
 import dev.insitu.coordinator.Coordinator;
+import dev.insitu.coordinator.alerts.AlertCounts;
 import dev.insitu.coordinator.alerts.AlertFilter;
 import dev.insitu.coordinator.alerts.AlertPage;
+import dev.insitu.coordinator.alerts.OlderPage;
 import dev.insitu.coordinator.catalog.HeldRules;
 import dev.insitu.coordinator.catalog.RuleSet;
 import dev.insitu.coordinator.catalog.RuleStatus;
+import dev.insitu.coordinator.investigation.EventSearch;
+import dev.insitu.coordinator.investigation.Findings;
+import dev.insitu.coordinator.investigation.Investigator;
 import dev.insitu.coordinator.liveness.ClusterView;
 import dev.insitu.coordinator.liveness.LivenessTracker;
 import dev.insitu.coordinator.liveness.Timeouts;
@@ -27,6 +33,7 @@ import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.coordinator.memory.MemoryBudget;
 import dev.insitu.host.config.Connections;
 import dev.insitu.host.config.NodeConfig;
+import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.cluster.SiteList;
@@ -41,6 +48,7 @@ import dev.insitu.replication.ReplicatedLog;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
 import dev.insitu.server.alertlog.AlertLogService;
+import dev.insitu.server.list.ListService;
 import dev.insitu.server.runtime.CoreThread;
 import dev.insitu.server.runtime.NodeMetrics;
 import dev.insitu.server.runtime.NodeRuntime;
@@ -50,6 +58,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -76,7 +85,9 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   private final NodeRuntime runtime;
   private final AlertLogService logService;
   private final RuleChanges ruleChanges;
+  private final ListService lists;
   private final OverviewCollector overviews;
+  private final InvestigationService investigations;
   private final ScratchFile scratch;
   private final WorkerPool workers;
   private final RocksDbKeyDisk keyDisk;
@@ -111,7 +122,9 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
     livenessThread = runtime.newThread("liveness");
     coordinator = newCoordinator();
     sites = coordinator.siteList();
+    investigations = new InvestigationService(runtime, () -> Set.copyOf(view().unheard()));
     ruleChanges = new RuleChanges(runtime, this::alertLog);
+    lists = new ListService(runtime, this::alertLog);
     CostMonitor costs =
         new CostMonitor(runtime.config().name(), runtime.metrics().registry(), LOG::warn);
     runtime
@@ -208,7 +221,9 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
 
   @Override
   public void close() {
+    lists.close();
     livenessThread.close();
+    investigations.close();
     workers.close();
     keyDisk.close();
     logService.close();
@@ -221,6 +236,8 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
       livenessThread.execute(() -> coordinator.liveness().receive(from, message));
     } else if (message instanceof Message.OfLog ofLog) {
       logService.receive(from, ofLog);
+    } else if (Investigator.handles(message)) {
+      investigations.receive(from, (Message.Envelope) message);
     } else {
       return false;
     }
@@ -412,6 +429,42 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   }
 
   @Override
+  public void requireLevel(FeatureLevel level, String feature) {
+    FeatureGate.require(catalog(), level, feature);
+  }
+
+  @Override
+  public ListsApi lists() {
+    return lists;
+  }
+
+  @Override
+  public Set<String> listNames() {
+    return lists.names();
+  }
+
+  @Override
+  public CompletableFuture<OlderPage> newestRecords(AlertFilter filter, long before, int limit) {
+    return logService.search(filter, records -> records.newest(filter, before, limit));
+  }
+
+  @Override
+  public CompletableFuture<AlertCounts> countAlerts(AlertFilter filter) {
+    return logService.search(filter, records -> records.count(filter));
+  }
+
+  @Override
+  public Collection<Lane> lanes() {
+    return coordinator.lanes();
+  }
+
+  @Override
+  public CompletableFuture<Findings> investigate(EventSearch search) {
+    FeatureGate.require(catalog(), FeatureLevel.V9, "investigations");
+    return runtime.forClient(investigations.ask(search), "this node is too busy to ask the sites");
+  }
+
+  @Override
   public int coordinators() {
     return runtime.topology().coordinators().size();
   }
@@ -546,11 +599,10 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
 
   @Override
   public CompletableFuture<Rule> ruleOf(Command.Alert alert) {
-    return completedFuture(
-        logService
-            .state()
-            .ruleOf(alert)
-            .orElseThrow(() -> Problem.notFound("the alert's rule is no longer known")));
+    return completedFuture(logService.state().ruleOf(alert))
+        .thenApply(
+            rule ->
+                rule.orElseThrow(() -> Problem.notFound("the alert's rule is no longer known")));
   }
 
   @Override

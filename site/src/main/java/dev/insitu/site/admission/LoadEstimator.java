@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Estimates a batch's {@link Load} from a random sample of its events, before it is saved. */
@@ -51,7 +52,10 @@ public final class LoadEstimator {
   public LoadEstimate estimate(SiteState state, Batch batch, int encodedBytes) {
     List<Event> events = batch.events();
     List<LaneCache> lanes =
-        state.lanes().stream().filter(cache -> reads(cache.lane(), batch)).toList();
+        state.lanes().stream()
+            .filter(cache -> cache.lane().stream().name().equals(batch.stream().name()))
+            .toList();
+    UnaryOperator<Event> preview = state.store().preview(batch.stream());
     int wanted =
         Math.min(LARGEST_SAMPLE, (events.size() + EVENTS_PER_SAMPLE - 1) / EVENTS_PER_SAMPLE);
     Map<String, Long> unitsByRule = new TreeMap<>();
@@ -61,7 +65,7 @@ public final class LoadEstimator {
     int sampled = 0;
     int pushed = 0;
     for (; sampled < wanted && units < WorkBudget.UNITS_PER_MILLISECOND; sampled++) {
-      Event event = events.get(random.nextInt(events.size()));
+      Event event = preview.apply(events.get(random.nextInt(events.size())));
       units += EVENT_UNITS + WorkSlice.widthUnits(event);
       for (LaneCache cache : lanes) {
         units += addUnits(cache, event, unitsByRule) + keyUnits(cache.lane(), event);
@@ -81,12 +85,6 @@ public final class LoadEstimator {
     unitsByRule.replaceAll((rule, part) -> Math.round(scale * part));
     return new LoadEstimate(
         new Load(Math.round(scale * units), Math.round(scale * pushed * pushesEach)), unitsByRule);
-  }
-
-  /** A batch that was decoded just before its stream gained a column lacks that column. */
-  private static boolean reads(Lane lane, Batch batch) {
-    return lane.stream().name().equals(batch.stream().name())
-        && lane.stream().columns().size() <= batch.stream().columns().size();
   }
 
   private static long keyUnits(Lane lane, Event event) {

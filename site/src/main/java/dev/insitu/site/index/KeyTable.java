@@ -5,6 +5,7 @@ import dev.insitu.site.store.SavedEvent;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,6 +100,39 @@ final class KeyTable {
     }
   }
 
+  /**
+   * The same for the numbers before {@code untilSeq}. It may pass over a long chain to reach them,
+   * so it fetches each page only once.
+   */
+  void collectBefore(long hash, long fromSeq, long untilSeq, int most, LongList found) {
+    ByteBuffer page = null;
+    int number = -1;
+    for (int place = word(bucketOf(hash));
+        place != 0 && firstSeq + place > fromSeq && found.size() < most; ) {
+      if (page == null || number != (place - 1) / WORDS_PER_PAGE) {
+        number = (place - 1) / WORDS_PER_PAGE;
+        page = writtenPage(number);
+      }
+      int link = page.getInt(Integer.BYTES * ((place - 1) % WORDS_PER_PAGE));
+      if (((link ^ (int) hash) & FINGERPRINT_MASK) == 0 && firstSeq + place <= untilSeq) {
+        found.add(firstSeq + place - 1);
+      }
+      place = link >>> FINGERPRINT_BITS;
+    }
+  }
+
+  private ByteBuffer writtenPage(int number) {
+    ByteBuffer page = pages[number];
+    return page != null
+        ? page
+        : ByteBuffer.wrap(
+            tape.read(Objects.requireNonNull(positions)[number], Integer.BYTES * wordsOn(number)));
+  }
+
+  private int wordsOn(int number) {
+    return Math.min(WORDS_PER_PAGE, capacity + 2 * buckets - number * WORDS_PER_PAGE);
+  }
+
   /** Nothing can be added afterward. */
   void shelve() {
     positions =
@@ -129,8 +163,7 @@ final class KeyTable {
     int number = index / WORDS_PER_PAGE;
     ByteBuffer page = pages[number];
     if (page == null) {
-      int words = Math.min(WORDS_PER_PAGE, capacity + 2 * buckets - number * WORDS_PER_PAGE);
-      page = ByteBuffer.allocate(Integer.BYTES * words);
+      page = ByteBuffer.allocate(Integer.BYTES * wordsOn(number));
       pages[number] = page;
       heldBytes += page.capacity();
     }
