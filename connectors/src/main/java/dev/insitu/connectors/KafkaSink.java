@@ -1,5 +1,6 @@
 package dev.insitu.connectors;
 
+import dev.insitu.coordinator.liveness.Assignment;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.insitu.api.routes.CoordinatorApi;

@@ -1,5 +1,6 @@
 package dev.insitu.connectors;
 
+import dev.insitu.coordinator.liveness.Assignment;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;

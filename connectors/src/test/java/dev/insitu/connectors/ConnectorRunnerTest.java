@@ -1,5 +1,6 @@
 package dev.insitu.connectors;
 
+import dev.insitu.coordinator.liveness.Assignment;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.prometheus.metrics.model.registry.PrometheusRegistry;

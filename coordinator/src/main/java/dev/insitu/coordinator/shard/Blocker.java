@@ -8,7 +8,7 @@ public enum Blocker {
   BEAT,
   /** The watermark of a rule that some heard site is behind with, or has yet to open. */
   BACKLOG,
-  /** The verdicts of the version that its rule has replaced, in another lane. */
+  /** The verdicts of the version that its rule has replaced. */
   VERSION,
   /** The answers to a pull or a fetch. */
   ANSWER,

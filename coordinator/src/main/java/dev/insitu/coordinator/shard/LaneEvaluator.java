@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.shard;
 
+import java.util.Objects;
 import dev.insitu.coordinator.evaluation.Decision;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeyEvaluation;
@@ -45,6 +46,9 @@ public final class LaneEvaluator {
 
   private static final long UNITS_PER_RULE = 200;
 
+/** What each site's allowance can add to the evaluation of an ordinary key. */
+private static final long UNITS_PER_SITE = 4_000;
+
   /** What a turn costs in which a large key only writes some of its events to the disk. */
   private static final long UNITS_PER_WRITING = BackgroundWork.INLINE_UNITS;
 
@@ -64,8 +68,10 @@ public final class LaneEvaluator {
   /** All lanes of the shard. A rule that was replaced may have ended in any of them. */
   private final Collection<LaneEvaluator> lanes;
 
-  LaneEvaluator(
-      LaneState state,
+  /** It grows whenever the rules or the sites that count change. */
+private int epoch = 1;
+
+LaneEvaluator(LaneState state,
       ShardEnvironment environment,
       Executor shard,
       Map<String, Long> workByRule,
@@ -96,13 +102,17 @@ public final class LaneEvaluator {
     EvaluationContext before = state.context();
     state.update(later);
     if (before.lane() != later.lane()
-        || !before.unheard().equals(later.unheard())
-        || !later.allowances().leavesOutSameSites(before.allowances())
         || later.nowMs() < before.nowMs() - Timeouts.ALERT_DEADLINE_MS) {
+      epoch++;
       open.all().forEach(this::reconsider);
       open.table.forgetEndedRules();
-    } else if (!before.hasWatermark() && later.hasWatermark()) {
-      open.table.waitingFor(Blocker.BEAT, Blocker.BACKLOG).toList().forEach(open::wake);
+    } else if (!before.unheard().equals(later.unheard())
+        || !later.allowances().leavesOutSameSites(before.allowances())) {
+      epoch++;
+      onSitesChanged();
+    }
+    if (!before.hasWatermark() && later.hasWatermark()) {
+      open.table.waitingFor(Blocker.BACKLOG).toList().forEach(open::wake);
     }
     if (endsSuspension(before, later)) {
       open.all().forEach(this::resume);
@@ -110,7 +120,15 @@ public final class LaneEvaluator {
     proposals.wakeAnswered();
   }
 
-  /** The rules, the sites that count or the clock have changed, which bears on every verdict. */
+  /**
+ * What is due already, or waits for a beat, a lookup or the log, will see the change in its turn.
+ * So changes that follow each other closely cost no more than one.
+ */
+private void onSitesChanged() {
+  open.table.waitingFor(Blocker.SITE, Blocker.BACKLOG, Blocker.VERSION, Blocker.ANSWER, Blocker.COSTLY_KEY).toList().forEach(open::wake);
+}
+
+/** The rules or the clock have changed, which bears on every verdict. */
   private void reconsider(OpenKey key) {
     for (Obligation owed : key.obligations) {
       // Work for a rule whose span has changed could answer for windows that are no longer its own.
@@ -118,7 +136,7 @@ public final class LaneEvaluator {
         owed.ends = Span.hull(owed.cancelBackground(), owed.ends);
         owed.awaits = Blocker.TURN;
       }
-      owed.isListed = false;
+      
     }
     open.wake(key);
   }
@@ -260,40 +278,50 @@ public final class LaneEvaluator {
     List<LaneRule> doubted =
         ends == null ? List.of() : state.rulesInDoubt(key.state, ends, weighed);
     long units = UNITS_PER_KEY + UNITS_PER_RULE * weighed.size();
-    Span changed = unweighed;
+    
     for (Obligation owed : taken) {
       if (!isAmong(owed, doubted)) {
-        changed = Span.hull(changed, drop(owed));
+        lister.onChanged(key, owed.rule, drop(owed));
       }
     }
     requests.pullOn(key);
     if (ends != null && !doubted.isEmpty()) {
       fetch(key, doubted, ends);
-      long budget =
-          BackgroundWork.INLINE_UNITS
-              / Math.min(LEAST_SHARE, doubted.size() + open.table.due(workClass) / 4);
+      long budget = budget(doubted.size(), workClass);
       for (LaneRule member : doubted) {
         Obligation owed = key.owe(member.id());
         owed.sinceMs = Math.min(owed.sinceMs, sinceMs);
         joinBacklog(owed, member);
-        Span news = Span.hull(unweighed, owed.ends);
+        Span wasInProgress = owed.ends;
         Span wasPending = owed.pending;
         units += evaluate(owed, member, unweighed, fresh, worksOff, budget);
-        changed =
-            Span.hull(
-                changed, isStillListed(owed, wasPending) ? news : Span.hull(news, wasPending));
-        owed.isListed = true;
+        if (key.fetch != null) {
+          continue;
+        } else if (!isStillListed(owed, wasPending)) {
+          lister.onChanged(key, owed.rule, Span.hull(wasInProgress, wasPending));
+        } else if (key.hasStatements || !Objects.equals(wasInProgress, owed.ends)) {
+          lister.onChanged(key, owed.rule, wasInProgress);
+        }
+        owed.listedEpoch = epoch;
       }
     } else if (!key.any(owed -> owed.ends != null)) {
       key.fetch = null;
     }
     if (key.fetch == null || doubted.isEmpty()) {
-      lister.onEvaluated(key, changed);
-    }
+lister.onEvaluated(key, unweighed);
+key.hasStatements = false;
+}
     return units;
   }
 
-  private @Nullable Span unexpired(@Nullable Span ends) {
+  /** It shrinks while many keys wait, but not so far that an ordinary key would count as costly. */
+private long budget(int rules, WorkClass workClass) {
+long share = BackgroundWork.INLINE_UNITS / Math.min(LEAST_SHARE, rules + open.table.due(workClass) / 4);
+long forSites = UNITS_PER_SITE * state.context().covered().size();
+return Math.min(BackgroundWork.INLINE_UNITS, share + forSites);
+}
+
+private @Nullable Span unexpired(@Nullable Span ends) {
     Span left = ends == null ? null : ends.within(state.context().horizonMs(), Time.MAX_TIME - 1);
     return left == null || left.isEmpty() ? null : left;
   }
@@ -343,9 +371,8 @@ public final class LaneEvaluator {
   }
 
   /** Ends that were pending before need no new look, unless something has changed for them. */
-  private static boolean isStillListed(Obligation owed, @Nullable Span wasPending) {
-    return owed.isListed
-        && wasPending != null
+  private boolean isStillListed(Obligation owed, @Nullable Span wasPending) {
+    return owed.listedEpoch == epoch && wasPending != null
         && owed.pending != null
         && owed.pending.contains(wasPending)
         && owed.pending.firstMs() == wasPending.firstMs();
@@ -574,7 +601,8 @@ public final class LaneEvaluator {
         owed.key.backlog.noteUnfinished(costly.member, costly.ends, owed.sinceMs);
       }
       act(owed, input, decision, state.context());
-      lister.onEvaluated(owed.key, input.ends());
+      lister.onChanged(owed.key, owed.rule, input.ends());
+lister.onEvaluated(owed.key, null);
       again =
           decision.needsBeat()
                   && then.asOfBeat() != state.context().forRule(costly.member).asOfBeat()
@@ -627,7 +655,9 @@ public final class LaneEvaluator {
       environment.output().accept(new ShardOutput.Pending(site, fromMs, eventMs, key.sinceBeat));
     }
     state.recordPending(key.state, pending);
-    owed.isListed &= !key.listedRules.add(owed.rule);
+    if (key.listedRules.add(owed.rule)) {
+owed.listedEpoch = 0;
+}
   }
 
   /** A verdict leaves its rule's backlog once it is on time, or waits for its own cost. */
@@ -658,7 +688,9 @@ public final class LaneEvaluator {
     } else if (!input.key().context().hasWatermark() && !rule.isPreparing()) {
       owed.awaits = forBeat;
       owed.wakeBeat = EvaluationContext.NOT_YET + 1;
-    } else if (decision.needsBeat() && !input.mayRaise()) {
+    } else if (decision.needsBeat() && !input.mayRaise() && followsUndecidedVersion(owed.key, rule)) {
+owed.awaits = Blocker.VERSION;
+} else if (decision.needsBeat() && !input.mayRaise()) {
       owed.awaits = isHeldUpElsewhere(owed.key, rule) ? Blocker.VERSION : Blocker.COMMIT;
       owed.wakeBeat = Obligation.NEXT_MOVE;
       if (!hasRoomForAlerts(rule.id())) {
@@ -681,8 +713,10 @@ public final class LaneEvaluator {
       owed.wakeBeat = Obligation.NEXT_MOVE;
     }
     if (owed.key.backlog.delayOf(owed.rule) != null) {
-      owed.awaits = Blocker.COSTLY_KEY;
-    }
+// It no longer shows that it waits for an earlier version, so nothing else would wake it.
+owed.wakeBeat = owed.awaits == Blocker.VERSION ? Obligation.NEXT_MOVE : owed.wakeBeat;
+owed.awaits = Blocker.COSTLY_KEY;
+}
     if (isDue) {
       open.wake(owed);
     }
@@ -706,7 +740,13 @@ public final class LaneEvaluator {
     if (key.takeRecheckIfDue(state.context().nowMs())) {
       open.wake(key);
     }
-    if (open.file(key)) {
+    for (Obligation owed : key.obligations) {
+LaneRule rule = owed.awaits == Blocker.VERSION ? state.lane().member(owed.rule) : null;
+if (rule != null && owed.wakeBeat == OpenKey.NO_BEAT && !followsUndecidedVersion(key, rule)) {
+open.wake(owed);
+}
+}
+if (open.file(key)) {
       requests.onDecided(key);
       open.close(key);
     }

@@ -86,8 +86,8 @@ public final class Obligation {
   /** Whether it goes on without the sites that are left out for its rule. */
   boolean goesOn;
 
-  /** Whether its pending ends were listed under the rules and unheard sites that there are now. */
-  boolean isListed;
+  /** Tells under which rules and unheard sites its pending ends were listed. It is 0 if never. */
+int listedEpoch;
 
   public @Nullable PullRound pull;
   public @Nullable Background background;

@@ -133,7 +133,8 @@ public final class Obligations {
       LaneRule rule = context.lane().member(owed.rule);
       return rule != null && rule.isPreparing() ? WorkClass.UPKEEP : WorkClass.OVERDUE;
     }
-    boolean onlyPending = owed.pending != null && owed.ends == null;
+    // What only a site has held up has no running deadline until it is woken.
+boolean onlyPending = owed.pending != null && (owed.ends == null || owed.pull != null && !owed.hasUrgentPull());
     return kind == Kind.HELD_HIT || owed.key.isUrgent() && !onlyPending
         ? WorkClass.LIVE
         : WorkClass.OVERDUE;

@@ -85,7 +85,10 @@ public final class OpenKey {
    */
   public boolean holdsHit;
 
-  /** When it last had no end in progress that was about to expire. */
+  /** Whether a site has spoken of it since it was last evaluated. */
+boolean hasStatements;
+
+/** When it last had no end in progress that was about to expire. */
   long safeFromExpiryMs;
 
   /** The fetch that is under way. */
