@@ -12,6 +12,7 @@ import dev.insitu.api.routes.Api;
 import dev.insitu.api.routes.CoordinatorApi;
 import dev.insitu.api.routes.KeySpelling;
 import dev.insitu.api.routes.ListsApi;
+import dev.insitu.api.routes.Seen;
 import dev.insitu.connectors.Connector;
 import dev.insitu.connectors.KafkaSink;
 import dev.insitu.connectors.Webhook;
@@ -426,6 +427,16 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   public CompletableFuture<AlertPage> records(
       AlertFilter filter, long offset, int limit, long waitMs) {
     return logService.read(filter, offset, limit, waitMs);
+  }
+
+  @Override
+  public Optional<Seen> seenBefore(long offset) {
+    return logService.seenBefore(offset);
+  }
+
+  @Override
+  public CompletableFuture<?> witness(Seen seen) {
+    return logService.witness(seen);
   }
 
   @Override

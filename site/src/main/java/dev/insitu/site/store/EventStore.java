@@ -10,6 +10,7 @@ import dev.insitu.site.list.SiteLists;
 import dev.insitu.site.log.Batch;
 import dev.insitu.site.log.BatchCodec;
 import dev.insitu.site.log.Receipt;
+import dev.insitu.site.log.SavedBatch;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
@@ -240,6 +241,23 @@ public final class EventStore {
             ? new Receipt.Saved(
                 stored.firstPublicSeq(), stored.count(), stored.savedAtMs(), header.shiftMs())
             : new Receipt.KeyReused(stored.count()));
+  }
+
+  /** Whether it does not hold this batch, which would not have expired. */
+  public boolean lacks(SavedBatch batch) {
+    int index = countWhile(stored -> stored.firstPublicSeq() <= batch.firstSeq()) - 1;
+    if (batch.savedAtMs() <= expiredThroughMs || index < 0) {
+      return batch.savedAtMs() > expiredThroughMs;
+    }
+    Stored stored = batches.get(index);
+    var receipt = new Receipt.Saved(stored.firstPublicSeq(), stored.count(), stored.savedAtMs(), 0);
+    return !batch.equals(SavedBatch.of(receipt, stored.header().identity()));
+  }
+
+  /** When the last batch before this instant was saved, even if it has expired. */
+  public long lastSavedBefore(long timeMs) {
+    int count = countWhile(stored -> stored.savedAtMs() < timeMs);
+    return count == 0 ? expiredThroughMs : batches.get(count - 1).savedAtMs();
   }
 
   /** The event with this number, unless it has expired. */
