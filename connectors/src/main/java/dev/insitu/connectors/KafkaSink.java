@@ -1,6 +1,5 @@
 package dev.insitu.connectors;
 
-import dev.insitu.coordinator.liveness.Assignment;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.insitu.api.http.Problem;
@@ -8,6 +7,7 @@ import dev.insitu.api.routes.CoordinatorApi;
 import dev.insitu.api.routes.RecordJson;
 import dev.insitu.api.routes.Seen;
 import dev.insitu.coordinator.alerts.AlertPage;
+import dev.insitu.coordinator.liveness.Assignment;
 import dev.insitu.host.config.KafkaSettings;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.Command;

@@ -1,6 +1,5 @@
 package dev.insitu.connectors;
 
-import dev.insitu.coordinator.liveness.Assignment;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
@@ -8,6 +7,7 @@ import dev.insitu.api.routes.CoordinatorApi;
 import dev.insitu.api.routes.RecordJson;
 import dev.insitu.coordinator.alerts.AlertFilter;
 import dev.insitu.coordinator.alerts.AlertPage;
+import dev.insitu.coordinator.liveness.Assignment;
 import dev.insitu.host.config.WebhookSettings;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.Command;

@@ -1,8 +1,8 @@
 package dev.insitu.connectors;
 
-import dev.insitu.coordinator.liveness.Assignment;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.insitu.coordinator.liveness.Assignment;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.util.List;

@@ -133,7 +133,8 @@ public final class RuleSupervisor {
     }
     Set<VersionId> running = new HashSet<>();
     Map<String, NamedRule> rules = alertLog.ruleSet().named();
-    List<EvaluationContext> lanes = shards.owned() == Shards.NONE ? List.of() : shards.contexts(nowMs);
+    List<EvaluationContext> lanes =
+        shards.owned() == Shards.NONE ? List.of() : shards.contexts(nowMs);
     failedSets = lead ? alertLog.ruleSet().failedSets(nowMs - LONGEST_PREPARATION_MS) : Map.of();
     expiredEvents.poll(lead ? lanes : List.of());
     backlogSinceMs.clear();

@@ -84,13 +84,13 @@ public final class PendingLister {
   }
 
   /** The same under the rule with this id alone. */
-public void onChanged(OpenKey key, int rule, @Nullable Span ends) {
-if (ends != null && key.listedRules.contains(rule)) {
-noteChange(rule, key.state.key, ends);
-}
-}
+  public void onChanged(OpenKey key, int rule, @Nullable Span ends) {
+    if (ends != null && key.listedRules.contains(rule)) {
+      noteChange(rule, key.state.key, ends);
+    }
+  }
 
-private void noteChange(int rule, String key, Span ends) {
+  private void noteChange(int rule, String key, Span ends) {
     changed.merge(new Subject(rule, key), new Change(ends, lane.context().nowMs()), Change::with);
   }
 

@@ -1,6 +1,5 @@
 package dev.insitu.coordinator.shard;
 
-import java.util.Objects;
 import dev.insitu.coordinator.evaluation.Decision;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeyEvaluation;
@@ -27,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
@@ -46,8 +46,8 @@ public final class LaneEvaluator {
 
   private static final long UNITS_PER_RULE = 200;
 
-/** What each site's allowance can add to the evaluation of an ordinary key. */
-private static final long UNITS_PER_SITE = 4_000;
+  /** What each site's allowance can add to the evaluation of an ordinary key. */
+  private static final long UNITS_PER_SITE = 4_000;
 
   /** What a turn costs in which a large key only writes some of its events to the disk. */
   private static final long UNITS_PER_WRITING = BackgroundWork.INLINE_UNITS;
@@ -69,9 +69,10 @@ private static final long UNITS_PER_SITE = 4_000;
   private final Collection<LaneEvaluator> lanes;
 
   /** It grows whenever the rules or the sites that count change. */
-private int epoch = 1;
+  private int epoch = 1;
 
-LaneEvaluator(LaneState state,
+  LaneEvaluator(
+      LaneState state,
       ShardEnvironment environment,
       Executor shard,
       Map<String, Long> workByRule,
@@ -121,14 +122,18 @@ LaneEvaluator(LaneState state,
   }
 
   /**
- * What is due already, or waits for a beat, a lookup or the log, will see the change in its turn.
- * So changes that follow each other closely cost no more than one.
- */
-private void onSitesChanged() {
-  open.table.waitingFor(Blocker.SITE, Blocker.BACKLOG, Blocker.VERSION, Blocker.ANSWER, Blocker.COSTLY_KEY).toList().forEach(open::wake);
-}
+   * What is due already, or waits for a beat, a lookup or the log, will see the change in its turn.
+   * So changes that follow each other closely cost no more than one.
+   */
+  private void onSitesChanged() {
+    open.table
+        .waitingFor(
+            Blocker.SITE, Blocker.BACKLOG, Blocker.VERSION, Blocker.ANSWER, Blocker.COSTLY_KEY)
+        .toList()
+        .forEach(open::wake);
+  }
 
-/** The rules or the clock have changed, which bears on every verdict. */
+  /** The rules or the clock have changed, which bears on every verdict. */
   private void reconsider(OpenKey key) {
     for (Obligation owed : key.obligations) {
       // Work for a rule whose span has changed could answer for windows that are no longer its own.
@@ -136,7 +141,6 @@ private void onSitesChanged() {
         owed.ends = Span.hull(owed.cancelBackground(), owed.ends);
         owed.awaits = Blocker.TURN;
       }
-      
     }
     open.wake(key);
   }
@@ -278,7 +282,7 @@ private void onSitesChanged() {
     List<LaneRule> doubted =
         ends == null ? List.of() : state.rulesInDoubt(key.state, ends, weighed);
     long units = UNITS_PER_KEY + UNITS_PER_RULE * weighed.size();
-    
+
     for (Obligation owed : taken) {
       if (!isAmong(owed, doubted)) {
         lister.onChanged(key, owed.rule, drop(owed));
@@ -308,20 +312,21 @@ private void onSitesChanged() {
       key.fetch = null;
     }
     if (key.fetch == null || doubted.isEmpty()) {
-lister.onEvaluated(key, unweighed);
-key.hasStatements = false;
-}
+      lister.onEvaluated(key, unweighed);
+      key.hasStatements = false;
+    }
     return units;
   }
 
   /** It shrinks while many keys wait, but not so far that an ordinary key would count as costly. */
-private long budget(int rules, WorkClass workClass) {
-long share = BackgroundWork.INLINE_UNITS / Math.min(LEAST_SHARE, rules + open.table.due(workClass) / 4);
-long forSites = UNITS_PER_SITE * state.context().covered().size();
-return Math.min(BackgroundWork.INLINE_UNITS, share + forSites);
-}
+  private long budget(int rules, WorkClass workClass) {
+    long share =
+        BackgroundWork.INLINE_UNITS / Math.min(LEAST_SHARE, rules + open.table.due(workClass) / 4);
+    long forSites = UNITS_PER_SITE * state.context().covered().size();
+    return Math.min(BackgroundWork.INLINE_UNITS, share + forSites);
+  }
 
-private @Nullable Span unexpired(@Nullable Span ends) {
+  private @Nullable Span unexpired(@Nullable Span ends) {
     Span left = ends == null ? null : ends.within(state.context().horizonMs(), Time.MAX_TIME - 1);
     return left == null || left.isEmpty() ? null : left;
   }
@@ -372,7 +377,8 @@ private @Nullable Span unexpired(@Nullable Span ends) {
 
   /** Ends that were pending before need no new look, unless something has changed for them. */
   private boolean isStillListed(Obligation owed, @Nullable Span wasPending) {
-    return owed.listedEpoch == epoch && wasPending != null
+    return owed.listedEpoch == epoch
+        && wasPending != null
         && owed.pending != null
         && owed.pending.contains(wasPending)
         && owed.pending.firstMs() == wasPending.firstMs();
@@ -602,7 +608,7 @@ private @Nullable Span unexpired(@Nullable Span ends) {
       }
       act(owed, input, decision, state.context());
       lister.onChanged(owed.key, owed.rule, input.ends());
-lister.onEvaluated(owed.key, null);
+      lister.onEvaluated(owed.key, null);
       again =
           decision.needsBeat()
                   && then.asOfBeat() != state.context().forRule(costly.member).asOfBeat()
@@ -656,8 +662,8 @@ lister.onEvaluated(owed.key, null);
     }
     state.recordPending(key.state, pending);
     if (key.listedRules.add(owed.rule)) {
-owed.listedEpoch = 0;
-}
+      owed.listedEpoch = 0;
+    }
   }
 
   /** A verdict leaves its rule's backlog once it is on time, or waits for its own cost. */
@@ -688,9 +694,11 @@ owed.listedEpoch = 0;
     } else if (!input.key().context().hasWatermark() && !rule.isPreparing()) {
       owed.awaits = forBeat;
       owed.wakeBeat = EvaluationContext.NOT_YET + 1;
-    } else if (decision.needsBeat() && !input.mayRaise() && followsUndecidedVersion(owed.key, rule)) {
-owed.awaits = Blocker.VERSION;
-} else if (decision.needsBeat() && !input.mayRaise()) {
+    } else if (decision.needsBeat()
+        && !input.mayRaise()
+        && followsUndecidedVersion(owed.key, rule)) {
+      owed.awaits = Blocker.VERSION;
+    } else if (decision.needsBeat() && !input.mayRaise()) {
       owed.awaits = isHeldUpElsewhere(owed.key, rule) ? Blocker.VERSION : Blocker.COMMIT;
       owed.wakeBeat = Obligation.NEXT_MOVE;
       if (!hasRoomForAlerts(rule.id())) {
@@ -713,10 +721,10 @@ owed.awaits = Blocker.VERSION;
       owed.wakeBeat = Obligation.NEXT_MOVE;
     }
     if (owed.key.backlog.delayOf(owed.rule) != null) {
-// It no longer shows that it waits for an earlier version, so nothing else would wake it.
-owed.wakeBeat = owed.awaits == Blocker.VERSION ? Obligation.NEXT_MOVE : owed.wakeBeat;
-owed.awaits = Blocker.COSTLY_KEY;
-}
+      // It no longer shows that it waits for an earlier version, so nothing else would wake it.
+      owed.wakeBeat = owed.awaits == Blocker.VERSION ? Obligation.NEXT_MOVE : owed.wakeBeat;
+      owed.awaits = Blocker.COSTLY_KEY;
+    }
     if (isDue) {
       open.wake(owed);
     }
@@ -741,12 +749,12 @@ owed.awaits = Blocker.COSTLY_KEY;
       open.wake(key);
     }
     for (Obligation owed : key.obligations) {
-LaneRule rule = owed.awaits == Blocker.VERSION ? state.lane().member(owed.rule) : null;
-if (rule != null && owed.wakeBeat == OpenKey.NO_BEAT && !followsUndecidedVersion(key, rule)) {
-open.wake(owed);
-}
-}
-if (open.file(key)) {
+      LaneRule rule = owed.awaits == Blocker.VERSION ? state.lane().member(owed.rule) : null;
+      if (rule != null && owed.wakeBeat == OpenKey.NO_BEAT && !followsUndecidedVersion(key, rule)) {
+        open.wake(owed);
+      }
+    }
+    if (open.file(key)) {
       requests.onDecided(key);
       open.close(key);
     }

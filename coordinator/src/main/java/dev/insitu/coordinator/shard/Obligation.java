@@ -87,7 +87,7 @@ public final class Obligation {
   boolean goesOn;
 
   /** Tells under which rules and unheard sites its pending ends were listed. It is 0 if never. */
-int listedEpoch;
+  int listedEpoch;
 
   public @Nullable PullRound pull;
   public @Nullable Background background;

@@ -134,7 +134,8 @@ public final class Obligations {
       return rule != null && rule.isPreparing() ? WorkClass.UPKEEP : WorkClass.OVERDUE;
     }
     // What only a site has held up has no running deadline until it is woken.
-boolean onlyPending = owed.pending != null && (owed.ends == null || owed.pull != null && !owed.hasUrgentPull());
+    boolean onlyPending =
+        owed.pending != null && (owed.ends == null || owed.pull != null && !owed.hasUrgentPull());
     return kind == Kind.HELD_HIT || owed.key.isUrgent() && !onlyPending
         ? WorkClass.LIVE
         : WorkClass.OVERDUE;

@@ -86,9 +86,9 @@ public final class OpenKey {
   public boolean holdsHit;
 
   /** Whether a site has spoken of it since it was last evaluated. */
-boolean hasStatements;
+  boolean hasStatements;
 
-/** When it last had no end in progress that was about to expire. */
+  /** When it last had no end in progress that was about to expire. */
   long safeFromExpiryMs;
 
   /** The fetch that is under way. */

@@ -75,7 +75,7 @@ public final class OpenKeys {
     ShardBatch.Kind kind = from.kind();
     OpenKey key = open(statement.key(), OpenKey.Origin.REPLAY);
     key.sinceBeat = Math.min(key.sinceBeat, from.sinceBeat());
-key.hasStatements = true;
+    key.hasStatements = true;
     if (statement instanceof Statement.Resend resend) {
       addFresh(key, Span.from(resend.changedFromMs()));
       if (key.fetch != null) {
@@ -119,7 +119,7 @@ key.hasStatements = true;
   void onLoaded(SiteId site, Statement.Resend head) {
     OpenKey key = reopen(head.key(), Span.from(head.changedFromMs()), OpenKey.NO_BEAT);
     key.hasStatements = true;
-if (!key.loaded.contains(site)) {
+    if (!key.loaded.contains(site)) {
       key.loaded.add(site);
     }
   }
