@@ -1,0 +1,51 @@
+package dev.insitu.lab.promises.pending;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.insitu.coordinator.catalog.RuleStatus;
+import dev.insitu.coordinator.shard.ShardStats;
+import dev.insitu.lab.promises.Stage;
+import dev.insitu.lab.simulator.CoordinatorMachine;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One owner's workers get no processor time, while its other threads run on. */
+class LateStatusTest {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void theRuleLagsAndTheGaugesRiseUntilTheAlertsAreOut(int member) {
+    Stage stage = new Stage(Stage.RULES, 2);
+    stage.pass(15_000);
+    CoordinatorMachine stuck =
+        stage.world.coordinators.stream()
+            .filter(machine -> machine.coordinator().isActive())
+            .toList()
+            .get(member);
+    stuck.workersStuckUntilMs = stage.world.timeline.nowMs() + 20_000;
+    List<String> phones = IntStream.range(0, 200).mapToObj(i -> "+" + i / 2).toList();
+    stage.save("s0", phones, 0.9, stuck.nowMs());
+    stage.pass(4_000);
+
+    for (long stuckMs = 4_000; stuckMs < 20_000; stuckMs += 500) {
+      assertThat(status(stuck).state()).isEqualTo(RuleStatus.State.LAGGING);
+      assertThat(status(stuck).lagMs()).isBetween(stuckMs - 4_000, stuckMs);
+      assertThat(
+              stuck.coordinator().stats().stream()
+                  .mapToLong(ShardStats::delayMs)
+                  .min()
+                  .orElseThrow())
+          .isBetween(stuckMs - 1_000, stuckMs);
+      stage.pass(500);
+    }
+    stage.pass(10_000);
+
+    assertThat(stage.alerts()).hasSize(phones.size() / 2);
+    assertThat(status(stuck).state()).isEqualTo(RuleStatus.State.LIVE);
+  }
+
+  private static RuleStatus status(CoordinatorMachine machine) {
+    return machine.coordinator().ruleStatuses(machine.nowMs()).orElseThrow().get(0);
+  }
+}
