@@ -54,7 +54,13 @@ record Row(
    * @param otherMs that of those, the other locations, the sites and the network
    * @param foreignMs that of all other programs on the same cores
    */
-  record Spent(long spanMs, long wireBytes, long coordinatorMs, long otherMs, long foreignMs) {}
+  record Spent(
+      long spanMs,
+      long wireBytes,
+      long coordinatorMs,
+      long otherMs,
+      long foreignMs,
+      long networkLagMs) {}
 
   /** The latest readings of the active coordinators. */
   record Gauges(
@@ -91,7 +97,12 @@ record Row(
         news.get(SiteNews.Count.REFUSED_BATCHES),
         cores(spent.otherMs()),
         cores(spent.foreignMs()),
-        news.slowestMs());
+        lagMs());
+  }
+
+  /** The longest that the sites or the network were kept from their work. */
+  long lagMs() {
+    return Math.max(news.slowestMs(), spent.networkLagMs());
   }
 
   static String percentile(List<Long> values, int percent) {
