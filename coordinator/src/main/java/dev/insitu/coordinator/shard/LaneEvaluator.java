@@ -237,7 +237,7 @@ public final class LaneEvaluator {
     }
     floods.watch(key, environment.memory(), context.nowMs());
     oweGapIfExpired(key, context);
-    key.forgetAnsweredProposals();
+    key.forgetAnsweredProposals(alert -> isLogged(key, alert));
     long units = evaluate(key, workClass, next.isPostponed(context));
     file(key);
     return units;
@@ -326,7 +326,12 @@ public final class LaneEvaluator {
     return Math.min(BackgroundWork.INLINE_UNITS, share + forSites);
   }
 
-  private @Nullable Span unexpired(@Nullable Span ends) {
+  private boolean isLogged(OpenKey key, OpenKey.Proposed alert) {
+Long endMs = environment.alertLog().alertedEnds(alert.rule(), key.state.key).higher(alert.endMs() - 1);
+return endMs != null && endMs == alert.endMs();
+}
+
+private @Nullable Span unexpired(@Nullable Span ends) {
     Span left = ends == null ? null : ends.within(state.context().horizonMs(), Time.MAX_TIME - 1);
     return left == null || left.isEmpty() ? null : left;
   }
@@ -634,8 +639,9 @@ public final class LaneEvaluator {
     owed.pending = decision.pending();
     owed.suspended = Span.hull(decision.suspended(), owed.suspended);
     for (OpenKey.Proposed alert : key.proposed) {
-      if (alert.rule().equals(rule.rule().name())) {
-        owed.ends = new Span(alert.endMs(), Math.max(alert.endMs(), ends.lastMs())).hull(owed.ends);
+      // An evaluation that goes on at once would else read the windows of its alerts again.
+if (alert.rule().equals(rule.rule().name()) && !decision.cutShort()) {
+owed.ends = new Span(alert.endMs(), Math.max(alert.endMs(), ends.lastMs())).hull(owed.ends);
       }
     }
     if (!input.key().context().hasWatermark() && rule.isPreparing()) {
