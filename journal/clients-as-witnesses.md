@@ -45,5 +45,5 @@ Those had no client in them, so no design could pass them. The new ones make the
 
 ## What is left
 
-A client that never calls again, or sends no `Last-Seen`, is no witness. An event stream is checked when it connects with that header, but its events carry no `seen`, since their `id` is the offset by contract.
+A client that never calls again, or sends no `Last-Seen`, is no witness. An event stream has its `seen` in comments, since an event's `id` is the offset by contract. A browser's `EventSource` can't read those.
 [Faults](../docs/faults.md#what-no-design-can-remove) has the argument.

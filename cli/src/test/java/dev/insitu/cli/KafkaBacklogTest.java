@@ -340,7 +340,10 @@ class KafkaBacklogTest implements SiteApi, Connector.Assignment {
     }
   }
 
-  /** Kafka loses two records that the site has not read, and a later leader has them again. */
+  /**
+   * Kafka loses two records that the site has not read, and a later leader has them again. That
+   * ends the turn of a source that is running.
+   */
   @Test
   @Timeout(120)
   void unreadRecordsThatComeBackBelowTheBookmarkAreSaved() throws Exception {
@@ -354,7 +357,11 @@ class KafkaBacklogTest implements SiteApi, Connector.Assignment {
     restartWith(file, shorter);
     write("back", 3, 4);
     work("back", 1);
+    reachedMs = 0;
+    FutureTask<Void> running = inBackground("back", 1);
+    TestCluster.await(() -> reachedMs > 0);
     restartWith(file, longer);
+    running.get();
     write("back", 4, 5);
     work("back", 2);
     write("back", 5, 6);

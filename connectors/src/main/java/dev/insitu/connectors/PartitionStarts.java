@@ -11,6 +11,8 @@ import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Finds where a source goes on in each partition. That is its bookmark, unless Kafka now has
@@ -18,6 +20,8 @@ import org.apache.kafka.common.errors.TimeoutException;
  * the topic and the partitions' leaders stay the same.
  */
 final class PartitionStarts {
+  private static final Logger LOG = LoggerFactory.getLogger(PartitionStarts.class);
+
   private final KafkaClients clients;
   private final Consumer<byte[], byte[]> consumer;
   private final String topic;
@@ -87,7 +91,9 @@ final class PartitionStarts {
     }
     backlog.onLedIn(Objects.requireNonNull(leaderEpochs.get(partition)));
     long lost = oldestKept - backlog.bookmark();
-    if (backlog.bookmark() > 0 && lost > 0) {
+    if (backlog.bookmark() > 0 && lost == 1) {
+      LOG.warn("Kafka deleted an unread record of {}, or only a transaction's marker", partition);
+    } else if (backlog.bookmark() > 0 && lost > 1) {
       assignment.warn(
           "missed up to %d records of %s, which Kafka deleted before they were read"
               .formatted(lost, partition));

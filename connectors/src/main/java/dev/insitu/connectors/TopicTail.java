@@ -11,11 +11,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.consumer.Consumer;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the topic of alerts backwards, to find where a log that has gone back in time parts from
@@ -28,12 +29,14 @@ final class TopicTail {
   private static final ObjectMapper JSON = new ObjectMapper();
 
   /** What tells a record from any other that has had its offset, however it is rendered. */
-  private record Copy(long offset, long raisedAtMs, long endMs, String rule, String key) {
+  record Copy(long offset, long raisedAtMs, long endMs, String rule, Optional<String> key) {
     boolean isOf(AlertPage.Item item) {
       return item.offset() == offset
           && item.record().raisedAtMs() == raisedAtMs
           && (item.record() instanceof Command.Alert alert
-              ? alert.endMs() == endMs && alert.rule().equals(rule) && alert.key().startsWith(key)
+              ? alert.endMs() == endMs
+                  && alert.rule().equals(rule)
+                  && key.map(alert.key()::equals).orElse(true)
               : ((Command.Gap) item.record()).untilMs() == endMs);
     }
   }
@@ -89,7 +92,7 @@ final class TopicTail {
     for (long position = from; position < until; ) {
       for (var record : consumer.poll(Duration.ofMillis(Connector.TIMEOUT_MS))) {
         if (record.offset() < until) {
-          copies.add(copyOf(record));
+          copies.add(copyOf(record.value()));
         }
       }
       if (consumer.position(partition) == position) {
@@ -100,10 +103,10 @@ final class TopicTail {
     return copies;
   }
 
-  private static Copy copyOf(ConsumerRecord<byte[], byte[]> record) {
+  static Copy copyOf(byte @Nullable [] json) {
     JsonNode value;
     try {
-      value = JSON.readTree(Objects.requireNonNullElse(record.value(), new byte[0]));
+      value = JSON.readTree(Objects.requireNonNullElse(json, new byte[0]));
     } catch (IOException notOurs) {
       value = JSON.missingNode();
     }
@@ -112,7 +115,7 @@ final class TopicTail {
         value.path("raised_at").asLong(),
         value.path(value.has("end") ? "end" : "until").asLong(),
         value.path("rule").asText(),
-        value.has("abridged") ? "" : value.path("key").asText());
+        value.has("abridged") ? Optional.empty() : Optional.of(value.path("key").asText()));
   }
 
   private boolean isInLog(Copy copy) throws ExecutionException, InterruptedException {

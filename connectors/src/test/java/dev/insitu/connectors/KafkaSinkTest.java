@@ -65,6 +65,11 @@ class KafkaSinkTest {
 
     assertThat(record.key().length + record.value().length).isLessThan(KAFKAS_LIMIT);
     assertThat(copy.get("id").asText()).isEqualTo(new String(record.key(), UTF_8));
+    TopicTail.Copy readBack = TopicTail.copyOf(record.value());
+    Command.Alert later =
+        new Command.Alert(false, "r", 1, "s", key, 9, 1, 9, 10, List.of(), evidence);
+    assertThat(readBack.isOf(new AlertPage.Item(0, alert))).isTrue();
+    assertThat(readBack.isOf(new AlertPage.Item(0, later))).isFalse();
     return copy;
   }
 }

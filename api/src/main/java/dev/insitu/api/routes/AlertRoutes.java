@@ -181,6 +181,11 @@ final class AlertRoutes {
         // An id without data is no event, but a reader who reconnects resumes after it.
         text.append(page.next() > from ? "id: " + (page.next() - 1) : ": idle").append("\n\n");
       }
+      if (page.nextAfter(count) > from) {
+        coordinator
+            .seenBefore(page.nextAfter(count))
+            .ifPresent(seen -> text.append(": seen ").append(seen.text()).append("\n\n"));
+      }
       return new Chunk(text.toString().getBytes(UTF_8), page.nextAfter(count), count > 0);
     }
   }

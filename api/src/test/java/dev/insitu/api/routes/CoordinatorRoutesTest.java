@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -92,6 +93,34 @@ class CoordinatorRoutesTest {
           .doesNotContain("id: 0");
       coordinator.publish(List.of(alert(1)));
       assertThat(TestClient.readThrough(socket, "}\n\n")).contains("id: 2\n");
+    }
+  }
+
+  @Test
+  void pagesAndStreamsNameWhatTheyShowedAndTakeItBack() throws IOException {
+    List<Seen> witnessed = new CopyOnWriteArrayList<>();
+    FakeCoordinator sealing =
+        new FakeCoordinator() {
+          @Override
+          public Optional<Seen> seenBefore(long offset) {
+            return Optional.of(new Seen(offset - 1, 5, -1));
+          }
+
+          @Override
+          public CompletableFuture<?> witness(Seen seen) {
+            return CompletableFuture.completedFuture(witnessed.add(seen));
+          }
+        };
+    sealing.publish(List.of(GAP, GAP));
+    try (HttpServer own = Api.forCoordinator(TestClient.settings(HttpLimits.DEFAULT), sealing)) {
+      TestClient reader = new TestClient(own);
+      String first = reader.get("/v1/alerts?limit=1").json().get("seen").asText();
+      try (Socket socket = reader.open(FOLLOW + "Last-Seen: " + first + "\r\n\r\n")) {
+        TestClient.readThrough(socket, "\n\n: seen " + new Seen(1, 5, -1).text() + "\n\n");
+      }
+
+      assertThat(witnessed).containsExactly(new Seen(0, 5, -1));
+      assertThat(reader.get("/v1/alerts", "Last-Seen", "7").status()).isEqualTo(400);
     }
   }
 
