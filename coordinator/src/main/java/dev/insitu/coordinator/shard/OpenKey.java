@@ -85,6 +85,9 @@ public final class OpenKey {
    */
   public boolean holdsHit;
 
+  /** Whether a site has spoken of it since it was last evaluated. */
+  boolean hasStatements;
+
   /** When it last had no end in progress that was about to expire. */
   long safeFromExpiryMs;
 

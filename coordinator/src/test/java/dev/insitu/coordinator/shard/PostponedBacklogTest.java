@@ -20,6 +20,7 @@ import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.message.PendingPage;
 import dev.insitu.protocol.message.PendingWindow;
 import dev.insitu.protocol.message.Statement;
 import dev.insitu.rules.Script;
@@ -98,6 +99,16 @@ class PostponedBacklogTest implements Workers {
     assertThat(alerted.stream().sorted().toList()).isEqualTo(KEYS);
   }
 
+  /** A restored log replays from beat 0, which says nothing of when the keys fell behind. */
+  @Test
+  void theirLagIsNotCountedFromTheBeginningOfTime() {
+    passASecond(false);
+    passASecond(false);
+
+    assertThat(OwedWork.ofAll(List.of(shard.stats())).get("any").lagMs())
+        .isBetween(2_000L, 11_000L);
+  }
+
   @Test
   void thoseThatAreParkedStayOnTheList() {
     for (int second = 0; second < 5; second++) {
@@ -135,7 +146,7 @@ class PostponedBacklogTest implements Workers {
   }
 
   private CompletableFuture<List<PendingWindow>> askForPage(int limit) {
-    return shard.pending("", PendingWindow.Cursor.START, limit);
+    return shard.pending("", PendingWindow.Cursor.START, limit).thenApply(PendingPage::windows);
   }
 
   private void passASecond(boolean isAnyIdle) {

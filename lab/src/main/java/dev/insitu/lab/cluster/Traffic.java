@@ -1,5 +1,7 @@
 package dev.insitu.lab.cluster;
 
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -9,9 +11,10 @@ import java.util.List;
  * @param elapsedMs for how long it was counted
  * @param busiestLink the place and direction that had the fullest second, such as "s3 out"
  * @param peakSecondBytes what that link carried in that second, headers included
+ * @param lagMs the longest that the network's own process was kept from its work
  */
-public record Traffic(long elapsedMs, List<Flow> flows, String busiestLink, long peakSecondBytes) {
-
+public record Traffic(
+    long elapsedMs, List<Flow> flows, String busiestLink, long peakSecondBytes, long lagMs) {
   public enum Kind {
     LINK,
     REPLICATION
@@ -37,6 +40,17 @@ public record Traffic(long elapsedMs, List<Flow> flows, String busiestLink, long
     public long wireBytes() {
       return payloadBytes + headerBytes;
     }
+  }
+
+  /** Of several parts of one network. */
+  static Traffic sum(List<Traffic> parts) {
+    Traffic busiest = Collections.max(parts, Comparator.comparingLong(Traffic::peakSecondBytes));
+    return new Traffic(
+        busiest.elapsedMs,
+        parts.stream().flatMap(part -> part.flows.stream()).toList(),
+        busiest.busiestLink,
+        busiest.peakSecondBytes,
+        parts.stream().mapToLong(Traffic::lagMs).max().orElse(0));
   }
 
   public long wireBytes() {

@@ -37,6 +37,8 @@ public final class Shaper implements AutoCloseable {
   private static final FixedRecvByteBufAllocator WHOLE_SEGMENTS =
       new FixedRecvByteBufAllocator(10 * Meter.SEGMENT_PAYLOAD_BYTES);
 
+  private static final long WATCH_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
   private record Place(Line out, Line in) {}
 
   private record Pair(String from, String to, Kind kind) {}
@@ -47,12 +49,24 @@ public final class Shaper implements AutoCloseable {
   private final Map<Pair, Way> ways = new LinkedHashMap<>();
   private final Set<Pipe> pipes = new HashSet<>();
   private final long roundTripNanos;
+  private long lagNanos;
   private long countingSinceNanos = System.nanoTime();
 
   /** Joins places, each with a link of this many megabits a second in either direction. */
   public Shaper(Map<String, Double> bandwidths, int roundTripMs) {
     bandwidths.forEach((name, rate) -> places.put(name, new Place(new Line(rate), new Line(rate))));
     roundTripNanos = TimeUnit.MILLISECONDS.toNanos(roundTripMs);
+    watchLag();
+  }
+
+  private void watchLag() {
+    long dueNanos = System.nanoTime() + WATCH_NANOS;
+    Runnable note =
+        () -> {
+          lagNanos = Math.max(lagNanos, System.nanoTime() - dueNanos);
+          watchLag();
+        };
+    loop.schedule(note, WATCH_NANOS, TimeUnit.NANOSECONDS);
   }
 
   /** Returns the address by which nodes at one place reach a target at another. */
@@ -106,6 +120,7 @@ public final class Shaper implements AutoCloseable {
           Traffic traffic = summarize();
           if (reset) {
             countingSinceNanos = System.nanoTime();
+            lagNanos = 0;
             ways.values().stream()
                 .flatMap(way -> Stream.of(way.meter(), way.out().meter, way.in().meter))
                 .forEach(Meter::reset);
@@ -192,7 +207,12 @@ public final class Shaper implements AutoCloseable {
     Map.Entry<String, Long> busiest =
         peaks.entrySet().stream().max(Map.Entry.comparingByValue()).orElse(Map.entry("none", 0L));
     long elapsedMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - countingSinceNanos);
-    return new Traffic(elapsedMs, flows, busiest.getKey(), busiest.getValue());
+    return new Traffic(
+        elapsedMs,
+        flows,
+        busiest.getKey(),
+        busiest.getValue(),
+        TimeUnit.NANOSECONDS.toMillis(lagNanos));
   }
 
   private <T> T onLoop(Callable<T> task) {

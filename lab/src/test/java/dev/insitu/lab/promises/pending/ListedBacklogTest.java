@@ -23,7 +23,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What clients are told while the coordinators work off the backlog of a site that is back. */
 class ListedBacklogTest {
@@ -186,9 +185,6 @@ class ListedBacklogTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "While a site is unheard, the whole list does not wait for a replay's lookups.",
-      withExceptions = AssertionError.class)
   void theWholeListDoesNotLeaveOutAMatchThatIsDueWhileAnotherSiteIsAway() {
     Stage stage = stage(BUDGET_BYTES, 100);
     List<String> phones = phones(8_000);
@@ -201,6 +197,26 @@ class ListedBacklogTest {
 
     assertThat(missingFromPages(stage, matches, 30_000)).isNotEmpty().containsOnly(0);
     assertThat(stage.alerts()).hasSameSizeAs(matches);
+  }
+
+  @Test
+  void aPageSaysThatItMayLackMatchesUntilAnOverdueReplayIsDone() {
+    Stage stage = stage(BUDGET_BYTES, 100);
+    stage.cut("s2");
+    returnAfterATakeover(stage, phones(8_000));
+    stage.pass(6_000);
+
+    List<Boolean> complete = new ArrayList<>();
+    for (int second = 0; second < 60; second++) {
+      stage
+          .active()
+          .coordinator()
+          .pendingPage("", PendingWindow.Cursor.START, 10, now(stage))
+          .thenAccept(page -> complete.add(page.complete()));
+      stage.pass(1_000);
+    }
+
+    assertThat(complete).startsWith(false).endsWith(true).isSorted();
   }
 
   @Test
