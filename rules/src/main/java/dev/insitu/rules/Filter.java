@@ -83,10 +83,13 @@ public interface Filter {
    * False only if no hit can be made of the known events and any others within the given limits.
    *
    * @param known relevant events of one key, in time order
-   * @param unseen for each site that may hold further relevant events, at any times, the most that
-   *     they {@linkplain #weight(List) weigh together}; may be infinite
    */
-  boolean mayHit(List<Event> known, Map<String, Double> unseen, WorkBudget work);
+  boolean mayHit(List<Event> known, List<Unseen> unseen, WorkBudget work);
+
+  /** The same with a weight for each site. */
+  default boolean mayHit(List<Event> known, Map<String, Double> unseen, WorkBudget work) {
+    return mayHit(known, Unseen.of(unseen), work);
+  }
 
   /** The condition in words and numbers, for people. */
   String describe();

@@ -22,6 +22,7 @@ public final class Allowances {
   /**
    * @param opened how many sites have announced one
    * @param allowing the sites whose allowance is above nothing at some time; often there are none
+   * @param crowds how many of those have each allowance
    * @param partOfHit the most that all of them give toward a hit
    * @param watermarks those that say more than {@link RuleWatermark#CURRENT}
    * @param leastBeat the least beat among the watermarks
@@ -31,7 +32,8 @@ public final class Allowances {
       @Nullable Steps[] bySeat,
       int opened,
       List<SiteId> allowing,
-      double partOfHit,
+ Map<Steps, Integer> crowds,
+ double partOfHit,
       Map<SiteId, RuleWatermark> watermarks,
       long leastBeat,
       Map<SiteId, Long> keptFromMs) {}
@@ -46,7 +48,7 @@ public final class Allowances {
   public Allowances(SiteIds sites, Roster roster) {
     this(
         roster,
-        new OfRule(new Steps[sites.seats()], 0, List.of(), 0, Map.of(), Long.MAX_VALUE, Map.of()),
+        new OfRule(new Steps[sites.seats()], 0, List.of(), Map.of(), 0, Map.of(), Long.MAX_VALUE, Map.of()),
         Map.of(),
         Map.of());
   }
@@ -76,7 +78,12 @@ public final class Allowances {
     bySeat[site.seat()] = allowance;
     List<SiteId> allowing = new ArrayList<>(before.allowing());
     allowing.remove(site);
+    Map<Steps, Integer> crowds = new LinkedHashMap<>(before.crowds());
+    if (old != null) {
+      leave(crowds, old);
+    }
     if (!allowance.equals(Steps.NONE)) {
+      crowds.merge(allowance, 1, Integer::sum);
       allowing.add(site);
     }
     double part =
@@ -87,8 +94,7 @@ public final class Allowances {
         new OfRule(
             bySeat,
             before.opened() + (old == null ? 1 : 0),
-            allowing,
-            part,
+            allowing, crowds, part,
             before.watermarks(),
             before.leastBeat(),
             before.keptFromMs()));
@@ -113,7 +119,7 @@ public final class Allowances {
         new OfRule(
             before.bySeat(),
             before.opened(),
-            before.allowing(),
+            before.allowing(), before.crowds(),
             before.partOfHit(),
             watermarks,
             leastBeat,
@@ -138,7 +144,7 @@ public final class Allowances {
         new OfRule(
             before.bySeat(),
             before.opened(),
-            before.allowing(),
+            before.allowing(), before.crowds(),
             before.partOfHit(),
             before.watermarks(),
             before.leastBeat(),
@@ -191,6 +197,31 @@ public final class Allowances {
 
   public List<SiteId> allowing(LaneRule rule) {
     return of(rule).allowing();
+  }
+
+  /** How many sites have each allowance that is above nothing at some time. */
+  public Map<Steps, Integer> crowds(LaneRule rule) {
+    return of(rule).crowds();
+  }
+
+  /** The same without these sites. */
+  Map<Steps, Integer> crowdsWithout(LaneRule rule, Set<SiteId> sites) {
+    OfRule known = of(rule);
+    if (known.crowds().isEmpty()) {
+      return Map.of();
+    }
+    Map<Steps, Integer> rest = new LinkedHashMap<>(known.crowds());
+    for (SiteId site : sites) {
+      Steps allowance = known.bySeat()[site.seat()];
+      if (allowance != null) {
+        leave(rest, allowance);
+      }
+    }
+    return rest;
+  }
+
+  private static void leave(Map<Steps, Integer> crowds, Steps allowance) {
+    crowds.computeIfPresent(allowance, (unused, count) -> count == 1 ? null : count - 1);
   }
 
   int opened(LaneRule rule) {

@@ -18,7 +18,8 @@ import java.util.Objects;
  * What is known of one key, under one rule, in some span of event time. Immutable.
  *
  * @param events the pushed events, whichever rules they count for, in time order
- * @param ceilings of the sites that may hold unseen events in the span
+ * @param ownCeilings of the sites that have spoken of the key, or are unheard. Each of the others
+ *     has just its allowance.
  * @param marks those of the unheard sites that meet the span
  */
 public record KeySnapshot(
@@ -26,8 +27,8 @@ public record KeySnapshot(
     LaneRule rule,
     EvaluationContext context,
     List<PushedEvent> events,
-    Map<SiteId, Steps> ceilings,
-    List<Mark> marks) {
+    Map<SiteId, Steps> ownCeilings,
+ List<Mark> marks) {
 
   /** The recovered events are those of unheard sites that only the alert log tells of. */
   public static KeySnapshot of(
@@ -43,8 +44,7 @@ public record KeySnapshot(
         state.key,
         rule,
         context.forRule(rule),
-        events,
-        ceilings(state, rule, span, context),
+        events, ownCeilings(state, rule, span, context),
         List.of());
   }
 
@@ -53,7 +53,7 @@ public record KeySnapshot(
     if (ofUnheard.isEmpty()) {
       return this;
     }
-    Map<SiteId, Steps> raised = new LinkedHashMap<>(ceilings);
+    Map<SiteId, Steps> raised = new LinkedHashMap<>(ownCeilings);
     for (SiteId site : context.unheard()) {
       for (Mark mark : ofUnheard) {
         if (mark.site().equals(site.name())
@@ -72,40 +72,57 @@ public record KeySnapshot(
         .anyMatch(event -> event.site().equals(site));
   }
 
+  /** Of all sites that may hold unseen events in a part of the span. */
+  public Map<SiteId, Steps> ceilings(Span span) {
+    return withSilentSites(ownCeilings, rule, span, context);
+  }
+
+  /** Of all sites that may hold unseen events of a key in a span. */
+  public static Map<SiteId, Steps> ceilings(
+      KeyState state, LaneRule rule, Span span, EvaluationContext context) {
+    return withSilentSites(ownCeilings(state, rule, span, context), rule, span, context);
+  }
+
+  private static Map<SiteId, Steps> withSilentSites(
+      Map<SiteId, Steps> own, LaneRule rule, Span span, EvaluationContext context) {
+    Map<SiteId, Steps> ceilings = new LinkedHashMap<>();
+    for (SiteId site : context.allowances().allowing(rule)) {
+      ceilings.put(site, Objects.requireNonNull(context.allowances().of(rule, site)));
+    }
+    ceilings.putAll(own);
+    ceilings
+        .values()
+        .removeIf(ceiling -> ceiling.highest(span.firstMs(), span.lastMs()) == WeightLevel.NONE);
+    return ceilings;
+  }
+
   /**
    * Where this coordinator has yet to fetch what a site has said of the key, the site may hold
    * anything.
    */
-  public static Map<SiteId, Steps> ceilings(
+  private static Map<SiteId, Steps> ownCeilings(
       KeyState state, LaneRule rule, Span span, EvaluationContext context) {
     Map<SiteId, Steps> ceilings = new LinkedHashMap<>();
-    for (SiteId site : context.allowances().allowing(rule)) {
-      Steps allowance = Objects.requireNonNull(context.allowances().of(rule, site));
-      if (allowance.highest(span.firstMs(), span.lastMs()) > WeightLevel.NONE) {
-        ceilings.put(site, allowance);
-      }
-    }
     for (SiteId site : context.unheard()) {
-      Steps bound =
-          context.allowances().of(rule, site) == null
-              ? context.allowances().boundOf(context.lane(), rule, site)
-              : Steps.NONE;
-      if (!bound.equals(Steps.NONE)) {
-        ceilings.put(site, bound);
-      }
+      ceilings.put(site, allowanceOf(site, rule, context));
     }
     for (KeyState.Party party : state.parties()) {
-      Steps ceiling =
-          party.terms().of(rule.id()).ceiling(ceilings.getOrDefault(party.site, Steps.NONE));
+      Steps ceiling = party.terms().of(rule.id()).ceiling(allowanceOf(party.site, rule, context));
       if (party.isMissing(span.firstMs())) {
         ceiling = ceiling.set(Time.MIN_TIME, party.knownFromMs(), WeightLevel.UNLIMITED);
       }
-      if (ceiling.highest(span.firstMs(), span.lastMs()) > WeightLevel.NONE) {
-        ceilings.put(party.site, ceiling);
-      } else {
-        ceilings.remove(party.site);
-      }
+      ceilings.put(party.site, ceiling);
     }
     return ceilings;
+  }
+
+  private static Steps allowanceOf(SiteId site, LaneRule rule, EvaluationContext context) {
+    Steps announced = context.allowances().of(rule, site);
+    if (announced != null) {
+      return announced;
+    }
+    return context.hears(site)
+        ? Steps.NONE
+        : context.allowances().boundOf(context.lane(), rule, site);
   }
 }

@@ -1,5 +1,7 @@
 package dev.insitu.coordinator.evaluation;
 
+import dev.insitu.rules.Unseen;
+import java.util.HashMap;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.Span;
@@ -33,11 +35,18 @@ public final class Windows {
 
   private static final int SHORTEST_TAIL = 32;
 
+  /** What one site may hold unseen, or each of some that have said nothing of the key. */
+  private record Ceiling(@Nullable SiteId site, Steps steps, int sites) {
+    int highest(Span span) {
+      return steps.highest(span.firstMs(), span.lastMs());
+    }
+  }
+
   private final LaneRule member;
   private final long withinMs;
   private final List<PushedEvent> known;
   private final List<Event> events;
-  private final Map<SiteId, Steps> ceilings;
+  private final List<Ceiling> ceilings;
   private final int cap;
   private final EvaluationContext context;
   private final WorkBudget work;
@@ -46,7 +55,7 @@ public final class Windows {
       LaneRule member,
       List<PushedEvent> known,
       List<Event> events,
-      Map<SiteId, Steps> ceilings,
+      List<Ceiling> ceilings,
       int cap,
       EvaluationContext context,
       WorkBudget work) {
@@ -66,33 +75,46 @@ public final class Windows {
     LaneRule member = key.rule();
     Span span = ends.events(member.rule().withinMs());
     List<PushedEvent> inSpan = PushedEvent.between(key.events(), span.firstMs(), span.lastMs());
-    work.charge(UNITS_PER_EVENT * (inSpan.size() + key.ceilings().size()));
+    work.charge(UNITS_PER_EVENT * (inSpan.size() + key.ownCeilings().size()));
     List<PushedEvent> known =
         PagedList.filter(
             PagedList.charging(inSpan, work), pushed -> pushed.countsFor(member, work));
-    Map<SiteId, Steps> ceilings = new LinkedHashMap<>(key.ceilings());
-    ceilings
-        .values()
-        .removeIf(ceiling -> ceiling.highest(span.firstMs(), span.lastMs()) == WeightLevel.NONE);
-    for (PushedEvent pushed : context.unheard().isEmpty() ? List.<PushedEvent>of() : known) {
-      if (!context.hears(pushed.site())) {
-        // A site that is cut off can't push what passes its ceiling, so it may hold a few more.
-        Steps more =
-            Steps.NONE.raise(
-                Time.floor(pushed.timeMs()),
-                Time.ceil(pushed.timeMs() + member.rule().withinMs()),
-                member.roomForAFew());
-        ceilings.merge(pushed.site(), more, Steps::max);
-      }
-    }
     return new Windows(
         member,
         known,
         EventSeries.of(PushedEvent.events(known)),
-        ceilings,
+        ceilingsOf(key, span, known),
         WeightLevel.UNLIMITED,
         context,
         work);
+  }
+
+  private static List<Ceiling> ceilingsOf(KeySnapshot key, Span span, List<PushedEvent> known) {
+    EvaluationContext context = key.context();
+    LaneRule member = key.rule();
+    Map<SiteId, Steps> more = new HashMap<>();
+    for (PushedEvent pushed : context.unheard().isEmpty() ? List.<PushedEvent>of() : known) {
+      if (!context.hears(pushed.site())) {
+        // A site that is cut off can't push what passes its ceiling, so it may hold a few more.
+        Steps few =
+            Steps.NONE.raise(
+                Time.floor(pushed.timeMs()),
+                Time.ceil(pushed.timeMs() + member.rule().withinMs()),
+                member.roomForAFew());
+        more.merge(pushed.site(), few, Steps::max);
+      }
+    }
+    List<Ceiling> ceilings = new ArrayList<>();
+    context
+        .allowances()
+        .crowdsWithout(member, key.ownCeilings().keySet())
+        .forEach((allowance, sites) -> ceilings.add(new Ceiling(null, allowance, sites)));
+    key.ownCeilings()
+        .forEach(
+            (site, own) ->
+                ceilings.add(new Ceiling(site, own.max(more.getOrDefault(site, Steps.NONE)), 1)));
+    ceilings.removeIf(ceiling -> ceiling.highest(span) == WeightLevel.NONE);
+    return ceilings;
   }
 
   List<PushedEvent> known() {
@@ -128,9 +150,8 @@ public final class Windows {
   /** The most that the events of the window that ends at this instant weigh, seen or not. */
   public double weight(long endMs) {
     return window(endMs).stream().mapToDouble(pushed -> pushed.weight(member, work)).sum()
-        + ceilings.values().stream()
-            .mapToDouble(
-                ceiling -> WeightLevel.weight(ceiling.highest(endMs - withinMs + 1, endMs)))
+        + ceilings.stream()
+            .mapToDouble(ceiling -> ceiling.sites() * WeightLevel.weight(ceiling.highest(new Span(endMs - withinMs + 1, endMs))))
             .sum();
   }
 
@@ -181,12 +202,13 @@ public final class Windows {
 
   /** The same, as if the unheard sites held no unseen event. */
   Windows amongHeard() {
-    if (context.unheard().stream().noneMatch(ceilings::containsKey)) {
+    if (context.unheard().isEmpty()) {
       return this;
     }
-    Map<SiteId, Steps> heard = new LinkedHashMap<>(ceilings);
-    heard.keySet().removeAll(context.unheard());
-    return new Windows(member, known, events, heard, cap, context, work);
+    List<Ceiling> heard = new ArrayList<>(ceilings);
+    return heard.removeIf(ceiling -> ceiling.site() != null && !context.hears(ceiling.site()))
+        ? new Windows(member, known, events, heard, cap, context, work)
+        : this;
   }
 
   /** The same, as if every site kept under this level. */
@@ -195,7 +217,7 @@ public final class Windows {
         member,
         known,
         events,
-        level == WeightLevel.NONE ? Map.of() : ceilings,
+        level == WeightLevel.NONE ? List.of() : ceilings,
         level,
         context,
         work);
@@ -207,8 +229,8 @@ public final class Windows {
   }
 
   public boolean mayHoldUnseen(long firstMs, long lastMs) {
-    for (Steps ceiling : ceilings.values()) {
-      if (ceiling.highest(firstMs, lastMs) > WeightLevel.NONE) {
+    for (Ceiling ceiling : ceilings) {
+ if (ceiling.steps().highest(firstMs, lastMs) > WeightLevel.NONE) {
         return true;
       }
     }
@@ -217,9 +239,7 @@ public final class Windows {
 
   /** Whether some site is free of all limits at some time. */
   public boolean hasUnlimited() {
-    return ceilings.values().stream()
-        .anyMatch(
-            ceiling -> ceiling.highest(Time.MIN_TIME, Time.MAX_TIME) == WeightLevel.UNLIMITED);
+    return ceilings.stream().anyMatch(ceiling -> ceiling.highest(Span.from(Time.MIN_TIME)) == WeightLevel.UNLIMITED);
   }
 
   /**
@@ -228,11 +248,8 @@ public final class Windows {
    */
   public boolean isRuledOutByLimitedSites(Span ends) {
     Span span = ends.events(withinMs);
-    Map<SiteId, Steps> unlimited = new LinkedHashMap<>(ceilings);
-    unlimited
-        .values()
-        .removeIf(
-            ceiling -> ceiling.highest(span.firstMs(), span.lastMs()) < WeightLevel.UNLIMITED);
+    List<Ceiling> unlimited =
+        ceilings.stream().filter(ceiling -> ceiling.highest(span) == WeightLevel.UNLIMITED).toList();
     return !unlimited.isEmpty()
         && new Windows(member, known, events, unlimited, cap, context, work).firstOpen(ends)
             == null;
@@ -269,14 +286,14 @@ public final class Windows {
 
   private boolean mayHit(Span ends) {
     long firstMs = ends.firstMs() - withinMs + 1;
-    Map<String, Double> unseen = new LinkedHashMap<>(2 * ceilings.size());
-    ceilings.forEach(
-        (site, ceiling) -> {
-          int level = Math.min(cap, ceiling.highest(firstMs, ends.lastMs()));
-          if (level > WeightLevel.NONE) {
-            unseen.put(site.name(), WeightLevel.weight(level));
-          }
-        });
+    List<Unseen> unseen = new ArrayList<>(ceilings.size());
+    for (Ceiling ceiling : ceilings) {
+      int level = Math.min(cap, ceiling.steps().highest(firstMs, ends.lastMs()));
+      if (level > WeightLevel.NONE) {
+        SiteId site = ceiling.site();
+        unseen.add(new Unseen(site == null ? null : site.name(), WeightLevel.weight(level), ceiling.sites()));
+      }
+    }
     List<Event> union = between(firstMs, ends.lastMs());
     for (List<Event> tail : tails(union)) {
       if (member.evaluator().isHit(tail, work)) {
@@ -309,7 +326,8 @@ public final class Windows {
           : leaving.get(leaving.size() / 2).timeMs() + withinMs;
     }
     LongList changes = new LongArrayList();
-    for (Steps ceiling : ceilings.values()) {
+    for (Ceiling each : ceilings) {
+ Steps ceiling = each.steps();
       for (int step = 1; step < ceiling.size(); step++) {
         for (long changeMs : new long[] {ceiling.start(step), ceiling.start(step) + withinMs - 1}) {
           if (changeMs > ends.firstMs() && changeMs <= ends.lastMs()) {

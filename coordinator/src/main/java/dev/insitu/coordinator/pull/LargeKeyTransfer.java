@@ -228,7 +228,7 @@ public final class LargeKeyTransfer {
     List<SiteId> holders =
         sitesAbove(
             large ? WeightLevel.NONE : WeightLevel.UNLIMITED - 1,
-            input.key().ceilings(),
+            input.key().ceilings(wanted),
             wanted,
             context);
     if (holders.isEmpty()) {

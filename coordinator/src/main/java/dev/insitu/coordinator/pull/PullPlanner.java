@@ -181,18 +181,15 @@ public final class PullPlanner {
     return member.isTight()
         && level >= allowance
         && (member.isCertain()
-            || input.key().ceilings().values().stream()
+            || input.key().ownCeilings().values().stream()
                     .filter(ceiling -> ceiling.highest(Time.MIN_TIME, Time.MAX_TIME) > allowance)
                     .count()
                 <= FEW_CLAIMANTS);
   }
 
   private int highestAllowance() {
-    return context.allowances().allowing(member).stream()
-        .mapToInt(
-            site ->
-                Objects.requireNonNull(context.allowances().of(member, site))
-                    .highest(Time.MIN_TIME, Time.MAX_TIME))
+    return context.allowances().crowds(member).keySet().stream()
+        .mapToInt(allowance -> allowance.highest(Time.MIN_TIME, Time.MAX_TIME))
         .max()
         .orElse(WeightLevel.NONE);
   }

@@ -1,5 +1,6 @@
 package dev.insitu.lab.worlds;
 
+import dev.insitu.rules.Unseen;
 import static dev.insitu.lab.worlds.Budgets.ample;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -106,7 +107,7 @@ class FilterSoundnessTest {
     Map<String, Double> unseen = new HashMap<>();
     levels.forEach((site, level) -> unseen.put(site, WeightLevel.weight(level)));
 
-    assertThat(rule.mayHit(known, unseen, ample()))
+    assertThat(rule.mayHit(known, Unseen.of(unseen), ample()))
         .as("%s on %s and %s", hit.text(), known, levels)
         .isTrue();
     assertThat(

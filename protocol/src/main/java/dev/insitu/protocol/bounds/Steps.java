@@ -2,6 +2,7 @@ package dev.insitu.protocol.bounds;
 
 import dev.insitu.protocol.clock.Time;
 import java.util.Arrays;
+import java.util.function.IntBinaryOperator;
 import java.util.function.IntUnaryOperator;
 
 /** A {@link WeightLevel} that changes in steps over event time. Immutable. */
@@ -117,24 +118,26 @@ public final class Steps {
 
   /** The higher of the two levels at every instant. */
   public Steps max(Steps other) {
-    Steps result = this;
-    for (int step = 0; step < other.size(); step++) {
-      if (other.level(step) > WeightLevel.NONE) {
-        result = result.raise(other.start(step), other.end(step), other.level(step));
-      }
-    }
-    return result;
+    return other == NONE ? this : combine(other, Math::max);
   }
 
   /** The lower of the two levels at every instant. */
   public Steps min(Steps other) {
-    Steps result = this;
-    for (int step = 0; step < other.size(); step++) {
-      if (other.level(step) < WeightLevel.UNLIMITED) {
-        result = result.lower(other.start(step), other.end(step), other.level(step));
-      }
+    return other == UNLIMITED ? this : combine(other, Math::min);
+  }
+
+  private Steps combine(Steps other, IntBinaryOperator choice) {
+    long[] result = new long[steps.length + other.steps.length];
+    int size = 0;
+    long fromMs = Time.MIN_TIME;
+    for (int own = 0, its = 0; fromMs < Time.MAX_TIME; ) {
+      long untilMs = Math.min(end(own), other.end(its));
+      size = append(result, size, fromMs, untilMs, choice.applyAsInt(level(own), other.level(its)));
+      own += end(own) == untilMs ? 1 : 0;
+      its += other.end(its) == untilMs ? 1 : 0;
+      fromMs = untilMs;
     }
-    return result;
+    return trimmed(result, size);
   }
 
   /** Drops the steps that ended before this instant. */

@@ -1,5 +1,7 @@
 package dev.insitu.protocol.catalog;
 
+import dev.insitu.rules.Unseen;
+import java.util.ArrayList;
 import dev.insitu.protocol.bounds.Terms;
 import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.clock.Time;
@@ -262,11 +264,11 @@ public final class LaneRule {
   }
 
   /** False only if the known events, and unseen ones under these ceilings, can't make a hit. */
-  public boolean mayHit(List<Event> known, Map<String, Double> unseen, WorkBudget work) {
+  public boolean mayHit(List<Event> known, List<Unseen> unseen, WorkBudget work) {
     int tried = unseen.isEmpty() ? 1 : filters.size();
     for (int i = 0; i < tried; i++) {
       int filter = (spec.filter() + i) % filters.size();
-      Map<String, Double> scaled = shares[filter] == 1 ? unseen : scaled(unseen, shares[filter]);
+      List<Unseen> scaled = shares[filter] == 1 ? unseen : scaled(unseen, shares[filter]);
       if (!filters.get(filter).mayHit(known, scaled, work)) {
         return false;
       }
@@ -274,9 +276,9 @@ public final class LaneRule {
     return true;
   }
 
-  private static Map<String, Double> scaled(Map<String, Double> unseen, double share) {
-    Map<String, Double> scaled = new LinkedHashMap<>(2 * unseen.size());
-    unseen.forEach((site, weight) -> scaled.put(site, weight / share));
+  private static List<Unseen> scaled(List<Unseen> unseen, double share) {
+    List<Unseen> scaled = new ArrayList<>(unseen.size());
+    unseen.forEach(it -> scaled.add(new Unseen(it.site(), it.weight() / share, it.sites())));
     return scaled;
   }
 

@@ -290,13 +290,15 @@ public final class Plain {
 
   public static Steps readSteps(ByteReader in) {
     int changes = in.readCount();
-    Steps steps = Steps.NONE.set(Time.MIN_TIME, Time.MAX_TIME, readLevel(in));
-    long startMs = 0;
+    int[] levels = new int[changes + 1];
+    long[] changesMs = new long[changes];
+    levels[0] = readLevel(in);
     for (int i = 0; i < changes; i++) {
-      startMs += in.readSignedLong();
-      steps = steps.set(startMs, Time.MAX_TIME, readLevel(in));
+      changesMs[i] = (i == 0 ? 0 : changesMs[i - 1]) + in.readSignedLong();
+      
+      levels[i + 1] = readLevel(in);
     }
-    return steps;
+    return Steps.of(levels, changesMs);
   }
 
   private static void writeHead(

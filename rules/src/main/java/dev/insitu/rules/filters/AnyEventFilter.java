@@ -1,5 +1,6 @@
 package dev.insitu.rules.filters;
 
+import dev.insitu.rules.Unseen;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Filter;
 import dev.insitu.rules.WorkBudget;
@@ -29,8 +30,8 @@ final class AnyEventFilter implements Filter {
   }
 
   @Override
-  public boolean mayHit(List<Event> known, Map<String, Double> unseen, WorkBudget work) {
-    return !known.isEmpty() || unseen.values().stream().anyMatch(weight -> weight >= 1);
+  public boolean mayHit(List<Event> known, List<Unseen> unseen, WorkBudget work) {
+    return !known.isEmpty() || unseen.stream().anyMatch(some -> some.weight() >= 1);
   }
 
   @Override

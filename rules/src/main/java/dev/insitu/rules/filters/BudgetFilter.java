@@ -1,5 +1,7 @@
 package dev.insitu.rules.filters;
 
+import dev.insitu.rules.Unseen;
+import java.util.LinkedHashMap;
 import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Filter;
@@ -106,13 +108,13 @@ final class BudgetFilter implements Filter {
   }
 
   @Override
-  public boolean mayHit(List<Event> known, Map<String, Double> unseen, WorkBudget work) {
+  public boolean mayHit(List<Event> known, List<Unseen> unseen, WorkBudget work) {
     if (unseen.isEmpty()) {
       return evaluator.isHit(known, work);
     }
     double unseenMean = 0;
-    for (double weight : unseen.values()) {
-      unseenMean += meanOf(weight);
+    for (Unseen some : unseen) {
+      unseenMean += some.sites() * meanOf(some.weight());
     }
     if (!mayReach(own, known, unseenMean, work)) {
       return false;
@@ -147,16 +149,20 @@ final class BudgetFilter implements Filter {
    * may be certain and weigh nothing.
    */
   private boolean maySpanSites(
-      Count sites, List<Event> known, Map<String, Double> unseen, WorkBudget work) {
-    Map<String, Double> chances = new HashMap<>();
+      Count sites, List<Event> known, List<Unseen> unseen, WorkBudget work) {
+    Map<Object, Double> chances = new LinkedHashMap<>();
     int present = 0;
-    for (Map.Entry<String, Double> site : unseen.entrySet()) {
-      if (rule.covers(site.getKey())) {
-        double chance = limitsPresence ? Math.min(1, meanOf(site.getValue())) : 1;
-        if (chance == 1 && ++present == sites.need()) {
+    for (Unseen some : unseen) {
+      String site = some.site();
+      if (site == null || rule.covers(site)) {
+        double chance = limitsPresence ? Math.min(1, meanOf(some.weight())) : 1;
+        present += chance == 1 ? some.sites() : 0;
+        if (present >= sites.need()) {
           return true;
         }
-        chances.put(site.getKey(), chance);
+        for (int i = 0; i < some.sites(); i++) {
+          chances.put(site == null ? new Object() : site, chance);
+        }
       }
     }
     return sites.tally(known, chances, work).mayReach(threshold, 0);

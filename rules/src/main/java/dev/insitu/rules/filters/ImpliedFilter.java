@@ -1,5 +1,6 @@
 package dev.insitu.rules.filters;
 
+import dev.insitu.rules.Unseen;
 import static java.util.stream.Collectors.joining;
 
 import dev.insitu.rules.Evaluator;
@@ -87,7 +88,7 @@ final class ImpliedFilter implements Filter {
   }
 
   @Override
-  public boolean mayHit(List<Event> known, Map<String, Double> unseen, WorkBudget work) {
+  public boolean mayHit(List<Event> known, List<Unseen> unseen, WorkBudget work) {
     return unseen.isEmpty()
         ? evaluator.isHit(known, work)
         : filters.stream().anyMatch(filter -> filter.mayHit(known, unseen, work));

@@ -107,7 +107,7 @@ public final class Count implements Measure {
    *
    * @param others for some groups, the probability that another event makes it count
    */
-  public Tally tally(List<Event> events, Map<String, Double> others, WorkBudget work) {
+  public Tally tally(List<Event> events, Map<?, Double> others, WorkBudget work) {
     if (others.isEmpty()) {
       return tally(events, work);
     }
