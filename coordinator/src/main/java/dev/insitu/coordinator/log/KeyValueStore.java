@@ -33,6 +33,9 @@ public interface KeyValueStore {
 
   record Put(Table table, byte[] key, byte[] value) implements Write {}
 
+  /** Adds bytes to the end of a row, or makes the row, without reading it. Only for the marks. */
+  record Append(byte[] key, byte[] value) implements Write {}
+
   record Delete(Table table, byte[] key) implements Write {}
 
   /** Deletes the rows from the first key up to, but not including, the second. */
@@ -44,6 +47,10 @@ public interface KeyValueStore {
 
     public void put(Table table, byte[] key, byte[] value) {
       writes.add(new Put(table, key, value));
+    }
+
+    public void appendToMarks(byte[] key, byte[] value) {
+      writes.add(new Append(key, value));
     }
 
     public void delete(Table table, byte[] key) {

@@ -1,5 +1,7 @@
 package dev.insitu.coordinator.marks;
 
+import dev.insitu.protocol.cluster.FeatureLevel;
+import dev.insitu.rules.KeyedHash;
 import org.jspecify.annotations.Nullable;
 import static dev.insitu.coordinator.log.KeyValueStore.Table.MARKS;
 import static dev.insitu.coordinator.log.KeyValueStore.Table.STATE;
@@ -32,7 +34,8 @@ import java.util.concurrent.ConcurrentHashMap;
  *
  * <p>They stay in the store. A row has the marks of one site, key and relevance in one
  * <em>period</em> of event time, joined wherever no window fits between two. So a row stays small
- * however many events it stands for, and a whole period expires with one write.
+ * however many events it stands for, and a whole period expires with one write. The marks of a key
+ * that is not busy are only appended, and joined when they are read.
  */
 public final class SentMarks {
   /** A period is about 17 minutes long. */
@@ -41,6 +44,7 @@ public final class SentMarks {
   private static final byte[] PERIODS_ROW = Rows.of("periods of marks");
   private static final byte[] GAPS_ROW = Rows.of("gaps of marks");
   private static final int MOST_CACHED_RULES = 256;
+  private static final int RECENT_ROWS = 1 << 15;
 
   /** Reads the marks of one shard that were noted since some beat, a few rows at a time. */
   public final class Cursor {
@@ -69,11 +73,12 @@ public final class SentMarks {
           end,
           (row, value) -> {
             from = Arrays.copyOf(row, row.length + 1);
-            if (beatOf(value) >= range.sinceBeat()) {
-              ByteReader in = new ByteReader(row, range.prefix().length);
-              String key = in.readKey();
-              Relevance relevance = new Relevance(in.readLong(), in.readVarInt());
-              found.addAll(decode(value, range.period(), relevance, key, range.site()));
+            ByteReader in = new ByteReader(row, range.prefix().length);
+            String key = in.readKey();
+            Relevance relevance = new Relevance(in.readLong(), in.readVarInt());
+            MarkRow read = MarkRow.decode(value, startOf(range.period()), relevance, key, range.site());
+            if (read.beat() >= range.sinceBeat()) {
+              found.addAll(read.marks());
             }
             return --rowsLeft[0] > 0 && found.size() < enough;
           });
@@ -118,6 +123,9 @@ public final class SentMarks {
 
   /** By the texts of a stream and a rule, as a flood of alerts must not digest a rule for each. */
   private final Map<List<String>, Relevance> relevances = new ConcurrentHashMap<>();
+
+  /** The hashes of some rows that were written lately. They change no answer. */
+  private final int[] recentRows = new int[RECENT_ROWS];
 
   /** The periods that have rows. It is replaced, and never changed. */
   private volatile NavigableSet<Long> periods = new TreeSet<>();
@@ -190,7 +198,7 @@ public final class SentMarks {
       for (long period : periods.subSet(periodOf(firstMs), true, periodOf(lastMs), true)) {
         byte[] value = store.get(MARKS, rowOf(period, relevance, key, site));
         if (value != null) {
-          found.addAll(decode(value, period, relevance, key, site));
+          found.addAll(MarkRow.decode(value, startOf(period), relevance, key, site).marks());
         }
       }
     }
@@ -253,7 +261,8 @@ public final class SentMarks {
                 !bearingOn(relevanceOf(rule), alert.key(), site, firstMs, alert.endMs()).isEmpty());
   }
 
-  public void add(Batch batch, Command.Sent sent) {
+  /** Below data format 9 each row must be read and written whole, which takes four times as long. */
+ public void add(Batch batch, Command.Sent sent, FeatureLevel level) {
     Map<byte[], List<Mark>> byRow = new TreeMap<>(Arrays::compareUnsigned);
     NavigableSet<Long> later = new TreeSet<>(periods);
     for (Mark mark : sent.marks()) {
@@ -267,7 +276,7 @@ public final class SentMarks {
             .add(mark.within(startOf(period), startOf(period + 1) - 1));
       }
     }
-    byRow.forEach((row, marks) -> addToRow(batch, row, marks, sent.beat()));
+    byRow.forEach((row, marks) -> addToRow(batch, row, new MarkRow(sent.beat(), Mark.joined(marks)), level));
     setPeriods(batch, later);
   }
 
@@ -317,39 +326,29 @@ public final class SentMarks {
     gaps = later;
   }
 
-  private void addToRow(Batch batch, byte[] row, List<Mark> marks, long beat) {
-    Mark any = marks.get(0);
-    long period = periodOf(any.firstMs());
+  private void addToRow(Batch batch, byte[] row, MarkRow more, FeatureLevel level) {
+    Mark any = more.marks().get(0);
+    long startMs = startOf(periodOf(any.firstMs()));
+    if (level.allows(FeatureLevel.V9) && !isBusy(row)) {
+      batch.appendToMarks(row, more.encode(startMs, true));
+      return;
+    }
     byte[] before = store.get(MARKS, row);
-    if (before != null) {
-      marks.addAll(decode(before, period, any.relevance(), any.key(), any.site()));
-    }
-    ByteWriter value = new ByteWriter();
-    value.writeSignedLong(before == null ? beat : Math.max(beat, beatOf(before)));
-    long lastMs = startOf(period);
-    for (Mark mark : Mark.joined(marks)) {
-      value.writeVarLong(mark.firstMs() - lastMs);
-      value.writeVarLong(mark.lastMs() - mark.firstMs());
-      lastMs = mark.lastMs();
-    }
-    batch.put(MARKS, row, value.toByteArray());
+    MarkRow all =
+        before == null
+            ? more
+            : more.with(MarkRow.decode(before, startMs, any.relevance(), any.key(), any.site()));
+    batch.put(MARKS, row, all.encode(startMs, false));
   }
 
-  private static long beatOf(byte[] value) {
-    return new ByteReader(value).readSignedLong();
-  }
-
-  private static List<Mark> decode(
-      byte[] value, long period, Relevance relevance, String key, String site) {
-    ByteReader in = new ByteReader(value);
-    in.readSignedLong();
-    List<Mark> marks = new ArrayList<>();
-    for (long lastMs = startOf(period); in.hasMore(); ) {
-      long firstMs = lastMs + in.readVarLong();
-      lastMs = firstMs + in.readVarLong();
-      marks.add(new Mark(relevance, key, site, firstMs, lastMs));
-    }
-    return marks;
+  /** Whether the row was written lately. It is then quick to read, and would soon grow long. */
+  private boolean isBusy(byte[] row) {
+    long hash = KeyedHash.of(row, row.length);
+    int place = (int) hash & recentRows.length - 1;
+    int tag = (int) (hash >>> Integer.SIZE);
+    boolean busy = recentRows[place] == tag;
+    recentRows[place] = tag;
+    return busy;
   }
 
   private void setPeriods(Batch batch, NavigableSet<Long> later) {
@@ -377,9 +376,8 @@ public final class SentMarks {
 
   private static ByteWriter prefixOf(long period, String site, int shard) {
     ByteWriter prefix = new ByteWriter();
-    for (byte part : Rows.of(period)) {
-      prefix.writeByte(part);
-    }
+    byte[] start = Rows.of(period);
+    prefix.writeRaw(start, 0, start.length);
     prefix.writeString(site);
     prefix.writeByte(shard);
     return prefix;

@@ -42,7 +42,7 @@ public final class PendingHandler implements StateHandler {
   }
 
   private void add(Batch batch, Command.Sent sent) {
-    marks.add(batch, sent);
+    marks.add(batch, sent, catalog.ruleSet().catalog().level());
     onceWritten = () -> sent.marks().forEach(mark -> sentKeys.onWritten(mark.site(), mark.key()));
   }
 

@@ -1,5 +1,6 @@
 package dev.insitu.server.alertlog;
 
+import dev.insitu.site.log.Batch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.insitu.coordinator.log.KeyValueStore;
@@ -40,6 +41,7 @@ import org.rocksdb.RocksIterator;
 import org.rocksdb.RocksObject;
 import org.rocksdb.Slice;
 import org.rocksdb.SstFileReader;
+import org.rocksdb.StringAppendOperator;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 import org.slf4j.Logger;
@@ -114,12 +116,15 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
     } else {
       format.setBlockSize(16 << 10);
     }
+    ColumnFamilyOptions family = own(new ColumnFamilyOptions());
+    if (table == Table.MARKS) {
+      family.setMergeOperator(own(new StringAppendOperator("")));
+    }
     return new ColumnFamilyDescriptor(
         table == Table.STATE
             ? RocksDB.DEFAULT_COLUMN_FAMILY
             : table.name().toLowerCase(Locale.ROOT).getBytes(UTF_8),
-        own(new ColumnFamilyOptions())
-            .setTableFormatConfig(format)
+        family.setTableFormatConfig(format)
             .setCompressionType(CompressionType.LZ4_COMPRESSION)
             .setWriteBufferSize(MEMTABLE_BYTES)
             .setMaxWriteBufferNumber(4));
@@ -181,6 +186,8 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
             for (Write write : batch.writes()) {
               if (write instanceof Put put) {
                 atomic.put(handle(put.table()), put.key(), put.value());
+              } else if (write instanceof Append append) {
+                atomic.merge(handle(Table.MARKS), append.key(), append.value());
               } else if (write instanceof Delete delete) {
                 atomic.delete(handle(delete.table()), delete.key());
               } else if (write instanceof DeleteRange range) {
