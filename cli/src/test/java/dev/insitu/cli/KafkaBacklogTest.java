@@ -48,6 +48,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -58,6 +59,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A backlog in a real topic, read into a site that takes only so much at once. */
 @Timeout(60)
+@Tag("slow")
 class KafkaBacklogTest implements SiteApi, Connector.Assignment {
   enum Failover {
     NONE,

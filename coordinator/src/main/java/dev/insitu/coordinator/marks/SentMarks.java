@@ -27,6 +27,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * When the events happened that each site has sent, by key. A window that meets a mark holds such
@@ -106,7 +107,13 @@ public final class SentMarks {
         onRead.run();
         long period = periodOf(timeMs);
         last = event;
-        row = of(event.relevance(), event.key(), event.site(), startOf(period), startOf(period + 1) - 1);
+        row =
+            of(
+                event.relevance(),
+                event.key(),
+                event.site(),
+                startOf(period),
+                startOf(period + 1) - 1);
       }
       return row.stream().anyMatch(mark -> mark.meets(timeMs, timeMs));
     }
