@@ -1,5 +1,7 @@
 package dev.insitu.rules;
 
+import java.util.HashSet;
+import java.util.Set;
 import static dev.insitu.rules.Budgets.ample;
 import static dev.insitu.rules.Calls.call;
 import static dev.insitu.rules.Calls.premium;
@@ -84,6 +86,26 @@ class FilterTest {
     assertThat(bySites.mayHit(known, Map.of("s2", 0.79 / 2.4), ample())).isFalse();
     assertThat(bySites.mayHit(known, Map.of("s2", bySites.weight(premium("s2", 0, 0.8))), ample()))
         .isTrue();
+  }
+
+  @Test
+  void aCrowdOfSitesCountsAsEachOfThemWould() {
+    List<Event> known = List.of(premium("s0", 2000, 0.9), premium("s1", 100, 0.9));
+    Set<Boolean> answers = new HashSet<>();
+    for (int sites : List.of(1, 2, 40, 400)) {
+      for (double weight = 1e-5; weight < 2; weight *= 1.5) {
+        Map<String, Double> each = new HashMap<>();
+        for (int site = 0; site < sites; site++) {
+          each.put("silent" + site, weight);
+        }
+        for (Filter filter : List.of(byDuration, bySites)) {
+          boolean mayHit = filter.mayHit(known, List.of(new Unseen(null, weight, sites)), ample());
+          assertThat(mayHit).isEqualTo(filter.mayHit(known, each, ample()));
+          answers.add(mayHit);
+        }
+      }
+    }
+    assertThat(answers).hasSize(2);
   }
 
   @Test

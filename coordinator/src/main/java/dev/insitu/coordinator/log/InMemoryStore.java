@@ -1,6 +1,5 @@
 package dev.insitu.coordinator.log;
 
-import dev.insitu.site.log.Batch;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.EnumMap;

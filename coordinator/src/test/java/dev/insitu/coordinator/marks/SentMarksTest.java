@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.marks;
 
+import dev.insitu.protocol.cluster.FeatureLevel;
 import static dev.insitu.coordinator.log.TestLog.alert;
 import static dev.insitu.coordinator.log.TestLog.settled;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -71,6 +72,36 @@ class SentMarksTest {
 
     log.apply(settled(1_200_000 + Time.KEPT_MS));
     assertThat(storedBytes()).isZero();
+  }
+
+  /** Each restart forgets that the row is busy, so that its marks are appended. */
+  @Test
+  void marksThatWereAppendedToARowOfTheOldFormatAreJoinedWithIt() {
+    write(sent(9, "+1", 1_000, 200_000), FeatureLevel.V8);
+    write(sent(3, "+1", 130_000), FeatureLevel.V9);
+    write(sent(4, "+1", 128, 140_000), FeatureLevel.V9);
+    SentMarks marks = new SentMarks(store);
+    marks.load();
+
+    List<Mark> joined =
+        List.of(new Mark(EACH, "+1", "s0", 128, 1_000), new Mark(EACH, "+1", "s0", 130_000, 200_000));
+    assertThat(marks.of(EACH, "+1", "s0", 0, Time.MAX_TIME)).isEqualTo(joined);
+    assertThat(marks.ofShard(Shards.of("+1"), Map.of("s0", 9L)).next(9, 9)).isEqualTo(joined);
+  }
+
+  @Test
+  void nothingIsAppendedWhileTheReleaseMustBeAbleToReadTheStore() {
+    assertThat(write(sent(0, "+1", 7), FeatureLevel.V8)).allMatch(KeyValueStore.Put.class::isInstance);
+    assertThat(write(sent(0, "+1", 8), FeatureLevel.V9)).anyMatch(KeyValueStore.Append.class::isInstance);
+  }
+
+  private List<KeyValueStore.Write> write(Command.Sent sent, FeatureLevel level) {
+    SentMarks marks = new SentMarks(store);
+    marks.load();
+    KeyValueStore.Batch batch = new KeyValueStore.Batch();
+    marks.add(batch, sent, level);
+    store.write(batch);
+    return batch.writes();
   }
 
   @Test

@@ -1,6 +1,5 @@
 package dev.insitu.server.alertlog;
 
-import dev.insitu.site.log.Batch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.insitu.coordinator.log.KeyValueStore;
