@@ -99,9 +99,16 @@ public final class PagedList<T> extends AbstractList<T> {
 
   /** The items of any list that pass a test. They are paged if the list is. */
   public static <T> List<T> filter(List<T> items, Predicate<T> test) {
-    return items instanceof PagedList<T> paged
-        ? paged.filter(test)
-        : items.stream().filter(test).toList();
+    if (items instanceof PagedList<T> paged) {
+      return paged.filter(test);
+    }
+    List<T> passed = new ArrayList<>(items.size());
+    for (T item : items) {
+      if (test.test(item)) {
+        passed.add(item);
+      }
+    }
+    return passed;
   }
 
   /** What a function makes of the items of any list. They are paged if the list is. */

@@ -63,6 +63,7 @@ final class Owner implements Workers {
   private final AlertProposer proposer = new AlertProposer(this::append);
   private final List<Shard> shards;
   private final List<Lane> lanes;
+ private final Steps leastAllowance;
   private final Map<Integer, Allowances> allowances = new HashMap<>();
 
   private List<List<ShardBatch.Statements>> gathered = perShard();
@@ -76,7 +77,9 @@ final class Owner implements Workers {
 
   private long nowMs;
 
-  Owner(Script script, KeyValueStore store) {
+  /** No site has a lower allowance than the given one. */
+ Owner(Script script, KeyValueStore store, Steps leastAllowance) {
+ this.leastAllowance = leastAllowance;
     log = new AlertLogStateMachine(topology, store);
     List<String> rules = script.rules().stream().map(Rule::text).toList();
     log.apply(
@@ -182,7 +185,7 @@ final class Owner implements Workers {
     Lane lane = lanes.get(allowance.lane());
     allowances.compute(
         lane.id(),
-        (id, before) -> before.with(lane, lane.member(allowance.rule()), site, allowance.level()));
+        (id, before) -> before.with(lane, lane.member(allowance.rule()), site, allowance.level().max(leastAllowance)));
   }
 
   private List<ShardBatch> batches(long nowMs) {

@@ -1,5 +1,7 @@
 package dev.insitu.benchmarks.statements;
 
+import dev.insitu.protocol.bounds.Steps;
+import dev.insitu.protocol.clock.Time;
 import com.sun.management.OperatingSystemMXBean;
 import com.sun.management.ThreadMXBean;
 import dev.insitu.server.alertlog.RocksDbStore;
@@ -61,6 +63,11 @@ public final class StatementCost implements Callable<Integer> {
   @Option(names = "--away", description = "Loses a site before the measured part.")
   private boolean away;
 
+  @Option(
+      names = "--allowances",
+      description = "Gives every site a tiny allowance, so that it may hold events of any key.")
+  private boolean allowances;
+
   @Option(names = "--seed")
   private long seed = 1;
 
@@ -90,7 +97,8 @@ public final class StatementCost implements Callable<Integer> {
     // A node hashes keys under a secret, which costs more than the simulator's hash.
     Shards.useSecret(new ShardSecret(seed, seed + 1));
     try (RocksDbStore store = new RocksDbStore(dir.resolve("store"), false)) {
-      measure(new Playback(new Owner(script, store), frames), measuredFromMs);
+      Steps least = Steps.NONE.set(Time.MIN_TIME, Time.MAX_TIME, allowances ? 1 : 0);
+ measure(new Playback(new Owner(script, store, least), frames), measuredFromMs);
     }
     return 0;
   }

@@ -43,9 +43,9 @@ final class KeyStateCodec {
 
   /** The start of the key's packed state, by which it is found. */
   static byte[] prefix(String key) {
-    ByteWriter text = new ByteWriter(key.length() + 2);
+    ByteWriter text = new ByteWriter(USUAL_BYTES);
     text.writeKey(key);
-    ByteWriter out = new ByteWriter(text.size() + 2 * Long.BYTES);
+    ByteWriter out = new ByteWriter(text.size() + USUAL_BYTES);
     out.writeBytes(text.toByteArray());
     return out.toByteArray();
   }

@@ -61,7 +61,9 @@ final class PackedValues extends AbstractList<Value> {
       ByteReader in = new ByteReader(bytes);
       Value[] read = new Value[in.readVarInt()];
       long keyColumn = in.readSignedLong();
-      Arrays.setAll(read, column -> column == keyColumn ? key : in.readValue());
+      for (int column = 0; column < read.length; column++) {
+ read[column] = column == keyColumn ? key : in.readValue();
+ }
       values = List.of(read);
       decoded = values;
     }
