@@ -185,8 +185,12 @@ public record EvaluationContext(
 
   /** Whether the site has yet to restate what the key's shard has missed of its reports. */
   public boolean lacksReports(SiteId site, String key) {
+    return lacksReports(site, Shards.of(key));
+  }
+
+  public boolean lacksReports(SiteId site, int shard) {
     SitePosition position = positionOf(site);
-    return Shards.contains(position.recovering() | position.loading(), Shards.of(key));
+    return Shards.contains(position.recovering() | position.loading(), shard);
   }
 
   public boolean hasWatermark() {

@@ -81,8 +81,17 @@ public final class KnownEvents {
   }
 
   public Collection<Command.Known> of(int lane, String key) {
+    return of(lane, key, sites);
+  }
+
+  /** Those at some sites. Each of them that has any known event costs a scan. */
+  Collection<Command.Known> of(int lane, String key, Collection<String> some) {
     List<Command.Known> found = new ArrayList<>(0);
-    sites.forEach(site -> read(prefixOf(site, lane, key), found));
+    for (String site : some) {
+      if (sites.contains(site)) {
+        read(prefixOf(site, lane, key), found);
+      }
+    }
     return found;
   }
 

@@ -148,7 +148,7 @@ public final class RecoveredEvents {
           state.get().eventsOf(Set.of(site), Span.from(Time.MIN_TIME)).stream()
               .map(pushed -> new Command.Known(lane, key, pushed.event(), pushed.columns()))
               .filter(unlogged::containsKey);
-      Stream.concat(alertLog.knownEvents().of(lane, key).stream(), proposed)
+      Stream.concat(alertLog.knownEvents().of(lane, key, List.of(site.name())).stream(), proposed)
           .filter(known -> known.event().site().equals(site.name()))
           .findFirst()
           .ifPresent(known -> propose(known.with(Command.Known.Proof.withdrawingUntil(beat))));
@@ -168,12 +168,21 @@ public final class RecoveredEvents {
 
   private boolean hasUnloggedMark(EvaluationContext context, String key) {
     for (Command.Mark mark : environment.proposer().marks().of(key)) {
-      SiteId site = environment.sites().named(mark.site());
-      if (site != null && !context.hears(site)) {
+      if (isUnheard(mark.site(), context)) {
         return true;
       }
     }
     return false;
+  }
+
+  private boolean isUnheard(String name, EvaluationContext context) {
+    SiteId site = environment.sites().named(name);
+    return site != null && !context.hears(site);
+  }
+
+  private Collection<Command.Known> knownEventsOf(EvaluationContext context, String key) {
+    List<String> sites = alertLog.sentKeys().sitesOf(key, context.unheard());
+    return alertLog.knownEvents().of(context.lane().id(), key, sites);
   }
 
   /** The marks of unheard sites on the key that meet a span, whether or not they are logged yet. */
@@ -238,8 +247,8 @@ public final class RecoveredEvents {
   private Set<Long> digestsOf(EvaluationContext context, String key, Span span) {
     Set<Long> digests = new TreeSet<>();
     environment.proposer().marks().of(key).forEach(mark -> digests.add(mark.relevance().digest()));
-    for (String site : context.unheardNames()) {
-      digests.addAll(alertLog.marks().digestsOf(key, site, span.firstMs(), span.lastMs()));
+    for (String site : alertLog.sentKeys().sitesOf(key, context.unheard())) {
+ digests.addAll(alertLog.marks().digestsOf(key, site, span.firstMs(), span.lastMs()));
     }
     return digests;
   }
@@ -318,7 +327,7 @@ public final class RecoveredEvents {
     List<PushedEvent> held =
         sentTo.isPaged() ? List.of() : sentTo.eventsOf(context.unheard(), span);
     Collection<Command.Known> logged =
-        other == null ? alertLog.knownEvents().of(context.lane().id(), key) : List.of();
+        other == null ? knownEventsOf(context, key) : List.of();
     // An evaluation tests the events of its own lane's state, but may miss any of the others.
     List<PushedEvent> untested = other == null ? atUnheardSites(logged, context) : held;
     boolean tooMany = untested.size() >= MOST_RECORDED;
@@ -461,10 +470,10 @@ public final class RecoveredEvents {
     List<Command.Mark> marks =
         SentMarks.bearingOn(
             relevance, environment.proposer().marks().of(key), span.firstMs(), span.lastMs());
-    marks.removeIf(mark -> !context.unheardNames().contains(mark.site()));
-    for (SiteId site : context.unheard()) {
+    marks.removeIf(mark -> !isUnheard(mark.site(), context));
+    for (String site : alertLog.sentKeys().sitesOf(key, context.unheard())) {
       marks.addAll(
-          alertLog.marks().bearingOn(relevance, key, site.name(), span.firstMs(), span.lastMs()));
+          alertLog.marks().bearingOn(relevance, key, site, span.firstMs(), span.lastMs()));
     }
     return marks;
   }
@@ -480,7 +489,7 @@ public final class RecoveredEvents {
       return List.of();
     }
     Lane lane = context.lane();
-    List<Command.Known> told = new ArrayList<>(alertLog.knownEvents().of(lane.id(), state.key));
+    List<Command.Known> told = new ArrayList<>(knownEventsOf(context, state.key));
     for (LaneRule member : lane.members()) {
       for (Event event : shown(context, member, state.key)) {
         told.add(

@@ -1,7 +1,10 @@
 package dev.insitu.coordinator.marks;
 
+import java.util.ArrayList;
+import java.util.List;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.protocol.cluster.Shards;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.Queue;
@@ -30,7 +33,7 @@ public final class SentKeys {
   private static final int MOST_WORDS = 1 << 16;
   private static final int GROWTH = 4;
 
-  /** The keys of one shard at the sites that it has asked about. */
+  /** The keys of one shard at the sites that it has asked about, each alone and with its site. */
   private static final class Filter {
     final Set<String> sites = ConcurrentHashMap.newKeySet();
     final AtomicLongArray words;
@@ -45,7 +48,12 @@ public final class SentKeys {
       this.words = new AtomicLongArray(length);
     }
 
-    void add(long hash) {
+    void add(long keyHash, String site) {
+      add(keyHash);
+      add(hashOf(keyHash, site));
+    }
+
+    private void add(long hash) {
       if (!mayContain(hash)) {
         words.accumulateAndGet(wordOf(hash), bitsOf(hash), (old, more) -> old | more);
         keys.incrementAndGet();
@@ -87,7 +95,29 @@ public final class SentKeys {
   /** False only if the log has nothing of the key at these sites. Ask on the key's shard. */
   public boolean mayHave(String key, Set<SiteId> sites) {
     long hash = Shards.hash(key);
-    int shard = Shards.ofHash(hash);
+    Filter filter = wholeFilter(Shards.ofHash(hash), sites);
+    return filter == null || filter.mayContain(hash);
+  }
+
+  /** The names of those of the sites for which that may be so. */
+  public List<String> sitesOf(String key, Set<SiteId> sites) {
+    long hash = Shards.hash(key);
+    Filter filter = wholeFilter(Shards.ofHash(hash), sites);
+    List<String> found = new ArrayList<>();
+    for (SiteId site : sites) {
+      if (filter == null || filter.mayContain(hashOf(hash, site.name()))) {
+        found.add(site.name());
+      }
+    }
+    return found;
+  }
+
+  private static long hashOf(long keyHash, String site) {
+    return HashCommon.murmurHash3(keyHash + site.hashCode());
+  }
+
+  /** Null while some of the sites' rows are unread. */
+  private @Nullable Filter wholeFilter(int shard, Set<SiteId> sites) {
     Filter filter = filters.get(shard);
     if (filter == null || filter.isFull()) {
       filter = renew(shard, filter);
@@ -96,7 +126,7 @@ public final class SentKeys {
       filter.lastAsked = sites;
       watch(filter, shard, sites);
     }
-    return !readOn(filter) || filter.mayContain(hash);
+    return readOn(filter) ? filter : null;
   }
 
   /** Call it once a mark or an event is in the store. Any earlier, a new filter could miss it. */
@@ -104,7 +134,7 @@ public final class SentKeys {
     long hash = Shards.hash(key);
     Filter filter = filters.get(Shards.ofHash(hash));
     if (filter != null && filter.sites.contains(site)) {
-      filter.add(hash);
+      filter.add(hash, site);
     }
   }
 
@@ -140,11 +170,11 @@ public final class SentKeys {
     } else if (marks != null) {
       marks
           .next(ROWS_PER_QUESTION, Integer.MAX_VALUE)
-          .forEach(mark -> filter.add(Shards.hash(mark.key())));
+          .forEach(mark -> filter.add(Shards.hash(mark.key()), mark.site()));
     } else if (events != null && events.isDone()) {
       filter.unreadEvents.remove();
     } else if (events != null) {
-      events.next(ROWS_PER_QUESTION).forEach(known -> filter.add(Shards.hash(known.key())));
+      events.next(ROWS_PER_QUESTION).forEach(known -> filter.add(Shards.hash(known.key()), known.event().site()));
     }
     return marks == null && events == null;
   }

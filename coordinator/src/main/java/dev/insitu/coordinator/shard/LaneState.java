@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.shard;
 
+import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeySnapshot;
 import dev.insitu.coordinator.marks.EventMarker;
@@ -312,7 +313,8 @@ public final class LaneState {
 
   /** Whether some unheard site may have said things of the key that never came here. */
   private boolean isAnyAbsent(String key) {
-    return context.unheard().stream().anyMatch(site -> context.lacksReports(site, key));
+    int shard = Shards.of(key);
+    return context.unheard().stream().anyMatch(site -> context.lacksReports(site, shard));
   }
 
   /** Keeps the events that hold these windows pending for whoever evaluates the key next. */

@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.marks;
 
+import java.util.stream.Collectors;
 import dev.insitu.coordinator.log.InMemoryStore;
 import dev.insitu.coordinator.log.KeyValueStore;
 import dev.insitu.coordinator.log.TestLog;
@@ -58,6 +59,18 @@ class SentKeysTest {
         .hasSizeLessThan(300);
     assertThat(reads).hasValue(0);
     assertThat(KEYS).allMatch(key -> mayHave(key, Set.of(new SiteId(1, "s1"), new SiteId(0, "s0"))));
+  }
+
+  @Test
+  void amongManyUnheardSitesOnlyThoseOfTheKeyAreRead() {
+    Set<SiteId> many =
+        IntStream.range(0, 200).mapToObj(seat -> new SiteId(seat, "s" + seat)).collect(Collectors.toSet());
+    many.forEach(site -> mark(site.name(), KEYS.subList(site.seat(), site.seat() + 3)));
+    KEYS.forEach(key -> mayHave(key, many));
+
+    assertThat(log.state.sentKeys().sitesOf(KEYS.get(7), many))
+        .contains("s5", "s6", "s7")
+        .hasSizeLessThan(10);
   }
 
   @Test
