@@ -42,11 +42,13 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * A coordinator's 64 shards and its alert log, on the calling thread. The log commits at once, and
+ * A coordinator's shards and its alert log, on the calling thread. It has so few shards that each
+ * gets as many statements in a beat as at 30 million phones. The log commits at once, and
  * requests to the sites go nowhere, since their answers are part of the workload.
  */
 final class Owner implements Workers {
-  private static final long ANSWERED_WITHIN_MS = 1_000;
+  private static final int PHONES_PER_SHARD = 30_000_000 / Shards.COUNT;
+ private static final long ANSWERED_WITHIN_MS = 1_000;
   private static final long REPEATED_WITHIN_MS = 60_000;
 
   private final Topology topology =
@@ -61,13 +63,14 @@ final class Owner implements Workers {
   private final Queue<byte[]> entries = new ArrayDeque<>();
   private final AlertLogStateMachine log;
   private final AlertProposer proposer = new AlertProposer(this::append);
-  private final List<Shard> shards;
+  private final int shardCount;
+ private final List<Shard> shards;
   private final List<Lane> lanes;
  private final Steps leastAllowance;
   private final Map<Integer, Allowances> allowances = new HashMap<>();
 
-  private List<List<ShardBatch.Statements>> gathered = perShard();
-  private List<SiteId> unheard = List.of();
+  private List<List<ShardBatch.Statements>> gathered;
+ private List<SiteId> unheard = List.of();
   private long lostMs = Time.MIN_TIME;
   private long beat;
   private long logBytes;
@@ -78,7 +81,9 @@ final class Owner implements Workers {
   private long nowMs;
 
   /** No site has a lower allowance than the given one. */
- Owner(Script script, KeyValueStore store, Steps leastAllowance) {
+ Owner(Script script, KeyValueStore store, int phones, Steps leastAllowance) {
+ shardCount = Math.max(1, Math.round((float) phones / PHONES_PER_SHARD));
+ gathered = perShard();
  this.leastAllowance = leastAllowance;
     log = new AlertLogStateMachine(topology, store);
     List<String> rules = script.rules().stream().map(Rule::text).toList();
@@ -95,9 +100,9 @@ final class Owner implements Workers {
     }
     ShardEnvironment environment =
         new ShardEnvironment(sites, log, proposer, this, new MemoryBudget(Long.MAX_VALUE / 4), this::onOutput);
-    shards = IntStream.range(0, Shards.COUNT).mapToObj(id -> new Shard(id, environment)).toList();
+    shards = IntStream.range(0, shardCount).mapToObj(id -> new Shard(id, environment)).toList();
     ShardBatch first = batches(0).get(0);
-    for (int id = 0; id < Shards.COUNT; id++) {
+    for (int id = 0; id < shardCount; id++) {
       shards.get(id).acquire(new Command.Checkpoint(Shards.only(id), 0, Map.of(), List.of()), first);
     }
   }
@@ -110,7 +115,7 @@ final class Owner implements Workers {
       if (statement instanceof Statement.Allowance allowance) {
         allow(site, allowance);
       } else if (statement instanceof Statement.OfKey ofKey) {
-        int shard = Shards.of(ofKey.key());
+        int shard = Shards.of(ofKey.key()) % shardCount;
         List<ShardBatch.Statements> own = gathered.get(shard);
         if (!Shards.contains(begun, shard)) {
           begun |= Shards.only(shard);
@@ -131,7 +136,7 @@ final class Owner implements Workers {
   void work(long nowMs, boolean ticks) {
  this.nowMs = nowMs;
     List<ShardBatch> batches = batches(nowMs);
-    for (int id = 0; id < Shards.COUNT; id++) {
+    for (int id = 0; id < shardCount; id++) {
       shards.get(id).deliver(batches.get(id), nowMs);
       if (ticks) {
         shards.get(id).tick();
@@ -209,8 +214,8 @@ final class Owner implements Workers {
     return taken.stream().map(own -> new ShardBatch(own, IntList.of(), known, contexts, moved)).toList();
   }
 
-  private static List<List<ShardBatch.Statements>> perShard() {
-    return Stream.<List<ShardBatch.Statements>>generate(ArrayList::new).limit(Shards.COUNT).toList();
+  private List<List<ShardBatch.Statements>> perShard() {
+    return Stream.<List<ShardBatch.Statements>>generate(ArrayList::new).limit(shardCount).toList();
   }
 
   private CompletableFuture<?> append(byte[] entry) {

@@ -54,7 +54,7 @@ public final class StatementCost implements Callable<Integer> {
   @Option(names = "--rules")
   private Path rules = Path.of("examples/rules.sql");
 
-  @Option(names = "--phones", description = "Default: 10 million for claims, 2 million for the storm.")
+  @Option(names = "--phones", description = "Default: 10 million for claims, 1 million for the storm.")
   private int phones;
 
   @Option(names = "--minutes", description = "Of the storm.")
@@ -79,10 +79,11 @@ public final class StatementCost implements Callable<Integer> {
   public Integer call() throws IOException {
     Script script = Script.parse(Files.readString(rules));
     Files.createDirectories(dir);
+ phones = phones > 0 ? phones : load == Load.CLAIMS ? 10_000_000 : 1_000_000;
     List<Playback.Frame> frames;
     long measuredFromMs;
     if (load == Load.CLAIMS) {
-      List<Report> claims = Workloads.firstClaims(phones > 0 ? phones : 10_000_000, seed);
+      List<Report> claims = Workloads.firstClaims(phones, seed);
       frames = Playback.encode(claims.stream(), Statement.Claim.class::isInstance);
       measuredFromMs = frames.get(frames.size() / 2).atMs();
     } else {
@@ -90,7 +91,7 @@ public final class StatementCost implements Callable<Integer> {
       frames =
           Playback.encode(
               Workloads.storm(script, minutes, seed, file).stream()
-                  .map(report -> Workloads.scaled(report, phones > 0 ? phones : 2_000_000)),
+                  .map(report -> Workloads.scaled(report, phones)),
               Statement.Push.class::isInstance);
       measuredFromMs = (long) (minutes - MEASURED_MINUTES) * MINUTE_MS;
     }
@@ -98,7 +99,7 @@ public final class StatementCost implements Callable<Integer> {
     Shards.useSecret(new ShardSecret(seed, seed + 1));
     try (RocksDbStore store = new RocksDbStore(dir.resolve("store"), false)) {
       Steps least = Steps.NONE.set(Time.MIN_TIME, Time.MAX_TIME, allowances ? 1 : 0);
- measure(new Playback(new Owner(script, store, least), frames), measuredFromMs);
+ measure(new Playback(new Owner(script, store, phones, least), frames), measuredFromMs);
     }
     return 0;
   }
