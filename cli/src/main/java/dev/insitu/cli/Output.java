@@ -1,5 +1,6 @@
 package dev.insitu.cli;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
@@ -9,6 +10,7 @@ import java.time.Instant;
 import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
+import java.util.function.Function;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -22,6 +24,8 @@ public final class Output {
 
   private static final DateTimeFormatter CLOCK =
       DateTimeFormatter.ofPattern("yyyy-MM-dd HH:mm:ss").withZone(ZoneId.systemDefault());
+  private static final DateTimeFormatter PRECISE_CLOCK =
+      DateTimeFormatter.ofPattern("yyyy-MM-dd HH:mm:ss.SSS z").withZone(ZoneId.systemDefault());
   private static final int TITLE_WIDTH = 13;
   private static final int TEXT_WIDTH = 84;
 
@@ -43,9 +47,33 @@ public final class Output {
     out().flush();
   }
 
+  /**
+   * Many results, each one line, which must hold no control character. A program reads them, so
+   * nothing is replaced.
+   */
+  public void results(Iterable<JsonNode> values, Function<JsonNode, String> asText) {
+    StringBuilder lines = new StringBuilder();
+    values.forEach(
+        value ->
+            lines
+                .append(json ? value.toString() : asText.apply(value))
+                .append(System.lineSeparator()));
+    out().print(lines);
+    out().flush();
+  }
+
   /** Events are written by strangers, so their control characters never reach a terminal. */
   public void line(String text) {
     out().println(text.replaceAll("[\\p{Cc}\\p{Cf}]", "?"));
+  }
+
+  /** Prints a part of a file as it is. */
+  public void export(String text) {
+    if (json) {
+      throw new IllegalArgumentException("give --csv or --json, but not both");
+    }
+    out().print(text);
+    out().flush();
   }
 
   /** Prints an operator's own text as it is, so that it can be saved and read again. */
@@ -91,6 +119,10 @@ public final class Output {
 
   public static String time(long epochMs) {
     return CLOCK.format(Instant.ofEpochMilli(epochMs));
+  }
+
+  public static String preciseTime(long epochMs) {
+    return PRECISE_CLOCK.format(Instant.ofEpochMilli(epochMs));
   }
 
   /** Whether the reader has gone, as after {@code | head}. */

@@ -14,6 +14,7 @@ import org.apache.kafka.clients.KafkaClient;
 import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.internals.SubscriptionState;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -67,6 +68,24 @@ final class TrimmedFetches {
         .preferredReadReplica(partition, System.currentTimeMillis())
         .or(() -> metadata.currentLeader(partition).leader.map(Node::id))
         .map(String::valueOf);
+  }
+
+  /**
+   * A partition's offsets, as of its last fetch.
+   *
+   * @param stableEnd where the first open transaction begins, or else the end
+   */
+  record Standing(long position, long stableEnd, long end) {}
+
+  /** A consumer of committed records tells only the stable end. It is null until it is known. */
+  static @Nullable Standing standingOf(Consumer<?, ?> consumer, TopicPartition partition) {
+    var state = (SubscriptionState) partOf(consumer, "subscriptions");
+    SubscriptionState.FetchPosition position = state.validPosition(partition);
+    Long stableEnd = state.partitionEndOffset(partition, IsolationLevel.READ_COMMITTED);
+    Long end = state.partitionEndOffset(partition, IsolationLevel.READ_UNCOMMITTED);
+    return position == null || stableEnd == null || end == null
+        ? null
+        : new Standing(position.offset, stableEnd, end);
   }
 
   private static Object partOf(Consumer<?, ?> consumer, String name) {

@@ -39,6 +39,7 @@ final class Exchange {
   private @Nullable ByteArrayOutputStream body;
 
   private BufferBudget.@Nullable Lease lease;
+  private @Nullable FileBody file;
   private int tinyPartsDropped;
 
   Exchange(HttpRequest head, String address, String connection, ServerState server) {
@@ -54,6 +55,10 @@ final class Exchange {
     String token = match == null ? "" : match.token();
     this.client = new Client(token, address, head.headers().get("Source", ""));
     long announcedBytes = HttpUtil.getContentLength(head, 0L);
+    if (match != null && match.route().handler() instanceof Route.FileHandler handler) {
+      refusingOnProblem(() -> file = new FileBody(handler, announcedBytes));
+      return;
+    }
     // A body that comes without a token is dropped, or strangers could use up the memory of all.
     // So is that of a GET, which means nothing, and which a long poll would hold while it waits.
     if (!token.isEmpty() && fits(announcedBytes) && !head.method().equals(HttpMethod.GET)) {
@@ -86,13 +91,33 @@ final class Exchange {
 
   void add(ByteBuf part) {
     int bytes = part.readableBytes();
-    if (body == null || lease == null) {
+    FileBody target = file;
+    if (target != null) {
+      refusingOnProblem(() -> target.add(part));
+    } else if (body == null || lease == null) {
       tinyPartsDropped += bytes < TINY_PART_BYTES ? 1 : 0;
     } else if (bytes > 0 && fits(body.size() + bytes)) {
       lease.onProgress(bytes);
       if (lease.grow(bytes)) {
         body.writeBytes(ByteBufUtil.getBytes(part));
       }
+    }
+  }
+
+  /**
+   * How many times its time the client has earned: once for each part of a file that is as large as
+   * any other body.
+   */
+  long extensions() {
+    return file == null ? 0 : file.size() / server.limits.bodyBytes();
+  }
+
+  private void refusingOnProblem(Runnable action) {
+    try {
+      action.run();
+    } catch (Problem problem) {
+      refusal = problem;
+      release();
     }
   }
 
@@ -108,6 +133,10 @@ final class Exchange {
     if (lease != null) {
       lease.release();
     }
+    if (file != null) {
+      file.delete();
+    }
+    file = null;
     body = null;
   }
 
@@ -132,7 +161,8 @@ final class Exchange {
             connection,
             server.readsInProgress + server.reads.queued(),
             thread);
-    return CompletableFuture.completedFuture(request).thenCompose(match.route().handler()::handle);
+    return CompletableFuture.completedFuture(request)
+        .thenCompose(file == null ? match.route().handler()::handle : file::handle);
   }
 
   private void finish(Reply reply) {

@@ -1,7 +1,6 @@
 package dev.insitu.api.routes;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.insitu.api.http.Precondition;
@@ -13,6 +12,7 @@ import dev.insitu.coordinator.catalog.HeldRules;
 import dev.insitu.coordinator.catalog.RuleStatus;
 import dev.insitu.coordinator.catalog.RuleVersion;
 import dev.insitu.ingest.Json;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.KeyStatus;
 import dev.insitu.protocol.proto.ChangeSetId;
@@ -21,16 +21,13 @@ import dev.insitu.rules.RuleException;
 import dev.insitu.rules.Script;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -45,16 +42,7 @@ final class RuleRoutes {
 
   /** Compiling can take seconds, and any reader may ask for it, so it has a thread of its own. */
   private final Executor explainer =
-      new ThreadPoolExecutor(
-          0,
-          1,
-          10,
-          SECONDS,
-          new ArrayBlockingQueue<>(MOST_WAITING_EXPLANATIONS),
-          new DefaultThreadFactory("explain", true),
-          (task, full) -> {
-            throw Problem.overloaded("too many rules are being explained");
-          });
+      SideThreads.of("explain", 1, MOST_WAITING_EXPLANATIONS, "too many rules are being explained");
 
   RuleRoutes(CoordinatorApi coordinator, KeyQuestionPacer pacer) {
     this.pacer = pacer;
@@ -214,7 +202,16 @@ final class RuleRoutes {
   }
 
   private Rule parse(byte[] text) {
-    return parse(text, rule -> Script.parseRule(rule, StreamRoutes.known(coordinator)));
+    Rule rule =
+        parse(
+            text,
+            statement ->
+                Script.parseRule(
+                    statement, StreamRoutes.known(coordinator), coordinator.listNames()));
+    if (Script.needsLevel9(rule)) {
+      coordinator.requireLevel(FeatureLevel.V9, "lists, CASE, COALESCE and LENGTH");
+    }
+    return rule;
   }
 
   /** Reads one statement, and answers a mistake with its place. */

@@ -83,6 +83,7 @@ paths:
       parameters:
         - {name: site, in: query, schema: {type: string}, description: A node of another site refuses the batch.}
         - {name: Idempotency-Key, in: header, schema: {type: string}, description: A repeat within the hour saves nothing.}
+        - {name: Last-Seen, in: header, schema: {type: string}, description: The latest receipt's seen. A site that has lost that batch stops.}
         - {name: Source, in: header, schema: {type: string}, description: Names the sender's clock.}
         - {name: Sent-At, in: header, schema: {type: integer}, description: That clock's reading.}
       requestBody: {required: true, content: {application/x-ndjson: {}, text/csv: {}}}
@@ -92,14 +93,43 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Receipt"}}}
         default: {$ref: "#/components/responses/Problem"}
     get:
-      summary: Read saved events
-      tags: [site]
+      summary: Read a site's saved events, or ask a coordinator for one key's events at all sites
+      description: A site takes from and limit. A coordinator needs column and value, and takes the rest but from.
+      tags: [site, coordinator]
       security: [{token: [read]}]
-      parameters: [{$ref: "#/components/parameters/from"}, {$ref: "#/components/parameters/limit"}]
+      parameters:
+        - {name: from, in: query, x-only: site, schema: {type: integer, minimum: 0}}
+        - $ref: "#/components/parameters/limit"
+        - {name: column, in: query, x-only: coordinator, schema: {type: string}, description: As /v1/keys names it.}
+        - {name: value, in: query, x-only: coordinator, schema: {type: string}, description: The key.}
+        - {name: since, in: query, x-only: coordinator, schema: {type: integer}, description: The earliest time of an event.}
+        - {name: until, in: query, x-only: coordinator, schema: {type: integer}, description: The latest.}
+        - {name: after, in: query, x-only: coordinator, schema: {type: string}, description: The last page's next.}
       responses:
         "200":
-          description: A page. Only an empty one is the end.
+          description: A page. At a site only an empty one is the end, and at a coordinator one without next.
           content: {application/json: {schema: {$ref: "#/components/schemas/Events"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/keys:
+    get:
+      summary: What the rules in force are partitioned by, and so what can be investigated
+      tags: [coordinator]
+      security: [{token: [read]}]
+      responses:
+        "200":
+          description: Each key of each stream.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [keys]
+                properties:
+                  keys:
+                    type: array
+                    items:
+                      type: object
+                      required: [stream, column, rules]
+                      properties: {stream: {type: string}, column: {type: string}, rules: {$ref: "#/components/schemas/Names"}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/alerts:
     get:
@@ -116,10 +146,13 @@ paths:
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/limit"
         - {name: wait, in: query, schema: {type: integer}, description: Milliseconds to wait for a record.}
-        - {name: rule, in: query, schema: {type: string}, description: Only this rule's records. A name that no rule ever had gets 404.}
-        - {name: key, in: query, schema: {type: string}, description: Only this key's records.}
-        - {name: since, in: query, schema: {type: integer}, description: Only windows that end at or after this epoch millisecond.}
-        - {name: until, in: query, schema: {type: integer}, description: Only windows that end at or before this epoch millisecond.}
+        - {name: Last-Seen, in: header, schema: {type: string}, description: The latest page's seen. A log that has lost that record gets a gap.}
+        - $ref: "#/components/parameters/rule"
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/since"
+        - $ref: "#/components/parameters/until"
+        - $ref: "#/components/parameters/min_probability"
+        - $ref: "#/components/parameters/max_probability"
         - {name: Last-Event-ID, in: header, schema: {type: integer}, description: Resumes an event stream.}
       responses:
         "200":
@@ -127,6 +160,61 @@ paths:
           content:
             application/json: {schema: {$ref: "#/components/schemas/Records"}}
             text/event-stream: {}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/alerts/search:
+    get:
+      summary: Search all retained records, newest first
+      tags: [coordinator]
+      security: [{token: [read]}]
+      parameters:
+        - {name: before, in: query, schema: {type: integer}, description: The last page's next.}
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/rule"
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/since"
+        - $ref: "#/components/parameters/until"
+        - $ref: "#/components/parameters/min_probability"
+        - $ref: "#/components/parameters/max_probability"
+      responses:
+        "200":
+          description: A page. As CSV, only the first has the heading, and next is in the header Next.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [records]
+                properties:
+                  records: {type: array, items: {$ref: "#/components/schemas/Record"}}
+                  next: {type: integer, description: Left out if no older record matches.}
+            text/csv: {}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/alerts/counts:
+    get:
+      summary: Count the matching alerts by rule, and by the period in which their windows end
+      tags: [coordinator]
+      security: [{token: [read]}]
+      parameters:
+        - $ref: "#/components/parameters/rule"
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/since"
+        - $ref: "#/components/parameters/until"
+        - $ref: "#/components/parameters/min_probability"
+        - $ref: "#/components/parameters/max_probability"
+      responses:
+        "200":
+          description: At most 128 periods. Revisions and gaps are not counted.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Counts"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/alerts/{offset}:
+    get:
+      summary: One alert or revision, with the other records of its match and the span of its window
+      tags: [coordinator]
+      security: [{token: [read]}]
+      parameters: [{name: offset, in: path, required: true, schema: {type: integer}}]
+      responses:
+        "200":
+          description: The record. There is no window if its rule is no longer known.
+          content: {application/json: {schema: {$ref: "#/components/schemas/OneAlert"}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/alerts/{offset}/rise:
     get:
@@ -201,6 +289,70 @@ paths:
           description: The verdict.
           content: {application/json: {schema: {$ref: "#/components/schemas/Verdict"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/lists:
+    get:
+      summary: All lists, without their entries
+      tags: [site, coordinator]
+      security: [{token: [read]}]
+      responses:
+        "200":
+          description: The lists.
+          content: {application/json: {schema: {type: object, properties: {lists: {type: array, items: {$ref: "#/components/schemas/List"}}}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/lists/{name}:
+    parameters: [{name: name, in: path, required: true, schema: {type: string}}]
+    get:
+      summary: One list, and with either parameter a page of its entries, in the order of their UTF-8 bytes
+      tags: [site, coordinator]
+      security: [{token: [read]}]
+      parameters:
+        - {name: after, in: query, description: Only the entries after this text., schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, default: 100, maximum: 10000}}
+      responses:
+        "200": {$ref: "#/components/responses/List"}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      summary: Replace a list or create it. With the header If-None-Match set to * and no body, only create it.
+      tags: [coordinator]
+      security: [{token: [administer]}]
+      requestBody: {description: "One entry a line, up to 1 GiB.", content: {text/plain: {}}}
+      responses:
+        "200": {$ref: "#/components/responses/List"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/lists/{name}/{entry}:
+    parameters:
+      - {name: name, in: path, required: true, schema: {type: string}}
+      - {name: entry, in: path, required: true, schema: {type: string}}
+    get:
+      summary: One entry, or 404 if the list lacks it
+      tags: [coordinator]
+      security: [{token: [read]}]
+      responses:
+        "200": {description: The entry., content: {application/json: {schema: {$ref: "#/components/schemas/ListEntry"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      summary: Add an entry, or replace its reason and its expiry
+      tags: [coordinator]
+      security: [{token: [administer]}]
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                reason: {type: string, maxLength: 500}
+                expires_at: {type: integer, description: Epoch milliseconds.}
+                expires_in: {type: integer, description: "Milliseconds from now, in place of expires_at."}
+      responses:
+        "200": {$ref: "#/components/responses/List"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      summary: Remove an entry, or get 404 if the list lacks it
+      tags: [coordinator]
+      security: [{token: [administer]}]
+      responses:
+        "200": {$ref: "#/components/responses/List"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/explain:
     post:
       summary: Check a rule and derive its filter, changing nothing
@@ -252,6 +404,7 @@ paths:
       summary: Asks every node of the cluster whether it is ready
       tags: [coordinator]
       security: [{token: [read]}]
+      parameters: [{name: max_age, in: query, schema: {type: integer}, description: An answer of up to so many milliseconds ago will do.}]
       responses:
         "200":
           description: What this coordinator heard within two seconds. It need not be ready itself.
@@ -305,9 +458,18 @@ components:
     from: {name: from, in: query, schema: {type: integer, minimum: 0}}
     limit: {name: limit, in: query, schema: {type: integer, minimum: 1}}
     name: {name: name, in: path, required: true, schema: {type: string}}
+    rule: {name: rule, in: query, schema: {type: string}, description: Only this rule's records. A name that no rule ever had gets 404.}
+    key: {name: key, in: query, schema: {type: string}, description: Only this key's records.}
+    since: {name: since, in: query, schema: {type: integer}, description: Only windows that end at or after this epoch millisecond.}
+    until: {name: until, in: query, schema: {type: integer}, description: Only windows that end at or before this epoch millisecond.}
+    min_probability: {name: min_probability, in: query, schema: {type: number, minimum: 0, maximum: 1}}
+    max_probability: {name: max_probability, in: query, schema: {type: number, minimum: 0, maximum: 1}}
   requestBodies:
     Rule: {description: One CREATE RULE statement., required: true, content: {text/plain: {}}}
   responses:
+    List:
+      description: The list as it now is.
+      content: {application/json: {schema: {$ref: "#/components/schemas/List"}}}
     Stream:
       description: The stream as it now is.
       content: {application/json: {schema: {$ref: "#/components/schemas/Stream"}}}
@@ -337,6 +499,33 @@ components:
               hint: {type: string}
               current: {type: string}
   schemas:
+    List:
+      type: object
+      required: [name, version]
+      properties:
+        name: {type: string}
+        version: {type: integer, description: It is 0 until the list is first filled.}
+        changed_at: {type: integer}
+        size: {type: integer, description: Only on a coordinator.}
+        rules: {type: array, items: {type: string}, description: Only on a coordinator. The rules that test it.}
+        lacking: {type: array, items: {type: string}, description: Only on a coordinator. The sites that lack the latest version.}
+        holding_lost_changes: {type: array, items: {type: string}, description: The sites that use changes which a restored log has lost.}
+        seq: {type: integer, description: Only on a site. The first event that is tested against this version.}
+        versions:
+          description: "Only on a site. The versions of the events that it holds, the oldest first."
+          type: array
+          items: {type: object, properties: {version: {type: integer}, changed_at: {type: integer}, seq: {type: integer}}}
+        entries: {type: array, items: {$ref: "#/components/schemas/ListEntry"}}
+        next: {type: string, description: "The after of the next page, if there may be one."}
+    ListEntry:
+      type: object
+      required: [entry]
+      properties:
+        entry: {type: string}
+        version: {type: integer, description: The version that last put it.}
+        changed_at: {type: integer}
+        reason: {type: string}
+        expires_at: {type: integer}
     Names: {type: array, items: {type: string}}
     Streams:
       type: object
@@ -371,6 +560,7 @@ components:
         count: {type: integer}
         saved_at: {type: integer}
         shift: {type: integer}
+        seen: {type: string}
     Event:
       type: object
       description: The stream's columns are further properties.
@@ -379,16 +569,35 @@ components:
       additionalProperties: true
     Events:
       type: object
-      required: [events, next]
+      description: Only a coordinator gives unheard, kept_from and rules.
+      required: [events]
       properties:
         events: {type: array, items: {$ref: "#/components/schemas/Event"}}
-        next: {type: integer}
+        next: {type: [integer, string], description: "From a site a number, always. From a coordinator a text, if earlier events follow."}
+        unheard: {$ref: "#/components/schemas/Names"}
+        kept_from: {type: integer, description: Some site can't give all events from before this instant.}
+        rules:
+          type: array
+          description: On the first page, how the key stands under each rule with this key, by the events of the page.
+          items:
+            type: object
+            required: [name, status, end, probability, unheard, event_count, totals, complete]
+            properties:
+              name: {type: string}
+              status: {enum: [match, clear, pending, unknown]}
+              end: {type: integer}
+              probability: {type: number}
+              unheard: {$ref: "#/components/schemas/Names"}
+              event_count: {type: integer}
+              totals: {$ref: "#/components/schemas/Totals"}
+              complete: {type: boolean, description: "If false, the figures are lower bounds."}
     Records:
       type: object
       required: [records, next]
       properties:
         records: {type: array, items: {$ref: "#/components/schemas/Record"}}
         next: {type: integer}
+        seen: {type: string}
     Record:
       type: object
       description: A gap has site, from, until and perhaps rule; an alert or a revision has the others.
@@ -406,9 +615,53 @@ components:
         as_of: {type: integer}
         unheard: {$ref: "#/components/schemas/Names"}
         events: {type: array, items: {$ref: "#/components/schemas/Event"}}
+        steps:
+          type: array
+          description: Parallel to events. Each is null unless the rule is a pattern. Older records lack this and the next three.
+          items: {type: [string, "null"]}
+        event_count: {type: integer, description: How many events were counted.}
+        totals: {$ref: "#/components/schemas/Totals"}
+        complete: {type: boolean, description: "If false, the count and the totals are lower bounds."}
         site: {type: string}
         from: {type: integer}
         until: {type: integer}
+    Totals:
+      type: array
+      description: One for each aggregate of the rule.
+      items:
+        type: object
+        required: [of, expected, comparison, bound]
+        properties:
+          of: {type: string}
+          expected: {type: [number, "null"], description: Its mean over all possible worlds. A MIN or MAX of nothing is null.}
+          comparison: {enum: [">", ">=", "<", "<="]}
+          bound: {type: [number, "null"]}
+    Counts:
+      type: object
+      required: [since, period_ms, rules]
+      properties:
+        since: {type: integer, description: When the first period begins.}
+        period_ms: {type: integer}
+        rules:
+          type: array
+          items:
+            type: object
+            required: [name, total, counts]
+            properties: {name: {type: string}, total: {type: integer}, counts: {type: array, items: {type: integer}}}
+    OneAlert:
+      type: object
+      required: [record, history]
+      properties:
+        record: {$ref: "#/components/schemas/Record"}
+        history:
+          type: array
+          description: The retained records with the same id, oldest first.
+          items: {$ref: "#/components/schemas/Record"}
+        window:
+          type: object
+          description: What to ask for at /v1/streams/{stream}/events, with the record's key as the value.
+          required: [stream, column, since, until]
+          properties: {stream: {type: string}, column: {type: string}, since: {type: integer}, until: {type: integer}}
     Rise:
       type: object
       required: [text, stream, threshold, complete, steps]

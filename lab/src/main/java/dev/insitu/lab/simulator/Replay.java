@@ -4,6 +4,7 @@ import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.codec.link.RuleNames;
 import dev.insitu.protocol.message.Command;
+import dev.insitu.reference.Lists;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
@@ -60,6 +61,7 @@ public final class Replay {
   private final List<Runnable> readAhead = new ArrayList<>();
   private final RuleNames ruleNames = new RuleNames();
   private LongSupplier delaysMs = () -> 0;
+  private Lists lists = Lists.NONE;
   private long published;
   private long slowestAlertMs;
 
@@ -104,6 +106,23 @@ public final class Replay {
     return this;
   }
 
+  /** Fills lists, which the sites get over their lines as soon as the cluster is founded. */
+  public Replay fill(Lists contents) {
+    lists = contents;
+    return this;
+  }
+
+  private boolean sitesLackLists() {
+    return lists.entries().entrySet().stream()
+        .filter(list -> !list.getValue().isEmpty())
+        .anyMatch(
+            list ->
+                world.sites.values().stream()
+                    .anyMatch(
+                        members ->
+                            members.get(0).site().lists().versions(list.getKey()).isEmpty()));
+  }
+
   /** The events must be in time order. */
   public Outcome play(Iterator<Event> events) {
     List<Partition> sites =
@@ -113,6 +132,9 @@ public final class Replay {
     world.exactClockOffsetMs = OptionalLong.of(originMs);
     try (ParallelScheduler scheduler = new ParallelScheduler(world.hub, sites, threads)) {
       world.start();
+      if (!lists.entries().isEmpty()) {
+        ListUploads.fill(world, lists.entries());
+      }
       sites.forEach(Partition::flush);
       Map<String, List<Event>> instant = new LinkedHashMap<>();
       long lastMs = 0;
@@ -134,9 +156,16 @@ public final class Replay {
         instant.computeIfAbsent(event.site(), site -> new ArrayList<>()).add(event);
       }
       offer(instant, lastMs);
-      advance(scheduler, lastMs + DRAIN_MS);
+      long endMs = lastMs;
+      advance(scheduler, endMs);
+      // A long list may take its line longer than a short trace lasts.
+      for (scheduler.await(); sitesLackLists(); scheduler.await()) {
+        endMs += DRAIN_MS;
+        advance(scheduler, endMs);
+      }
+      advance(scheduler, endMs + DRAIN_MS);
       // Once more, to learn the rules' names even from the shortest run.
-      advance(scheduler, lastMs + DRAIN_MS);
+      advance(scheduler, endMs + DRAIN_MS);
       scheduler.await();
       List<TrafficMeter> meters =
           Stream.concat(Stream.of(world.hub), sites.stream()).map(part -> part.meter).toList();

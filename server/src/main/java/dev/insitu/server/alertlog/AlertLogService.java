@@ -1,6 +1,8 @@
 package dev.insitu.server.alertlog;
 
 import dev.insitu.api.http.Problem;
+import dev.insitu.api.routes.Seen;
+import dev.insitu.api.routes.SideThreads;
 import dev.insitu.connectors.Webhook;
 import dev.insitu.coordinator.alerts.AlertFilter;
 import dev.insitu.coordinator.alerts.AlertPage;
@@ -10,6 +12,7 @@ import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.coordinator.log.AlertProposer;
 import dev.insitu.host.Folders;
 import dev.insitu.host.config.NodeConfig;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
@@ -28,6 +31,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -49,8 +54,11 @@ public final class AlertLogService implements Webhook.Progress {
   private final AlertLogReplica replica;
   private final AlertProposer proposer;
   private final AlertReader reader;
+  private final Executor searchers =
+      SideThreads.of("alert-search", 2, 64, "too many searches of the alert log are waiting");
   private final Retention retention;
   private final LogWitnesses witnesses;
+  private final ReaderWitnesses readers;
   private final CoreThread witnessThread;
   private final ServedOffset ownMark;
 
@@ -81,6 +89,7 @@ public final class AlertLogService implements Webhook.Progress {
         Retention.byRunningTime(
             state, proposer, config.retention().age().toMillis(), config.retention().bytes());
     witnesses = new LogWitnesses(state, proposer, runtime.links());
+    readers = new ReaderWitnesses(state);
     witnessThread = runtime.newThread("witness");
     ownMark =
         new ServedOffset(
@@ -137,6 +146,7 @@ public final class AlertLogService implements Webhook.Progress {
             : new MirrorFeed(context, log, applyThread, this::isCoordinator);
     mirroring = Optional.of(end);
     applyThread.repeat(NodeRuntime.POLL_MS, end::poll);
+    applyThread.repeat(NodeRuntime.POLL_MS, this::writeColumns);
     ledMs = runtime.monotonicMs();
     applyThread.repeat(NodeRuntime.POLL_MS, () -> watchLeader(log));
     return log;
@@ -168,6 +178,36 @@ public final class AlertLogService implements Webhook.Progress {
     witnesses.receive(from, mark);
   }
 
+  public Optional<Seen> seenBefore(long offset) {
+    return readers.before(offset);
+  }
+
+  /** Completes once the log holds the record that a reader has seen, or a gap beyond it. */
+  public CompletableFuture<?> witness(Seen seen) {
+    return reader
+        .ask(() -> readers.lacks(seen))
+        .thenCompose(lacks -> lacks ? recordLoss(seen) : CompletableFuture.completedFuture(true));
+  }
+
+  private CompletableFuture<Boolean> recordLoss(Seen seen) {
+    if (!runtime.clock().isSet()) {
+      throw Problem.unavailable("this node does not know the time yet");
+    }
+    return runtime
+        .askUpToDate(() -> readers.missingRecord(seen, runtime.nowMs()))
+        .thenCompose(
+            loss ->
+                loss.isEmpty()
+                    ? CompletableFuture.completedFuture(true)
+                    : append(loss.get()).thenCompose(done -> runtime.askUpToDate(() -> true)));
+  }
+
+  private void writeColumns() {
+    if (state.catalog().level().allows(FeatureLevel.V9)) {
+      state.records().writeNextColumns();
+    }
+  }
+
   private void watchLeader(ReplicatedLog log) {
     Optional<String> trouble = log.unavailability();
     long nowMs = runtime.monotonicMs();
@@ -193,7 +233,7 @@ public final class AlertLogService implements Webhook.Progress {
    */
   public CompletableFuture<AlertPage> read(
       AlertFilter filter, long offset, int limit, long waitMs) {
-    return readHere(filter, offset, limit, waitMs)
+    return readHere(filter, () -> reader.read(filter, offset, limit, waitMs))
         .thenApply(
             page -> {
               Optional<String> reason = cutOff;
@@ -204,8 +244,27 @@ public final class AlertLogService implements Webhook.Progress {
             });
   }
 
-  private CompletableFuture<AlertPage> readHere(
-      AlertFilter filter, long offset, int limit, long waitMs) {
+  /** A search may take long, and must not pass an old end of the log off as the newest. */
+  public <T> CompletableFuture<T> search(AlertFilter filter, Function<RecordLog, T> search) {
+    return cutOff
+        .map(reason -> CompletableFuture.<T>failedFuture(Problem.unavailable(reason)))
+        .orElseGet(
+            () ->
+                readHere(
+                    filter,
+                    () -> CompletableFuture.supplyAsync(() -> searchHere(search), searchers)));
+  }
+
+  private <T> T searchHere(Function<RecordLog, T> search) {
+    try {
+      return search.apply(state.records());
+    } catch (UncheckedIOException storeFailure) {
+      throw Problem.unavailable("this node's alert store has failed");
+    }
+  }
+
+  private <T> CompletableFuture<T> readHere(
+      AlertFilter filter, Supplier<CompletableFuture<T>> read) {
     ReplicatedLog log = runtime.log();
     if (log.failure().isPresent() || !log.isCaughtUp()) {
       return CompletableFuture.failedFuture(
@@ -221,10 +280,10 @@ public final class AlertLogService implements Webhook.Progress {
                 if (refusal.isPresent()) {
                   throw refusal.get();
                 }
-                return reader.read(filter, offset, limit, waitMs);
+                return read.get();
               });
     }
-    return reader.read(filter, offset, limit, waitMs);
+    return read.get();
   }
 
   private Optional<Problem> refusalOfRule(String rule) {
@@ -255,8 +314,12 @@ public final class AlertLogService implements Webhook.Progress {
 
   @Override
   public CompletableFuture<?> notePosted(long count, List<Long> refused) {
+    return append(new Command.Posted(count, refused));
+  }
+
+  private CompletableFuture<?> append(Command command) {
     return runtime.forClient(
-        runtime.log().append(CommandCodec.encode(List.of(new Command.Posted(count, refused)))),
+        runtime.log().append(CommandCodec.encode(List.of(command))),
         "the coordinators' log did not confirm an entry");
   }
 
