@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.marks;
 
+import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.catalog.Relevance;
@@ -37,20 +38,26 @@ final class MarkTarget {
   private final Projection keyColumns;
   private final boolean hasSameKey;
 
+  /** A site then sends each rule all its events, so one that came only for others is irrelevant. */
+  private final boolean isCentral;
+
   private MarkTarget(Relevance relevance, List<LaneRule> rules, PartitionKey key, Lane source) {
     this.relevance = relevance;
     this.rules = rules;
     this.key = key;
     this.keyColumns = new Projection(key.columns());
-    this.hasSameKey = key.equals(keyOf(source));
+    this.isCentral = source.plan() == Plan.CENTRAL;
+ this.hasSameKey = key.equals(keyOf(source));
   }
 
   /** For the events that are sent to one of these lanes. */
   static List<MarkTarget> allOf(Lane source, List<Lane> lanes) {
     Schema stream = source.stream();
+    List<Lane> ofStream =
+        lanes.stream().filter(lane -> lane.stream().name().equals(stream.name())).toList();
     Map<Relevance, List<LaneRule>> byRelevance =
-        lanes.stream()
-            .filter(lane -> lane.stream().name().equals(stream.name()))
+        ofStream.stream()
+            .filter(lane -> lane == source || lane.plan() != Plan.CENTRAL)
             .flatMap(lane -> lane.members().stream())
             .collect(
                 Collectors.groupingBy(
@@ -59,7 +66,7 @@ final class MarkTarget {
     byRelevance.forEach(
         (relevance, rules) ->
             targets.add(new MarkTarget(relevance, rules, rules.get(0).rule().key(), source)));
-    Set<PartitionKey> used = targets.stream().map(it -> it.key).collect(Collectors.toSet());
+    Set<PartitionKey> used = ofStream.stream().map(MarkTarget::keyOf).collect(Collectors.toSet());
     IntStream.range(0, stream.columns().size())
         .filter(column -> stream.columns().get(column).type() == Schema.Type.TEXT)
         .mapToObj(column -> PartitionKey.of(stream, column))
@@ -94,7 +101,7 @@ final class MarkTarget {
       return text.length() <= LONGEST_UNUSED_KEY ? text : null;
     }
     for (LaneRule rule : rules) {
-      if (rule.rule().covers(event.site())) {
+      if (rule.rule().covers(event.site()) && (!isCentral || known.covers(rule.columns()))) {
         return !rule.mayPassTests(event, known, work) ? null : hasSameKey ? sentKey : key.of(event);
       }
     }
