@@ -2,6 +2,7 @@ package dev.insitu.connectors;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.insitu.coordinator.liveness.Assignment;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.util.List;

@@ -2,6 +2,7 @@ package dev.insitu.lab.rig;
 
 import dev.insitu.lab.cluster.LocalCluster;
 import dev.insitu.lab.cluster.LocalNode;
+import dev.insitu.lab.cluster.Traffic;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -49,7 +50,9 @@ final class CostMeter {
     long earlierBusyMs = busyMs;
     busyMs = cores.busyMs();
     long foreignMs = Math.max(0, busyMs - earlierBusyMs - activeMs - otherMs);
-    return new Row.Spent(spanMs, cluster.resetTraffic().wireBytes(), activeMs, otherMs, foreignMs);
+    Traffic traffic = cluster.resetTraffic();
+    return new Row.Spent(
+        spanMs, traffic.wireBytes(), activeMs, otherMs, foreignMs, traffic.lagMs());
   }
 
   /** The first figure of a thread's {@code schedstat} is its processor time in nanoseconds. */
