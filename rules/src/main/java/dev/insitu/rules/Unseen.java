@@ -3,6 +3,7 @@ package dev.insitu.rules;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+
 /**
  * The relevant events that some sites may hold beside the known ones, at any times.
  *

@@ -1,7 +1,5 @@
 package dev.insitu.rules;
 
-import java.util.HashSet;
-import java.util.Set;
 import static dev.insitu.rules.Budgets.ample;
 import static dev.insitu.rules.Calls.call;
 import static dev.insitu.rules.Calls.premium;
@@ -11,8 +9,10 @@ import static org.assertj.core.api.Assertions.within;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class FilterTest {

@@ -32,8 +32,8 @@ public final class Allowances {
       @Nullable Steps[] bySeat,
       int opened,
       List<SiteId> allowing,
- Map<Steps, Integer> crowds,
- double partOfHit,
+      Map<Steps, Integer> crowds,
+      double partOfHit,
       Map<SiteId, RuleWatermark> watermarks,
       long leastBeat,
       Map<SiteId, Long> keptFromMs) {}
@@ -48,7 +48,15 @@ public final class Allowances {
   public Allowances(SiteIds sites, Roster roster) {
     this(
         roster,
-        new OfRule(new Steps[sites.seats()], 0, List.of(), Map.of(), 0, Map.of(), Long.MAX_VALUE, Map.of()),
+        new OfRule(
+            new Steps[sites.seats()],
+            0,
+            List.of(),
+            Map.of(),
+            0,
+            Map.of(),
+            Long.MAX_VALUE,
+            Map.of()),
         Map.of(),
         Map.of());
   }
@@ -94,7 +102,9 @@ public final class Allowances {
         new OfRule(
             bySeat,
             before.opened() + (old == null ? 1 : 0),
-            allowing, crowds, part,
+            allowing,
+            crowds,
+            part,
             before.watermarks(),
             before.leastBeat(),
             before.keptFromMs()));
@@ -119,7 +129,8 @@ public final class Allowances {
         new OfRule(
             before.bySeat(),
             before.opened(),
-            before.allowing(), before.crowds(),
+            before.allowing(),
+            before.crowds(),
             before.partOfHit(),
             watermarks,
             leastBeat,
@@ -144,7 +155,8 @@ public final class Allowances {
         new OfRule(
             before.bySeat(),
             before.opened(),
-            before.allowing(), before.crowds(),
+            before.allowing(),
+            before.crowds(),
             before.partOfHit(),
             before.watermarks(),
             before.leastBeat(),

@@ -28,7 +28,7 @@ public record KeySnapshot(
     EvaluationContext context,
     List<PushedEvent> events,
     Map<SiteId, Steps> ownCeilings,
- List<Mark> marks) {
+    List<Mark> marks) {
 
   /** The recovered events are those of unheard sites that only the alert log tells of. */
   public static KeySnapshot of(
@@ -44,7 +44,8 @@ public record KeySnapshot(
         state.key,
         rule,
         context.forRule(rule),
-        events, ownCeilings(state, rule, span, context),
+        events,
+        ownCeilings(state, rule, span, context),
         List.of());
   }
 

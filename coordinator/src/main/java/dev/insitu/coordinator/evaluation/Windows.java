@@ -1,7 +1,5 @@
 package dev.insitu.coordinator.evaluation;
 
-import dev.insitu.rules.Unseen;
-import java.util.HashMap;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.Span;
@@ -11,13 +9,14 @@ import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.PagedList;
+import dev.insitu.rules.Unseen;
 import dev.insitu.rules.WorkBudget;
 import dev.insitu.rules.probability.EventSeries;
 import dev.insitu.rules.probability.PatternEvidence;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -151,7 +150,11 @@ public final class Windows {
   public double weight(long endMs) {
     return window(endMs).stream().mapToDouble(pushed -> pushed.weight(member, work)).sum()
         + ceilings.stream()
-            .mapToDouble(ceiling -> ceiling.sites() * WeightLevel.weight(ceiling.highest(new Span(endMs - withinMs + 1, endMs))))
+            .mapToDouble(
+                ceiling ->
+                    ceiling.sites()
+                        * WeightLevel.weight(
+                            ceiling.highest(new Span(endMs - withinMs + 1, endMs))))
             .sum();
   }
 
@@ -230,7 +233,7 @@ public final class Windows {
 
   public boolean mayHoldUnseen(long firstMs, long lastMs) {
     for (Ceiling ceiling : ceilings) {
- if (ceiling.steps().highest(firstMs, lastMs) > WeightLevel.NONE) {
+      if (ceiling.steps().highest(firstMs, lastMs) > WeightLevel.NONE) {
         return true;
       }
     }
@@ -239,7 +242,8 @@ public final class Windows {
 
   /** Whether some site is free of all limits at some time. */
   public boolean hasUnlimited() {
-    return ceilings.stream().anyMatch(ceiling -> ceiling.highest(Span.from(Time.MIN_TIME)) == WeightLevel.UNLIMITED);
+    return ceilings.stream()
+        .anyMatch(ceiling -> ceiling.highest(Span.from(Time.MIN_TIME)) == WeightLevel.UNLIMITED);
   }
 
   /**
@@ -249,7 +253,9 @@ public final class Windows {
   public boolean isRuledOutByLimitedSites(Span ends) {
     Span span = ends.events(withinMs);
     List<Ceiling> unlimited =
-        ceilings.stream().filter(ceiling -> ceiling.highest(span) == WeightLevel.UNLIMITED).toList();
+        ceilings.stream()
+            .filter(ceiling -> ceiling.highest(span) == WeightLevel.UNLIMITED)
+            .toList();
     return !unlimited.isEmpty()
         && new Windows(member, known, events, unlimited, cap, context, work).firstOpen(ends)
             == null;
@@ -291,7 +297,9 @@ public final class Windows {
       int level = Math.min(cap, ceiling.steps().highest(firstMs, ends.lastMs()));
       if (level > WeightLevel.NONE) {
         SiteId site = ceiling.site();
-        unseen.add(new Unseen(site == null ? null : site.name(), WeightLevel.weight(level), ceiling.sites()));
+        unseen.add(
+            new Unseen(
+                site == null ? null : site.name(), WeightLevel.weight(level), ceiling.sites()));
       }
     }
     List<Event> union = between(firstMs, ends.lastMs());
@@ -327,7 +335,7 @@ public final class Windows {
     }
     LongList changes = new LongArrayList();
     for (Ceiling each : ceilings) {
- Steps ceiling = each.steps();
+      Steps ceiling = each.steps();
       for (int step = 1; step < ceiling.size(); step++) {
         for (long changeMs : new long[] {ceiling.start(step), ceiling.start(step) + withinMs - 1}) {
           if (changeMs > ends.firstMs() && changeMs <= ends.lastMs()) {

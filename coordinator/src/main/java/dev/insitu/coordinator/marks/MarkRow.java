@@ -3,10 +3,10 @@ package dev.insitu.coordinator.marks;
 import dev.insitu.protocol.catalog.Relevance;
 import dev.insitu.protocol.codec.ByteReader;
 import dev.insitu.protocol.codec.ByteWriter;
+import dev.insitu.protocol.message.Command.Mark;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
-import dev.insitu.protocol.message.Command.Mark;
 
 /**
  * The value of a row of {@link SentMarks}: the beat in which they were noted, and each mark's

@@ -1,8 +1,8 @@
 package dev.insitu.coordinator.marks;
 
-import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
+import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.catalog.Relevance;
 import dev.insitu.protocol.message.Projection;
 import dev.insitu.rules.Event;
@@ -47,7 +47,7 @@ final class MarkTarget {
     this.key = key;
     this.keyColumns = new Projection(key.columns());
     this.isCentral = source.plan() == Plan.CENTRAL;
- this.hasSameKey = key.equals(keyOf(source));
+    this.hasSameKey = key.equals(keyOf(source));
   }
 
   /** For the events that are sent to one of these lanes. */

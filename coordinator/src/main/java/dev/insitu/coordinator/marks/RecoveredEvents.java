@@ -248,7 +248,7 @@ public final class RecoveredEvents {
     Set<Long> digests = new TreeSet<>();
     environment.proposer().marks().of(key).forEach(mark -> digests.add(mark.relevance().digest()));
     for (String site : alertLog.sentKeys().sitesOf(key, context.unheard())) {
- digests.addAll(alertLog.marks().digestsOf(key, site, span.firstMs(), span.lastMs()));
+      digests.addAll(alertLog.marks().digestsOf(key, site, span.firstMs(), span.lastMs()));
     }
     return digests;
   }
@@ -326,8 +326,7 @@ public final class RecoveredEvents {
         members.stream().filter(member -> member.relevance().digest() == digest).toList();
     List<PushedEvent> held =
         sentTo.isPaged() ? List.of() : sentTo.eventsOf(context.unheard(), span);
-    Collection<Command.Known> logged =
-        other == null ? knownEventsOf(context, key) : List.of();
+    Collection<Command.Known> logged = other == null ? knownEventsOf(context, key) : List.of();
     // An evaluation tests the events of its own lane's state, but may miss any of the others.
     List<PushedEvent> untested = other == null ? atUnheardSites(logged, context) : held;
     boolean tooMany = untested.size() >= MOST_RECORDED;
@@ -472,8 +471,7 @@ public final class RecoveredEvents {
             relevance, environment.proposer().marks().of(key), span.firstMs(), span.lastMs());
     marks.removeIf(mark -> !isUnheard(mark.site(), context));
     for (String site : alertLog.sentKeys().sitesOf(key, context.unheard())) {
-      marks.addAll(
-          alertLog.marks().bearingOn(relevance, key, site, span.firstMs(), span.lastMs()));
+      marks.addAll(alertLog.marks().bearingOn(relevance, key, site, span.firstMs(), span.lastMs()));
     }
     return marks;
   }

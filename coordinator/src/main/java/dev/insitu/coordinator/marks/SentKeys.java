@@ -1,11 +1,11 @@
 package dev.insitu.coordinator.marks;
 
-import java.util.ArrayList;
-import java.util.List;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.protocol.cluster.Shards;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
@@ -174,7 +174,9 @@ public final class SentKeys {
     } else if (events != null && events.isDone()) {
       filter.unreadEvents.remove();
     } else if (events != null) {
-      events.next(ROWS_PER_QUESTION).forEach(known -> filter.add(Shards.hash(known.key()), known.event().site()));
+      events
+          .next(ROWS_PER_QUESTION)
+          .forEach(known -> filter.add(Shards.hash(known.key()), known.event().site()));
     }
     return marks == null && events == null;
   }

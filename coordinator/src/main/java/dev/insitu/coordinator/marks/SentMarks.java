@@ -1,8 +1,5 @@
 package dev.insitu.coordinator.marks;
 
-import dev.insitu.protocol.cluster.FeatureLevel;
-import dev.insitu.rules.KeyedHash;
-import org.jspecify.annotations.Nullable;
 import static dev.insitu.coordinator.log.KeyValueStore.Table.MARKS;
 import static dev.insitu.coordinator.log.KeyValueStore.Table.STATE;
 
@@ -10,11 +7,13 @@ import dev.insitu.coordinator.log.KeyValueStore;
 import dev.insitu.coordinator.log.KeyValueStore.Batch;
 import dev.insitu.coordinator.log.Rows;
 import dev.insitu.protocol.catalog.Relevance;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.codec.ByteReader;
 import dev.insitu.protocol.codec.ByteWriter;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Command.Mark;
+import dev.insitu.rules.KeyedHash;
 import dev.insitu.rules.Rule;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -77,7 +76,8 @@ public final class SentMarks {
             ByteReader in = new ByteReader(row, range.prefix().length);
             String key = in.readKey();
             Relevance relevance = new Relevance(in.readLong(), in.readVarInt());
-            MarkRow read = MarkRow.decode(value, startOf(range.period()), relevance, key, range.site());
+            MarkRow read =
+                MarkRow.decode(value, startOf(range.period()), relevance, key, range.site());
             if (read.beat() >= range.sinceBeat()) {
               found.addAll(read.marks());
             }
@@ -268,8 +268,10 @@ public final class SentMarks {
                 !bearingOn(relevanceOf(rule), alert.key(), site, firstMs, alert.endMs()).isEmpty());
   }
 
-  /** Below data format 9 each row must be read and written whole, which takes four times as long. */
- public void add(Batch batch, Command.Sent sent, FeatureLevel level) {
+  /**
+   * Below data format 9 each row must be read and written whole, which takes four times as long.
+   */
+  public void add(Batch batch, Command.Sent sent, FeatureLevel level) {
     Map<byte[], List<Mark>> byRow = new TreeMap<>(Arrays::compareUnsigned);
     NavigableSet<Long> later = new TreeSet<>(periods);
     for (Mark mark : sent.marks()) {
@@ -283,7 +285,8 @@ public final class SentMarks {
             .add(mark.within(startOf(period), startOf(period + 1) - 1));
       }
     }
-    byRow.forEach((row, marks) -> addToRow(batch, row, new MarkRow(sent.beat(), Mark.joined(marks)), level));
+    byRow.forEach(
+        (row, marks) -> addToRow(batch, row, new MarkRow(sent.beat(), Mark.joined(marks)), level));
     setPeriods(batch, later);
   }
 

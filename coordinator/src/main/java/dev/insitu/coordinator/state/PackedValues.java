@@ -4,7 +4,6 @@ import dev.insitu.protocol.codec.ByteReader;
 import dev.insitu.protocol.codec.ByteWriter;
 import dev.insitu.rules.Value;
 import java.util.AbstractList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -62,8 +61,8 @@ final class PackedValues extends AbstractList<Value> {
       Value[] read = new Value[in.readVarInt()];
       long keyColumn = in.readSignedLong();
       for (int column = 0; column < read.length; column++) {
- read[column] = column == keyColumn ? key : in.readValue();
- }
+        read[column] = column == keyColumn ? key : in.readValue();
+      }
       values = List.of(read);
       decoded = values;
     }

@@ -1,6 +1,7 @@
 package dev.insitu.coordinator.marks;
 
-import java.util.stream.Collectors;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.insitu.coordinator.log.InMemoryStore;
 import dev.insitu.coordinator.log.KeyValueStore;
 import dev.insitu.coordinator.log.TestLog;
@@ -8,18 +9,17 @@ import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.protocol.catalog.Relevance;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.message.Command.Mark;
 import dev.insitu.protocol.message.Projection;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Value;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import dev.insitu.protocol.message.Command.Mark;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 class SentKeysTest {
   private static final Relevance EACH = Relevance.of(TestLog.SCRIPT.rules().get(0));
@@ -58,13 +58,16 @@ class SentKeysTest {
         .filteredOn(key -> mayHave(key, LOST))
         .hasSizeLessThan(300);
     assertThat(reads).hasValue(0);
-    assertThat(KEYS).allMatch(key -> mayHave(key, Set.of(new SiteId(1, "s1"), new SiteId(0, "s0"))));
+    assertThat(KEYS)
+        .allMatch(key -> mayHave(key, Set.of(new SiteId(1, "s1"), new SiteId(0, "s0"))));
   }
 
   @Test
   void amongManyUnheardSitesOnlyThoseOfTheKeyAreRead() {
     Set<SiteId> many =
-        IntStream.range(0, 200).mapToObj(seat -> new SiteId(seat, "s" + seat)).collect(Collectors.toSet());
+        IntStream.range(0, 200)
+            .mapToObj(seat -> new SiteId(seat, "s" + seat))
+            .collect(Collectors.toSet());
     many.forEach(site -> mark(site.name(), KEYS.subList(site.seat(), site.seat() + 3)));
     KEYS.forEach(key -> mayHave(key, many));
 
@@ -87,7 +90,8 @@ class SentKeysTest {
   }
 
   private void mark(String site, List<String> keys) {
-    log.apply(new Command.Sent(0, keys.stream().map(key -> new Mark(EACH, key, site, 7, 7)).toList()));
+    log.apply(
+        new Command.Sent(0, keys.stream().map(key -> new Mark(EACH, key, site, 7, 7)).toList()));
   }
 
   private void know(String key) {

@@ -1,6 +1,5 @@
 package dev.insitu.coordinator.marks;
 
-import dev.insitu.protocol.cluster.FeatureLevel;
 import static dev.insitu.coordinator.log.TestLog.alert;
 import static dev.insitu.coordinator.log.TestLog.settled;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +11,7 @@ import dev.insitu.coordinator.log.Rows;
 import dev.insitu.coordinator.log.TestLog;
 import dev.insitu.protocol.catalog.Relevance;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Command.Mark;
@@ -84,15 +84,18 @@ class SentMarksTest {
     marks.load();
 
     List<Mark> joined =
-        List.of(new Mark(EACH, "+1", "s0", 128, 1_000), new Mark(EACH, "+1", "s0", 130_000, 200_000));
+        List.of(
+            new Mark(EACH, "+1", "s0", 128, 1_000), new Mark(EACH, "+1", "s0", 130_000, 200_000));
     assertThat(marks.of(EACH, "+1", "s0", 0, Time.MAX_TIME)).isEqualTo(joined);
     assertThat(marks.ofShard(Shards.of("+1"), Map.of("s0", 9L)).next(9, 9)).isEqualTo(joined);
   }
 
   @Test
   void nothingIsAppendedWhileTheReleaseMustBeAbleToReadTheStore() {
-    assertThat(write(sent(0, "+1", 7), FeatureLevel.V8)).allMatch(KeyValueStore.Put.class::isInstance);
-    assertThat(write(sent(0, "+1", 8), FeatureLevel.V9)).anyMatch(KeyValueStore.Append.class::isInstance);
+    assertThat(write(sent(0, "+1", 7), FeatureLevel.V8))
+        .allMatch(KeyValueStore.Put.class::isInstance);
+    assertThat(write(sent(0, "+1", 8), FeatureLevel.V9))
+        .anyMatch(KeyValueStore.Append.class::isInstance);
   }
 
   private List<KeyValueStore.Write> write(Command.Sent sent, FeatureLevel level) {

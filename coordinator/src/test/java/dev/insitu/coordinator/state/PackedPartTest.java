@@ -1,12 +1,13 @@
 package dev.insitu.coordinator.state;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class PackedPartTest {
   /** Keys come and go, and cross the length at which they get an array of their own. */

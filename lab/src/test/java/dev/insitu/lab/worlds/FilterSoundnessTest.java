@@ -1,6 +1,5 @@
 package dev.insitu.lab.worlds;
 
-import dev.insitu.rules.Unseen;
 import static dev.insitu.lab.worlds.Budgets.ample;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,6 +11,7 @@ import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Filter;
 import dev.insitu.rules.Rule;
+import dev.insitu.rules.Unseen;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -7,7 +7,6 @@ import dev.insitu.protocol.bounds.Terms;
 import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.catalog.Plan;
-import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Projection;
@@ -295,7 +294,7 @@ public final class Plain {
     levels[0] = readLevel(in);
     for (int i = 0; i < changes; i++) {
       changesMs[i] = (i == 0 ? 0 : changesMs[i - 1]) + in.readSignedLong();
-      
+
       levels[i + 1] = readLevel(in);
     }
     return Steps.of(levels, changesMs);

@@ -1,11 +1,10 @@
 package dev.insitu.rules.filters;
 
-import dev.insitu.rules.Unseen;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Filter;
+import dev.insitu.rules.Unseen;
 import dev.insitu.rules.WorkBudget;
 import java.util.List;
-import java.util.Map;
 
 /** For a rule whose demands can't fail. All that a hit needs then is an event to end its window. */
 final class AnyEventFilter implements Filter {

@@ -1,11 +1,10 @@
 package dev.insitu.rules.filters;
 
-import dev.insitu.rules.Unseen;
-import java.util.LinkedHashMap;
 import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Filter;
 import dev.insitu.rules.Rule;
+import dev.insitu.rules.Unseen;
 import dev.insitu.rules.WorkBudget;
 import dev.insitu.rules.probability.Count;
 import dev.insitu.rules.probability.Measure;
@@ -13,7 +12,7 @@ import dev.insitu.rules.probability.Tally;
 import dev.insitu.rules.probability.Threshold;
 import java.math.BigDecimal;
 import java.math.MathContext;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

@@ -1,16 +1,15 @@
 package dev.insitu.rules.filters;
 
-import dev.insitu.rules.Unseen;
 import static java.util.stream.Collectors.joining;
 
 import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Filter;
 import dev.insitu.rules.Rule;
+import dev.insitu.rules.Unseen;
 import dev.insitu.rules.WorkBudget;
 import dev.insitu.rules.probability.ImpliedRules;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -123,7 +123,8 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
         table == Table.STATE
             ? RocksDB.DEFAULT_COLUMN_FAMILY
             : table.name().toLowerCase(Locale.ROOT).getBytes(UTF_8),
-        family.setTableFormatConfig(format)
+        family
+            .setTableFormatConfig(format)
             .setCompressionType(CompressionType.LZ4_COMPRESSION)
             .setWriteBufferSize(MEMTABLE_BYTES)
             .setMaxWriteBufferNumber(4));
