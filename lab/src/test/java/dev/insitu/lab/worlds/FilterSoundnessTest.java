@@ -11,6 +11,7 @@ import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Filter;
 import dev.insitu.rules.Rule;
+import dev.insitu.rules.Unseen;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -106,7 +107,7 @@ class FilterSoundnessTest {
     Map<String, Double> unseen = new HashMap<>();
     levels.forEach((site, level) -> unseen.put(site, WeightLevel.weight(level)));
 
-    assertThat(rule.mayHit(known, unseen, ample()))
+    assertThat(rule.mayHit(known, Unseen.of(unseen), ample()))
         .as("%s on %s and %s", hit.text(), known, levels)
         .isTrue();
     assertThat(
