@@ -140,9 +140,12 @@ public final class KeyEvaluation {
         throw overrun;
       }
       // With all sites heard, the ends before the last alert are decided or noted as waiting.
-long lastMs = alerts.get(alerts.size() - 1).alert().endMs();
-waiting = context.unheard().isEmpty() ? input.ends().within(lastMs, Time.MAX_TIME).hull(waiting) : input.ends();
-cutShort = true;
+      long lastMs = alerts.get(alerts.size() - 1).alert().endMs();
+      waiting =
+          context.unheard().isEmpty()
+              ? input.ends().within(lastMs, Time.MAX_TIME).hull(waiting)
+              : input.ends();
+      cutShort = true;
     }
     return new Decision(
         alerts,

@@ -327,11 +327,12 @@ public final class LaneEvaluator {
   }
 
   private boolean isLogged(OpenKey key, OpenKey.Proposed alert) {
-Long endMs = environment.alertLog().alertedEnds(alert.rule(), key.state.key).higher(alert.endMs() - 1);
-return endMs != null && endMs == alert.endMs();
-}
+    Long endMs =
+        environment.alertLog().alertedEnds(alert.rule(), key.state.key).higher(alert.endMs() - 1);
+    return endMs != null && endMs == alert.endMs();
+  }
 
-private @Nullable Span unexpired(@Nullable Span ends) {
+  private @Nullable Span unexpired(@Nullable Span ends) {
     Span left = ends == null ? null : ends.within(state.context().horizonMs(), Time.MAX_TIME - 1);
     return left == null || left.isEmpty() ? null : left;
   }
@@ -640,8 +641,8 @@ private @Nullable Span unexpired(@Nullable Span ends) {
     owed.suspended = Span.hull(decision.suspended(), owed.suspended);
     for (OpenKey.Proposed alert : key.proposed) {
       // An evaluation that goes on at once would else read the windows of its alerts again.
-if (alert.rule().equals(rule.rule().name()) && !decision.cutShort()) {
-owed.ends = new Span(alert.endMs(), Math.max(alert.endMs(), ends.lastMs())).hull(owed.ends);
+      if (alert.rule().equals(rule.rule().name()) && !decision.cutShort()) {
+        owed.ends = new Span(alert.endMs(), Math.max(alert.endMs(), ends.lastMs())).hull(owed.ends);
       }
     }
     if (!input.key().context().hasWatermark() && rule.isPreparing()) {

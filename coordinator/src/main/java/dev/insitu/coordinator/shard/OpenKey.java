@@ -181,10 +181,10 @@ public final class OpenKey {
   /** The same, but for the ends that only wait for unheard sites or are suspended. */
   long inProgressFromMs() {
     Span open = Span.hull(fresh, recheck);
-for (Proposed alert : proposed) {
-open = new Span(alert.endMs(), alert.endMs()).hull(open);
-}
-for (Obligation owed : obligations) {
+    for (Proposed alert : proposed) {
+      open = new Span(alert.endMs(), alert.endMs()).hull(open);
+    }
+    for (Obligation owed : obligations) {
       open = Span.hull(open, owed.ends);
       if (owed.background != null) {
         open = owed.background.ends.hull(owed.background.deferred).hull(open);
@@ -215,16 +215,16 @@ for (Obligation owed : obligations) {
   }
 
   /** What may have counted on an alert that was lost is evaluated again, in the background too. */
-void forgetAnsweredProposals(Predicate<Proposed> isLogged) {
+  void forgetAnsweredProposals(Predicate<Proposed> isLogged) {
     for (Iterator<Proposed> each = proposed.iterator(); each.hasNext(); ) {
       Proposed alert = each.next();
       if (alert.ticket().isDone()) {
         each.remove();
-if (isLogged.test(alert)) {
-continue;
-}
-ofAllRules.ends = Span.from(alert.endMs()).hull(ofAllRules.ends);
-for (Obligation owed : obligations) {
+        if (isLogged.test(alert)) {
+          continue;
+        }
+        ofAllRules.ends = Span.from(alert.endMs()).hull(ofAllRules.ends);
+        for (Obligation owed : obligations) {
           if (owed.background != null && owed.background.ruleName().equals(alert.rule())) {
             owed.background.defer(owed.background.ends);
           }
