@@ -331,7 +331,7 @@ public final class Coordinator {
     } else if (message instanceof Message.KeyQuery query) {
       queryServer.receive(from, query, nowMs);
     } else if (message instanceof Message.PendingQuery query) {
-      recovery.onPendingAsked(nowMs);
+
       queryServer.receive(from, query, nowMs);
     }
   }
@@ -532,8 +532,7 @@ public final class Coordinator {
       recovery.putFirst(held.slot());
     } else if (output instanceof ShardOutput.Replay replay) {
       checkpointer.abandon();
-      recovery.replayAfterReturn(
-          Shards.only(replay.shard()) & dispatcher.owned(), replay.sinceBeat());
+      recovery.replay(Shards.only(replay.shard()) & dispatcher.owned(), replay.sinceBeat());
     } else {
       checkpointer.take((ShardOutput.Checkpointed) output);
     }

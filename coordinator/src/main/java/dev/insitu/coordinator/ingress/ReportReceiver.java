@@ -137,7 +137,7 @@ public final class ReportReceiver implements SiteGateway.Owner {
     SiteStream stream = streams.of(site);
     stream.reconnectedMs = nowMs;
     stream.reconnections++;
-    stream.leastRoundTripMs = Long.MAX_VALUE;
+    stream.pace.restart();
     dispatcher.onMoved();
   }
 
@@ -342,6 +342,7 @@ public final class ReportReceiver implements SiteGateway.Owner {
                 && reports.closedBeat() == stream.closedBeat
             ? ShardBatch.Kind.ANSWERS
             : ShardBatch.Kind.NEWS);
+    recovery.onReports(news.size());
     overload.onReports(stream.site, reports.statements().size(), stream.closedBeat, nowMs);
     stream.cursor = reports.next();
     stream.closedBeat = reports.closedBeat();
@@ -383,18 +384,16 @@ public final class ReportReceiver implements SiteGateway.Owner {
     Scan.Page page = restated.page();
     boolean recent = scan == stream.recent;
     long sinceBeat = scan.sinceBeat();
-    if (scan.timesNextPage() && scan != stream.heavySuspects) {
-      recovery.onAnswer(stream, Math.max(0, nowMs - scan.askedMs()));
-    }
+    recovery.timePage(stream, scan, page, nowMs);
     if (!scan.receive(page, inPlace && (stream.heard || recent), nowMs)) {
       return;
     }
     if (scan.scope() == Scan.Scope.LOOKUP) {
       recovery.onLookupPage(stream, scan);
-    } else if (!recent && scan != stream.heavySuspects) {
-      recovery.onBulkPage(scan, page);
+    } else if (scan == stream.nearKeys) {
+      stream.nearKeysBeat = Math.min(stream.nearKeysBeat, restated.closedBeat());
     }
-    if (scan.scope() == Scan.Scope.LOOKUP || scan.scope() == Scan.Scope.SNAPSHOT) {
+    if (scan.scope() == Scan.Scope.LOOKUP || scan.scope().isOfSnapshot()) {
       dispatch(stream.site, restated.statements(), Long.MAX_VALUE, ShardBatch.Kind.LOADED);
     } else if (scan.scope().isOfSuspects()) {
       dispatch(

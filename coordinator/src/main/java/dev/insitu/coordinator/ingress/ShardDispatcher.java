@@ -150,6 +150,11 @@ public final class ShardDispatcher {
     return nowMs - shards.stream().mapToLong(Shard::waitingSinceMs).reduce(nowMs, Math::min);
   }
 
+  /** For how long a batch has been waiting for its shard. */
+  public long mailboxDelayMs(long nowMs) {
+    return nowMs - shards.stream().mapToLong(Shard::mailboxSinceMs).reduce(nowMs, Math::min);
+  }
+
   public List<ShardStats> stats() {
     List<ShardStats> stats = new ArrayList<>();
     Shards.forEach(owned, id -> stats.add(shards.get(id).stats()));

@@ -2,6 +2,7 @@ package dev.insitu.coordinator.ingress;
 
 import dev.insitu.coordinator.evaluation.SitePosition;
 import dev.insitu.coordinator.liveness.StalledSites;
+import dev.insitu.coordinator.recovery.LinePace;
 import dev.insitu.coordinator.recovery.ScanCursor;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.protocol.clock.Time;
@@ -40,7 +41,20 @@ public final class SiteStream {
   public final ScanCursor heavySuspects = new ScanCursor(this, Scan.Scope.HEAVY_SUSPECTS, Map.of());
 
   public final ScanCursor replay = new ScanCursor(this, Scan.Scope.MENTIONS, Map.of());
+
+  // The three passes of a snapshot. Before V9 the second is the only one, and brings all.
+  public final ScanCursor nearKeys = new ScanCursor(this, Scan.Scope.NEAR, Map.of());
   public final ScanCursor snapshot = new ScanCursor(this, Scan.Scope.SNAPSHOT, Map.of());
+  public final ScanCursor events = new ScanCursor(this, Scan.Scope.NEAR, Map.of());
+
+  /** No page of the near keys shows the site as it was before this beat. */
+  public long nearKeysBeat = Long.MAX_VALUE;
+
+  public final LinePace pace = new LinePace();
+
+  private final List<ScanCursor> scans =
+      List.of(recent, suspects, heavySuspects, replay, nearKeys, snapshot, events);
+  private final List<ScanCursor> bulkScans = List.of(suspects, replay, nearKeys, snapshot, events);
 
   /** The next report wanted. */
   public long cursor = Message.Subscribe.LATEST;
@@ -51,9 +65,6 @@ public final class SiteStream {
 
   /** Of a site that is unheard, the last beat that the log knows it to have reported before. */
   long leftBeat;
-
-  /** The least time that the site has taken to begin an answer to a scan, by its present path. */
-  public long leastRoundTripMs = Long.MAX_VALUE;
 
   /** When its gateway last passed on a message, whatever that was worth. */
   public long sharedMs = Time.MIN_TIME;
@@ -70,36 +81,40 @@ public final class SiteStream {
   }
 
   public List<ScanCursor> scans() {
-    return List.of(recent, suspects, heavySuspects, replay, snapshot);
+    return scans;
   }
 
   public boolean hasUnfinishedScans() {
-    return (recent.shards() | suspects.shards() | replay.shards() | snapshot.shards())
-        != Shards.NONE;
+    return (recent.shards() | suspects.shards() | replay.shards() | unrestated()) != Shards.NONE;
   }
 
-  public ScanCursor bulk() {
-    return bulk(false);
+  /** The shards whose near keys it has yet to restate. */
+  public long lackingNearKeys() {
+    return snapshot.scope() == Scan.Scope.SNAPSHOT ? snapshot.shards() : nearKeys.shards();
+  }
+
+  /** The shards of which it has yet to restate some terms or events. */
+  public long unrestated() {
+    return snapshot.shards() | events.shards();
   }
 
   /**
-   * The bulk scan that is to go on. The suspects and the replay come first, unless they have been
-   * set back. A site that keeps coming and going sets them back until its snapshot is in, so they
-   * then take turns with that.
-   *
-   * @param replayWaits whether the snapshot is to pass the replay
+   * The bulk scan that is to go on. The suspects come first, unless a return has set them back. The
+   * scans that name keys then take turns with the snapshot, so that neither can starve the other.
    */
-  public ScanCursor bulk(boolean replayWaits) {
-    for (ScanCursor cursor : List.of(suspects, replay, snapshot)) {
+  public ScanCursor bulk() {
+    for (ScanCursor cursor : bulkScans) {
       if (cursor.isAsked()) {
         return cursor;
       }
     }
-    ScanCursor mentions = suspects.isDone() ? replay : suspects;
-    boolean snapshotsTurn =
-        mentions == replay && replayWaits
-            || mentions.wasSetBack() && snapshot.askedMs() < mentions.askedMs();
-    return mentions.isDone() || snapshotsTurn && !snapshot.isDone() ? snapshot : mentions;
+    ScanCursor naming = suspects.isDone() ? replay : suspects;
+    ScanCursor loading = !nearKeys.isDone() ? nearKeys : !snapshot.isDone() ? snapshot : events;
+    boolean takesTurns = naming == replay || naming.wasSetBack();
+    return naming.isDone()
+            || takesTurns && !loading.isDone() && loading.askedMs() < naming.askedMs()
+        ? loading
+        : naming;
   }
 
   boolean hasStarted() {
@@ -128,6 +143,6 @@ public final class SiteStream {
 
   SitePosition position() {
     return new SitePosition(
-        heard, closedBeat, recent.shards(), snapshot.shards(), changedMs, reconnectedMs, busyMs);
+        heard, closedBeat, recent.shards(), unrestated(), changedMs, reconnectedMs, busyMs);
   }
 }

@@ -9,6 +9,7 @@ import dev.insitu.protocol.cluster.Shards;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** An owner's place in every site's reports. */
@@ -38,27 +39,37 @@ public final class SiteStreams {
     return beat;
   }
 
-  /** The shards for which some heard site has yet to finish its snapshot. */
+  /** The shards for which some heard site has yet to restate the terms of all its keys. */
   public long loading() {
+    return ofHeard(stream -> stream.snapshot.shards());
+  }
+
+  /** Those for which one has yet to restate its near keys. */
+  public long lackingNearKeys() {
+    return ofHeard(SiteStream::lackingNearKeys);
+  }
+
+  /** Those for which one has yet to restate some terms or events. */
+  public long unrestated() {
+    return ofHeard(SiteStream::unrestated);
+  }
+
+  /** Those for which one has yet to finish its replay. */
+  public long replaying() {
+    return ofHeard(stream -> stream.replay.shards());
+  }
+
+  private long ofHeard(ToLongFunction<SiteStream> shardsOf) {
     long shards = Shards.NONE;
     for (SiteStream stream : all) {
-      shards |= stream.heard ? stream.snapshot.shards() : Shards.NONE;
+      shards |= stream.heard ? shardsOf.applyAsLong(stream) : Shards.NONE;
     }
     return shards;
   }
 
   ShardBatch.Sites forShards() {
     return new ShardBatch.Sites(
-        positions(), unheardSites, loading(), loading(), loading(), replaying());
-  }
-
-  /** The shards for which some heard site has yet to finish its replay. */
-  public long replaying() {
-    long shards = Shards.NONE;
-    for (SiteStream stream : all) {
-      shards |= stream.heard ? stream.replay.shards() : Shards.NONE;
-    }
-    return shards;
+        positions(), unheardSites, lackingNearKeys(), loading(), unrestated(), replaying());
   }
 
   public List<SiteStream> all() {

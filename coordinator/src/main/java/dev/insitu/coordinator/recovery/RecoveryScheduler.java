@@ -10,6 +10,7 @@ import dev.insitu.coordinator.shard.PieceLimits;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.cluster.Slots;
 import dev.insitu.protocol.cluster.Topology;
@@ -17,14 +18,13 @@ import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Message.Scan;
 import dev.insitu.protocol.message.Statement;
+import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -37,11 +37,12 @@ import java.util.stream.Stream;
  *   <li>Each site names its <em>suspects</em>: the heavy ones among the keys that it has mentioned
  *       since the checkpoint. They are looked up first, the heaviest at all sites together first.
  *   <li>Each site <em>replays</em> all its mentions since the checkpoint.
- *   <li>Each site sends a <em>snapshot</em> of all its keys, which ends the need for lookups there.
+ *   <li>Each site sends a <em>snapshot</em>. The terms of its near keys end the need to look first
+ *       claims up, its other claims end the need for any lookup there, and its events come last.
  * </ol>
  *
  * <p>Verdicts wait only for the first two, which grow with the live traffic and not with the number
- * of keys. The others are asked for a few kilobytes at a time, while the shards have time for them.
+ * of keys. The others are bulk work, which the {@link BulkScans} pace.
  */
 public final class RecoveryScheduler {
   /**
@@ -58,19 +59,14 @@ public final class RecoveryScheduler {
   /** These take about 80 ms. */
   private static final int SLOW_SLOTS_PER_SHARD = 96;
 
-  /**
-   * What all owners together ask of a site at once, by its own guess. On the line it is a fifth of
-   * that, or 40 ms.
-   */
-  private static final int PART_BYTES = 24 << 10;
+  /** Deferred claims are looked up while fewer urgent slots than this wait or are under way. */
+  private static final int DEFERRED_SLOTS_PER_SHARD = 48;
 
-  private static final int LEAST_PART_BYTES = 128;
+  /** Of more than so many that wait for that, the oldest are left to the snapshots. */
+  private static final int MOST_DEFERRED = 16_384;
 
-  /** Only an answer's first page is timed, so a lone site's part grows no further than that. */
-  private static final int PAGE_BYTES = 8 << 10;
-
-  /** Between two parts of a replay or a snapshot. They then take at most half of a site's line. */
-  private static final long PAUSE_MS = 100;
+  /** Between two parts of a scan that no verdict waits for. */
+  private static final long PAUSE_MS = LinePace.PART_MS;
 
   /** What all sites' answers for one slot count for in the {@link BulkWindow}. */
   private static final int BYTES_PER_SLOT = 128;
@@ -80,9 +76,6 @@ public final class RecoveryScheduler {
 
   /** The matches that an outage has held back are due so long after it. */
   private static final long CATCH_UP_MS = 5_000;
-
-  /** An ordinary takeover replays less than this. */
-  private static final long LONG_REPLAY_MS = 30_000;
 
   /** A lighter suspect is seldom a match, and is looked up like any other key. */
   private static final double LEAST_SUSPECT_WEIGHT = 0.5;
@@ -95,18 +88,6 @@ public final class RecoveryScheduler {
   /** It is for a few keys. If there are many, the other suspects do not hide them. */
   private static final int HEAVY_SUSPECTS_PART_BYTES = 256;
 
-  /** While the list of pending windows waits for the replays, so many sites may send at once. */
-  private static final int HURRIED_SITES = 4;
-
-  /** The bulk scan that a site is to go on with. */
-  private record Turn(SiteStream site, ScanCursor scan, long rank, int shard) {}
-
-  /** Among equals, the site that has waited longest is first. */
-  private static final Comparator<Turn> TURNS =
-      Comparator.comparingLong(Turn::rank)
-          .thenComparingInt(Turn::shard)
-          .thenComparingLong(turn -> turn.scan().askedMs());
-
   private final Topology topology;
   private final ScanIds ids;
   private final AlertLogStateMachine alertLog;
@@ -117,31 +98,24 @@ public final class RecoveryScheduler {
   private final LookupQueue suspectLookups = new LookupQueue(PAUSE_MS);
   private final List<LookupQueue> lookups = List.of(urgentLookups, suspectLookups, slowLookups);
   private final SuspectLookups suspects = new SuspectLookups();
-  private final BulkWindow scanWindow = new BulkWindow();
+  private final IntArrayFIFOQueue deferred = new IntArrayFIFOQueue();
+  private final BulkScans bulk;
 
-  /** Lookups that prove cheap show nothing of what a scan costs, so each has its own. */
+  /** Lookups that prove cheap show nothing of what a scan costs, so they have their own. */
   private final BulkWindow lookupWindow = new BulkWindow();
-
-  private final List<BulkWindow> windows = List.of(scanWindow, lookupWindow);
 
   /** By shard, the beats of the replays that the next poll begins. */
   private final Map<Integer, Long> dueReplays = new TreeMap<>();
 
   private long replayBegunMs = Time.MIN_TIME;
-  private long pendingAskedMs = Time.MIN_TIME;
 
   /** Lookups bring what it takes to evaluate the keys that were mentioned since this beat. */
   private long replayBeat;
 
-  /** The window grows only on a part that has come and was cut short by it. */
-  private boolean scanWindowTried;
-
-  /** Whether the replay that a site's return has begun, or its lookups, are unfinished. */
-  private boolean afterReturn;
-
   private PieceLimits limits = PieceLimits.USUAL;
   private long loading;
   private long replaying;
+  private long unrestated;
   private long nowMs;
 
   public RecoveryScheduler(
@@ -155,10 +129,12 @@ public final class RecoveryScheduler {
     this.alertLog = alertLog;
     this.streams = streams;
     this.dispatcher = dispatcher;
+    this.bulk = new BulkScans(dispatcher);
   }
 
   public void setLimits(PieceLimits limits) {
     this.limits = limits;
+    bulk.setLimits(limits);
   }
 
   /** The shards for which some heard site has yet to finish its snapshot. */
@@ -183,13 +159,25 @@ public final class RecoveryScheduler {
     beginReplays(nowMs);
     for (SiteStream stream : streams.all()) {
       stream.recent.add(acquired, Scan.Scope.MENTIONS, topology.beatOf(nowMs - RECENT_MS));
-      // The beats only give it the same order of shards as the replay has.
-      stream.snapshot.queue(beats);
+      queueSnapshot(stream, beats);
     }
     if (acquired != Shards.NONE) {
-      windows.forEach(BulkWindow::restart);
+      lookupWindow.restart();
+      bulk.restart();
     }
     dispatcher.acquire(starts, nowMs);
+  }
+
+  /** The beats only give it the same order of shards as the replay has. */
+  private void queueSnapshot(SiteStream stream, Map<Integer, Long> beats) {
+    boolean inPasses = alertLog.catalog().level().allows(FeatureLevel.V9);
+    stream.nearKeysBeat = stream.snapshot.isDone() ? Long.MAX_VALUE : stream.nearKeysBeat;
+    stream.snapshot.setScope(inPasses ? Scan.Scope.CLAIMS : Scan.Scope.SNAPSHOT);
+    stream.snapshot.queue(beats);
+    if (stream.snapshot.scope() == Scan.Scope.CLAIMS) {
+      stream.nearKeys.queue(beats);
+      stream.events.queue(beats);
+    }
   }
 
   /**
@@ -205,14 +193,8 @@ public final class RecoveryScheduler {
     return removed.values().stream().reduce(start.beat(), Math::min);
   }
 
-  /** Reopens the keys that may have waited for a site which has returned. */
-  public void replayAfterReturn(long shards, long sinceBeat) {
-    afterReturn = true;
-    replay(shards, sinceBeat);
-  }
-
   /** Reopens the keys that any site has mentioned since this beat. */
-  private void replay(long shards, long sinceBeat) {
+  public void replay(long shards, long sinceBeat) {
     replayBeat = loading == Shards.NONE ? sinceBeat : Math.min(replayBeat, sinceBeat);
     loading |= shards;
 
@@ -233,11 +215,6 @@ public final class RecoveryScheduler {
     replayBegunMs = nowMs;
   }
 
-  /** A client has asked for the list of pending windows. */
-  public void onPendingAsked(long nowMs) {
-    pendingAskedMs = nowMs;
-  }
-
   public void lookUp(int slot, boolean urgent) {
     if (!Shards.contains(dispatcher.owned(), Slots.shardOf(slot))) {
       return;
@@ -253,8 +230,27 @@ public final class RecoveryScheduler {
     }
   }
 
+  /** For a first claim that came before the sites had restated their near keys. */
   public void lookUpIfRoom(int slot) {
-    lookUp(slot, true);
+    deferred.enqueue(slot);
+    if (deferred.size() > MOST_DEFERRED) {
+      deferred.dequeueInt();
+    }
+  }
+
+  private void lookUpDeferred() {
+    long wanted = deferred.isEmpty() ? Shards.NONE : streams.lackingNearKeys();
+    int room =
+        DEFERRED_SLOTS_PER_SHARD * Long.bitCount(dispatcher.owned())
+            - urgentLookups.waitingSlots()
+            - urgentLookups.slotsInFlight();
+    while (!deferred.isEmpty() && (room > 0 || wanted == Shards.NONE)) {
+      int slot = deferred.dequeueInt();
+      if (Shards.contains(wanted, Slots.shardOf(slot))) {
+        lookUp(slot, true);
+        room--;
+      }
+    }
   }
 
   /** Makes the heaviest of suspects of a slot that is known to hold a match. */
@@ -296,8 +292,9 @@ public final class RecoveryScheduler {
       suspects.retain(loading);
       dispatcher.onChanged();
     }
-    if (streams.replaying() != replaying) {
+    if (streams.replaying() != replaying || streams.unrestated() != unrestated) {
       replaying = streams.replaying();
+      unrestated = streams.unrestated();
       dispatcher.onChanged();
     }
   }
@@ -306,8 +303,6 @@ public final class RecoveryScheduler {
   public void poll(BiConsumer<SiteId, Message> send, long clusterMs) {
     nowMs = clusterMs;
     beginReplays(nowMs);
-    afterReturn &=
-        streams.replaying() != Shards.NONE || suspects.hasWaiting(0) || slowLookups.hasWaiting();
     if (dispatcher.owned() == Shards.NONE) {
       return;
     }
@@ -315,6 +310,7 @@ public final class RecoveryScheduler {
         streams.all().stream().filter(SiteStream::hasUnfinishedScans).toList();
 
     askForRecent(unfinished, send);
+    lookUpDeferred();
     urgentLookups.beginRounds(streams.all(), limits.items(URGENT_SLOTS_PER_SHARD), nowMs);
     urgentLookups.forEachCursor((stream, cursor) -> askIfHeard(stream, cursor, Scan.URGENT, send));
     if (!unfinished.isEmpty() || slowLookups.hasWaiting()) {
@@ -341,41 +337,25 @@ public final class RecoveryScheduler {
   private void askForBulk(List<SiteStream> unfinished, BiConsumer<SiteId, Message> send) {
     List<SiteStream> sites =
         unfinished.stream().filter(site -> site.heard && site.isComplete()).toList();
-    long delayMs = dispatcher.delayMs(nowMs);
-    boolean longReplay =
-        sites.stream()
-            .anyMatch(
-                site -> site.replay.sinceBeat() < topology.beatOf(replayBegunMs - LONG_REPLAY_MS));
-    boolean catchingUp = Math.abs(nowMs - replayBegunMs) < CATCH_UP_MS;
-    for (BulkWindow window : windows) {
-      window.setOverdue(longReplay);
-      window.setHurried(afterReturn || longReplay && catchingUp);
-      window.poll(() -> delayMs, nowMs);
-    }
+    lookupWindow.poll(dispatcher.delayMs(nowMs), nowMs);
     sites.forEach(site -> askForHeavySuspects(site, send));
-    boolean open = scanWindow.isOpen(delayMs, nowMs);
+    boolean catchingUp = Math.abs(nowMs - replayBegunMs) < CATCH_UP_MS;
     // Without room for further names, the lookups must not wait for them.
     boolean naming = sites.stream().anyMatch(site -> !site.suspects.isDone() && mayName(site));
-    if (open) {
-      // Until all sites have named their suspects, a light one may yet turn out to be heavy.
-      lookUpSuspects(naming && catchingUp ? 1 : LEAST_SUSPECT_WEIGHT);
-    }
+    // Until all sites have named their suspects, a light one may yet turn out to be heavy.
+    lookUpSuspects(naming && catchingUp ? 1 : LEAST_SUSPECT_WEIGHT);
     boolean onlySuspects = catchingUp && (naming || suspects.hasWaiting(1));
-    if (open && !onlySuspects && !suspects.hasWaiting(LEAST_SUSPECT_WEIGHT)) {
+    if (!onlySuspects && !suspects.hasWaiting(LEAST_SUSPECT_WEIGHT)) {
       while (!naming && suspects.hasWaiting(0)) {
         slowLookups.add(suspects.takeHeaviest());
       }
       lookUpOthers();
     }
-    suspectLookups.forEachCursor((stream, cursor) -> askIfHeard(stream, cursor, PART_BYTES, send));
-    slowLookups.forEachCursor(
-        (stream, cursor) -> askIfHeard(stream, cursor, partBytes(lookupWindow), send));
-    if (Math.abs(nowMs - pendingAskedMs) < CATCH_UP_MS
-        && delayMs < Timeouts.ALERT_DEADLINE_MS / 4
-        && streams.all().stream().anyMatch(site -> !site.heard)) {
-      hurryReplays(sites, send);
-    }
-    scan(sites, longReplay, site -> open && !(onlySuspects && site.suspects.isDone()), send);
+    suspectLookups.forEachCursor(
+        (stream, cursor) -> askIfHeard(stream, cursor, LinePace.LEAST_BYTES, send));
+    int lookupBytes = Math.min(limits.bytes(lookupWindow.bytes()), LinePace.LEAST_BYTES);
+    slowLookups.forEachCursor((stream, cursor) -> askIfHeard(stream, cursor, lookupBytes, send));
+    bulk.poll(sites, onlySuspects, (site, scan, bytes) -> ask(site, scan, bytes, send), nowMs);
   }
 
   /**
@@ -391,28 +371,6 @@ public final class RecoveryScheduler {
         && mayName(site)) {
       ask(site, site.heavySuspects, HEAVY_SUSPECTS_PART_BYTES, send);
     }
-  }
-
-  /**
-   * While a site is unheard, the list of pending windows is not answered until the replays are in.
-   * They only name keys, so they need not wait for the window, or for the lookups of those keys.
-   */
-  private void hurryReplays(List<SiteStream> sites, BiConsumer<SiteId, Message> send) {
-    long asked = sites.stream().filter(site -> site.replay.isAsked()).count();
-    sites.stream()
-        .filter(site -> !site.bulk().isAsked() && site.replay.wantsMore(PAUSE_MS, nowMs))
-        .filter(this::mayName)
-        .sorted(Comparator.comparingLong(site -> site.replay.askedMs()))
-        .limit(Math.max(0, HURRIED_SITES - asked))
-        .forEach(site -> ask(site, site.replay, limits.bytes(largestPartBytes()), send));
-  }
-
-  private int partBytes(BulkWindow window) {
-    return Math.min(limits.bytes(window.bytes()), largestPartBytes());
-  }
-
-  private int largestPartBytes() {
-    return PART_BYTES * Math.max(8, Long.bitCount(dispatcher.owned())) / Shards.COUNT;
   }
 
   private void lookUpSuspects(double leastWeight) {
@@ -441,63 +399,9 @@ public final class RecoveryScheduler {
     }
   }
 
-  /** Asks for the next parts that there is room for, and again for those that may be lost. */
-  private void scan(
-      List<SiteStream> sites,
-      boolean longReplay,
-      Predicate<SiteStream> mayGoOn,
-      BiConsumer<SiteId, Message> send) {
-    boolean lookupsWait = slowLookups.waitingSlots() > lookupWindow.bytes() / BYTES_PER_SLOT;
-    List<Turn> turns =
-        sites.stream().map(site -> turnOf(site, longReplay, lookupsWait)).sorted(TURNS).toList();
-    int partBytes = partBytes(scanWindow);
-    int firstPartBytes = Math.max(LEAST_PART_BYTES, partBytes / Math.max(1, sites.size()));
-    long room =
-        scanWindow.bytes() - turns.stream().mapToLong(it -> it.scan().bytesUnderWay(nowMs)).sum();
-    for (Turn turn : turns) {
-      ScanCursor scan = turn.scan();
-      if (scan.isAsked()) {
-        ask(turn.site(), scan, scan.askedBytes(), send);
-      } else if (scan.wantsMore(PAUSE_MS, nowMs) && mayGoOn.test(turn.site()) && fits(turn)) {
-        // Most scans of a calm cluster end within a small first part, so those wait for no room.
-        int bytes = scan.hasAdvanced() ? partBytes : firstPartBytes;
-        room -= bytes;
-        if (room >= 0 || !scan.hasAdvanced()) {
-          ask(turn.site(), scan, bytes, send);
-        }
-        // A lone site never waits for room, but the window holds it back if its part takes it all.
-        boolean isHeldBack = scan.hasAdvanced() && (room < 0 || room == 0 && bytes < PAGE_BYTES);
-        if (isHeldBack && (scanWindowTried || scan == turn.site().suspects)) {
-          scanWindow.onFull();
-          scanWindowTried = false;
-        }
-      }
-    }
-  }
-
-  private boolean fits(Turn turn) {
-    return turn.scan() == turn.site().snapshot || mayName(turn.site());
-  }
-
   /** Suspects and replays only open keys, so they rest while the heap is full of those. */
   private boolean mayName(SiteStream site) {
     return dispatcher.quota().hasRoomForReplay(site.site);
-  }
-
-  /**
-   * Suspects come first, and snapshots last. But a long replay whose lookups fall behind goes shard
-   * by shard, each after its snapshots. That needs no lookups, and a finished shard's checkpoint
-   * spares the next owner that work.
-   */
-  private Turn turnOf(SiteStream site, boolean longReplay, boolean lookupsWait) {
-    boolean waits = lookupsWait && Shards.contains(loading, site.replay.firstShard());
-    ScanCursor scan = site.bulk(waits && longReplay);
-    if (scan == site.suspects) {
-      return new Turn(site, scan, Long.MIN_VALUE, 0);
-    }
-    return longReplay
-        ? new Turn(site, scan, scan.sinceBeat(), scan.firstShard())
-        : new Turn(site, scan, scan == site.replay ? 0 : 1, 0);
   }
 
   private void askIfHeard(
@@ -522,6 +426,8 @@ public final class RecoveryScheduler {
           case MISSED, SUSPECTS, HEAVY_SUSPECTS -> cursor.sinceBeat();
           case LOOKUP -> replayBeat;
           case SNAPSHOT -> recentBeat;
+          case NEAR -> cursor == stream.events ? recentBeat : Scan.NO_EVENTS;
+          case CLAIMS -> stream.nearKeysBeat;
         };
     Scan scan =
         cursor.request(
@@ -540,14 +446,22 @@ public final class RecoveryScheduler {
     send.accept(stream.site, scan);
   }
 
-  /** Notes that a site has begun to answer a request, so long after it was sent. */
-  public void onAnswer(SiteStream stream, long tookMs) {
-    stream.leastRoundTripMs = Math.min(stream.leastRoundTripMs, tookMs);
-    windows.forEach(window -> window.onAnswer(tookMs - stream.leastRoundTripMs));
+  /** Notes a site's live statements. */
+  public void onReports(int statements) {
+    bulk.onLive(statements);
   }
 
-  public void onBulkPage(ScanCursor scan, Scan.Page page) {
-    scanWindowTried |= page.last() && !scan.isDone();
+  /** Takes the time of a page. Call it before the cursor moves on. */
+  public void timePage(SiteStream stream, ScanCursor scan, Scan.Page page, long atMs) {
+    long tookMs = Math.max(0, atMs - scan.askedMs());
+    if (scan.timesNextPage() && scan != stream.heavySuspects) {
+      long delayMs = stream.pace.onAnswer(tookMs);
+      lookupWindow.onAnswer(delayMs);
+      bulk.onAnswer(delayMs);
+    }
+    if (scan.isTimed() && page.last() && page.nextSlot() < Slots.END && scan == stream.bulk()) {
+      bulk.onPart(stream, scan.askedBytes(), tookMs);
+    }
   }
 
   public void forEachLookup(BiConsumer<SiteStream, ScanCursor> action) {

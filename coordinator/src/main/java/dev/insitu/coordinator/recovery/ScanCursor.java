@@ -84,9 +84,9 @@ public final class ScanCursor {
     return shards | queuedShards;
   }
 
-  /** The shard that the running pass has reached, or {@link Shards#COUNT}. */
-  int firstShard() {
-    return Long.numberOfTrailingZeros(shards);
+  /** How far the running pass has come. */
+  int nextSlot() {
+    return nextSlot;
   }
 
   public boolean isDone() {
@@ -117,6 +117,11 @@ public final class ScanCursor {
           }
         });
     beginNextPass();
+  }
+
+  /** An unfinished scan keeps the scope that it has. */
+  void setScope(Scan.Scope wanted) {
+    scope = isDone() ? wanted : scope;
   }
 
   /** The shards that are furthest behind go first, and no others are made to reach back so far. */
@@ -187,11 +192,6 @@ public final class ScanCursor {
     return setBack;
   }
 
-  /** Whether the running pass has had a page. */
-  boolean hasAdvanced() {
-    return nextSlot > 0;
-  }
-
   public boolean isAsked() {
     return asked;
   }
@@ -206,6 +206,11 @@ public final class ScanCursor {
    */
   public boolean timesNextPage() {
     return asked && !repeated && progressMs == askedMs;
+  }
+
+  /** Whether the time since the request is that of its answer. */
+  boolean isTimed() {
+    return asked && !repeated;
   }
 
   /** Whether the next part is to be asked for, with at least this pause since the last. */

@@ -91,14 +91,16 @@ public record Terms(Steps shared, List<OfRule> own) {
 
   /** The one claim that gives these terms, if there is one. */
   public Statement.@Nullable Claim asClaim(int lane, String key) {
-    int last = shared.size() - 1;
-    boolean plain =
-        own.isEmpty()
-            && shared.last() > WeightLevel.NONE
-            && (last == 0 || (last == 1 && shared.level(0) == WeightLevel.NONE));
-    return plain
-        ? new Statement.Claim(lane, key, Statement.ALL_RULES, shared.start(last), shared.last())
+    return isOneClaim()
+        ? new Statement.Claim(
+            lane, key, Statement.ALL_RULES, shared.start(shared.size() - 1), shared.last())
         : null;
+  }
+
+  public boolean isOneClaim() {
+    return own.isEmpty()
+        && shared.last() > WeightLevel.NONE
+        && (shared.size() == 1 || (shared.size() == 2 && shared.level(0) == WeightLevel.NONE));
   }
 
   /** Whether some rule has a claim that does not end. */

@@ -208,11 +208,17 @@ public sealed interface Message {
     /** A beat before all that any site has ever said. */
     public static final long EVERYTHING = Long.MIN_VALUE / 2;
 
+    /** A beat after all events. */
+    public static final long NO_EVENTS = Long.MAX_VALUE / 2;
+
     /** As {@code mostBytes}, it means that verdicts wait for the whole answer. */
     public static final int URGENT = Integer.MAX_VALUE;
 
     public enum Scope {
-      /** Name the keys that were mentioned since the beat, each by an empty claim. */
+      /**
+       * Name the keys that were mentioned since the beat, each by an empty claim, or by the one
+       * claim that is all that was said of it.
+       */
       MENTIONS,
       /** Restate those keys, because the reports that mentioned them were lost. */
       MISSED,
@@ -226,7 +232,21 @@ public sealed interface Message {
        */
       SUSPECTS,
       /** The same, but only those that may be a hit by what that site alone holds. */
-      HEAVY_SUSPECTS;
+      HEAVY_SUSPECTS,
+      /**
+       * Restate the keys of which more was said than one claim. Like all restatements, these have
+       * the events from a window before the beat on, and so none under {@link #NO_EVENTS}.
+       */
+      NEAR,
+      /**
+       * Restate every key without its events, but for those that a scan of {@link #NEAR} keys is
+       * sure to have restated if it began at the beat or later.
+       */
+      CLAIMS;
+
+      public boolean isOfSnapshot() {
+        return this == SNAPSHOT || this == NEAR || this == CLAIMS;
+      }
 
       public boolean isOfSuspects() {
         return this == SUSPECTS || this == HEAVY_SUSPECTS;

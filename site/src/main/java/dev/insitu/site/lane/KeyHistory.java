@@ -203,6 +203,11 @@ public final class KeyHistory {
     }
   }
 
+  /** Whether all that was said of the key is one claim, as of most keys. */
+  public boolean hasOnlyAClaim() {
+    return sent == null && terms.isOneClaim();
+  }
+
   boolean isBlank() {
     return load == null && !hasSaidAnything();
   }

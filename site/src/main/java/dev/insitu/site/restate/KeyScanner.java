@@ -73,7 +73,9 @@ final class KeyScanner {
     this.sinceMs =
         scan.sinceBeat() <= Scan.EVERYTHING
             ? Time.MIN_TIME
-            : state.topology().timeOf(scan.sinceBeat());
+            : scan.sinceBeat() >= Scan.NO_EVENTS
+                ? Time.MAX_TIME
+                : state.topology().timeOf(scan.sinceBeat());
     this.nextSlot = Math.min(Math.max(0, scan.fromSlot()), Slots.END);
     this.bytesLeft = scan.mostBytes();
     IntStream.Builder slots = IntStream.builder();
@@ -172,10 +174,12 @@ final class KeyScanner {
         KeyHistory history = bucket.get(i);
         boolean selected =
             switch (scan.scope()) {
-              case MENTIONS, MISSED, SUSPECTS, HEAVY_SUSPECTS ->
-                  history.changedFromMs(sinceMs) < Time.MAX_TIME;
+              case MENTIONS, MISSED -> isMentioned(history);
+              case SUSPECTS, HEAVY_SUSPECTS -> isMentioned(history) && !hasOnlyAFirstClaim(history);
               case LOOKUP -> Arrays.binarySearch(wanted, first, end, history.slot) >= 0;
               case SNAPSHOT -> true;
+              case NEAR -> !history.hasOnlyAClaim();
+              case CLAIMS -> isMentioned(history) || !hasLatelyPushed(history);
             };
         if (selected && (history.hasSaidAnything() || scan.scope() == Scan.Scope.MISSED)) {
           found.add(new Found(cache, history));
@@ -184,6 +188,19 @@ final class KeyScanner {
     }
     found.sort(ORDER);
     return found.subList(0, Math.min(found.size(), MOST_SELECTED));
+  }
+
+  private boolean isMentioned(KeyHistory history) {
+    return history.changedFromMs(sinceMs) < Time.MAX_TIME;
+  }
+
+  private static boolean hasOnlyAFirstClaim(KeyHistory history) {
+    return history.hasOnlyAClaim() && history.terms.shared().last() <= Lane.STANDARD_CLAIM;
+  }
+
+  /** Members drop expired pushes at different times, so they agree only on the recent ones. */
+  private boolean hasLatelyPushed(KeyHistory history) {
+    return history.newestSentMs > state.closedMs() - Time.LATEST_MS / 2;
   }
 
   /** How many keys at the start of a lane's bucket the scan has left behind. */
@@ -208,9 +225,15 @@ final class KeyScanner {
 
   private List<Statement> statementsOn(LaneCache cache, KeyHistory history) {
     Lane lane = cache.lane();
-    long changedFromMs =
-        scan.scope() == Scan.Scope.SNAPSHOT ? Time.MAX_TIME : history.changedFromMs(sinceMs);
-    if (scan.scope() == Scan.Scope.MENTIONS) {
+    boolean isSnapshot = scan.scope().isOfSnapshot();
+    long changedFromMs = isSnapshot ? Time.MAX_TIME : history.changedFromMs(sinceMs);
+    Statement.Claim claim =
+        history.hasOnlyAClaim() ? history.terms.asClaim(lane.id(), history.key) : null;
+    if (claim != null
+        && (isSnapshot || scan.scope() == Scan.Scope.MENTIONS && claim.fromMs() >= changedFromMs)) {
+      // As a mention, it shows that the key is light at this site, which spares a lookup.
+      return List.of(claim);
+    } else if (scan.scope() == Scan.Scope.MENTIONS) {
       return List.of(
           new Statement.Claim(
               lane.id(), history.key, Statement.ALL_RULES, changedFromMs, WeightLevel.NONE));
@@ -225,15 +248,19 @@ final class KeyScanner {
     }
     // The answer to a pull reopens windows that reach back two. The older one can be fetched if
     // need be, but an alert that waits for a lookup has no round trip to spare.
-    boolean twoWindows = scan.scope() != Scan.Scope.SNAPSHOT && history.sentCount() <= FEW_EVENTS;
+    boolean twoWindows = !isSnapshot && history.sentCount() <= FEW_EVENTS;
     long spanMs = (twoWindows ? 2 : 1) * lane.withinMs();
     long fromMs =
         Math.min(changedFromMs - lane.withinMs(), sinceMs - KeyHistory.PROMPT_MS - spanMs);
+    boolean withoutEvents = scan.scope() == Scan.Scope.CLAIMS || sinceMs == Time.MAX_TIME;
     List<Statement> whole =
         KeyRestatement.forScan(
-            state, cache, history, Time.floor(Math.max(Time.MIN_TIME, fromMs)), changedFromMs);
-    // Most keys have only a standing claim, and leaving their heads out halves the work on a
-    // snapshot.
+            state,
+            cache,
+            history,
+            withoutEvents ? history.newestSentMs + 1 : Time.floor(Math.max(Time.MIN_TIME, fromMs)),
+            changedFromMs);
+    // A head that says nothing is left out.
     boolean plain =
         scan.scope() != Scan.Scope.MISSED
             && whole.get(0).equals(Statement.Resend.ofAll(lane.id(), history.key));

@@ -229,7 +229,7 @@ class LyingLeaderTest {
       return switch (this) {
         case BULK -> !scan.isUrgent();
         case BULK_BUT_LOOKUPS -> !scan.isUrgent() && !lookup;
-        case LOOKUPS_AND_SNAPSHOTS -> lookup || scan.scope() == Message.Scan.Scope.SNAPSHOT;
+        case LOOKUPS_AND_SNAPSHOTS -> lookup || scan.scope().isOfSnapshot();
       };
     }
   }

@@ -1,0 +1,125 @@
+package dev.insitu.coordinator.recovery;
+
+import dev.insitu.coordinator.ingress.ShardDispatcher;
+import dev.insitu.coordinator.ingress.SiteStream;
+import dev.insitu.coordinator.shard.PieceLimits;
+import dev.insitu.protocol.cluster.Shards;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Grants the sites room for the next parts of their bulk scans. A site sends nothing unasked, and
+ * all that was asked for is taken.
+ *
+ * <p>Each site's {@link LinePace} shares out its line, and one {@link BulkWindow} the coordinator.
+ * That window heeds only the queues that bulk work is in, so keys that wait for an evaluation do
+ * not close it. If the live statements alone keep those queues long, they earn the scans a share.
+ */
+final class BulkScans {
+  /** Sends a request, if it is due. */
+  interface Asker {
+    void ask(SiteStream site, ScanCursor scan, int bytes);
+  }
+
+  private static final int LEAST_PART_BYTES = 128;
+
+  /** A quarter of what a site guesses that a claim takes. */
+  private static final int BYTES_PER_LIVE_STATEMENT = 4;
+
+  private record Turn(SiteStream site, ScanCursor scan) {
+    /** The events end no lookups, so they come last. */
+    int rank() {
+      return scan == site.suspects ? 0 : scan == site.events ? 2 : 1;
+    }
+  }
+
+  /** The site that is furthest behind goes first, so that the shards are done one by one. */
+  private static final Comparator<Turn> TURNS =
+      Comparator.comparingInt(Turn::rank)
+          .thenComparingInt(turn -> turn.scan().nextSlot())
+          .thenComparingLong(turn -> turn.scan().askedMs());
+
+  private final ShardDispatcher dispatcher;
+  private final BulkWindow window = new BulkWindow();
+  private PieceLimits limits = PieceLimits.USUAL;
+  private long earnedBytes;
+
+  BulkScans(ShardDispatcher dispatcher) {
+    this.dispatcher = dispatcher;
+  }
+
+  void setLimits(PieceLimits limits) {
+    this.limits = limits;
+  }
+
+  /** Leaves the first moments of a takeover to the alerts that are due. */
+  void restart() {
+    window.restart();
+    earnedBytes = 0;
+  }
+
+  void onLive(int statements) {
+    long mostBytes = LinePace.LEAST_BYTES * (long) Shards.COUNT;
+    earnedBytes = Math.min(mostBytes, earnedBytes + (long) BYTES_PER_LIVE_STATEMENT * statements);
+  }
+
+  /** Notes how much longer an answer has taken to begin than the quickest of its site. */
+  void onAnswer(long delayMs) {
+    window.onAnswer(delayMs);
+  }
+
+  /** Notes the end of a part. A small one shows nothing of what the line can carry. */
+  void onPart(SiteStream site, int askedBytes, long tookMs) {
+    if (askedBytes >= lineBytes(site)) {
+      site.pace.onPart(tookMs);
+    }
+  }
+
+  /**
+   * Asks for the next parts that there is room for, and again for those that may be lost.
+   *
+   * @param onlySuspects whether the matches that an outage has held back need all the time
+   */
+  void poll(List<SiteStream> sites, boolean onlySuspects, Asker asker, long nowMs) {
+    window.poll(dispatcher.mailboxDelayMs(nowMs), nowMs);
+    long room = window.bytes();
+    List<Turn> turns = new ArrayList<>();
+    for (SiteStream site : sites) {
+      ScanCursor scan = site.bulk();
+      if (scan.isAsked()) {
+        room -= scan.bytesUnderWay(nowMs);
+        asker.ask(site, scan, scan.askedBytes());
+      } else if (scan.wantsMore(LinePace.PART_MS, nowMs)
+          && !(onlySuspects && site.suspects.isDone())
+          && fits(site, scan)) {
+        turns.add(new Turn(site, scan));
+      }
+    }
+    turns.sort(TURNS);
+    for (Turn turn : turns) {
+      // Most scans of a calm cluster end within a small first part, so those wait for no room.
+      boolean isFirst = turn.scan().nextSlot() == 0;
+      long grant = isFirst ? window.bytes() / sites.size() : Math.max(window.bytes(), earnedBytes);
+      int bytes = (int) Math.min(lineBytes(turn.site()), Math.max(LEAST_PART_BYTES, grant));
+      if (!isFirst && (bytes > room || bytes == window.bytes())) {
+        window.onFull();
+      }
+      if (isFirst || bytes <= Math.max(room, earnedBytes)) {
+        room -= bytes;
+        earnedBytes = Math.max(0, earnedBytes - bytes);
+        asker.ask(turn.site(), turn.scan(), limits.bytes(bytes));
+      }
+    }
+  }
+
+  /** This owner's share of what the site's line carries at once. */
+  private int lineBytes(SiteStream site) {
+    return site.pace.bytes() / Shards.COUNT * Math.max(8, Long.bitCount(dispatcher.owned()));
+  }
+
+  /** Suspects and replays only open keys, so they rest sooner when the heap fills. */
+  private boolean fits(SiteStream site, ScanCursor scan) {
+    return scan.scope().isOfSnapshot() || dispatcher.quota().hasRoomForReplay(site.site);
+  }
+}
