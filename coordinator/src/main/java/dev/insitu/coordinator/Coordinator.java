@@ -366,6 +366,7 @@ public final class Coordinator {
     receiver.updateHeard(gateway.unreachable(), view.unheard());
     receiver.poll();
     recovery.passOnProgress();
+    overload.onDelay(dispatcher.delayMs(nowMs));
     dispatcher.poll(nowMs);
     queryClient.poll(view.assignment(), knowsWhoIsHeard(view, nowMs), nowMs);
     receiveFromSelf(nowMs);
@@ -532,7 +533,8 @@ public final class Coordinator {
       recovery.putFirst(held.slot());
     } else if (output instanceof ShardOutput.Replay replay) {
       checkpointer.abandon();
-      recovery.replay(Shards.only(replay.shard()) & dispatcher.owned(), replay.sinceBeat());
+      recovery.replayAfterReturn(
+          Shards.only(replay.shard()) & dispatcher.owned(), replay.sinceBeat());
     } else {
       checkpointer.take((ShardOutput.Checkpointed) output);
     }

@@ -45,7 +45,7 @@ public final class SiteStream {
   // The three passes of a snapshot. Before V9 the second is the only one, and brings all.
   public final ScanCursor nearKeys = new ScanCursor(this, Scan.Scope.NEAR, Map.of());
   public final ScanCursor snapshot = new ScanCursor(this, Scan.Scope.SNAPSHOT, Map.of());
-  public final ScanCursor events = new ScanCursor(this, Scan.Scope.NEAR, Map.of());
+  public final ScanCursor events = new ScanCursor(this, Scan.Scope.EVENTS, Map.of());
 
   /** No page of the near keys shows the site as it was before this beat. */
   public long nearKeysBeat = Long.MAX_VALUE;
@@ -99,10 +99,13 @@ public final class SiteStream {
   }
 
   /**
-   * The bulk scan that is to go on. The suspects come first, unless a return has set them back. The
-   * scans that name keys then take turns with the snapshot, so that neither can starve the other.
+   * The bulk scan that is to go on. The scans that name keys come first, since matches may be
+   * overdue. A site that keeps coming and going sets them back until its snapshot is in, so they
+   * then take turns with that.
+   *
+   * @param takesTurns whether they do so in any case
    */
-  public ScanCursor bulk() {
+  public ScanCursor bulk(boolean takesTurns) {
     for (ScanCursor cursor : bulkScans) {
       if (cursor.isAsked()) {
         return cursor;
@@ -110,11 +113,9 @@ public final class SiteStream {
     }
     ScanCursor naming = suspects.isDone() ? replay : suspects;
     ScanCursor loading = !nearKeys.isDone() ? nearKeys : !snapshot.isDone() ? snapshot : events;
-    boolean takesTurns = naming == replay || naming.wasSetBack();
-    return naming.isDone()
-            || takesTurns && !loading.isDone() && loading.askedMs() < naming.askedMs()
-        ? loading
-        : naming;
+    boolean isLoadingsTurn =
+        (takesTurns || naming.wasSetBack()) && loading.askedMs() < naming.askedMs();
+    return naming.isDone() || isLoadingsTurn && !loading.isDone() ? loading : naming;
   }
 
   boolean hasStarted() {

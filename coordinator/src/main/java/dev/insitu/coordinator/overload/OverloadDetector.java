@@ -20,8 +20,14 @@ import java.util.function.BiConsumer;
  * told. While all is well, nothing is sent to a site under ordinary load.
  */
 public final class OverloadDetector {
-  /** A site that sends fewer statements a second than this is never blamed for a delay. */
+  /** A site that sends fewer statements a second than this is not blamed for a short delay. */
   private static final int LIGHT_RATE = 500;
+
+  /** Keys may wait for so many rounds, as after a takeover, before lighter sites are blamed too. */
+  private static final int SPARED_ROUNDS = 2;
+
+  /** Each further round halves the rate that a site keeps, but only so often. */
+  private static final int MOST_HALVINGS = 4;
 
   /**
    * A site that sends more may be near its limit, which it raises only if told that all is well.
@@ -52,6 +58,14 @@ public final class OverloadDetector {
   private final Map<SiteId, Traffic> traffic = new LinkedHashMap<>();
   private long roundStartMs;
 
+  /**
+   * The shortest wait of this round. A beat's burst is gone before the next, and does not count.
+   */
+  private long standingDelayMs = Long.MAX_VALUE;
+
+  /** It rises with each round that ends behind, and falls with each other one. */
+  private int roundsBehind;
+
   public OverloadDetector(long budgetBytes, Topology topology, SiteIds sites) {
     this.budgetBytes = budgetBytes;
     this.topology = topology;
@@ -72,6 +86,11 @@ public final class OverloadDetector {
     }
   }
 
+  /** Notes for how long the oldest live work has been waiting. Call it at every poll. */
+  public void onDelay(long delayMs) {
+    standingDelayMs = Math.min(standingDelayMs, delayMs);
+  }
+
   /**
    * Ends a round of a few beats.
    *
@@ -81,12 +100,18 @@ public final class OverloadDetector {
   public Overload endRound(
       List<ShardStats> shards, boolean alertsWait, long nowMs, BiConsumer<SiteId, Message> send) {
     Map<SiteId, Integer> leastRates = new LinkedHashMap<>();
-    boolean behind = shards.stream().anyMatch(shard -> shard.delayMs() > topology.beatMs() / 2);
+    boolean behind = standingDelayMs != Long.MAX_VALUE && standingDelayMs > topology.beatMs() / 2;
+    standingDelayMs = Long.MAX_VALUE;
+    // If most sites are late, the queue is on this side.
+    long lateSites = traffic.values().stream().filter(sent -> sent.late).count();
+    boolean isShared = behind || alertsWait || lateSites > Math.max(1, sites.all().size() / 2);
+    roundsBehind =
+        Math.max(0, Math.min(SPARED_ROUNDS + MOST_HALVINGS, roundsBehind + (isShared ? 1 : -1)));
     if (!shards.isEmpty()) {
       // This coordinator sees only its own shards' share of what a site sends.
       double toRate =
           1000.0 / Math.max(topology.beatMs(), nowMs - roundStartMs) * Shards.COUNT / shards.size();
-      addDelayed(behind || alertsWait, toRate, leastRates);
+      addDelayed(isShared, toRate, leastRates);
     }
     long heldBytes = shards.stream().mapToLong(ShardStats::totalHeldBytes).sum();
     addOverBudget(shards, heldBytes, leastRates);
@@ -98,14 +123,20 @@ public final class OverloadDetector {
     return new Overload(behind, (double) heldBytes / budgetBytes, late);
   }
 
-  /** A delay that all sites share is laid on those that send over half the mean. */
+  /**
+   * A delay that all sites share is laid on those that send over half the mean. Many light sites
+   * can be too much together, so the rate that each may keep falls for as long as the delay lasts.
+   */
   private void addDelayed(boolean behind, double toRate, Map<SiteId, Integer> leastRates) {
     double meanRate =
         toRate * traffic.values().stream().mapToLong(sent -> sent.statements).average().orElse(0);
+    int leastRate = LIGHT_RATE >> Math.max(0, roundsBehind - SPARED_ROUNDS);
     traffic.forEach(
         (site, sent) -> {
           double rate = toRate * sent.statements;
-          if (rate > LIGHT_RATE && (sent.late || behind && rate > meanRate / 2)) {
+          if (behind && rate > Math.max(leastRate, meanRate / 2)) {
+            leastRates.put(site, leastRate);
+          } else if (sent.late && rate > LIGHT_RATE) {
             leastRates.put(site, LIGHT_RATE);
           } else if (rate > HEAVY_RATE && !behind) {
             leastRates.put(site, Message.Backpressure.NONE.leastRate());

@@ -81,12 +81,15 @@ final class BulkScans {
    *
    * @param onlySuspects whether the matches that an outage has held back need all the time
    */
-  void poll(List<SiteStream> sites, boolean onlySuspects, Asker asker, long nowMs) {
+  void poll(
+      List<SiteStream> sites, boolean onlySuspects, boolean hurried, Asker asker, long nowMs) {
+    window.setHurried(hurried);
     window.poll(dispatcher.mailboxDelayMs(nowMs), nowMs);
-    long room = window.bytes();
+    long room = window.isOpen(dispatcher.mailboxDelayMs(nowMs), nowMs) ? window.bytes() : 0;
+    boolean hasEarned = earnedBytes > Math.max(window.bytes(), LinePace.LEAST_BYTES / 8);
     List<Turn> turns = new ArrayList<>();
     for (SiteStream site : sites) {
-      ScanCursor scan = site.bulk();
+      ScanCursor scan = site.bulk(hasEarned);
       if (scan.isAsked()) {
         room -= scan.bytesUnderWay(nowMs);
         asker.ask(site, scan, scan.askedBytes());

@@ -11,10 +11,14 @@ import it.unimi.dsi.fastutil.longs.LongList;
  */
 final class BulkWindow {
   /** The delay that bulk work may add to a live report. An alert passes several such queues. */
-  private static final long TARGET_DELAY_MS = Long.getLong("target", 80);
+  private static final long TARGET_DELAY_MS = Long.getLong("target", 40);
+
+  private static final long HURRIED_DELAY_MS = Long.getLong("hurried", 120);
+  private boolean hurried;
+  private long openMs;
 
   /** Each beat's live work makes a queue. If that is gone within so many steps, it counts once. */
-  private static final int SHORT_STEPS = 4;
+  private static final int SHORT_STEPS = Integer.getInteger("short", 3);
 
   private static final long STEP_MS = 100;
   private static final int MOST_SAMPLES = 1024;
@@ -32,6 +36,20 @@ final class BulkWindow {
 
   int bytes() {
     return bytes;
+  }
+
+  void setHurried(boolean isHurried) {
+    hurried = isHurried;
+  }
+
+  private long targetMs() {
+    return hurried ? HURRIED_DELAY_MS : TARGET_DELAY_MS;
+  }
+
+  boolean isOpen(long shardDelayMs, long nowMs) {
+    boolean open = shardDelayMs <= targetMs() * 3 / 2 || Math.abs(nowMs - openMs) >= 1000;
+    openMs = open ? nowMs : openMs;
+    return open;
   }
 
   /** Leaves the first moments of a takeover to the alerts that are due. */
@@ -56,11 +74,11 @@ final class BulkWindow {
     if (Math.abs(nowMs - steppedMs) < STEP_MS) {
       return;
     }
-    queuedSteps = shardDelayMs + sharedLinkDelayMs() > TARGET_DELAY_MS ? queuedSteps + 1 : 0;
+    queuedSteps = shardDelayMs + sharedLinkDelayMs() > targetMs() ? queuedSteps + 1 : 0;
     if (queuedSteps == 1 || queuedSteps > SHORT_STEPS) {
       bytes = Math.max(LEAST_BYTES, bytes * 2 / 3);
     } else if (queuedSteps == 0 && wasFull && !linkDelaysMs.isEmpty()) {
-      bytes = Math.min(MOST_BYTES, bytes * 3 / 2);
+      bytes = Math.min(MOST_BYTES, hurried ? bytes * 3 / 2 : bytes * 4 / 3);
     }
     steppedMs = nowMs;
     wasFull = false;

@@ -115,6 +115,10 @@ public final class RecoveryScheduler {
   private PieceLimits limits = PieceLimits.USUAL;
   private long loading;
   private long replaying;
+
+  /** Whether the replay that a return has begun, or its lookups, are unfinished. */
+  private boolean afterReturn;
+
   private long unrestated;
   private long nowMs;
 
@@ -193,8 +197,14 @@ public final class RecoveryScheduler {
     return removed.values().stream().reduce(start.beat(), Math::min);
   }
 
+  /** Reopens the keys that may have waited for a site which has returned. */
+  public void replayAfterReturn(long shards, long sinceBeat) {
+    afterReturn = true;
+    replay(shards, sinceBeat);
+  }
+
   /** Reopens the keys that any site has mentioned since this beat. */
-  public void replay(long shards, long sinceBeat) {
+  private void replay(long shards, long sinceBeat) {
     replayBeat = loading == Shards.NONE ? sinceBeat : Math.min(replayBeat, sinceBeat);
     loading |= shards;
 
@@ -337,15 +347,25 @@ public final class RecoveryScheduler {
   private void askForBulk(List<SiteStream> unfinished, BiConsumer<SiteId, Message> send) {
     List<SiteStream> sites =
         unfinished.stream().filter(site -> site.heard && site.isComplete()).toList();
+    boolean longReplay =
+        sites.stream()
+            .anyMatch(site -> site.replay.sinceBeat() < topology.beatOf(replayBegunMs - 30_000));
+    afterReturn &=
+        streams.replaying() != Shards.NONE || suspects.hasWaiting(0) || slowLookups.hasWaiting();
+    boolean hurried = afterReturn || longReplay && Math.abs(nowMs - replayBegunMs) < CATCH_UP_MS;
+    lookupWindow.setHurried(hurried);
+    boolean open = lookupWindow.isOpen(dispatcher.delayMs(nowMs), nowMs);
     lookupWindow.poll(dispatcher.delayMs(nowMs), nowMs);
     sites.forEach(site -> askForHeavySuspects(site, send));
     boolean catchingUp = Math.abs(nowMs - replayBegunMs) < CATCH_UP_MS;
     // Without room for further names, the lookups must not wait for them.
     boolean naming = sites.stream().anyMatch(site -> !site.suspects.isDone() && mayName(site));
     // Until all sites have named their suspects, a light one may yet turn out to be heavy.
-    lookUpSuspects(naming && catchingUp ? 1 : LEAST_SUSPECT_WEIGHT);
+    if (open) {
+      lookUpSuspects(naming && catchingUp ? 1 : LEAST_SUSPECT_WEIGHT);
+    }
     boolean onlySuspects = catchingUp && (naming || suspects.hasWaiting(1));
-    if (!onlySuspects && !suspects.hasWaiting(LEAST_SUSPECT_WEIGHT)) {
+    if (open && !onlySuspects && !suspects.hasWaiting(LEAST_SUSPECT_WEIGHT)) {
       while (!naming && suspects.hasWaiting(0)) {
         slowLookups.add(suspects.takeHeaviest());
       }
@@ -355,7 +375,8 @@ public final class RecoveryScheduler {
         (stream, cursor) -> askIfHeard(stream, cursor, LinePace.LEAST_BYTES, send));
     int lookupBytes = Math.min(limits.bytes(lookupWindow.bytes()), LinePace.LEAST_BYTES);
     slowLookups.forEachCursor((stream, cursor) -> askIfHeard(stream, cursor, lookupBytes, send));
-    bulk.poll(sites, onlySuspects, (site, scan, bytes) -> ask(site, scan, bytes, send), nowMs);
+    bulk.poll(
+        sites, onlySuspects, hurried, (site, scan, bytes) -> ask(site, scan, bytes, send), nowMs);
   }
 
   /**
@@ -425,8 +446,7 @@ public final class RecoveryScheduler {
           case MENTIONS -> cursor == stream.recent ? recentBeat : cursor.sinceBeat();
           case MISSED, SUSPECTS, HEAVY_SUSPECTS -> cursor.sinceBeat();
           case LOOKUP -> replayBeat;
-          case SNAPSHOT -> recentBeat;
-          case NEAR -> cursor == stream.events ? recentBeat : Scan.NO_EVENTS;
+          case SNAPSHOT, NEAR, EVENTS -> recentBeat;
           case CLAIMS -> stream.nearKeysBeat;
         };
     Scan scan =
@@ -459,7 +479,10 @@ public final class RecoveryScheduler {
       lookupWindow.onAnswer(delayMs);
       bulk.onAnswer(delayMs);
     }
-    if (scan.isTimed() && page.last() && page.nextSlot() < Slots.END && scan == stream.bulk()) {
+    if (scan.isTimed()
+        && page.last()
+        && page.nextSlot() < Slots.END
+        && scan == stream.bulk(false)) {
       bulk.onPart(stream, scan.askedBytes(), tookMs);
     }
   }

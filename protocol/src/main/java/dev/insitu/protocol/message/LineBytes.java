@@ -20,16 +20,21 @@ public final class LineBytes {
   private LineBytes() {}
 
   public static int of(List<Statement> statements) {
-    int bytes = BYTES_PER_STATEMENT * statements.size();
+    int bytes = 0;
     for (Statement statement : statements) {
-      if (statement instanceof Statement.Push push) {
-        ByteWriter values = new ByteWriter();
-        push.values().forEach(values::writeValue);
-        bytes += values.size();
-      }
-      bytes += statement instanceof Statement.OfKey ofKey ? ofKey(ofKey.key()) : 0;
+      bytes += of(statement);
     }
     return bytes;
+  }
+
+  public static int of(Statement statement) {
+    int bytes = BYTES_PER_STATEMENT;
+    if (statement instanceof Statement.Push push) {
+      ByteWriter values = new ByteWriter();
+      push.values().forEach(values::writeValue);
+      bytes += values.size();
+    }
+    return bytes + (statement instanceof Statement.OfKey ofKey ? ofKey(ofKey.key()) : 0);
   }
 
   /** Of a message to a site. The kinds that are always short count for nothing. */

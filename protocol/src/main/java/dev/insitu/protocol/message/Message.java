@@ -208,9 +208,6 @@ public sealed interface Message {
     /** A beat before all that any site has ever said. */
     public static final long EVERYTHING = Long.MIN_VALUE / 2;
 
-    /** A beat after all events. */
-    public static final long NO_EVENTS = Long.MAX_VALUE / 2;
-
     /** As {@code mostBytes}, it means that verdicts wait for the whole answer. */
     public static final int URGENT = Integer.MAX_VALUE;
 
@@ -234,18 +231,20 @@ public sealed interface Message {
       /** The same, but only those that may be a hit by what that site alone holds. */
       HEAVY_SUSPECTS,
       /**
-       * Restate the keys of which more was said than one claim. Like all restatements, these have
-       * the events from a window before the beat on, and so none under {@link #NO_EVENTS}.
+       * The first of three passes that make a snapshot. Restate the keys of which more was said
+       * than one claim. Those with more than a few pushed events come without them.
        */
       NEAR,
       /**
-       * Restate every key without its events, but for those that a scan of {@link #NEAR} keys is
-       * sure to have restated if it began at the beat or later.
+       * Restate all keys in that way, but for those that the first pass is sure to have brought if
+       * it began at the beat or later.
        */
-      CLAIMS;
+      CLAIMS,
+      /** Restate the keys with the events that those two have left out. */
+      EVENTS;
 
       public boolean isOfSnapshot() {
-        return this == SNAPSHOT || this == NEAR || this == CLAIMS;
+        return this == SNAPSHOT || this == NEAR || this == CLAIMS || this == EVENTS;
       }
 
       public boolean isOfSuspects() {

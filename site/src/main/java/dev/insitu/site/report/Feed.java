@@ -23,7 +23,7 @@ final class Feed {
   private static final int NOTES_PER_GREETING = 128;
 
   /** Reports are merged only up to this size, so that a busy line keeps bringing signs of life. */
-  private static final int MERGED_BYTES = 64 << 10;
+  private static final int MERGED_BYTES = Reporter.LINE_BYTES_PER_REPORT;
 
   /** Merged reports share one time, so that time is only so rough. */
   private static final int MOST_MERGED = 64;

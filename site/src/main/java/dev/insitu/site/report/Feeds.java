@@ -23,7 +23,7 @@ public final class Feeds {
   private static final int HELLO_EVERY_BEATS = 4;
 
   /** A message of this size can still fill the line when its gateway has been replaced. */
-  private static final int OUTLASTING_BYTES = 32 << 10;
+  private static final int OUTLASTING_BYTES = Reporter.LINE_BYTES_PER_REPORT;
 
   /** The way to a gateway. It is direct if {@code via} is the gateway itself. */
   public record Path(String gateway, String via) {

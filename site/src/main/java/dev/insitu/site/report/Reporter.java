@@ -3,6 +3,7 @@ package dev.insitu.site.report;
 import dev.insitu.protocol.bounds.Terms;
 import dev.insitu.protocol.catalog.CatalogDelta;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.message.LineBytes;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Request;
 import dev.insitu.protocol.message.Statement;
@@ -39,8 +40,15 @@ public final class Reporter {
   static final int NOTES_PER_REPORT = 1024;
 
   /**
-   * Long keys and wide events fill a part sooner. One that no log entry or link frame could hold
-   * would be tried for ever, and the site would never report again.
+   * Long keys and wide events fill a part sooner. While one is on the line, a cut looks no
+   * different, so this bounds how late a cut is noticed. A 1 Mbit/s line takes a quarter of a
+   * second for it.
+   */
+  static final int LINE_BYTES_PER_REPORT = 32 << 10;
+
+  /**
+   * The most that an answer or the carried terms add to a report. One that no log entry or link
+   * frame could hold would be tried for ever, and the site would never report again.
    */
   public static final int BYTES_PER_REPORT = 512 << 10;
 
@@ -312,12 +320,14 @@ public final class Reporter {
     int from = 0;
     do {
       int until = from;
-      for (int bytes = 0;
+      for (int bytes = 0, lineBytes = 0;
           until < Math.min(notes.size(), from + state.limits().items(NOTES_PER_REPORT))
-              && bytes < BYTES_PER_REPORT;
+              && bytes < BYTES_PER_REPORT
+              && lineBytes < LINE_BYTES_PER_REPORT;
           until++) {
         Statement statement = Notes.toStatement(state, notes.get(until));
         bytes += statement == null ? 0 : Notes.plainBytes(statement);
+        lineBytes += statement == null ? 0 : LineBytes.of(statement);
       }
       while (until < notes.size() && onSameKey(notes.get(until - 1), notes.get(until))) {
         until++;

@@ -34,6 +34,9 @@ final class KeyScanner {
    */
   private static final int FEW_EVENTS = 64;
 
+  /** So few events take little more than saying that they are left out. */
+  private static final int EVENTS_WITH_TERMS = 2;
+
   /** A page goes on to the end of a slot, unless it has grown so much larger than it should be. */
   private static final int MOST_EXCESS_BYTES = 64 << 10;
 
@@ -73,9 +76,7 @@ final class KeyScanner {
     this.sinceMs =
         scan.sinceBeat() <= Scan.EVERYTHING
             ? Time.MIN_TIME
-            : scan.sinceBeat() >= Scan.NO_EVENTS
-                ? Time.MAX_TIME
-                : state.topology().timeOf(scan.sinceBeat());
+            : state.topology().timeOf(scan.sinceBeat());
     this.nextSlot = Math.min(Math.max(0, scan.fromSlot()), Slots.END);
     this.bytesLeft = scan.mostBytes();
     IntStream.Builder slots = IntStream.builder();
@@ -178,6 +179,7 @@ final class KeyScanner {
               case SUSPECTS, HEAVY_SUSPECTS -> isMentioned(history) && !hasOnlyAFirstClaim(history);
               case LOOKUP -> Arrays.binarySearch(wanted, first, end, history.slot) >= 0;
               case SNAPSHOT -> true;
+              case EVENTS -> history.sentCount() > EVENTS_WITH_TERMS;
               case NEAR -> !history.hasOnlyAClaim();
               case CLAIMS -> isMentioned(history) || !hasLatelyPushed(history);
             };
@@ -252,7 +254,9 @@ final class KeyScanner {
     long spanMs = (twoWindows ? 2 : 1) * lane.withinMs();
     long fromMs =
         Math.min(changedFromMs - lane.withinMs(), sinceMs - KeyHistory.PROMPT_MS - spanMs);
-    boolean withoutEvents = scan.scope() == Scan.Scope.CLAIMS || sinceMs == Time.MAX_TIME;
+    boolean withoutEvents =
+        (scan.scope() == Scan.Scope.NEAR || scan.scope() == Scan.Scope.CLAIMS)
+            && history.sentCount() > EVENTS_WITH_TERMS;
     List<Statement> whole =
         KeyRestatement.forScan(
             state,

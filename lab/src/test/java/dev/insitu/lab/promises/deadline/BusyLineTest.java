@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Long random keys fill a healthy site's line for seconds, and probes wait behind them. */
 class BusyLineTest {
@@ -70,15 +69,11 @@ class BusyLineTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Its gateway waits until the slowest line would have carried the message.",
-      withExceptions = AssertionError.class)
   void soIsOneThatHasJustAnnouncedALargeMessage() {
     assertNamedAfterALargeMessage(false);
   }
 
   @Test
-  @ExpectedToFail(value = "The next gateway waits as long.", withExceptions = AssertionError.class)
   void soIsSuchASiteAtATakeover() {
     assertNamedAfterALargeMessage(true);
   }

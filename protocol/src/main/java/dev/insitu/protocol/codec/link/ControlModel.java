@@ -2,6 +2,7 @@ package dev.insitu.protocol.codec.link;
 
 import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.SlotSet;
 import dev.insitu.protocol.codec.Plain;
 import dev.insitu.protocol.codec.coding.Coder;
@@ -75,7 +76,8 @@ final class ControlModel {
   ControlModel(Coder coder) {
     this.numbers = new NumberModel(coder, last.length);
     this.counts = new NumberModel(coder, 1);
-    this.constants = new SymbolModel(coder, 3, PLAN + 1);
+    this.constants =
+        new SymbolModel(coder, coder.format() >= FeatureLevel.V9.linkFormat() ? 4 : 3, PLAN + 1);
 
     this.bounds = new Lazy<>(() -> new TimeModel(coder, 1));
     this.texts = new Lazy<>(() -> new TextModel(coder, 1));
