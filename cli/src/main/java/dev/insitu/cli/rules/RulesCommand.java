@@ -8,6 +8,7 @@ import dev.insitu.cli.client.Nodes;
 import dev.insitu.cli.client.Target;
 import dev.insitu.rules.Filter;
 import dev.insitu.rules.Rule;
+import dev.insitu.rules.RuleNotes;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.SchemaEvolution;
 import java.io.IOException;
@@ -103,7 +104,11 @@ public final class RulesCommand {
         String key = rule.key().describe(rule.stream());
         List<String> filters = Filter.of(rule).stream().map(Filter::describe).toList();
         rows.add(List.of(file.toString(), rule.name(), rule.stream().name(), key));
-        checked.add(Map.of("file", file.toString(), "name", rule.name(), "filters", filters));
+        List<String> notes = RuleNotes.of(rule);
+        notes.forEach(note -> output.note(rule.name() + ": " + note));
+        checked.add(
+            Map.of(
+                "file", file.toString(), "name", rule.name(), "filters", filters, "notes", notes));
       }
     }
     output.result(Map.of("rules", checked), () -> output.table(rows));
