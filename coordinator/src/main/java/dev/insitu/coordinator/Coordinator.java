@@ -331,6 +331,7 @@ public final class Coordinator {
     } else if (message instanceof Message.KeyQuery query) {
       queryServer.receive(from, query, nowMs);
     } else if (message instanceof Message.PendingQuery query) {
+      recovery.onPendingAsked(nowMs);
 
       queryServer.receive(from, query, nowMs);
     }

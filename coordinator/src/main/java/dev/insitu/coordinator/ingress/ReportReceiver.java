@@ -342,7 +342,7 @@ public final class ReportReceiver implements SiteGateway.Owner {
                 && reports.closedBeat() == stream.closedBeat
             ? ShardBatch.Kind.ANSWERS
             : ShardBatch.Kind.NEWS);
-    recovery.onReports(news.size());
+    recovery.onReports(reports.answers() ? 0 : news.size());
     overload.onReports(stream.site, reports.statements().size(), stream.closedBeat, nowMs);
     stream.cursor = reports.next();
     stream.closedBeat = reports.closedBeat();

@@ -95,7 +95,12 @@ public final class SiteStream {
 
   /** The shards of which it has yet to restate some terms or events. */
   public long unrestated() {
-    return snapshot.shards() | events.shards();
+    return loading() | events.shards();
+  }
+
+  /** The shards of which it has yet to restate some terms. */
+  public long loading() {
+    return nearKeys.shards() | snapshot.shards();
   }
 
   /**
@@ -104,12 +109,17 @@ public final class SiteStream {
    * then take turns with that.
    *
    * @param takesTurns whether they do so in any case
+   * @param byShard whether each shard is to be loaded before it is replayed
    */
-  public ScanCursor bulk(boolean takesTurns) {
+  public ScanCursor bulk(boolean takesTurns, boolean byShard) {
     for (ScanCursor cursor : bulkScans) {
       if (cursor.isAsked()) {
         return cursor;
       }
+    }
+    long shard = byShard && suspects.isDone() ? replay.firstShard() : Shards.NONE;
+    if ((loading() & shard) != Shards.NONE) {
+      return (nearKeys.shards() & shard) != Shards.NONE ? nearKeys : snapshot;
     }
     ScanCursor naming = suspects.isDone() ? replay : suspects;
     ScanCursor loading = !nearKeys.isDone() ? nearKeys : !snapshot.isDone() ? snapshot : events;

@@ -41,7 +41,7 @@ public final class SiteStreams {
 
   /** The shards for which some heard site has yet to restate the terms of all its keys. */
   public long loading() {
-    return ofHeard(stream -> stream.snapshot.shards());
+    return ofHeard(SiteStream::loading);
   }
 
   /** Those for which one has yet to restate its near keys. */

@@ -27,6 +27,9 @@ final class BulkScans {
   /** A quarter of what a site guesses that a claim takes. */
   private static final int BYTES_PER_LIVE_STATEMENT = 4;
 
+  /** A share that goes unused for about so long lapses, or it would come as a burst. */
+  private static final long EARNED_FOR_MS = 1_000;
+
   private record Turn(SiteStream site, ScanCursor scan) {
     /** The events end no lookups, so they come last. */
     int rank() {
@@ -41,9 +44,13 @@ final class BulkScans {
           .thenComparingLong(turn -> turn.scan().askedMs());
 
   private final ShardDispatcher dispatcher;
-  private final BulkWindow window = new BulkWindow();
+  final BulkWindow window = new BulkWindow();
   private PieceLimits limits = PieceLimits.USUAL;
-  private long earnedBytes;
+  long earnedBytes;
+  private long polledMs;
+
+  /** The window grows only on a part that has come and was cut short by it. */
+  private boolean isTried;
 
   BulkScans(ShardDispatcher dispatcher) {
     this.dispatcher = dispatcher;
@@ -60,8 +67,7 @@ final class BulkScans {
   }
 
   void onLive(int statements) {
-    long mostBytes = LinePace.LEAST_BYTES * (long) Shards.COUNT;
-    earnedBytes = Math.min(mostBytes, earnedBytes + (long) BYTES_PER_LIVE_STATEMENT * statements);
+    earnedBytes += (long) BYTES_PER_LIVE_STATEMENT * statements;
   }
 
   /** Notes how much longer an answer has taken to begin than the quickest of its site. */
@@ -71,6 +77,7 @@ final class BulkScans {
 
   /** Notes the end of a part. A small one shows nothing of what the line can carry. */
   void onPart(SiteStream site, int askedBytes, long tookMs) {
+    isTried = true;
     if (askedBytes >= lineBytes(site)) {
       site.pace.onPart(tookMs);
     }
@@ -82,14 +89,23 @@ final class BulkScans {
    * @param onlySuspects whether the matches that an outage has held back need all the time
    */
   void poll(
-      List<SiteStream> sites, boolean onlySuspects, boolean hurried, Asker asker, long nowMs) {
+      List<SiteStream> sites,
+      boolean onlySuspects,
+      boolean hurried,
+      boolean longReplay,
+      Asker asker,
+      long nowMs) {
     window.setHurried(hurried);
+    window.overdue = longReplay;
+    earnedBytes -=
+        earnedBytes * Math.min(EARNED_FOR_MS, Math.abs(nowMs - polledMs)) / EARNED_FOR_MS;
+    polledMs = nowMs;
     window.poll(dispatcher.mailboxDelayMs(nowMs), nowMs);
     long room = window.isOpen(dispatcher.mailboxDelayMs(nowMs), nowMs) ? window.bytes() : 0;
     boolean hasEarned = earnedBytes > Math.max(window.bytes(), LinePace.LEAST_BYTES / 8);
     List<Turn> turns = new ArrayList<>();
     for (SiteStream site : sites) {
-      ScanCursor scan = site.bulk(hasEarned);
+      ScanCursor scan = site.bulk(hasEarned, longReplay);
       if (scan.isAsked()) {
         room -= scan.bytesUnderWay(nowMs);
         asker.ask(site, scan, scan.askedBytes());
@@ -105,8 +121,9 @@ final class BulkScans {
       boolean isFirst = turn.scan().nextSlot() == 0;
       long grant = isFirst ? window.bytes() / sites.size() : Math.max(window.bytes(), earnedBytes);
       int bytes = (int) Math.min(lineBytes(turn.site()), Math.max(LEAST_PART_BYTES, grant));
-      if (!isFirst && (bytes > room || bytes == window.bytes())) {
+      if (!isFirst && (isTried || turn.rank() == 0) && (bytes > room || bytes == window.bytes())) {
         window.onFull();
+        isTried = false;
       }
       if (isFirst || bytes <= Math.max(room, earnedBytes)) {
         room -= bytes;
@@ -117,7 +134,7 @@ final class BulkScans {
   }
 
   /** This owner's share of what the site's line carries at once. */
-  private int lineBytes(SiteStream site) {
+  int lineBytes(SiteStream site) {
     return site.pace.bytes() / Shards.COUNT * Math.max(8, Long.bitCount(dispatcher.owned()));
   }
 

@@ -15,6 +15,7 @@ final class BulkWindow {
 
   private static final long HURRIED_DELAY_MS = Long.getLong("hurried", 120);
   private boolean hurried;
+  boolean overdue;
   private long openMs;
 
   /** Each beat's live work makes a queue. If that is gone within so many steps, it counts once. */
@@ -75,7 +76,9 @@ final class BulkWindow {
       return;
     }
     queuedSteps = shardDelayMs + sharedLinkDelayMs() > targetMs() ? queuedSteps + 1 : 0;
-    if (queuedSteps == 1 || queuedSteps > SHORT_STEPS) {
+    if (queuedSteps == 1
+        || queuedSteps > (overdue || !Boolean.getBoolean("od") ? SHORT_STEPS : 0)
+        || queuedSteps > 0 && shardDelayMs > 200) {
       bytes = Math.max(LEAST_BYTES, bytes * 2 / 3);
     } else if (queuedSteps == 0 && wasFull && !linkDelaysMs.isEmpty()) {
       bytes = Math.min(MOST_BYTES, hurried ? bytes * 3 / 2 : bytes * 4 / 3);

@@ -126,7 +126,7 @@ final class LookupQueue {
     Map<SiteStream, ScanCursor> cursors = new LinkedHashMap<>();
     for (SiteStream stream : streams) {
       ScanCursor cursor = new ScanCursor(stream, Message.Scan.Scope.LOOKUP, sets);
-      cursor.add(shards & stream.snapshot.shards(), Message.Scan.Scope.LOOKUP, 0);
+      cursor.add(shards & stream.loading(), Message.Scan.Scope.LOOKUP, 0);
       cursors.put(stream, cursor);
     }
     rounds.add(new Round(slots, cursors));
@@ -152,7 +152,7 @@ final class LookupQueue {
   void endRounds(IntConsumer lookedUp) {
     for (Iterator<Round> each = rounds.iterator(); each.hasNext(); ) {
       Round round = each.next();
-      round.cursors().forEach((stream, cursor) -> cursor.retain(stream.snapshot.shards()));
+      round.cursors().forEach((stream, cursor) -> cursor.retain(stream.loading()));
       round.cursors().values().removeIf(ScanCursor::isDone);
       if (round.cursors().keySet().stream().noneMatch(stream -> stream.heard)) {
         each.remove();

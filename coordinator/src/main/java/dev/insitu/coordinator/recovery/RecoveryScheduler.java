@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.recovery;
 
+import java.util.Comparator;
 import dev.insitu.coordinator.gateway.SiteSubscription;
 import dev.insitu.coordinator.ingress.ShardDispatcher;
 import dev.insitu.coordinator.ingress.SiteStream;
@@ -88,7 +89,10 @@ public final class RecoveryScheduler {
   /** It is for a few keys. If there are many, the other suspects do not hide them. */
   private static final int HEAVY_SUSPECTS_PART_BYTES = 256;
 
-  private final Topology topology;
+  /** While the list of pending windows waits for the replays, so many sites may send at once. */
+ private static final int HURRIED_SITES = 4;
+
+ private final Topology topology;
   private final ScanIds ids;
   private final AlertLogStateMachine alertLog;
   private final SiteStreams streams;
@@ -114,7 +118,9 @@ public final class RecoveryScheduler {
 
   private PieceLimits limits = PieceLimits.USUAL;
   private long loading;
-  private long replaying;
+  private long replaying; private long acquiredMs = Time.MIN_TIME;
+  private long pendingAskedMs = Time.MIN_TIME;
+  long tr;
 
   /** Whether the replay that a return has begun, or its lookups, are unfinished. */
   private boolean afterReturn;
@@ -166,7 +172,7 @@ public final class RecoveryScheduler {
       queueSnapshot(stream, beats);
     }
     if (acquired != Shards.NONE) {
-      lookupWindow.restart();
+      acquiredMs = nowMs; lookupWindow.restart();
       bulk.restart();
     }
     dispatcher.acquire(starts, nowMs);
@@ -175,7 +181,7 @@ public final class RecoveryScheduler {
   /** The beats only give it the same order of shards as the replay has. */
   private void queueSnapshot(SiteStream stream, Map<Integer, Long> beats) {
     boolean inPasses = alertLog.catalog().level().allows(FeatureLevel.V9);
-    stream.nearKeysBeat = stream.snapshot.isDone() ? Long.MAX_VALUE : stream.nearKeysBeat;
+    stream.nearKeysBeat = stream.loading() == Shards.NONE ? Long.MAX_VALUE : stream.nearKeysBeat;
     stream.snapshot.setScope(inPasses ? Scan.Scope.CLAIMS : Scan.Scope.SNAPSHOT);
     stream.snapshot.queue(beats);
     if (stream.snapshot.scope() == Scan.Scope.CLAIMS) {
@@ -223,6 +229,11 @@ public final class RecoveryScheduler {
     suspects.forgetWeights(dueReplays.keySet().stream().mapToLong(Shards::only).sum());
     dueReplays.clear();
     replayBegunMs = nowMs;
+  }
+
+  /** A client has asked for the list of pending windows. */
+  public void onPendingAsked(long nowMs) {
+    pendingAskedMs = nowMs;
   }
 
   public void lookUp(int slot, boolean urgent) {
@@ -320,6 +331,46 @@ public final class RecoveryScheduler {
         streams.all().stream().filter(SiteStream::hasUnfinishedScans).toList();
 
     askForRecent(unfinished, send);
+    if (Boolean.getBoolean("tr") && nowMs / 500 != tr && (!unfinished.isEmpty())) {
+      tr = nowMs / 500; // TRACE
+      trace("TR "
+              + nowMs % 1000000
+              + " delay="
+              + dispatcher.delayMs(nowMs)
+              + " mb="
+              + dispatcher.mailboxDelayMs(nowMs)
+              + " win="
+              + bulk.window.bytes()
+              + " earn="
+              + bulk.earnedBytes
+              + " lw="
+              + lookupWindow.bytes()
+              + " urg="
+              + urgentLookups.waitingSlots()
+              + "+"
+              + urgentLookups.slotsInFlight()
+              + " def="
+              + deferred.size()
+              + " slow="
+              + slowLookups.waitingSlots()
+              + "+"
+              + slowLookups.slotsInFlight()
+              + " sus="
+              + suspectLookups.slotsInFlight()
+              + " pace="
+              + unfinished.get(0).pace.bytes()
+              + " left="
+              + java.util.stream.IntStream.range(0, 7)
+                  .mapToObj(
+                      i ->
+                          streams.all().stream()
+                              .mapToInt(s -> Long.bitCount(s.scans().get(i).shards()))
+                              .sum())
+                  .toList()
+              + " st="
+              + dispatcher.statements());
+    } // TRACE
+
     lookUpDeferred();
     urgentLookups.beginRounds(streams.all(), limits.items(URGENT_SLOTS_PER_SHARD), nowMs);
     urgentLookups.forEachCursor((stream, cursor) -> askIfHeard(stream, cursor, Scan.URGENT, send));
@@ -354,7 +405,8 @@ public final class RecoveryScheduler {
         streams.replaying() != Shards.NONE || suspects.hasWaiting(0) || slowLookups.hasWaiting();
     boolean hurried = afterReturn || longReplay && Math.abs(nowMs - replayBegunMs) < CATCH_UP_MS;
     lookupWindow.setHurried(hurried);
-    boolean open = lookupWindow.isOpen(dispatcher.delayMs(nowMs), nowMs);
+    lookupWindow.overdue = longReplay;
+    boolean open = lookupWindow.isOpen(dispatcher.delayMs(nowMs), nowMs) && Math.abs(nowMs - acquiredMs) >= Long.getLong("hold", 800);
     lookupWindow.poll(dispatcher.delayMs(nowMs), nowMs);
     sites.forEach(site -> askForHeavySuspects(site, send));
     boolean catchingUp = Math.abs(nowMs - replayBegunMs) < CATCH_UP_MS;
@@ -375,8 +427,17 @@ public final class RecoveryScheduler {
         (stream, cursor) -> askIfHeard(stream, cursor, LinePace.LEAST_BYTES, send));
     int lookupBytes = Math.min(limits.bytes(lookupWindow.bytes()), LinePace.LEAST_BYTES);
     slowLookups.forEachCursor((stream, cursor) -> askIfHeard(stream, cursor, lookupBytes, send));
-    bulk.poll(
-        sites, onlySuspects, hurried, (site, scan, bytes) -> ask(site, scan, bytes, send), nowMs);
+    if (Math.abs(nowMs - pendingAskedMs) < CATCH_UP_MS
+        && dispatcher.delayMs(nowMs) < Timeouts.ALERT_DEADLINE_MS / 4
+        && !streams.unheard().isEmpty()) {
+      hurryReplays(sites, send);
+    }
+    bulk.poll(sites,
+        onlySuspects,
+        hurried,
+        longReplay,
+        (site, scan, bytes) -> ask(site, scan, bytes, send),
+        nowMs);
   }
 
   /**
@@ -394,7 +455,22 @@ public final class RecoveryScheduler {
     }
   }
 
-  private void lookUpSuspects(double leastWeight) {
+  /**
+   * While a site is unheard, the list of pending windows is not answered until the replays are in.
+   * They only name keys, so they need not wait for the window, or for the lookups of those keys.
+   */
+  private void hurryReplays(List<SiteStream> sites, BiConsumer<SiteId, Message> send) {
+    long asked = sites.stream().filter(site -> site.replay.isAsked()).count();
+    sites.stream()
+        .filter(site -> !site.bulk(false, false).isAsked() && site.replay.wantsMore(PAUSE_MS, nowMs))
+        .filter(this::mayName)
+        .sorted(Comparator.comparingLong(site -> site.replay.askedMs()))
+        .limit(Math.max(0, HURRIED_SITES - asked))
+        .forEach(site -> ask(site, site.replay, limits.bytes(bulk.lineBytes(site)), send));
+  }
+
+  private static void trace(String s) { String f = System.getProperty("trf"); if (f == null) { System.out.println(s); return; } try { java.nio.file.Files.writeString(java.nio.file.Path.of(f), s + " pid=" + ProcessHandle.current().pid() + "\n", java.nio.file.StandardOpenOption.CREATE, java.nio.file.StandardOpenOption.APPEND); } catch (java.io.IOException e) { throw new IllegalStateException(e); } }
+ private void lookUpSuspects(double leastWeight) {
     if (!suspectLookups.mayBegin(nowMs)) {
       return;
     }
@@ -447,7 +523,7 @@ public final class RecoveryScheduler {
           case MISSED, SUSPECTS, HEAVY_SUSPECTS -> cursor.sinceBeat();
           case LOOKUP -> replayBeat;
           case SNAPSHOT, NEAR, EVENTS -> recentBeat;
-          case CLAIMS -> stream.nearKeysBeat;
+          case CLAIMS -> Math.min(stream.nearKeysBeat, recentBeat);
         };
     Scan scan =
         cursor.request(
@@ -482,7 +558,7 @@ public final class RecoveryScheduler {
     if (scan.isTimed()
         && page.last()
         && page.nextSlot() < Slots.END
-        && scan == stream.bulk(false)) {
+        && scan == stream.bulk(false, false)) {
       bulk.onPart(stream, scan.askedBytes(), tookMs);
     }
   }

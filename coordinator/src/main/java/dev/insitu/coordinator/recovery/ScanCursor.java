@@ -84,6 +84,11 @@ public final class ScanCursor {
     return shards | queuedShards;
   }
 
+  /** The shard that the running pass has reached, as a set. */
+  public long firstShard() {
+    return Long.lowestOneBit(shards);
+  }
+
   /** How far the running pass has come. */
   int nextSlot() {
     return nextSlot;
