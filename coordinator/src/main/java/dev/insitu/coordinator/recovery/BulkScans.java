@@ -44,15 +44,15 @@ final class BulkScans {
           .thenComparingLong(turn -> turn.scan().askedMs());
 
   private final ShardDispatcher dispatcher;
-  final BulkWindow window = new BulkWindow();
+  private final BulkWindow window;
   private PieceLimits limits = PieceLimits.USUAL;
-  long earnedBytes;
-  private long polledMs;
+  private long earnedBytes;
+  private long lapsedMs;
 
   /** The window grows only on a part that has come and was cut short by it. */
   private boolean isTried;
 
-  BulkScans(ShardDispatcher dispatcher) {
+  BulkScans(ShardDispatcher dispatcher, BulkWindow window) { this.window = window;
     this.dispatcher = dispatcher;
   }
 
@@ -60,19 +60,9 @@ final class BulkScans {
     this.limits = limits;
   }
 
-  /** Leaves the first moments of a takeover to the alerts that are due. */
-  void restart() {
-    window.restart();
-    earnedBytes = 0;
-  }
-
-  void onLive(int statements) {
+  void onLive(int statements, long nowMs) {
+ lapse(nowMs);
     earnedBytes += (long) BYTES_PER_LIVE_STATEMENT * statements;
-  }
-
-  /** Notes how much longer an answer has taken to begin than the quickest of its site. */
-  void onAnswer(long delayMs) {
-    window.onAnswer(delayMs);
   }
 
   /** Notes the end of a part. A small one shows nothing of what the line can carry. */
@@ -87,21 +77,20 @@ final class BulkScans {
    * Asks for the next parts that there is room for, and again for those that may be lost.
    *
    * @param onlySuspects whether the matches that an outage has held back need all the time
+   * @param longReplay whether the next owner is to be spared the shards that this one can finish
    */
   void poll(
       List<SiteStream> sites,
       boolean onlySuspects,
-      boolean hurried,
+      
       boolean longReplay,
       Asker asker,
       long nowMs) {
-    window.setHurried(hurried);
-    window.overdue = longReplay;
-    earnedBytes -=
-        earnedBytes * Math.min(EARNED_FOR_MS, Math.abs(nowMs - polledMs)) / EARNED_FOR_MS;
-    polledMs = nowMs;
-    window.poll(dispatcher.mailboxDelayMs(nowMs), nowMs);
-    long room = window.isOpen(dispatcher.mailboxDelayMs(nowMs), nowMs) ? window.bytes() : 0;
+    
+    lapse(nowMs);
+long delayMs = dispatcher.mailboxDelayMs(nowMs);
+    window.poll(() -> delayMs, nowMs);
+    long room = window.isOpen(delayMs, nowMs) ? window.bytes() : 0;
     boolean hasEarned = earnedBytes > Math.max(window.bytes(), LinePace.LEAST_BYTES / 8);
     List<Turn> turns = new ArrayList<>();
     for (SiteStream site : sites) {
@@ -131,6 +120,11 @@ final class BulkScans {
         asker.ask(turn.site(), turn.scan(), limits.bytes(bytes));
       }
     }
+  }
+
+  private void lapse(long nowMs) {
+    earnedBytes -= earnedBytes * Math.min(EARNED_FOR_MS, Math.abs(nowMs - lapsedMs)) / EARNED_FOR_MS;
+    lapsedMs = nowMs;
   }
 
   /** This owner's share of what the site's line carries at once. */

@@ -2,24 +2,27 @@ package dev.insitu.coordinator.recovery;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.function.LongSupplier;
 
 /**
- * How many bytes of bulk work an owner lets be on their way. Live reports pass through the same
- * links, codecs and shards, so the window shrinks when a queue stands in any of them, and grows
- * while none does. The idea is that of LEDBAT (RFC 6817). It needs no estimate of how fast the
- * machine is, or of what else it has to do.
+ * How many bytes of replays and snapshots an owner lets be on their way. Live reports pass through
+ * the same links, codecs and shards, so the window shrinks as soon as a queue forms in any of them,
+ * and grows while none does. The idea is that of LEDBAT (RFC 6817). It needs no estimate of how
+ * fast the machine is, or of what else it has to do.
  */
 final class BulkWindow {
-  /** The delay that bulk work may add to a live report. An alert passes several such queues. */
-  private static final long TARGET_DELAY_MS = Long.getLong("target", 40);
+  /** The delay that bulk work may add to a live report. */
+  private static final long TARGET_DELAY_MS = 40;
 
-  private static final long HURRIED_DELAY_MS = Long.getLong("hurried", 120);
-  private boolean hurried;
-  boolean overdue;
-  private long openMs;
+  /** The same while held matches are due. A live alert passes several queues, so it is no more. */
+  private static final long HURRIED_DELAY_MS = 120;
 
-  /** Each beat's live work makes a queue. If that is gone within so many steps, it counts once. */
-  private static final int SHORT_STEPS = Integer.getInteger("short", 3);
+  private static final long MOST_CLOSED_MS = 1_000;
+
+  /** A queue is short if it delays by no more than this, and is gone within so many steps. */
+  private static final long SHORT_DELAY_MS = 200;
+
+  private static final int SHORT_STEPS = 3;
 
   private static final long STEP_MS = 100;
   private static final int MOST_SAMPLES = 1024;
@@ -33,24 +36,41 @@ final class BulkWindow {
   private int bytes = LEAST_BYTES;
   private long steppedMs;
   private boolean wasFull;
+  private boolean overdue;
+  private boolean hurried;
   private int queuedSteps;
+  private long openMs;
 
   int bytes() {
     return bytes;
   }
 
+  /**
+   * Whether more may be asked for now. Even the least window is too much while the shards are far
+   * behind, so bulk work then moves only once a second.
+   */
+  boolean isOpen(long shardDelayMs, long nowMs) {
+    boolean open = shardDelayMs <= targetMs() * 3 / 2 || Math.abs(nowMs - openMs) >= MOST_CLOSED_MS;
+    openMs = open ? nowMs : openMs;
+    return open;
+  }
+
+  /**
+   * Says whether alerts are overdue that only a replay will find. Each beat's live work makes a
+   * short queue that is gone before the next. Such a queue then shrinks the window only once, or it
+   * would stay at its floor.
+   */
+  void setOverdue(boolean isOverdue) {
+    overdue = isOverdue;
+  }
+
+  /** Says whether held matches are due. It then puts up with longer queues, and grows faster. */
   void setHurried(boolean isHurried) {
     hurried = isHurried;
   }
 
   private long targetMs() {
     return hurried ? HURRIED_DELAY_MS : TARGET_DELAY_MS;
-  }
-
-  boolean isOpen(long shardDelayMs, long nowMs) {
-    boolean open = shardDelayMs <= targetMs() * 3 / 2 || Math.abs(nowMs - openMs) >= 1000;
-    openMs = open ? nowMs : openMs;
-    return open;
   }
 
   /** Leaves the first moments of a takeover to the alerts that are due. */
@@ -71,16 +91,17 @@ final class BulkWindow {
   }
 
   /** Takes how long the oldest live work has been waiting for its shard. */
-  void poll(long shardDelayMs, long nowMs) {
+  void poll(LongSupplier shardDelayMs, long nowMs) {
     if (Math.abs(nowMs - steppedMs) < STEP_MS) {
       return;
     }
-    queuedSteps = shardDelayMs + sharedLinkDelayMs() > targetMs() ? queuedSteps + 1 : 0;
-    if (queuedSteps == 1
-        || queuedSteps > (overdue || !Boolean.getBoolean("od") ? SHORT_STEPS : 0)
-        || queuedSteps > 0 && shardDelayMs > 200) {
-      bytes = Math.max(LEAST_BYTES, bytes * 2 / 3);
-    } else if (queuedSteps == 0 && wasFull && !linkDelaysMs.isEmpty()) {
+
+    long delayMs = shardDelayMs.getAsLong() + sharedLinkDelayMs();
+    queuedSteps = delayMs > targetMs() ? queuedSteps + 1 : 0;
+    if (queuedSteps > 0) {
+      boolean isShort = delayMs <= SHORT_DELAY_MS && queuedSteps <= SHORT_STEPS;
+      bytes = overdue && isShort && queuedSteps > 1 ? bytes : Math.max(LEAST_BYTES, bytes * 2 / 3);
+    } else if (wasFull && !linkDelaysMs.isEmpty()) {
       bytes = Math.min(MOST_BYTES, hurried ? bytes * 3 / 2 : bytes * 4 / 3);
     }
     steppedMs = nowMs;

@@ -1,6 +1,5 @@
 package dev.insitu.coordinator.recovery;
 
-import java.util.Comparator;
 import dev.insitu.coordinator.gateway.SiteSubscription;
 import dev.insitu.coordinator.ingress.ShardDispatcher;
 import dev.insitu.coordinator.ingress.SiteStream;
@@ -21,6 +20,7 @@ import dev.insitu.protocol.message.Message.Scan;
 import dev.insitu.protocol.message.Statement;
 import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -78,7 +78,10 @@ public final class RecoveryScheduler {
   /** The matches that an outage has held back are due so long after it. */
   private static final long CATCH_UP_MS = 5_000;
 
-  /** A lighter suspect is seldom a match, and is looked up like any other key. */
+  /** An ordinary takeover replays less than this. */
+ private static final long LONG_REPLAY_MS = 30_000;
+
+ /** A lighter suspect is seldom a match, and is looked up like any other key. */
   private static final double LEAST_SUSPECT_WEIGHT = 0.5;
 
   /**
@@ -90,9 +93,9 @@ public final class RecoveryScheduler {
   private static final int HEAVY_SUSPECTS_PART_BYTES = 256;
 
   /** While the list of pending windows waits for the replays, so many sites may send at once. */
- private static final int HURRIED_SITES = 4;
+  private static final int HURRIED_SITES = 4;
 
- private final Topology topology;
+  private final Topology topology;
   private final ScanIds ids;
   private final AlertLogStateMachine alertLog;
   private final SiteStreams streams;
@@ -103,7 +106,8 @@ public final class RecoveryScheduler {
   private final List<LookupQueue> lookups = List.of(urgentLookups, suspectLookups, slowLookups);
   private final SuspectLookups suspects = new SuspectLookups();
   private final IntArrayFIFOQueue deferred = new IntArrayFIFOQueue();
-  private final BulkScans bulk;
+  private final BulkWindow scanWindow = new BulkWindow();
+ private final BulkScans bulk;
 
   /** Lookups that prove cheap show nothing of what a scan costs, so they have their own. */
   private final BulkWindow lookupWindow = new BulkWindow();
@@ -118,9 +122,10 @@ public final class RecoveryScheduler {
 
   private PieceLimits limits = PieceLimits.USUAL;
   private long loading;
-  private long replaying; private long acquiredMs = Time.MIN_TIME;
+  private long replaying;
+  private long acquiredMs = Time.MIN_TIME;
   private long pendingAskedMs = Time.MIN_TIME;
-  long tr;
+  
 
   /** Whether the replay that a return has begun, or its lookups, are unfinished. */
   private boolean afterReturn;
@@ -139,7 +144,7 @@ public final class RecoveryScheduler {
     this.alertLog = alertLog;
     this.streams = streams;
     this.dispatcher = dispatcher;
-    this.bulk = new BulkScans(dispatcher);
+    this.bulk = new BulkScans(dispatcher, scanWindow);
   }
 
   public void setLimits(PieceLimits limits) {
@@ -172,8 +177,8 @@ public final class RecoveryScheduler {
       queueSnapshot(stream, beats);
     }
     if (acquired != Shards.NONE) {
-      acquiredMs = nowMs; lookupWindow.restart();
-      bulk.restart();
+      acquiredMs = nowMs;
+      lookupWindow.restart(); scanWindow.restart();
     }
     dispatcher.acquire(starts, nowMs);
   }
@@ -322,8 +327,8 @@ public final class RecoveryScheduler {
 
   /** Sends the requests that are due, the most urgent first. */
   public void poll(BiConsumer<SiteId, Message> send, long clusterMs) {
-    nowMs = clusterMs;
-    beginReplays(nowMs);
+    nowMs = clusterMs; beginReplays(nowMs);
+ afterReturn &= streams.replaying() != Shards.NONE || suspects.hasWaiting(0) || slowLookups.hasWaiting();
     if (dispatcher.owned() == Shards.NONE) {
       return;
     }
@@ -331,47 +336,7 @@ public final class RecoveryScheduler {
         streams.all().stream().filter(SiteStream::hasUnfinishedScans).toList();
 
     askForRecent(unfinished, send);
-    if (Boolean.getBoolean("tr") && nowMs / 500 != tr && (!unfinished.isEmpty())) {
-      tr = nowMs / 500; // TRACE
-      trace("TR "
-              + nowMs % 1000000
-              + " delay="
-              + dispatcher.delayMs(nowMs)
-              + " mb="
-              + dispatcher.mailboxDelayMs(nowMs)
-              + " win="
-              + bulk.window.bytes()
-              + " earn="
-              + bulk.earnedBytes
-              + " lw="
-              + lookupWindow.bytes()
-              + " urg="
-              + urgentLookups.waitingSlots()
-              + "+"
-              + urgentLookups.slotsInFlight()
-              + " def="
-              + deferred.size()
-              + " slow="
-              + slowLookups.waitingSlots()
-              + "+"
-              + slowLookups.slotsInFlight()
-              + " sus="
-              + suspectLookups.slotsInFlight()
-              + " pace="
-              + unfinished.get(0).pace.bytes()
-              + " left="
-              + java.util.stream.IntStream.range(0, 7)
-                  .mapToObj(
-                      i ->
-                          streams.all().stream()
-                              .mapToInt(s -> Long.bitCount(s.scans().get(i).shards()))
-                              .sum())
-                  .toList()
-              + " st="
-              + dispatcher.statements());
-    } // TRACE
-
-    lookUpDeferred();
+lookUpDeferred();
     urgentLookups.beginRounds(streams.all(), limits.items(URGENT_SLOTS_PER_SHARD), nowMs);
     urgentLookups.forEachCursor((stream, cursor) -> askIfHeard(stream, cursor, Scan.URGENT, send));
     if (!unfinished.isEmpty() || slowLookups.hasWaiting()) {
@@ -400,16 +365,20 @@ public final class RecoveryScheduler {
         unfinished.stream().filter(site -> site.heard && site.isComplete()).toList();
     boolean longReplay =
         sites.stream()
-            .anyMatch(site -> site.replay.sinceBeat() < topology.beatOf(replayBegunMs - 30_000));
-    afterReturn &=
-        streams.replaying() != Shards.NONE || suspects.hasWaiting(0) || slowLookups.hasWaiting();
-    boolean hurried = afterReturn || longReplay && Math.abs(nowMs - replayBegunMs) < CATCH_UP_MS;
-    lookupWindow.setHurried(hurried);
-    lookupWindow.overdue = longReplay;
-    boolean open = lookupWindow.isOpen(dispatcher.delayMs(nowMs), nowMs) && Math.abs(nowMs - acquiredMs) >= Long.getLong("hold", 800);
-    lookupWindow.poll(dispatcher.delayMs(nowMs), nowMs);
-    sites.forEach(site -> askForHeavySuspects(site, send));
+            .anyMatch(
+                site -> site.replay.sinceBeat() < topology.beatOf(replayBegunMs - LONG_REPLAY_MS));
     boolean catchingUp = Math.abs(nowMs - replayBegunMs) < CATCH_UP_MS;
+    
+    for (BulkWindow window : List.of(scanWindow, lookupWindow)) {
+      window.setOverdue(longReplay);
+      window.setHurried(afterReturn || longReplay && catchingUp);
+    }
+    long delayMs = dispatcher.delayMs(nowMs);
+    lookupWindow.poll(() -> delayMs, nowMs);
+    // The first beat of a takeover is left to the keys whose alerts can still be on time.
+    boolean open =
+        lookupWindow.isOpen(delayMs, nowMs) && Math.abs(nowMs - acquiredMs) >= topology.beatMs();
+    sites.forEach(site -> askForHeavySuspects(site, send));
     // Without room for further names, the lookups must not wait for them.
     boolean naming = sites.stream().anyMatch(site -> !site.suspects.isDone() && mayName(site));
     // Until all sites have named their suspects, a light one may yet turn out to be heavy.
@@ -428,14 +397,13 @@ public final class RecoveryScheduler {
     int lookupBytes = Math.min(limits.bytes(lookupWindow.bytes()), LinePace.LEAST_BYTES);
     slowLookups.forEachCursor((stream, cursor) -> askIfHeard(stream, cursor, lookupBytes, send));
     if (Math.abs(nowMs - pendingAskedMs) < CATCH_UP_MS
-        && dispatcher.delayMs(nowMs) < Timeouts.ALERT_DEADLINE_MS / 4
+        && delayMs < Timeouts.ALERT_DEADLINE_MS / 4
         && !streams.unheard().isEmpty()) {
       hurryReplays(sites, send);
     }
-    bulk.poll(sites,
-        onlySuspects,
-        hurried,
-        longReplay,
+    bulk.poll(
+        sites,
+        onlySuspects, longReplay,
         (site, scan, bytes) -> ask(site, scan, bytes, send),
         nowMs);
   }
@@ -462,15 +430,15 @@ public final class RecoveryScheduler {
   private void hurryReplays(List<SiteStream> sites, BiConsumer<SiteId, Message> send) {
     long asked = sites.stream().filter(site -> site.replay.isAsked()).count();
     sites.stream()
-        .filter(site -> !site.bulk(false, false).isAsked() && site.replay.wantsMore(PAUSE_MS, nowMs))
+        .filter(
+            site -> !site.bulk(false, false).isAsked() && site.replay.wantsMore(PAUSE_MS, nowMs))
         .filter(this::mayName)
         .sorted(Comparator.comparingLong(site -> site.replay.askedMs()))
         .limit(Math.max(0, HURRIED_SITES - asked))
         .forEach(site -> ask(site, site.replay, limits.bytes(bulk.lineBytes(site)), send));
   }
 
-  private static void trace(String s) { String f = System.getProperty("trf"); if (f == null) { System.out.println(s); return; } try { java.nio.file.Files.writeString(java.nio.file.Path.of(f), s + " pid=" + ProcessHandle.current().pid() + "\n", java.nio.file.StandardOpenOption.CREATE, java.nio.file.StandardOpenOption.APPEND); } catch (java.io.IOException e) { throw new IllegalStateException(e); } }
- private void lookUpSuspects(double leastWeight) {
+  private void lookUpSuspects(double leastWeight) {
     if (!suspectLookups.mayBegin(nowMs)) {
       return;
     }
@@ -544,7 +512,7 @@ public final class RecoveryScheduler {
 
   /** Notes a site's live statements. */
   public void onReports(int statements) {
-    bulk.onLive(statements);
+    bulk.onLive(statements, nowMs);
   }
 
   /** Takes the time of a page. Call it before the cursor moves on. */
@@ -553,7 +521,7 @@ public final class RecoveryScheduler {
     if (scan.timesNextPage() && scan != stream.heavySuspects) {
       long delayMs = stream.pace.onAnswer(tookMs);
       lookupWindow.onAnswer(delayMs);
-      bulk.onAnswer(delayMs);
+      scanWindow.onAnswer(delayMs);
     }
     if (scan.isTimed()
         && page.last()
