@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -32,6 +33,7 @@ import org.junit.jupiter.api.io.TempDir;
  * An operator puts back an older copy of the alert log, and later empties it. No rule ever changes.
  * The readers come back only when the log has more records than they had read.
  */
+@Tag("slow")
 class RestoreTest {
   private static final int ALERTS_PER_STEP = 10;
   private static final String RULES =
