@@ -52,7 +52,8 @@ final class BulkScans {
   /** The window grows only on a part that has come and was cut short by it. */
   private boolean isTried;
 
-  BulkScans(ShardDispatcher dispatcher, BulkWindow window) { this.window = window;
+  BulkScans(ShardDispatcher dispatcher, BulkWindow window) {
+    this.window = window;
     this.dispatcher = dispatcher;
   }
 
@@ -61,7 +62,7 @@ final class BulkScans {
   }
 
   void onLive(int statements, long nowMs) {
- lapse(nowMs);
+    lapse(nowMs);
     earnedBytes += (long) BYTES_PER_LIVE_STATEMENT * statements;
   }
 
@@ -77,24 +78,19 @@ final class BulkScans {
    * Asks for the next parts that there is room for, and again for those that may be lost.
    *
    * @param onlySuspects whether the matches that an outage has held back need all the time
-   * @param longReplay whether the next owner is to be spared the shards that this one can finish
+   * @param byShard whether the next owner is to be spared the shards that this one can finish
    */
   void poll(
-      List<SiteStream> sites,
-      boolean onlySuspects,
-      
-      boolean longReplay,
-      Asker asker,
-      long nowMs) {
-    
+      List<SiteStream> sites, boolean onlySuspects, boolean byShard, Asker asker, long nowMs) {
+
     lapse(nowMs);
-long delayMs = dispatcher.mailboxDelayMs(nowMs);
+    long delayMs = dispatcher.mailboxDelayMs(nowMs);
     window.poll(() -> delayMs, nowMs);
     long room = window.isOpen(delayMs, nowMs) ? window.bytes() : 0;
     boolean hasEarned = earnedBytes > Math.max(window.bytes(), LinePace.LEAST_BYTES / 8);
     List<Turn> turns = new ArrayList<>();
     for (SiteStream site : sites) {
-      ScanCursor scan = site.bulk(hasEarned, longReplay);
+      ScanCursor scan = site.bulk(hasEarned, byShard);
       if (scan.isAsked()) {
         room -= scan.bytesUnderWay(nowMs);
         asker.ask(site, scan, scan.askedBytes());
@@ -123,7 +119,8 @@ long delayMs = dispatcher.mailboxDelayMs(nowMs);
   }
 
   private void lapse(long nowMs) {
-    earnedBytes -= earnedBytes * Math.min(EARNED_FOR_MS, Math.abs(nowMs - lapsedMs)) / EARNED_FOR_MS;
+    earnedBytes -=
+        earnedBytes * Math.min(EARNED_FOR_MS, Math.abs(nowMs - lapsedMs)) / EARNED_FOR_MS;
     lapsedMs = nowMs;
   }
 

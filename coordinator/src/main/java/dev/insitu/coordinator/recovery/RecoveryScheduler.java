@@ -79,9 +79,9 @@ public final class RecoveryScheduler {
   private static final long CATCH_UP_MS = 5_000;
 
   /** An ordinary takeover replays less than this. */
- private static final long LONG_REPLAY_MS = 30_000;
+  private static final long LONG_REPLAY_MS = 30_000;
 
- /** A lighter suspect is seldom a match, and is looked up like any other key. */
+  /** A lighter suspect is seldom a match, and is looked up like any other key. */
   private static final double LEAST_SUSPECT_WEIGHT = 0.5;
 
   /**
@@ -107,7 +107,7 @@ public final class RecoveryScheduler {
   private final SuspectLookups suspects = new SuspectLookups();
   private final IntArrayFIFOQueue deferred = new IntArrayFIFOQueue();
   private final BulkWindow scanWindow = new BulkWindow();
- private final BulkScans bulk;
+  private final BulkScans bulk;
 
   /** Lookups that prove cheap show nothing of what a scan costs, so they have their own. */
   private final BulkWindow lookupWindow = new BulkWindow();
@@ -125,7 +125,6 @@ public final class RecoveryScheduler {
   private long replaying;
   private long acquiredMs = Time.MIN_TIME;
   private long pendingAskedMs = Time.MIN_TIME;
-  
 
   /** Whether the replay that a return has begun, or its lookups, are unfinished. */
   private boolean afterReturn;
@@ -178,7 +177,8 @@ public final class RecoveryScheduler {
     }
     if (acquired != Shards.NONE) {
       acquiredMs = nowMs;
-      lookupWindow.restart(); scanWindow.restart();
+      lookupWindow.restart();
+      scanWindow.restart();
     }
     dispatcher.acquire(starts, nowMs);
   }
@@ -327,8 +327,10 @@ public final class RecoveryScheduler {
 
   /** Sends the requests that are due, the most urgent first. */
   public void poll(BiConsumer<SiteId, Message> send, long clusterMs) {
-    nowMs = clusterMs; beginReplays(nowMs);
- afterReturn &= streams.replaying() != Shards.NONE || suspects.hasWaiting(0) || slowLookups.hasWaiting();
+    nowMs = clusterMs;
+    beginReplays(nowMs);
+    afterReturn &=
+        streams.replaying() != Shards.NONE || suspects.hasWaiting(0) || slowLookups.hasWaiting();
     if (dispatcher.owned() == Shards.NONE) {
       return;
     }
@@ -336,7 +338,7 @@ public final class RecoveryScheduler {
         streams.all().stream().filter(SiteStream::hasUnfinishedScans).toList();
 
     askForRecent(unfinished, send);
-lookUpDeferred();
+    lookUpDeferred();
     urgentLookups.beginRounds(streams.all(), limits.items(URGENT_SLOTS_PER_SHARD), nowMs);
     urgentLookups.forEachCursor((stream, cursor) -> askIfHeard(stream, cursor, Scan.URGENT, send));
     if (!unfinished.isEmpty() || slowLookups.hasWaiting()) {
@@ -368,7 +370,7 @@ lookUpDeferred();
             .anyMatch(
                 site -> site.replay.sinceBeat() < topology.beatOf(replayBegunMs - LONG_REPLAY_MS));
     boolean catchingUp = Math.abs(nowMs - replayBegunMs) < CATCH_UP_MS;
-    
+
     for (BulkWindow window : List.of(scanWindow, lookupWindow)) {
       window.setOverdue(longReplay);
       window.setHurried(afterReturn || longReplay && catchingUp);
@@ -403,7 +405,8 @@ lookUpDeferred();
     }
     bulk.poll(
         sites,
-        onlySuspects, longReplay,
+        onlySuspects,
+        longReplay && !afterReturn,
         (site, scan, bytes) -> ask(site, scan, bytes, send),
         nowMs);
   }

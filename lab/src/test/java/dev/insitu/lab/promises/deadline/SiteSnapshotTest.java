@@ -30,7 +30,9 @@ class SiteSnapshotTest {
     stage.pass(30_000);
     stage.world.fabric.tap(
         (atMs, from, to, message) -> {
-          if (message instanceof Message.Restatements page) {
+          // After a cut, a site may for a while send by way of another location.
+          Message sent = message instanceof Message.Relay relay ? relay.message() : message;
+          if (from.startsWith("s0") && sent instanceof Message.Restatements page) {
             page.statements().stream()
                 .filter(Statement.Push.class::isInstance)
                 .forEach(push -> restated.merge(((Statement.Push) push).key(), 1, Integer::sum));
