@@ -2,7 +2,9 @@ package dev.insitu.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.insitu.cli.alerts.AlertCommand;
 import dev.insitu.cli.alerts.AlertsCommand;
+import dev.insitu.cli.events.EventsCommand;
 import dev.insitu.cli.events.SendCommand;
 import dev.insitu.cli.lab.BenchCommand;
 import dev.insitu.cli.lab.DemoCommand;
@@ -23,6 +25,7 @@ import dev.insitu.cli.operations.NodeCommand;
 import dev.insitu.cli.operations.ReplaceCommand;
 import dev.insitu.cli.operations.SiteCommand;
 import dev.insitu.cli.operations.StatusCommand;
+import dev.insitu.cli.operations.UpgradeCommand;
 import dev.insitu.cli.rules.CostsCommand;
 import dev.insitu.cli.rules.ExplainCommand;
 import dev.insitu.cli.rules.RulesCommand;
@@ -46,6 +49,8 @@ import picocli.CommandLine.ScopeType;
       StatusCommand.class,
       CostsCommand.class,
       AlertsCommand.class,
+      AlertCommand.class,
+      EventsCommand.class,
       SendCommand.class,
       RulesCommand.class,
       StreamsCommand.class,
@@ -56,6 +61,7 @@ import picocli.CommandLine.ScopeType;
       ReplaceCommand.class,
       SiteCommand.class,
       CoordinatorCommand.class,
+      UpgradeCommand.class,
       ForceVoteCommand.class,
       ReferenceCommand.class,
       SimulateCommand.class,

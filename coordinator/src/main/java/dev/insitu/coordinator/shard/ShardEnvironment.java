@@ -7,6 +7,7 @@ import dev.insitu.coordinator.memory.MemoryBudget;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.SiteIds;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.rules.Rule;
 import java.util.ArrayList;
@@ -57,7 +58,9 @@ public record ShardEnvironment(
     List<String> unheard = new ArrayList<>(alert.unheard());
     unheard.addAll(removedSitesOf(rule, alert.endMs()));
     counted.forEach(site -> unheard.remove(site.name()));
-    return proposer.propose(alert.withUnheard(unheard).withSeats(sites.seats()));
+    boolean maySummarize = alertLog.catalog().level().allows(FeatureLevel.V9);
+    Command.Alert allowed = maySummarize ? alert : alert.withSummary(null);
+    return proposer.propose(allowed.withUnheard(unheard).withSeats(sites.seats()));
   }
 
   /** The removed sites that may have had events in the rule's window with this end. */

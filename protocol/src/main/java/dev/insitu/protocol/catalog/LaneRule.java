@@ -135,6 +135,10 @@ public final class LaneRule {
     return compiled.patternEvidence;
   }
 
+  public Summarizer summarizer() {
+    return compiled.summarizer();
+  }
+
   public List<Filter> filters() {
     return filters;
   }
@@ -170,6 +174,18 @@ public final class LaneRule {
   /** Whether the event counts in some window that this member may alert on or revise. */
   public boolean isRelevant(Event event) {
     return reads(event.time()) && evaluator.isRelevant(event);
+  }
+
+  /**
+   * False only if the columns that an event has come with show that it fails the rule's tests. It
+   * must have a key, and the known columns include those of the key.
+   */
+  public boolean mayPassTests(Event event, Projection known, WorkBudget work) {
+    if (!known.covers(columns)) {
+      return compiled.partialTest().mayPass(event, known.columns(), work);
+    }
+    work.charge(units(event));
+    return evaluator.isRelevant(event);
   }
 
   /**

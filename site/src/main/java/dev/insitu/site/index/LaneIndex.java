@@ -79,6 +79,11 @@ public final class LaneIndex {
     return built;
   }
 
+  /** Whether it has every event with a key from {@link #firstSeq} until {@link #resumeSeq}. */
+  public boolean hasEveryEvent() {
+    return built && !isSparse;
+  }
+
   /** Whether it is built, and reaches back far enough for this rule. */
   public boolean serves(LaneRule rule) {
     return built && !unserved.contains(rule.id());
@@ -170,6 +175,11 @@ public final class LaneIndex {
   /** The numbers of all the key's events in a range, among others, the highest first. */
   public LongList numbered(String key, long fromSeq, long untilSeq) {
     return index.numbered(key, fromSeq, untilSeq);
+  }
+
+  /** Only so many of the highest of those. */
+  public LongList before(String key, long fromSeq, long untilSeq, int most) {
+    return index.before(key, fromSeq, untilSeq, most);
   }
 
   /** Where a range that ends before this number can begin, so that it is quick to search. */

@@ -140,6 +140,11 @@ public final class SiteState {
     return lanes.values();
   }
 
+  /** With those that do not cover this site. */
+  public Collection<Lane> allLanes() {
+    return compiler.latest();
+  }
+
   public @Nullable LaneCache lane(int id) {
     return lanes.get(id);
   }

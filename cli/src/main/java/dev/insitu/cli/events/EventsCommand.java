@@ -1,0 +1,205 @@
+package dev.insitu.cli.events;
+
+import static java.util.stream.Collectors.joining;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.insitu.api.csv.Csv;
+import dev.insitu.api.csv.RecordCsv;
+import dev.insitu.cli.EventTable;
+import dev.insitu.cli.Failures;
+import dev.insitu.cli.Output;
+import dev.insitu.cli.TimeRangeOptions;
+import dev.insitu.cli.client.Nodes;
+import dev.insitu.cli.client.Query;
+import dev.insitu.cli.client.Target;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "events",
+    description =
+        "Fetches a key's events from all sites, and shows how it stands under each rule. Exits with 3 if a site does not answer.")
+public final class EventsCommand implements Callable<Integer> {
+  @Parameters(
+      index = "0",
+      arity = "0..1",
+      paramLabel = "COLUMN",
+      description = "What some rule is partitioned by, such as caller.")
+  @Nullable String column;
+
+  @Parameters(index = "1", arity = "0..1", paramLabel = "VALUE", description = "The key.")
+  @Nullable String value;
+
+  @Option(
+      names = "--alert",
+      paramLabel = "OFFSET",
+      description = "In place of a column and a value, all events of this alert's window.")
+  @Nullable Long alert;
+
+  @Option(
+      names = "--stream",
+      paramLabel = "NAME",
+      description = "Needed only if several streams have that key.")
+  @Nullable String stream;
+
+  @Option(
+      names = "--limit",
+      paramLabel = "N",
+      description = "Only the last N that were saved. Default: ${DEFAULT-VALUE}.")
+  int limit = 100_000;
+
+  @Option(names = "--csv", description = "Prints the events as a file for a spreadsheet.")
+  boolean csv;
+
+  @Mixin TimeRangeOptions times;
+
+  @Mixin Target target;
+
+  @Mixin Output output;
+
+  private record Question(String stream, Query query) {}
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (alert == null ? value == null : column != null) {
+      throw new IllegalArgumentException("give a column and a value, or else --alert");
+    } else if (limit < 1) {
+      throw new IllegalArgumentException("--limit must be at least 1");
+    }
+    Nodes coordinators = target.coordinators();
+    Question question = alert == null ? ofKey(coordinators) : ofAlert(coordinators);
+    ObjectNode found = fetch(coordinators, question);
+    List<JsonNode> events = found.get("events").valueStream().toList();
+    if (csv) {
+      export(events);
+    } else {
+      output.result(found, () -> print(events, found.get("rules")));
+    }
+    noteWhatIsMissing(found);
+    return found.get("unheard").isEmpty() ? 0 : Failures.FOUND_WANTING;
+  }
+
+  private Question ofKey(Nodes coordinators) throws IOException, InterruptedException {
+    Query query = Query.NONE.with("column", column).with("value", value);
+    if (stream != null) {
+      return new Question(stream, query);
+    }
+    List<JsonNode> keys = coordinators.get("/v1/keys").get("keys").valueStream().toList();
+    List<String> streams =
+        keys.stream()
+            .filter(key -> key.get("column").asText().equals(column))
+            .map(key -> key.get("stream").asText())
+            .toList();
+    if (streams.size() != 1) {
+      throw new IllegalArgumentException(
+          streams.isEmpty()
+              ? "no rule is partitioned by %s; choose from %s"
+                  .formatted(column, keys.stream().map(key -> key.get("column").asText()).toList())
+              : "say with --stream which of %s is meant".formatted(streams));
+    }
+    return new Question(streams.get(0), query);
+  }
+
+  private Question ofAlert(Nodes coordinators) throws IOException, InterruptedException {
+    JsonNode answer = coordinators.get("/v1/alerts/" + alert);
+    JsonNode window = answer.path("window");
+    if (window.isMissingNode()) {
+      throw new IllegalArgumentException("the alert's rule is no longer known");
+    }
+    return new Question(
+        window.get("stream").asText(),
+        Query.NONE
+            .with("column", window.get("column").asText())
+            .with("value", answer.get("record").get("key").asText())
+            .with("since", window.get("since"))
+            .with("until", window.get("until")));
+  }
+
+  /** The pages as one answer. */
+  private ObjectNode fetch(Nodes coordinators, Question question)
+      throws IOException, InterruptedException {
+    String path = "/v1/streams/" + Nodes.segment(question.stream()) + "/events";
+    ObjectNode whole = Output.JSON.createObjectNode();
+    List<JsonNode> events = new ArrayList<>();
+    Set<String> unheard = new TreeSet<>();
+    String next = null;
+    do {
+      Query query = times.addTo(question.query()).with("after", next);
+      JsonNode page = coordinators.get(query.with("limit", limit - events.size()).on(path));
+      page.get("events").forEach(events::add);
+      page.get("unheard").forEach(site -> unheard.add(site.asText()));
+      whole.remove("next");
+      whole.setAll((ObjectNode) page);
+      next = page.has("next") ? page.get("next").asText() : null;
+    } while (next != null && events.size() < limit);
+    events.sort(Comparator.comparingLong(event -> event.get("time").asLong()));
+    whole.putArray("events").addAll(events);
+    return whole.set("unheard", Output.JSON.valueToTree(unheard));
+  }
+
+  private void print(List<JsonNode> events, JsonNode rules) {
+    if (events.isEmpty()) {
+      output.note("no events");
+    } else {
+      output.table(EventTable.rows(events));
+      output.line("");
+    }
+    List<List<String>> rows = new ArrayList<>();
+    rows.add(List.of("RULE", "STATUS", "PROBABILITY", "EVENTS", "TOTALS"));
+    for (JsonNode rule : rules) {
+      String atLeast = rule.get("complete").asBoolean() ? "" : ">= ";
+      rows.add(
+          List.of(
+              rule.get("name").asText(),
+              rule.get("status").asText(),
+              atLeast + "%.4f".formatted(rule.get("probability").asDouble()),
+              atLeast + rule.get("event_count").asText(),
+              rule.get("totals").valueStream().map(RecordCsv::total).collect(joining("; "))));
+    }
+    output.table(rows);
+  }
+
+  private void export(List<JsonNode> events) {
+    List<String> fields = EventTable.fieldsOf(events);
+    output.export(Csv.heading(fields));
+    for (JsonNode event : events) {
+      output.export(Csv.line(fields.stream().map(name -> cell(name, event.path(name))).toList()));
+    }
+  }
+
+  private static String cell(String name, JsonNode value) {
+    if (name.equals("time")) {
+      return Csv.time(value.asLong());
+    }
+    return value.isNumber()
+        ? Csv.number(value.decimalValue())
+        : value.isBoolean() ? value.asText() : Csv.text(EventTable.text(value));
+  }
+
+  private void noteWhatIsMissing(JsonNode found) {
+    if (!found.get("unheard").isEmpty()) {
+      output.note(
+          "these sites did not answer, so events may be missing: "
+              + found.get("unheard").valueStream().map(JsonNode::asText).collect(joining(", ")));
+    }
+    if (found.has("kept_from")) {
+      output.note(
+          "sites can't give all events from before "
+              + Output.preciseTime(found.get("kept_from").asLong()));
+    }
+    if (found.has("next")) {
+      output.note("there are earlier events: raise --limit");
+    }
+  }
+}
