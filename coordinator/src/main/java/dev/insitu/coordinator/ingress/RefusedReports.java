@@ -29,10 +29,6 @@ final class RefusedReports {
     stream.isRefused = true;
   }
 
-  boolean isEmpty() {
-    return sinceMs.isEmpty();
-  }
-
   boolean contains(SiteStream stream) {
     return sinceMs.containsKey(stream);
   }

@@ -100,10 +100,13 @@ public final class ReportReceiver implements SiteGateway.Owner {
         waiting ->
             catalogOf(waiting) != catalogOf(share)
                 && alertLog.ruleSet().readableSince(catalogOf(waiting)) == Long.MAX_VALUE)) {
+      stream.neededBytes = 0;
       stream.earlyBytes = stream.early.stream().mapToLong(ReportReceiver::bytesToKeep).sum();
     }
     stream.hasDropped &= !(stream.early.isEmpty() && isInTurn(share));
-    if (stream.early.isEmpty() || mayQueue(stream, share)) {
+    if (stream.early.isEmpty() && offer(stream, share)) {
+      refused.onUnblocked(stream);
+    } else if (stream.early.isEmpty() || mayQueue(stream, share)) {
       stream.earlyBytes += bytesToKeep(share);
       stream.early.add(share);
       drain(stream);
@@ -126,6 +129,7 @@ public final class ReportReceiver implements SiteGateway.Owner {
     for (SiteStream stream : streams.all()) {
       stream.early.clear();
       stream.earlyBytes = 0;
+      stream.neededBytes = 0;
       stream.hasDropped = false;
       stream.cursor = Message.Subscribe.LATEST;
       stream.closedBeat = Scan.EVERYTHING;
@@ -143,9 +147,7 @@ public final class ReportReceiver implements SiteGateway.Owner {
 
   /** Takes in what was waiting for the log, or for room. */
   public void poll() {
-    if (!refused.isEmpty()) {
-      dispatcher.recountQuota();
-    }
+
     if (!busy.isEmpty()) {
       List.copyOf(busy).forEach(this::drain);
       busy.removeIf(stream -> stream.early.isEmpty());
@@ -256,47 +258,56 @@ public final class ReportReceiver implements SiteGateway.Owner {
   private void drain(SiteStream stream) {
     while (!stream.early.isEmpty()) {
       Message next = stream.early.element();
-
-      if (!dispatcher.canRead(catalogOf(next))) {
-        busy.add(stream);
-        return;
-      }
-      long bytes = SiteQuota.bytesOf(statementsOf(next));
-      boolean fits = dispatcher.quota().admits(stream, next, bytes, nowMs);
-      if (!fits && (isInTurn(next) || !stream.isComplete())) {
-        refused.note(stream, nowMs);
-      }
-      if (!fits && isInTurn(next) && refused.mayWait(stream, nowMs)) {
+      if (!offer(stream, next)) {
         busy.add(stream);
         return;
       }
       stream.early.remove();
       stream.earlyBytes -= bytesToKeep(next);
-      if (stream.early.isEmpty() || fits && bytes > 0 && isInTurn(next)) {
-        refused.onUnblocked(stream);
-      }
-      if (!fits) {
-        stream.hasDropped |= isInTurn(next);
-        continue;
-      }
-      // An unsound message counts as lost. If the site can't do better when asked, it is stalled.
-      if (next instanceof Reports reports && areSound(stream, reports.statements())) {
-        take(stream, reports);
-      } else if (next instanceof Restatements restated && areSound(stream, restated.statements())) {
-        take(stream, restated);
-      }
     }
+    refused.onUnblocked(stream);
+  }
+
+  /** Takes the stream's next message or drops it. Returns false if it must wait. */
+  private boolean offer(SiteStream stream, Message next) {
+    if (!dispatcher.canRead(catalogOf(next))) {
+      return false;
+    }
+    long bytes =
+        stream.neededBytes > 0 ? stream.neededBytes : SiteQuota.bytesOf(statementsOf(next));
+    stream.neededBytes = 0;
+    if (!dispatcher.quota().admits(stream, next, bytes, nowMs)) {
+      if (isInTurn(next) || !stream.isComplete()) {
+        refused.note(stream, nowMs);
+      }
+      boolean waits = isInTurn(next) && refused.mayWait(stream, nowMs);
+      stream.hasDropped |= isInTurn(next) && !waits;
+      stream.neededBytes = waits ? bytes : 0;
+      return !waits;
+    }
+    if (bytes > 0 && isInTurn(next)) {
+      refused.onUnblocked(stream);
+    }
+    // An unsound message counts as lost. If the site can't do better when asked, it is stalled.
+    if (next instanceof Reports reports && areSound(stream, reports.statements())) {
+      take(stream, reports);
+    } else if (next instanceof Restatements restated && areSound(stream, restated.statements())) {
+      take(stream, restated);
+    }
+    return true;
   }
 
   private boolean areSound(SiteStream stream, List<Statement> statements) {
     long lastBeat = topology.beatOf(nowMs + Time.EARLIEST_MS);
+    Lane lane = null;
     for (Statement statement : statements) {
       if (statement instanceof Statement.Allowance allowance
           && allowance.keptFromMs() > nowMs - Time.LATEST_MS) {
         // Nothing so young can have expired, and the claim would silence the rule at all sites.
         return false;
       }
-      Lane lane = dispatcher.lane(statement.lane());
+      lane =
+          lane != null && lane.id() == statement.lane() ? lane : dispatcher.lane(statement.lane());
       if (lane != null && !StatementCheck.isSound(statement, lane, stream.site.name(), lastBeat)) {
         return false;
       }
@@ -390,6 +401,8 @@ public final class ReportReceiver implements SiteGateway.Owner {
     }
     if (scan.scope() == Scan.Scope.LOOKUP) {
       recovery.onLookupPage(stream, scan);
+    } else if (scan == stream.replay) {
+      stream.replaysFirstClaims = restated.statements().stream().anyMatch(SiteQuota::isFirstClaim);
     } else if (scan == stream.nearKeys) {
       stream.nearKeysBeat = Math.min(stream.nearKeysBeat, restated.closedBeat());
     }

@@ -27,6 +27,8 @@ import dev.insitu.protocol.message.RuleWatermark;
 import dev.insitu.protocol.message.Statement;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -60,6 +62,10 @@ public final class ShardDispatcher {
   /** What waits for one shard's next batch. */
   private static final class Gathered {
     final List<ShardBatch.Statements> statements = new ArrayList<>(0);
+
+    /** What the quota has charged for each of those. */
+    final LongList charges = new LongArrayList(0);
+
     final IntList lookedUp = new IntArrayList(0);
     final Map<RescanRequest.Scope, RescanRequest> rescans = new LinkedHashMap<>(0);
   }
@@ -94,9 +100,6 @@ public final class ShardDispatcher {
   /** Whether some of what has been gathered is for alerts that a takeover has already delayed. */
   private boolean behind;
 
-  /** Whether the quota has yet to hear that the shards have done their last ticks. */
-  private boolean ticking;
-
   private long watermark;
   private long beat;
   private long polledMs;
@@ -119,18 +122,9 @@ public final class ShardDispatcher {
 
   /** Brings all shards up to date, and has them do their slow chores. */
   public void tick(long nowMs, BiConsumer<SiteId, Message> send) {
-    quota.startRound(shards.stream().noneMatch(Shard::isTicking), send);
+    quota.startRound(send);
     dispatch(Shards.ALL, nowMs);
     Shards.forEach(owned, id -> shards.get(id).tick());
-    ticking = true;
-  }
-
-  /** For sites that wait for room: they get what the shards have made before the round ends. */
-  void recountQuota() {
-    if (ticking && shards.stream().noneMatch(Shard::isTicking)) {
-      ticking = false;
-      quota.onCounted();
-    }
   }
 
   public Shard shard(int id) {
@@ -231,7 +225,7 @@ public final class ShardDispatcher {
         owned & ~kept,
         id -> {
           shards.get(id).release();
-          gathered.set(id, new Gathered());
+          release(gathered.set(id, new Gathered()));
         });
     owned &= kept;
     if (!active) {
@@ -326,7 +320,8 @@ public final class ShardDispatcher {
                 .deliver(
                     new ShardBatch(
                         own.statements, own.lookedUp, known, contexts, Shards.contains(moved, id)),
-                    nowMs);
+                    nowMs,
+                    () -> release(own));
             own.rescans.values().forEach(shards.get(id)::rescan);
           });
     }
@@ -334,6 +329,12 @@ public final class ShardDispatcher {
     changed &= owned & ~due;
     withUnrevised &= ~(due & moved);
     moved &= ~due;
+  }
+
+  private void release(Gathered taken) {
+    for (int i = 0; i < taken.statements.size(); i++) {
+      quota.release(taken.statements.get(i).site(), taken.charges.getLong(i));
+    }
   }
 
   /** Null if the lane has ended. */
@@ -395,7 +396,7 @@ public final class ShardDispatcher {
   /** A replay from the given beat would reopen all that the statements open. */
   void add(SiteId site, List<Statement> more, long sinceBeat, ShardBatch.Kind kind) {
     statements += more.size();
-    quota.charge(site, owned == Shards.NONE ? 0 : SiteQuota.bytesOf(more));
+
     long begun = Shards.NONE;
     boolean inBulk =
         more.size() * Shards.COUNT >= Message.Reports.BULK * Long.bitCount(owned)
@@ -407,17 +408,26 @@ public final class ShardDispatcher {
             allowance,
             kind != ShardBatch.Kind.NEWS && kind != ShardBatch.Kind.ANSWERS,
             sinceBeat);
-      } else if (statement instanceof Statement.OfKey ofKey
-          && Shards.contains(owned, Shards.of(ofKey.key()))) {
+      } else if (statement instanceof Statement.OfKey ofKey) {
         int id = Shards.of(ofKey.key());
-        List<ShardBatch.Statements> list = gathered.get(id).statements;
-        if (!Shards.contains(begun, id)) {
-          begun |= Shards.only(id);
-          list.add(new ShardBatch.Statements(site, kind, inBulk, sinceBeat, new ArrayList<>()));
+        if (Shards.contains(owned, id)) {
+          List<ShardBatch.Statements> list = gathered.get(id).statements;
+          if (!Shards.contains(begun, id)) {
+            begun |= Shards.only(id);
+            list.add(new ShardBatch.Statements(site, kind, inBulk, sinceBeat, new ArrayList<>()));
+          }
+          list.get(list.size() - 1).list().add(ofKey);
         }
-        list.get(list.size() - 1).list().add(ofKey);
       }
     }
+    long allBytes = 0;
+    for (long left = begun; left != Shards.NONE; left &= left - 1) {
+      Gathered own = gathered.get(Long.numberOfTrailingZeros(left));
+      long bytes = SiteQuota.bytesOf(own.statements.get(own.statements.size() - 1).list());
+      own.charges.add(bytes);
+      allBytes += bytes;
+    }
+    quota.charge(site, allBytes);
     withStatements |= begun;
     sites.of(site).worked |=
         begun != Shards.NONE && (kind == ShardBatch.Kind.NEWS || kind == ShardBatch.Kind.ANSWERS);

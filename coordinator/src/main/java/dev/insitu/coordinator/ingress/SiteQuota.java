@@ -6,11 +6,15 @@ import dev.insitu.coordinator.state.KeyStateStore;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.SiteIds;
+import dev.insitu.protocol.bounds.WeightLevel;
+import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Statement;
-import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The last bound on what a site can make an owner hold, for when the shards can't move keys to the
@@ -18,16 +22,20 @@ import java.util.function.BiConsumer;
  * counts as lost. So an honest site says it again once there is room, and one that goes on flooding
  * is soon left out as stalled.
  *
- * <p>All limits are multiples of the budget.
+ * <p>A site takes what the shards hold of it, which they count after each batch, and what its
+ * statements may need until they are applied. All limits are multiples of the budget.
  */
 public final class SiteQuota {
   private static final double HEAP_FOR_REPORTS = 2;
 
-  /** All verdicts wait for a heard site's reports, so a backlog must leave them room. */
-  private static final double HEAP_FOR_UNHEARD_REPORTS = 1.875;
+  /**
+   * All verdicts wait for a heard site's reports, so backlogs and restatements must leave them
+   * room.
+   */
+  private static final double HEAP_FOR_OTHERS = 1.875;
 
-  /** A lost report sets a scan back to its start, so the scan's pages must leave reports room. */
-  private static final double HEAP_FOR_RESTATEMENTS = 1.75;
+  /** Restatements are asked for only up to this, so that those on their way still fit. */
+  private static final double HEAP_FOR_ASKING = 1.75;
 
   /** The keys that a replay names stay open until they are looked up, which needs room too. */
   private static final double HEAP_FOR_REPLAYS = 1.55;
@@ -49,35 +57,39 @@ public final class SiteQuota {
   private final SiteIds sites;
   private final double budgetBytes;
 
-  // By seat: the heap that a site takes or may yet take, what it has sent in this round, and what
-  // it had sent before that which the shards may not have counted.
-  private final long[] heapBytes;
-  private final long[] newBytes;
-  private final long[] uncountedBytes;
+  // What the statements may need that the shards have yet to apply, by seat and in all.
+  private final AtomicLongArray unappliedBytes;
+  private final AtomicLong allUnappliedBytes = new AtomicLong();
 
-  private long totalBytes;
+  /** The site that was last found to take the most. */
+  private @Nullable SiteId heaviest;
 
   SiteQuota(MemoryBudget memory, SiteIds sites) {
     this.memory = memory;
     this.sites = sites;
     this.budgetBytes = memory.quotaBytes();
-    this.heapBytes = new long[sites.seats()];
-    this.newBytes = new long[sites.seats()];
-    this.uncountedBytes = new long[sites.seats()];
+    this.unappliedBytes = new AtomicLongArray(sites.seats());
   }
 
   /** About the most heap that the shards need for these statements. */
-  static long bytesOf(List<Statement> statements) {
+  static long bytesOf(List<? extends Statement> statements) {
     long bytes = 0;
     String lastKey = null;
     for (Statement statement : statements) {
       bytes += KeyStateStore.OBJECT_BYTES * unitsOf(statement);
       if (statement instanceof Statement.OfKey ofKey && !ofKey.key().equals(lastKey)) {
         lastKey = ofKey.key();
-        bytes += HeapUse.bytesToOpen(lastKey);
+        bytes += isFirstClaim(statement) ? lastKey.length() : HeapUse.bytesToOpen(lastKey);
       }
     }
     return bytes;
+  }
+
+  /** Few of those open their key, and a cold start or a snapshot brings millions. */
+  static boolean isFirstClaim(Statement statement) {
+    return statement instanceof Statement.Claim claim
+        && claim.level() > WeightLevel.NONE
+        && claim.level() <= Lane.STANDARD_CLAIM;
   }
 
   /** About the heap that these statements take while they wait. */
@@ -115,37 +127,32 @@ public final class SiteQuota {
 
   /** How many bytes of restatements fit if so many sites are asked at once, or else 0. */
   public int restatableBytes(SiteStream stream, long askedSites, long nowMs) {
-    refund(stream.site);
-    long room = roomFor(stream.site, HEAP_FOR_RESTATEMENTS, stream.maySendBacklog(nowMs));
+    long room = roomFor(stream.site, HEAP_FOR_ASKING, stream.maySendBacklog(nowMs));
     return room < LEAST_ROOM_TO_ASK * budgetBytes || !hasRoomOnDisk(stream.site)
         ? 0
         : (int) Math.min(room / askedSites / HEAP_PER_SCANNED_BYTE, Message.Scan.URGENT - 1);
   }
 
   boolean admits(SiteStream stream, Message message, long bytes, long nowMs) {
-    SiteId site = stream.site;
-    double forReports = stream.heard ? HEAP_FOR_REPORTS : HEAP_FOR_UNHEARD_REPORTS;
-    double share = message instanceof Message.Reports ? forReports : HEAP_FOR_RESTATEMENTS;
-    refund(site);
+    double share =
+        stream.heard && message instanceof Message.Reports ? HEAP_FOR_REPORTS : HEAP_FOR_OTHERS;
     // A report that only closes a beat takes no room, and all verdicts wait for it.
-    return hasRoomOnDisk(site)
-        && (bytes == 0 || bytes <= roomFor(site, share, stream.maySendBacklog(nowMs)));
+    return hasRoomOnDisk(stream.site)
+        && (bytes == 0
+            || bytes <= freeBytes(share)
+            || bytes <= roomFor(stream.site, share, stream.maySendBacklog(nowMs)));
   }
 
   private boolean hasRoomOnDisk(SiteId site) {
     return memory.spillArea().bytesOf(site) <= DISK * budgetBytes;
   }
 
-  /** Answers to pulls and lookups are mostly on keys that are open, and counted, already. */
-  private void refund(SiteId site) {
-    int seat = site.seat();
-    long bytes =
-        Math.min(memory.use().takeUnneededBytes(site), uncountedBytes[seat] + newBytes[seat]);
-    long ofOlder = Math.min(bytes, uncountedBytes[seat]);
-    uncountedBytes[seat] -= ofOlder;
-    newBytes[seat] -= bytes - ofOlder;
-    heapBytes[seat] -= bytes;
-    totalBytes -= bytes;
+  private double freeBytes(double share) {
+    return share * budgetBytes - memory.use().totalBytes() - allUnappliedBytes.get();
+  }
+
+  private long bytesOf(SiteId site) {
+    return memory.use().bytesOf(site) + unappliedBytes.get(site.seat());
   }
 
   /**
@@ -154,48 +161,37 @@ public final class SiteQuota {
    * lighter a site must be to get more of it.
    */
   private long roomFor(SiteId site, double share, boolean isBacklog) {
-    long own = heapBytes[site.seat()];
-    double free = share * budgetBytes - totalBytes;
-    double whileLight = (Arrays.stream(heapBytes).max().orElseThrow() - 1) / 2.0 - own;
-    double leftOfMargin = (HEAP_FOR_REPORTS + MARGIN) * budgetBytes - totalBytes;
-    double inMargin = (leftOfMargin - MARGIN * own) / (1 + MARGIN);
+    long own = bytesOf(site);
+    long most = heaviest == null ? 0 : bytesOf(heaviest);
+    heaviest = own > most ? site : heaviest;
+    double whileLight = (Math.max(own, most) - 1) / 2.0 - own;
+    double inMargin = (freeBytes(HEAP_FOR_REPORTS + MARGIN) - MARGIN * own) / (1 + MARGIN);
     return (long)
-        Math.floor(Math.max(free, isBacklog ? Math.min(whileLight, inMargin) : whileLight));
+        Math.floor(
+            Math.max(freeBytes(share), isBacklog ? Math.min(whileLight, inMargin) : whileLight));
   }
 
-  /** Counts statements that are on their way to the shards. */
+  /** Counts statements that are on their way to a shard. */
   void charge(SiteId site, long bytes) {
-    newBytes[site.seat()] += bytes;
-    heapBytes[site.seat()] += bytes;
-    totalBytes += bytes;
+    unappliedBytes.addAndGet(site.seat(), bytes);
+    allUnappliedBytes.addAndGet(bytes);
   }
 
-  /** All shards have done their ticks, so they have counted what came before this round. */
-  void onCounted() {
-    for (SiteId site : sites.all()) {
-      refund(site);
-      uncountedBytes[site.seat()] = 0;
-      heapBytes[site.seat()] = memory.use().bytesOf(site) + newBytes[site.seat()];
-    }
-    totalBytes = Arrays.stream(heapBytes).sum();
+  /** Their shard has applied or dropped them. Any thread may call this. */
+  void release(SiteId site, long bytes) {
+    charge(site, -bytes);
   }
 
-  /**
-   * Call it just before the shards' ticks.
-   *
-   * @param counted whether all shards have done their earlier ticks
-   */
-  void startRound(boolean counted, BiConsumer<SiteId, Message> send) {
+  /** Call it about once a second. */
+  void startRound(BiConsumer<SiteId, Message> send) {
+    long most = 0;
     for (SiteId site : sites.all()) {
-      refund(site);
-      int seat = site.seat();
-      uncountedBytes[seat] = newBytes[seat] + (counted ? 0 : uncountedBytes[seat]);
-      newBytes[seat] = 0;
-      heapBytes[seat] = memory.use().bytesOf(site) + uncountedBytes[seat];
+      long bytes = bytesOf(site);
+      heaviest = bytes > most ? site : heaviest;
+      most = Math.max(most, bytes);
       if (memory.spillArea().bytesOf(site) > DISK_FOR_HEAVY_SOURCES * budgetBytes) {
         send.accept(site, Message.Backpressure.MEMORY_SHORT);
       }
     }
-    totalBytes = Arrays.stream(heapBytes).sum();
   }
 }

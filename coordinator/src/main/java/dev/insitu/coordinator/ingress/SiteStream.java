@@ -26,6 +26,9 @@ public final class SiteStream {
   /** What those take, by {@link SiteQuota#bytesToKeep}. */
   long earlyBytes;
 
+  /** What the first of them needs of the quota, or 0 until that has been worked out. */
+  long neededBytes;
+
   /** Whether a report has been dropped for want of room, and no later one has shown the gap yet. */
   boolean hasDropped;
 
@@ -49,6 +52,9 @@ public final class SiteStream {
 
   /** No page of the near keys shows the site as it was before this beat. */
   public long nearKeysBeat = Long.MAX_VALUE;
+
+  /** Whether the last page of its replay had a first claim, which the shard can only defer. */
+  public boolean replaysFirstClaims;
 
   public final LinePace pace = new LinePace();
 

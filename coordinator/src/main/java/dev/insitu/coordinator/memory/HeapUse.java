@@ -7,10 +7,7 @@ import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.SiteIds;
 import dev.insitu.protocol.cluster.Shards;
 import java.util.Collection;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -32,9 +29,6 @@ public final class HeapUse {
   }
 
   private final AtomicReferenceArray<Part> parts = new AtomicReferenceArray<>(Shards.COUNT);
-
-  /** By site, what its statements were expected to take for opening keys that were open already. */
-  private final Map<SiteId, Long> unneededBytes = new ConcurrentHashMap<>();
 
   HeapUse() {
     IntStream.range(0, Shards.COUNT).forEach(this::forget);
@@ -67,17 +61,6 @@ public final class HeapUse {
   /** About what it takes to open a key that has no state yet. */
   public static long bytesToOpen(String key) {
     return OPEN_KEY_BYTES + KeyStateStore.OBJECT_BYTES + (long) Character.BYTES * key.length();
-  }
-
-  public void noteUnneeded(SiteId site, long bytes) {
-    if (bytes > 0) {
-      unneededBytes.merge(site, bytes, Long::sum);
-    }
-  }
-
-  /** Returns what has been noted as unneeded since the last call. */
-  public long takeUnneededBytes(SiteId site) {
-    return Objects.requireNonNullElse(unneededBytes.remove(site), 0L);
   }
 
   void forget(int shard) {

@@ -78,7 +78,7 @@ final class BulkScans {
    * Asks for the next parts that there is room for, and again for those that may be lost.
    *
    * @param onlySuspects whether the matches that an outage has held back need all the time
-   * @param byShard whether the next owner is to be spared the shards that this one can finish
+   * @param byShard whether each shard is to be loaded before it is replayed
    */
   void poll(
       List<SiteStream> sites, boolean onlySuspects, boolean byShard, Asker asker, long nowMs) {
@@ -96,7 +96,7 @@ final class BulkScans {
         asker.ask(site, scan, scan.askedBytes());
       } else if (scan.wantsMore(LinePace.PART_MS, nowMs)
           && !(onlySuspects && site.suspects.isDone())
-          && fits(site, scan)) {
+          && (scan.scope().isOfSnapshot() || dispatcher.quota().hasRoomForReplay(site.site))) {
         turns.add(new Turn(site, scan));
       }
     }
@@ -111,6 +111,11 @@ final class BulkScans {
         isTried = false;
       }
       if (isFirst || bytes <= Math.max(room, earnedBytes)) {
+        bytes =
+            Math.min(bytes, dispatcher.quota().restatableBytes(turn.site(), sites.size(), nowMs));
+        if (bytes == 0) {
+          continue;
+        }
         room -= bytes;
         earnedBytes = Math.max(0, earnedBytes - bytes);
         asker.ask(turn.site(), turn.scan(), limits.bytes(bytes));
@@ -127,10 +132,5 @@ final class BulkScans {
   /** This owner's share of what the site's line carries at once. */
   int lineBytes(SiteStream site) {
     return site.pace.bytes() / Shards.COUNT * Math.max(8, Long.bitCount(dispatcher.owned()));
-  }
-
-  /** Suspects and replays only open keys, so they rest sooner when the heap fills. */
-  private boolean fits(SiteStream site, ScanCursor scan) {
-    return scan.scope().isOfSnapshot() || dispatcher.quota().hasRoomForReplay(site.site);
   }
 }

@@ -403,12 +403,15 @@ public final class RecoveryScheduler {
         && !streams.unheard().isEmpty()) {
       hurryReplays(sites, send);
     }
+    // A long replay that leaves its keys undecided goes shard by shard, each after its snapshots.
+    // That
+    // needs no lookups, and a finished shard's checkpoint spares the next owner that work.
+    boolean byShard =
+        longReplay
+            && (slowLookups.waitingSlots() > lookupWindow.bytes() / BYTES_PER_SLOT
+                || sites.stream().anyMatch(site -> site.replaysFirstClaims));
     bulk.poll(
-        sites,
-        onlySuspects,
-        longReplay && !afterReturn,
-        (site, scan, bytes) -> ask(site, scan, bytes, send),
-        nowMs);
+        sites, onlySuspects, byShard, (site, scan, bytes) -> ask(site, scan, bytes, send), nowMs);
   }
 
   /**

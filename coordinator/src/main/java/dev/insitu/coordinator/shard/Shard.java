@@ -102,6 +102,11 @@ public final class Shard {
   }
 
   public void deliver(ShardBatch batch, long nowMs) {
+    deliver(batch, nowMs, () -> {});
+  }
+
+  /** The step runs once the batch has been applied or dropped. */
+  public void deliver(ShardBatch batch, long nowMs, Runnable then) {
     deliveredMs.add(nowMs);
     post(
         () -> {
@@ -109,6 +114,7 @@ public final class Shard {
             processor.apply(batch);
           }
           deliveredMs.remove();
+          then.run();
         });
   }
 
@@ -137,7 +143,7 @@ public final class Shard {
   }
 
   /** Whether a {@link #tick} has yet to be done. */
-  public boolean isTicking() {
+  private boolean isTicking() {
     return postedTicks.get() > 0;
   }
 

@@ -5,7 +5,6 @@ import dev.insitu.coordinator.evaluation.SitePosition;
 import dev.insitu.coordinator.marks.EarlierEventMarker;
 import dev.insitu.coordinator.marks.KnownEventScan;
 import dev.insitu.coordinator.marks.RecoveredEvents;
-import dev.insitu.coordinator.memory.HeapUse;
 import dev.insitu.coordinator.memory.KeySpiller;
 import dev.insitu.coordinator.pending.ListedKeyScan;
 import dev.insitu.coordinator.pending.ListedWindows;
@@ -194,7 +193,7 @@ final class ShardProcessor {
     progress.onOpened(statements.sinceBeat());
     List<Statement.OfKey> list = statements.list();
     mailboxUnits += UNITS_PER_STATEMENT * list.size();
-    long unneededBytes = 0;
+
     for (int first = 0, end; first < list.size(); first = end) {
       Statement.OfKey head = list.get(first);
       end = first + 1;
@@ -205,13 +204,9 @@ final class ShardProcessor {
       }
       LaneState lane = lanes.get(head.lane());
       if (lane != null && lane.lane().covers(statements.site().name())) {
-        boolean isCharged = first == 0 || !list.get(first - 1).key().equals(head.key());
-        unneededBytes +=
-            isCharged && lane.openKey(head.key()) != null ? HeapUse.bytesToOpen(head.key()) : 0;
         lane.apply(statements, list.subList(first, end));
       }
     }
-    environment.memory().use().noteUnneeded(statements.site(), unneededBytes);
   }
 
   /** The scan is not over until all keys are loaded. */

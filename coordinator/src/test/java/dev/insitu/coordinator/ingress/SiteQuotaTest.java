@@ -61,12 +61,13 @@ class SiteQuotaTest {
   }
 
   @Test
-  void whatTheShardsHaveCountedAndFreedMakesRoomBeforeTheNextRound() {
+  void whatTheShardsHaveAppliedAndNotKeptMakesRoomWithoutATick() {
     long bytes = fill(first);
-    quota.startRound(true, (site, message) -> {});
+    quota.startRound((site, message) -> {});
     assertThat(fill(first)).isZero();
 
-    quota.onCounted();
+    quota.release(first.site, bytes);
+
     assertThat(fill(first)).isEqualTo(bytes);
   }
 

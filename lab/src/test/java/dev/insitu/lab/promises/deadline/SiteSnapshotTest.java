@@ -28,8 +28,8 @@ class SiteSnapshotTest {
       stage.pass(1_000);
     }
     stage.pass(30_000);
-    stage.world.fabric.tap(
-        (atMs, from, to, message) -> {
+    stage.world.listener =
+        (to, from, message) -> {
           // After a cut, a site may for a while send by way of another location.
           Message sent = message instanceof Message.Relay relay ? relay.message() : message;
           if (from.startsWith("s0") && sent instanceof Message.Restatements page) {
@@ -37,7 +37,7 @@ class SiteSnapshotTest {
                 .filter(Statement.Push.class::isInstance)
                 .forEach(push -> restated.merge(((Statement.Push) push).key(), 1, Integer::sum));
           }
-        });
+        };
     stage.active().kill();
     stage.pass(2_000);
   }
