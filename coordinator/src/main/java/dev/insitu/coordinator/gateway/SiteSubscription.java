@@ -132,8 +132,18 @@ public final class SiteSubscription {
   }
 
   boolean isOverdue(long slackMs, long nowMs) {
-    return nowMs - slackMs
-        > Math.min(reportDueMs + reportTimeout.timeoutMs(), askedMs + answerTimeout.timeoutMs());
+    return nowMs - slackMs > timeoutAtMs();
+  }
+
+  /** How much later than its recent ones a message is that comes now. */
+  long lateMs(long nowMs) {
+    long expectedMs = timeoutAtMs() - Timeouts.HEARTBEAT_INTERVAL_MS;
+    // What a new subscription waits for is not known.
+    return reportDueMs == Time.MIN_TIME ? 0 : Math.min(nowMs - expectedMs, Timeouts.ALERT_DEADLINE_MS);
+  }
+
+  private long timeoutAtMs() {
+    return Math.min(reportDueMs + reportTimeout.timeoutMs(), askedMs + answerTimeout.timeoutMs());
   }
 
   /** Whether the leader has gone on reporting, well after a recent request that it has ignored. */
@@ -161,6 +171,11 @@ public final class SiteSubscription {
   /** Whether the first answer to this subscription may wait behind what the last one was sent. */
   boolean isDraining(long nowMs) {
     return leader.isEmpty() && nowMs < drainedMs + 2 * Timeouts.ROUND_TRIP_MS;
+  }
+
+  /** Whether its leader's messages have come, and only wait for this coordinator. */
+  boolean hasUnreadInput() {
+    return path.equals(node) && !leader.isEmpty() && network.hasInputFrom(leader);
   }
 
   /** For how long an announced message may take up the line. */

@@ -90,7 +90,7 @@ public final class ReportReceiver implements SiteGateway.Owner {
     SiteStream stream = streams.of(site);
     stream.sharedMs = nowMs;
     if (share instanceof Message.Announcement carried) {
-      stalled.onBusyLine(stream, SiteSubscription.lineMs(carried.bytes()), nowMs);
+      stalled.onBusyLine(stream, SiteSubscription.lineMs(carried.bytes()));
       // A few wide events fill the line as many short ones do, and answers wait behind them.
       stream.busyMs = Math.max(stream.busyMs, nowMs);
       return;
@@ -157,7 +157,8 @@ public final class ReportReceiver implements SiteGateway.Owner {
   /** Such a site is taken back as one that was unreachable is: when it has caught up. */
   public void leaveOutStalledSites(Assignment assignment) {
     long beat = topology.beatOf(nowMs);
-    for (SiteStream stream : refused.poll(nowMs)) {
+    stalled.poll(dispatcher.delayMs(nowMs), nowMs);
+ for (SiteStream stream : refused.poll(nowMs)) {
       if (dispatcher.owned() != Shards.NONE) {
         streams.setHeard(stream, false, nowMs);
         dispatcher.onChanged();
@@ -402,7 +403,7 @@ public final class ReportReceiver implements SiteGateway.Owner {
     if (scan.scope() == Scan.Scope.LOOKUP) {
       recovery.onLookupPage(stream, scan);
     } else if (scan == stream.replay) {
-      stream.replaysFirstClaims = restated.statements().stream().anyMatch(SiteQuota::isFirstClaim);
+      stream.replaysFirstClaims = stream.replaysFirstClaims || restated.statements().stream().anyMatch(SiteQuota::isFirstClaim);
     } else if (scan == stream.nearKeys) {
       stream.nearKeysBeat = Math.min(stream.nearKeysBeat, restated.closedBeat());
     }

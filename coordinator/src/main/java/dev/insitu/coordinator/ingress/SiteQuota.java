@@ -122,7 +122,7 @@ public final class SiteQuota {
 
   /** Whether the site's replay may name further keys. */
   public boolean hasRoomForReplay(SiteId site) {
-    return roomFor(site, HEAP_FOR_REPLAYS, false) >= 0;
+    return freeBytes(HEAP_FOR_REPLAYS) >= 0 || roomFor(site, HEAP_FOR_REPLAYS, false) >= 0;
   }
 
   /** How many bytes of restatements fit if so many sites are asked at once, or else 0. */

@@ -53,7 +53,7 @@ public final class SiteStream {
   /** No page of the near keys shows the site as it was before this beat. */
   public long nearKeysBeat = Long.MAX_VALUE;
 
-  /** Whether the last page of its replay had a first claim, which the shard can only defer. */
+  /** Whether its replay has had a first claim, which the shard can only defer. */
   public boolean replaysFirstClaims;
 
   public final LinePace pace = new LinePace();

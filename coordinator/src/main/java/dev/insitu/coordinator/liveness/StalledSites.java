@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.liveness;
 
+import dev.insitu.protocol.clock.Time;
 import dev.insitu.coordinator.ingress.SiteStream;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -16,6 +17,8 @@ import java.util.Map;
  * so such a site is never stalled while it closes further beats.
  *
  * <p>A site that fills its line with reports is not stalled, so that time does not count either.
+ * Nor does the time in which this coordinator is behind: it then reads busy sites later than quiet
+ * ones, so a site that keeps up proves nothing.
  */
 public final class StalledSites {
   /** Longer than it takes to replace a leader, a gateway or a path, or to give up a silent site. */
@@ -42,6 +45,18 @@ public final class StalledSites {
 
   private final Map<SiteStream, Long> closedBeats = new HashMap<>();
 
+  /** The clock of the stalls, which stands still while this coordinator is behind. */
+  private long keptUpMs;
+
+  private long polledMs = Time.MAX_TIME;
+
+  /** Call it at every poll, with the time for which live work has been waiting for the shards. */
+  public void poll(long delayMs, long nowMs) {
+    long elapsedMs = Math.max(0, nowMs - polledMs);
+    polledMs = nowMs;
+    keptUpMs += delayMs + elapsedMs <= Timeouts.SESSION_TIMEOUT_MS ? elapsedMs : 0;
+  }
+
   /** Call it once in each beat, with the streams in the order of the topology. */
   public List<SiteStream> find(
       List<SiteStream> streams, Assignment assignment, long beat, long nowMs) {
@@ -62,7 +77,7 @@ public final class StalledSites {
           || keepsUp(stream, beat)
           || witnesses.stream().noneMatch(other -> keepsUp(other, beat))) {
         stalls.remove(stream);
-      } else if (stalls.computeIfAbsent(stream, unused -> new Stall(nowMs)).isTooLong(nowMs)) {
+      } else if (stalls.computeIfAbsent(stream, unused -> new Stall(keptUpMs)).isTooLong(keptUpMs)) {
         stalled.add(stream);
       }
     }
@@ -70,10 +85,10 @@ public final class StalledSites {
   }
 
   /** Notes a message that has just come, and for which the site's line may have needed so long. */
-  public void onBusyLine(SiteStream stream, long lineMs, long nowMs) {
+  public void onBusyLine(SiteStream stream, long lineMs) {
     Stall stall = stalls.get(stream);
     if (stall != null) {
-      stall.busyMs = Math.min(stall.busyMs + lineMs, nowMs - stall.sinceMs);
+      stall.busyMs = Math.min(stall.busyMs + lineMs, keptUpMs - stall.sinceMs);
     }
   }
 

@@ -22,6 +22,15 @@ final class BulkScans {
     void ask(SiteStream site, ScanCursor scan, int bytes);
   }
 
+  /**
+   * What decides which scans go first.
+   *
+   * @param onlySuspects the matches that an outage has held back need all the time
+   * @param nearKeys first claims wait for the near keys, as there is no room to look them up
+   * @param byShard each shard is to be loaded before it is replayed
+   */
+  record Needs(boolean onlySuspects, boolean nearKeys, boolean byShard) {}
+
   private static final int LEAST_PART_BYTES = 128;
 
   /** A quarter of what a site guesses that a claim takes. */
@@ -33,7 +42,7 @@ final class BulkScans {
   private record Turn(SiteStream site, ScanCursor scan) {
     /** The events end no lookups, so they come last. */
     int rank() {
-      return scan == site.suspects ? 0 : scan == site.events ? 2 : 1;
+      return scan == site.suspects || scan == site.nearKeys ? 0 : scan == site.events ? 2 : 1;
     }
   }
 
@@ -74,28 +83,23 @@ final class BulkScans {
     }
   }
 
-  /**
-   * Asks for the next parts that there is room for, and again for those that may be lost.
-   *
-   * @param onlySuspects whether the matches that an outage has held back need all the time
-   * @param byShard whether each shard is to be loaded before it is replayed
-   */
-  void poll(
-      List<SiteStream> sites, boolean onlySuspects, boolean byShard, Asker asker, long nowMs) {
-
-    lapse(nowMs);
+  /** Asks for the next parts that there is room for, and again for those that may be lost. */
+  void poll(List<SiteStream> sites, Needs needs, Asker asker, long nowMs) {
+lapse(nowMs);
     long delayMs = dispatcher.mailboxDelayMs(nowMs);
     window.poll(() -> delayMs, nowMs);
     long room = window.isOpen(delayMs, nowMs) ? window.bytes() : 0;
-    boolean hasEarned = earnedBytes > Math.max(window.bytes(), LinePace.LEAST_BYTES / 8);
+    boolean hasEarned = earnedBytes > LinePace.LEAST_BYTES / 8;
     List<Turn> turns = new ArrayList<>();
     for (SiteStream site : sites) {
-      ScanCursor scan = site.bulk(hasEarned, byShard);
+      ScanCursor scan = site.bulk(hasEarned, needs.byShard());
+ boolean isNeeded = needs.nearKeys() && !scan.isAsked() && !site.nearKeys.isDone() && (scan != site.suspects || site.nearKeys.askedMs() <= scan.askedMs());
+ scan = isNeeded ? site.nearKeys : scan;
       if (scan.isAsked()) {
         room -= scan.bytesUnderWay(nowMs);
         asker.ask(site, scan, scan.askedBytes());
       } else if (scan.wantsMore(LinePace.PART_MS, nowMs)
-          && !(onlySuspects && site.suspects.isDone())
+          && (isNeeded || !(needs.onlySuspects() && site.suspects.isDone()))
           && (scan.scope().isOfSnapshot() || dispatcher.quota().hasRoomForReplay(site.site))) {
         turns.add(new Turn(site, scan));
       }
@@ -106,7 +110,7 @@ final class BulkScans {
       boolean isFirst = turn.scan().nextSlot() == 0;
       long grant = isFirst ? window.bytes() / sites.size() : Math.max(window.bytes(), earnedBytes);
       int bytes = (int) Math.min(lineBytes(turn.site()), Math.max(LEAST_PART_BYTES, grant));
-      if (!isFirst && (isTried || turn.rank() == 0) && (bytes > room || bytes == window.bytes())) {
+      if (!isFirst && (isTried || turn.scan() == turn.site().suspects) && (bytes > room || bytes == window.bytes())) {
         window.onFull();
         isTried = false;
       }

@@ -32,8 +32,16 @@ final class BulkWindow {
 
   private static final int MOST_BYTES = 8 << 20;
 
+  /** A smaller part costs less than its messages do. */
+  private static final int LEAST_BYTES_PER_SITE = 256;
+
+  /** Requests go to all sites at once, and so many of them or their answers queue for 1 ms. */
+  private static final int SITES_PER_MILLISECOND = 4;
+
+  private final int leastBytes;
+  private final long burstMs;
   private final LongList linkDelaysMs = new LongArrayList();
-  private int bytes = LEAST_BYTES;
+  private int bytes;
   private long steppedMs;
   private boolean wasFull;
   private boolean overdue;
@@ -41,7 +49,13 @@ final class BulkWindow {
   private int queuedSteps;
   private long openMs;
 
-  int bytes() {
+  BulkWindow(int sites) {
+ leastBytes = Math.max(LEAST_BYTES, LEAST_BYTES_PER_SITE * sites);
+ burstMs = sites / SITES_PER_MILLISECOND;
+ bytes = leastBytes;
+ }
+
+ int bytes() {
     return bytes;
   }
 
@@ -74,9 +88,7 @@ final class BulkWindow {
   }
 
   /** Leaves the first moments of a takeover to the alerts that are due. */
-  void restart() {
-    bytes = LEAST_BYTES;
-  }
+  void restart() { bytes = leastBytes; }
 
   /** Notes that a request has had to wait for room, or has taken all of it. */
   void onFull() {
@@ -96,11 +108,11 @@ final class BulkWindow {
       return;
     }
 
-    long delayMs = shardDelayMs.getAsLong() + sharedLinkDelayMs();
+    long delayMs = shardDelayMs.getAsLong() + Math.max(0, sharedLinkDelayMs() - burstMs);
     queuedSteps = delayMs > targetMs() ? queuedSteps + 1 : 0;
     if (queuedSteps > 0) {
       boolean isShort = delayMs <= SHORT_DELAY_MS && queuedSteps <= SHORT_STEPS;
-      bytes = overdue && isShort && queuedSteps > 1 ? bytes : Math.max(LEAST_BYTES, bytes * 2 / 3);
+      bytes = overdue && isShort && queuedSteps > 1 ? bytes : Math.max(leastBytes, bytes * 2 / 3);
     } else if (wasFull && !linkDelaysMs.isEmpty()) {
       bytes = Math.min(MOST_BYTES, hurried ? bytes * 3 / 2 : bytes * 4 / 3);
     }

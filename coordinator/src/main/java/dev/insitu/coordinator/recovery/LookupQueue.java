@@ -38,6 +38,15 @@ final class LookupQueue {
    */
   private static final int SLOTS_PER_ROUND = 384;
 
+  /**
+   * A round is a message to every site and an answer from each, and with many sites those cost more
+   * than the slots. So rounds are then fewer and larger, by one part for each so many sites.
+   */
+  private static final int SITES_PER_PART = 128;
+
+  /** No round begins while so many answers are owed. The slots gather into a larger one. */
+  private static final int MOST_UNANSWERED = 512;
+
   private final List<IntSortedSet> waiting =
       Stream.<IntSortedSet>generate(IntLinkedOpenHashSet::new).limit(Shards.COUNT).toList();
   private final int[] inFlight = new int[Shards.COUNT];
@@ -45,6 +54,7 @@ final class LookupQueue {
   private final List<Round> rounds = new ArrayList<>();
   private final long gatherMs;
   private long withWaiting;
+ private int parts = 1;
   private long begunMs = Time.MIN_TIME;
 
   /** Rounds begin at least so far apart, since each is a message to every site. */
@@ -83,7 +93,7 @@ final class LookupQueue {
 
   /** Whether enough time has passed for further rounds to begin. */
   boolean mayBegin(long nowMs) {
-    return Math.abs(nowMs - begunMs) >= gatherMs;
+    return Math.abs(nowMs - begunMs) >= gatherMs * parts && rounds.stream().mapToInt(round -> round.cursors().size()).sum() < MOST_UNANSWERED;
   }
 
   /** Forgets the shards that are no longer owned, as their answers are no longer taken. */
@@ -104,13 +114,15 @@ final class LookupQueue {
 
   /** Begins rounds for the slots that wait, as far as the window has room. */
   void beginRounds(List<SiteStream> streams, int windowPerShard, long nowMs) {
-    if (!mayBegin(nowMs)) {
+    if (!hasWaiting() || !mayBegin(nowMs)) {
       return;
     }
-    for (long left = withWaiting; left != Shards.NONE; ) {
+    parts = 1 + (int) streams.stream().filter(site -> site.loading() != Shards.NONE).count() / SITES_PER_PART;
+ int mostSlots = parts > 1 ? Integer.MAX_VALUE : SLOTS_PER_ROUND;
+ for (long left = withWaiting; left != Shards.NONE; ) {
       IntList slots = new IntArrayList();
       Map<Integer, SlotSet> sets = new HashMap<>();
-      for (; left != Shards.NONE && slots.size() < SLOTS_PER_ROUND; left &= left - 1) {
+      for (; left != Shards.NONE && slots.size() < mostSlots; left &= left - 1) {
         int shard = Long.numberOfTrailingZeros(left);
         takeWaiting(shard, windowPerShard - inFlight[shard], slots, sets);
       }

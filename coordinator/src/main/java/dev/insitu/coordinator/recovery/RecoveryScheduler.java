@@ -61,7 +61,10 @@ public final class RecoveryScheduler {
   private static final int SLOW_SLOTS_PER_SHARD = 96;
 
   /** Deferred claims are looked up while fewer urgent slots than this wait or are under way. */
-  private static final int DEFERRED_SLOTS_PER_SHARD = 48;
+ private static final int DEFERRED_SLOTS_PER_SHARD = 48;
+
+ /** With more sites than this, a lookup costs so much that fewer are. */
+ private static final int FEW_SITES = 64;
 
   /** Of more than so many that wait for that, the oldest are left to the snapshots. */
   private static final int MOST_DEFERRED = 16_384;
@@ -106,11 +109,11 @@ public final class RecoveryScheduler {
   private final List<LookupQueue> lookups = List.of(urgentLookups, suspectLookups, slowLookups);
   private final SuspectLookups suspects = new SuspectLookups();
   private final IntArrayFIFOQueue deferred = new IntArrayFIFOQueue();
-  private final BulkWindow scanWindow = new BulkWindow();
+  private final BulkWindow scanWindow;
   private final BulkScans bulk;
 
   /** Lookups that prove cheap show nothing of what a scan costs, so they have their own. */
-  private final BulkWindow lookupWindow = new BulkWindow();
+  private final BulkWindow lookupWindow = new BulkWindow(1);
 
   /** By shard, the beats of the replays that the next poll begins. */
   private final Map<Integer, Long> dueReplays = new TreeMap<>();
@@ -123,6 +126,11 @@ public final class RecoveryScheduler {
   private PieceLimits limits = PieceLimits.USUAL;
   private long loading;
   private long replaying;
+
+ // When the last answer to any scan ended, and when that was asked for.
+ private long lastPageMs = Time.MIN_TIME;
+ private long lastPageAskedMs;
+
   private long acquiredMs = Time.MIN_TIME;
   private long pendingAskedMs = Time.MIN_TIME;
 
@@ -143,7 +151,8 @@ public final class RecoveryScheduler {
     this.alertLog = alertLog;
     this.streams = streams;
     this.dispatcher = dispatcher;
-    this.bulk = new BulkScans(dispatcher, scanWindow);
+    this.scanWindow = new BulkWindow(streams.all().size());
+ this.bulk = new BulkScans(dispatcher, scanWindow);
   }
 
   public void setLimits(PieceLimits limits) {
@@ -229,7 +238,7 @@ public final class RecoveryScheduler {
     for (SiteStream stream : streams.all()) {
       stream.suspects.queue(dueReplays);
       stream.heavySuspects.queue(dueReplays);
-      stream.replay.queue(dueReplays);
+      stream.replay.queue(dueReplays); stream.replaysFirstClaims = false;
     }
     suspects.forgetWeights(dueReplays.keySet().stream().mapToLong(Shards::only).sum());
     dueReplays.clear();
@@ -267,7 +276,7 @@ public final class RecoveryScheduler {
   private void lookUpDeferred() {
     long wanted = deferred.isEmpty() ? Shards.NONE : streams.lackingNearKeys();
     int room =
-        DEFERRED_SLOTS_PER_SHARD * Long.bitCount(dispatcher.owned())
+        DEFERRED_SLOTS_PER_SHARD * Long.bitCount(dispatcher.owned()) * FEW_SITES / Math.max(FEW_SITES, streams.all().size())
             - urgentLookups.waitingSlots()
             - urgentLookups.slotsInFlight();
     while (!deferred.isEmpty() && (room > 0 || wanted == Shards.NONE)) {
@@ -410,8 +419,7 @@ public final class RecoveryScheduler {
         longReplay
             && (slowLookups.waitingSlots() > lookupWindow.bytes() / BYTES_PER_SLOT
                 || sites.stream().anyMatch(site -> site.replaysFirstClaims));
-    bulk.poll(
-        sites, onlySuspects, byShard, (site, scan, bytes) -> ask(site, scan, bytes, send), nowMs);
+    bulk.poll(sites, new BulkScans.Needs(onlySuspects, !deferred.isEmpty(), byShard), (site, scan, bytes) -> ask(site, scan, bytes, send), nowMs);
   }
 
   /**
@@ -486,7 +494,7 @@ public final class RecoveryScheduler {
       SiteStream stream, ScanCursor cursor, int mostBytes, BiConsumer<SiteId, Message> send) {
     long nowBeat = topology.beatOf(nowMs);
     if (!cursor.wantsMore(mostBytes == Scan.URGENT ? 0 : PAUSE_MS, nowMs)
-        && !cursor.needsRepeat(stream.early.isEmpty() && stream.isCurrent(nowBeat), nowMs)) {
+        && !cursor.needsRepeat(stream.early.isEmpty() && stream.isCurrent(nowBeat) && !isQueued(cursor), nowMs)) {
       return;
     }
     long recentBeat = topology.beatOf(nowMs - RECENT_MS);
@@ -516,6 +524,11 @@ public final class RecoveryScheduler {
     send.accept(stream.site, scan);
   }
 
+  /** Whether answers that were asked for no later are still coming, so that the queue may be here. */
+  private boolean isQueued(ScanCursor cursor) {
+    return lastPageAskedMs <= cursor.askedMs() && nowMs - lastPageMs < Timeouts.ROUND_TRIP_MS;
+  }
+
   /** Notes a site's live statements. */
   public void onReports(int statements) {
     bulk.onLive(statements, nowMs);
@@ -524,6 +537,7 @@ public final class RecoveryScheduler {
   /** Takes the time of a page. Call it before the cursor moves on. */
   public void timePage(SiteStream stream, ScanCursor scan, Scan.Page page, long atMs) {
     long tookMs = Math.max(0, atMs - scan.askedMs());
+ if (page.last()) { lastPageMs = atMs; lastPageAskedMs = scan.askedMs(); }
     if (scan.timesNextPage() && scan != stream.heavySuspects) {
       long delayMs = stream.pace.onAnswer(tookMs);
       lookupWindow.onAnswer(delayMs);

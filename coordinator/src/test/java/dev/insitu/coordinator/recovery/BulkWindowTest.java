@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 class BulkWindowTest {
-  private final BulkWindow window = new BulkWindow();
+  private final BulkWindow window = new BulkWindow(3);
   private final int first = window.bytes();
   private long nowMs;
 
