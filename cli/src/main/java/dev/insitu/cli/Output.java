@@ -1,5 +1,6 @@
 package dev.insitu.cli;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
@@ -9,6 +10,7 @@ import java.time.Instant;
 import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
+import java.util.function.Function;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -42,6 +44,21 @@ public final class Output {
     } else {
       forPeople.run();
     }
+    out().flush();
+  }
+
+  /**
+   * Many results, each one line, which must hold no control character. A program reads them, so
+   * nothing is replaced.
+   */
+  public void results(Iterable<JsonNode> values, Function<JsonNode, String> asText) {
+    StringBuilder lines = new StringBuilder();
+    values.forEach(
+        value ->
+            lines
+                .append(json ? value.toString() : asText.apply(value))
+                .append(System.lineSeparator()));
+    out().print(lines);
     out().flush();
   }
 

@@ -11,6 +11,7 @@ import dev.insitu.api.http.Problem;
 import dev.insitu.api.routes.Api;
 import dev.insitu.api.routes.CoordinatorApi;
 import dev.insitu.api.routes.KeySpelling;
+import dev.insitu.api.routes.ListsApi;
 import dev.insitu.connectors.Connector;
 import dev.insitu.connectors.KafkaSink;
 import dev.insitu.connectors.Webhook;
@@ -46,6 +47,7 @@ import dev.insitu.replication.ReplicatedLog;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
 import dev.insitu.server.alertlog.AlertLogService;
+import dev.insitu.server.list.ListService;
 import dev.insitu.server.runtime.CoreThread;
 import dev.insitu.server.runtime.NodeMetrics;
 import dev.insitu.server.runtime.NodeRuntime;
@@ -82,6 +84,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   private final NodeRuntime runtime;
   private final AlertLogService logService;
   private final RuleChanges ruleChanges;
+  private final ListService lists;
   private final OverviewCollector overviews;
   private final InvestigationService investigations;
   private final ScratchFile scratch;
@@ -120,6 +123,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
     sites = coordinator.siteList();
     investigations = new InvestigationService(runtime, () -> Set.copyOf(view().unheard()));
     ruleChanges = new RuleChanges(runtime, this::alertLog);
+    lists = new ListService(runtime, this::alertLog);
     CostMonitor costs =
         new CostMonitor(runtime.config().name(), runtime.metrics().registry(), LOG::warn);
     runtime
@@ -216,6 +220,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
 
   @Override
   public void close() {
+    lists.close();
     livenessThread.close();
     investigations.close();
     workers.close();
@@ -420,6 +425,21 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   public CompletableFuture<AlertPage> records(
       AlertFilter filter, long offset, int limit, long waitMs) {
     return logService.read(filter, offset, limit, waitMs);
+  }
+
+  @Override
+  public void requireLevel(FeatureLevel level, String feature) {
+    FeatureGate.require(catalog(), level, feature);
+  }
+
+  @Override
+  public ListsApi lists() {
+    return lists;
+  }
+
+  @Override
+  public Set<String> listNames() {
+    return lists.names();
   }
 
   @Override
