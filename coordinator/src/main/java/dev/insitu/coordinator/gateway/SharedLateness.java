@@ -7,9 +7,9 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 
 /**
- * How late the sites' messages are that a gateway is reading just now. If most of them are late, the
- * queue is on its own side, and the messages that it has yet to read are as late. Trying all paths
- * to those sites, and asking them everything again, would only lengthen that queue.
+ * How late the sites' messages are that a gateway is reading just now. If most of them are late,
+ * the queue is on its own side, and the messages that it has yet to read are as late. Trying all
+ * paths to those sites, and asking them everything again, would only lengthen that queue.
  */
 final class SharedLateness {
   /** It goes by the median of so many sites, so a few can't move it. */

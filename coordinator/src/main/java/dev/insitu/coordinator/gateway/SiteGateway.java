@@ -77,7 +77,7 @@ public final class SiteGateway {
   private final ListSender lists;
   private final RecentCatalogs catalogs = new RecentCatalogs();
   private final PauseMonitor clock = new PauseMonitor();
- private final SharedLateness lateness = new SharedLateness();
+  private final SharedLateness lateness = new SharedLateness();
   private final Map<SiteId, SiteSubscription> subscriptions = new LinkedHashMap<>();
   private final Set<SiteSubscription> urgent = new LinkedHashSet<>();
 
@@ -165,10 +165,11 @@ public final class SiteGateway {
   /** Takes a message from a site's member, which came by way of this or another coordinator. */
   public void fromSite(SiteId site, String member, String via, Message message, long nowMs) {
     SiteSubscription subscription = subscriptions.get(site);
- if (subscription != null && (message instanceof Message.Reports || message instanceof Message.Restatements)) {
- lateness.note(site, subscription.lateMs(clock.awakeMs()), clock.awakeMs());
- }
- if (subscription == null && message instanceof Message.Announcement large) {
+    if (subscription != null
+        && (message instanceof Message.Reports || message instanceof Message.Restatements)) {
+      lateness.note(site, subscription.lateMs(clock.awakeMs()), clock.awakeMs());
+    }
+    if (subscription == null && message instanceof Message.Announcement large) {
       drainedMs.merge(site, clock.awakeMs() + SiteSubscription.busyMs(large.bytes()), Math::max);
     } else if (subscription == null) {
       turnAway(site, member, via, message);
@@ -315,7 +316,7 @@ public final class SiteGateway {
     long awakeMs = clock.awakeMs();
     long slackMs = Math.max(clock.slackMs(), view.slackMs());
     long queueMs = lateness.slackMs(awakeMs);
- long beat = topology.beatOf(nowMs) - 1;
+    long beat = topology.beatOf(nowMs) - 1;
     List<String> late = new ArrayList<>(0);
     heardBeat = view.assignment().active() ? beat : 0;
     for (SiteSubscription subscription : subscriptions.values()) {
@@ -325,13 +326,17 @@ public final class SiteGateway {
         unreachable.add(site);
       }
       if (subscription.isOverdue(Math.max(slackMs / 2, queueMs), awakeMs)) {
-        subscription.tryAllPaths(carriersOf(subscription.position), Math.max(slackMs, queueMs), awakeMs);
+        subscription.tryAllPaths(
+            carriersOf(subscription.position), Math.max(slackMs, queueMs), awakeMs);
         // A deaf leader hands over to a follower that is reached, which takes longer than a probe.
         boolean handsOver =
             (subscription.seemsDeaf(awakeMs) || subscription.hasHiddenLeader(awakeMs))
                 && reached.contains(site);
         boolean spared = awakeMs < subscription.sparedUntilMs || subscription.isDraining(awakeMs);
-        if (view.silent().contains(site) && !spared && !handsOver && !subscription.hasUnreadInput()) {
+        if (view.silent().contains(site)
+            && !spared
+            && !handsOver
+            && !subscription.hasUnreadInput()) {
           unreachable.add(site);
         }
         if (!unreachable.contains(site)

@@ -140,7 +140,9 @@ public final class SiteSubscription implements ListSender.Line {
   long lateMs(long nowMs) {
     long expectedMs = timeoutAtMs() - Timeouts.HEARTBEAT_INTERVAL_MS;
     // What a new subscription waits for is not known.
-    return reportDueMs == Time.MIN_TIME ? 0 : Math.min(nowMs - expectedMs, Timeouts.ALERT_DEADLINE_MS);
+    return reportDueMs == Time.MIN_TIME
+        ? 0
+        : Math.min(nowMs - expectedMs, Timeouts.ALERT_DEADLINE_MS);
   }
 
   private long timeoutAtMs() {

@@ -158,7 +158,7 @@ public final class ReportReceiver implements SiteGateway.Owner {
   public void leaveOutStalledSites(Assignment assignment) {
     long beat = topology.beatOf(nowMs);
     stalled.poll(dispatcher.delayMs(nowMs), nowMs);
- for (SiteStream stream : refused.poll(nowMs)) {
+    for (SiteStream stream : refused.poll(nowMs)) {
       if (dispatcher.owned() != Shards.NONE) {
         streams.setHeard(stream, false, nowMs);
         dispatcher.onChanged();
@@ -403,7 +403,9 @@ public final class ReportReceiver implements SiteGateway.Owner {
     if (scan.scope() == Scan.Scope.LOOKUP) {
       recovery.onLookupPage(stream, scan);
     } else if (scan == stream.replay) {
-      stream.replaysFirstClaims = stream.replaysFirstClaims || restated.statements().stream().anyMatch(SiteQuota::isFirstClaim);
+      stream.replaysFirstClaims =
+          stream.replaysFirstClaims
+              || restated.statements().stream().anyMatch(SiteQuota::isFirstClaim);
     } else if (scan == stream.nearKeys) {
       stream.nearKeysBeat = Math.min(stream.nearKeysBeat, restated.closedBeat());
     }

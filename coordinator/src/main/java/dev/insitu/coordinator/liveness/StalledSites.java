@@ -1,7 +1,7 @@
 package dev.insitu.coordinator.liveness;
 
-import dev.insitu.protocol.clock.Time;
 import dev.insitu.coordinator.ingress.SiteStream;
+import dev.insitu.protocol.clock.Time;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -77,7 +77,9 @@ public final class StalledSites {
           || keepsUp(stream, beat)
           || witnesses.stream().noneMatch(other -> keepsUp(other, beat))) {
         stalls.remove(stream);
-      } else if (stalls.computeIfAbsent(stream, unused -> new Stall(keptUpMs)).isTooLong(keptUpMs)) {
+      } else if (stalls
+          .computeIfAbsent(stream, unused -> new Stall(keptUpMs))
+          .isTooLong(keptUpMs)) {
         stalled.add(stream);
       }
     }

@@ -49,6 +49,7 @@ final class BulkScans {
   /** The site that is furthest behind goes first, so that the shards are done one by one. */
   private static final Comparator<Turn> TURNS =
       Comparator.comparingInt(Turn::rank)
+          .thenComparingLong(turn -> turn.scan().sinceBeat())
           .thenComparingInt(turn -> turn.scan().nextSlot())
           .thenComparingLong(turn -> turn.scan().askedMs());
 
@@ -85,7 +86,7 @@ final class BulkScans {
 
   /** Asks for the next parts that there is room for, and again for those that may be lost. */
   void poll(List<SiteStream> sites, Needs needs, Asker asker, long nowMs) {
-lapse(nowMs);
+    lapse(nowMs);
     long delayMs = dispatcher.mailboxDelayMs(nowMs);
     window.poll(() -> delayMs, nowMs);
     long room = window.isOpen(delayMs, nowMs) ? window.bytes() : 0;
@@ -93,8 +94,12 @@ lapse(nowMs);
     List<Turn> turns = new ArrayList<>();
     for (SiteStream site : sites) {
       ScanCursor scan = site.bulk(hasEarned, needs.byShard());
- boolean isNeeded = needs.nearKeys() && !scan.isAsked() && !site.nearKeys.isDone() && (scan != site.suspects || site.nearKeys.askedMs() <= scan.askedMs());
- scan = isNeeded ? site.nearKeys : scan;
+      boolean isNeeded =
+          needs.nearKeys()
+              && !scan.isAsked()
+              && !site.nearKeys.isDone()
+              && (scan != site.suspects || site.nearKeys.askedMs() <= scan.askedMs());
+      scan = isNeeded ? site.nearKeys : scan;
       if (scan.isAsked()) {
         room -= scan.bytesUnderWay(nowMs);
         asker.ask(site, scan, scan.askedBytes());
@@ -110,7 +115,9 @@ lapse(nowMs);
       boolean isFirst = turn.scan().nextSlot() == 0;
       long grant = isFirst ? window.bytes() / sites.size() : Math.max(window.bytes(), earnedBytes);
       int bytes = (int) Math.min(lineBytes(turn.site()), Math.max(LEAST_PART_BYTES, grant));
-      if (!isFirst && (isTried || turn.scan() == turn.site().suspects) && (bytes > room || bytes == window.bytes())) {
+      if (!isFirst
+          && (isTried || turn.scan() == turn.site().suspects)
+          && (bytes > room || bytes == window.bytes())) {
         window.onFull();
         isTried = false;
       }

@@ -50,12 +50,12 @@ final class BulkWindow {
   private long openMs;
 
   BulkWindow(int sites) {
- leastBytes = Math.max(LEAST_BYTES, LEAST_BYTES_PER_SITE * sites);
- burstMs = sites / SITES_PER_MILLISECOND;
- bytes = leastBytes;
- }
+    leastBytes = Math.max(LEAST_BYTES, LEAST_BYTES_PER_SITE * sites);
+    burstMs = sites / SITES_PER_MILLISECOND;
+    bytes = leastBytes;
+  }
 
- int bytes() {
+  int bytes() {
     return bytes;
   }
 
@@ -88,7 +88,9 @@ final class BulkWindow {
   }
 
   /** Leaves the first moments of a takeover to the alerts that are due. */
-  void restart() { bytes = leastBytes; }
+  void restart() {
+    bytes = leastBytes;
+  }
 
   /** Notes that a request has had to wait for room, or has taken all of it. */
   void onFull() {

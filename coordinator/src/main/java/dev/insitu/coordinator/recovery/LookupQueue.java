@@ -54,7 +54,7 @@ final class LookupQueue {
   private final List<Round> rounds = new ArrayList<>();
   private final long gatherMs;
   private long withWaiting;
- private int parts = 1;
+  private int parts = 1;
   private long begunMs = Time.MIN_TIME;
 
   /** Rounds begin at least so far apart, since each is a message to every site. */
@@ -93,7 +93,8 @@ final class LookupQueue {
 
   /** Whether enough time has passed for further rounds to begin. */
   boolean mayBegin(long nowMs) {
-    return Math.abs(nowMs - begunMs) >= gatherMs * parts && rounds.stream().mapToInt(round -> round.cursors().size()).sum() < MOST_UNANSWERED;
+    return Math.abs(nowMs - begunMs) >= gatherMs * parts
+        && rounds.stream().mapToInt(round -> round.cursors().size()).sum() < MOST_UNANSWERED;
   }
 
   /** Forgets the shards that are no longer owned, as their answers are no longer taken. */
@@ -117,9 +118,12 @@ final class LookupQueue {
     if (!hasWaiting() || !mayBegin(nowMs)) {
       return;
     }
-    parts = 1 + (int) streams.stream().filter(site -> site.loading() != Shards.NONE).count() / SITES_PER_PART;
- int mostSlots = parts > 1 ? Integer.MAX_VALUE : SLOTS_PER_ROUND;
- for (long left = withWaiting; left != Shards.NONE; ) {
+    parts =
+        1
+            + (int) streams.stream().filter(site -> site.loading() != Shards.NONE).count()
+                / SITES_PER_PART;
+    int mostSlots = parts > 1 ? Integer.MAX_VALUE : SLOTS_PER_ROUND;
+    for (long left = withWaiting; left != Shards.NONE; ) {
       IntList slots = new IntArrayList();
       Map<Integer, SlotSet> sets = new HashMap<>();
       for (; left != Shards.NONE && slots.size() < mostSlots; left &= left - 1) {

@@ -61,10 +61,10 @@ public final class RecoveryScheduler {
   private static final int SLOW_SLOTS_PER_SHARD = 96;
 
   /** Deferred claims are looked up while fewer urgent slots than this wait or are under way. */
- private static final int DEFERRED_SLOTS_PER_SHARD = 48;
+  private static final int DEFERRED_SLOTS_PER_SHARD = 48;
 
- /** With more sites than this, a lookup costs so much that fewer are. */
- private static final int FEW_SITES = 64;
+  /** With more sites than this, a lookup costs so much that fewer are. */
+  private static final int FEW_SITES = 64;
 
   /** Of more than so many that wait for that, the oldest are left to the snapshots. */
   private static final int MOST_DEFERRED = 16_384;
@@ -127,9 +127,9 @@ public final class RecoveryScheduler {
   private long loading;
   private long replaying;
 
- // When the last answer to any scan ended, and when that was asked for.
- private long lastPageMs = Time.MIN_TIME;
- private long lastPageAskedMs;
+  // When the last answer to any scan ended, and when that was asked for.
+  private long lastPageMs = Time.MIN_TIME;
+  private long lastPageAskedMs;
 
   private long acquiredMs = Time.MIN_TIME;
   private long pendingAskedMs = Time.MIN_TIME;
@@ -152,7 +152,7 @@ public final class RecoveryScheduler {
     this.streams = streams;
     this.dispatcher = dispatcher;
     this.scanWindow = new BulkWindow(streams.all().size());
- this.bulk = new BulkScans(dispatcher, scanWindow);
+    this.bulk = new BulkScans(dispatcher, scanWindow);
   }
 
   public void setLimits(PieceLimits limits) {
@@ -238,7 +238,8 @@ public final class RecoveryScheduler {
     for (SiteStream stream : streams.all()) {
       stream.suspects.queue(dueReplays);
       stream.heavySuspects.queue(dueReplays);
-      stream.replay.queue(dueReplays); stream.replaysFirstClaims = false;
+      stream.replay.queue(dueReplays);
+      stream.replaysFirstClaims = false;
     }
     suspects.forgetWeights(dueReplays.keySet().stream().mapToLong(Shards::only).sum());
     dueReplays.clear();
@@ -276,7 +277,10 @@ public final class RecoveryScheduler {
   private void lookUpDeferred() {
     long wanted = deferred.isEmpty() ? Shards.NONE : streams.lackingNearKeys();
     int room =
-        DEFERRED_SLOTS_PER_SHARD * Long.bitCount(dispatcher.owned()) * FEW_SITES / Math.max(FEW_SITES, streams.all().size())
+        DEFERRED_SLOTS_PER_SHARD
+                * Long.bitCount(dispatcher.owned())
+                * FEW_SITES
+                / Math.max(FEW_SITES, streams.all().size())
             - urgentLookups.waitingSlots()
             - urgentLookups.slotsInFlight();
     while (!deferred.isEmpty() && (room > 0 || wanted == Shards.NONE)) {
@@ -419,7 +423,11 @@ public final class RecoveryScheduler {
         longReplay
             && (slowLookups.waitingSlots() > lookupWindow.bytes() / BYTES_PER_SLOT
                 || sites.stream().anyMatch(site -> site.replaysFirstClaims));
-    bulk.poll(sites, new BulkScans.Needs(onlySuspects, !deferred.isEmpty(), byShard), (site, scan, bytes) -> ask(site, scan, bytes, send), nowMs);
+    bulk.poll(
+        sites,
+        new BulkScans.Needs(onlySuspects, !deferred.isEmpty(), byShard),
+        (site, scan, bytes) -> ask(site, scan, bytes, send),
+        nowMs);
   }
 
   /**
@@ -494,7 +502,8 @@ public final class RecoveryScheduler {
       SiteStream stream, ScanCursor cursor, int mostBytes, BiConsumer<SiteId, Message> send) {
     long nowBeat = topology.beatOf(nowMs);
     if (!cursor.wantsMore(mostBytes == Scan.URGENT ? 0 : PAUSE_MS, nowMs)
-        && !cursor.needsRepeat(stream.early.isEmpty() && stream.isCurrent(nowBeat) && !isQueued(cursor), nowMs)) {
+        && !cursor.needsRepeat(
+            stream.early.isEmpty() && stream.isCurrent(nowBeat) && !isQueued(cursor), nowMs)) {
       return;
     }
     long recentBeat = topology.beatOf(nowMs - RECENT_MS);
@@ -524,7 +533,9 @@ public final class RecoveryScheduler {
     send.accept(stream.site, scan);
   }
 
-  /** Whether answers that were asked for no later are still coming, so that the queue may be here. */
+  /**
+   * Whether answers that were asked for no later are still coming, so that the queue may be here.
+   */
   private boolean isQueued(ScanCursor cursor) {
     return lastPageAskedMs <= cursor.askedMs() && nowMs - lastPageMs < Timeouts.ROUND_TRIP_MS;
   }
@@ -537,7 +548,10 @@ public final class RecoveryScheduler {
   /** Takes the time of a page. Call it before the cursor moves on. */
   public void timePage(SiteStream stream, ScanCursor scan, Scan.Page page, long atMs) {
     long tookMs = Math.max(0, atMs - scan.askedMs());
- if (page.last()) { lastPageMs = atMs; lastPageAskedMs = scan.askedMs(); }
+    if (page.last()) {
+      lastPageMs = atMs;
+      lastPageAskedMs = scan.askedMs();
+    }
     if (scan.timesNextPage() && scan != stream.heavySuspects) {
       long delayMs = stream.pace.onAnswer(tookMs);
       lookupWindow.onAnswer(delayMs);
