@@ -51,8 +51,14 @@ final class AlertRoutes {
 
   List<Route> routes() {
     return List.of(
-        new Route("GET", "/v1/alerts", Route.Access.READ, this::read)
+        new Route("GET", "/v1/alerts", Route.Access.READ, this::readAsWitness)
             .withQuery(AlertQuery.and("from", "limit", "wait")));
+  }
+
+  private CompletableFuture<Reply> readAsWitness(Request request) {
+    return Seen.of(request)
+        .map(seen -> coordinator.witness(seen).thenCompose(held -> read(request)))
+        .orElseGet(() -> read(request));
   }
 
   private CompletableFuture<Reply> read(Request request) {
@@ -108,6 +114,7 @@ final class AlertRoutes {
           }
           json.writeEndArray();
           json.writeNumberField("next", page.nextAfter(count));
+          Seen.write(json, coordinator.seenBefore(page.nextAfter(count)));
         });
   }
 
@@ -173,6 +180,11 @@ final class AlertRoutes {
       if (count == 0) {
         // An id without data is no event, but a reader who reconnects resumes after it.
         text.append(page.next() > from ? "id: " + (page.next() - 1) : ": idle").append("\n\n");
+      }
+      if (page.nextAfter(count) > from) {
+        coordinator
+            .seenBefore(page.nextAfter(count))
+            .ifPresent(seen -> text.append(": seen ").append(seen.text()).append("\n\n"));
       }
       return new Chunk(text.toString().getBytes(UTF_8), page.nextAfter(count), count > 0);
     }

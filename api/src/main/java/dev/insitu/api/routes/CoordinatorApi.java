@@ -17,6 +17,7 @@ import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.KeyStatus;
 import dev.insitu.protocol.message.Overview;
+import dev.insitu.protocol.message.PendingPage;
 import dev.insitu.protocol.message.PendingWindow;
 import dev.insitu.protocol.proto.ChangeSetId;
 import dev.insitu.rules.Rule;
@@ -54,6 +55,19 @@ public interface CoordinatorApi extends NodeApi {
    * it lies past the next to be written.
    */
   CompletableFuture<AlertPage> records(AlertFilter filter, long offset, int limit, long waitMs);
+
+  /** Names the record just before this offset, if there is one. It reads the store. */
+  default Optional<Seen> seenBefore(long offset) {
+    return Optional.empty();
+  }
+
+  /**
+   * Completes once the log holds the record that a reader has seen, or a gap beyond it. It fails
+   * with a 409 if that record is of another log.
+   */
+  default CompletableFuture<?> witness(Seen seen) {
+    return CompletableFuture.completedFuture(true);
+  }
 
   /** The last matching records before an offset. */
   CompletableFuture<OlderPage> newestRecords(AlertFilter filter, long before, int limit);
@@ -129,5 +143,5 @@ public interface CoordinatorApi extends NodeApi {
   CompletableFuture<KeyStatus> keyStatus(String rule, String key);
 
   /** The first pending windows after a cursor. An empty key stands for all keys. */
-  CompletableFuture<List<PendingWindow>> pending(String key, PendingWindow.Cursor after, int limit);
+  CompletableFuture<PendingPage> pending(String key, PendingWindow.Cursor after, int limit);
 }

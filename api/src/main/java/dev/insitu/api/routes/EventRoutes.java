@@ -14,6 +14,7 @@ import dev.insitu.ingest.Json;
 import dev.insitu.rules.Schema;
 import dev.insitu.site.log.Batch;
 import dev.insitu.site.log.Receipt;
+import dev.insitu.site.log.SavedBatch;
 import dev.insitu.site.store.SavedEvent;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.nio.ByteBuffer;
@@ -123,9 +124,10 @@ final class EventRoutes {
               intake.shiftMs(),
               events,
               correction.sender());
-      return site.save(batch, request.header("Source").orElse(request.connection()))
+      return site.save(
+              batch, request.header("Source").orElse(request.connection()), Seen.of(request))
           .thenCompose(receipt -> withCount(receipt, identity))
-          .thenApply(this::answer)
+          .thenApply(receipt -> answer(receipt, identity))
           .thenApplyAsync(
               saved -> {
                 correction.learn().run();
@@ -142,7 +144,7 @@ final class EventRoutes {
       }
       // What is bad now may have been saved before it grew too old.
       return site.receiptFor(identity.orElseThrow(() -> problem))
-          .thenApply(receipt -> answer(receipt.orElseThrow(() -> problem)));
+          .thenApply(receipt -> answer(receipt.orElseThrow(() -> problem), identity));
     }
   }
 
@@ -162,7 +164,7 @@ final class EventRoutes {
     return new Batch.Identity(ofKey.getLong(), ofKey.getLong(), ofBody.getLong());
   }
 
-  private Reply answer(Receipt receipt) {
+  private Reply answer(Receipt receipt, Optional<Batch.Identity> identity) {
     if (receipt instanceof Receipt.Saved saved) {
       return Reply.json(
           json -> {
@@ -171,6 +173,7 @@ final class EventRoutes {
             json.writeNumberField("count", saved.count());
             json.writeNumberField("saved_at", saved.savedAtMs());
             json.writeNumberField("shift", saved.shiftMs());
+            Seen.write(json, site.seenOf(SavedBatch.of(saved, identity.orElse(null))));
           });
     }
     if (receipt instanceof Receipt.KeyReused reused) {

@@ -15,6 +15,7 @@ import dev.insitu.coordinator.state.Span;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.message.Statement;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -312,7 +313,8 @@ public final class LaneState {
 
   /** Whether some unheard site may have said things of the key that never came here. */
   private boolean isAnyAbsent(String key) {
-    return context.unheard().stream().anyMatch(site -> context.lacksReports(site, key));
+    int shard = Shards.of(key);
+    return context.unheard().stream().anyMatch(site -> context.lacksReports(site, shard));
   }
 
   /** Keeps the events that hold these windows pending for whoever evaluates the key next. */

@@ -4,7 +4,6 @@ import dev.insitu.protocol.codec.ByteReader;
 import dev.insitu.protocol.codec.ByteWriter;
 import dev.insitu.rules.Value;
 import java.util.AbstractList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -61,7 +60,9 @@ final class PackedValues extends AbstractList<Value> {
       ByteReader in = new ByteReader(bytes);
       Value[] read = new Value[in.readVarInt()];
       long keyColumn = in.readSignedLong();
-      Arrays.setAll(read, column -> column == keyColumn ? key : in.readValue());
+      for (int column = 0; column < read.length; column++) {
+        read[column] = column == keyColumn ? key : in.readValue();
+      }
       values = List.of(read);
       decoded = values;
     }

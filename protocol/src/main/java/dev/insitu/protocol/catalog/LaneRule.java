@@ -8,12 +8,12 @@ import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Filter;
 import dev.insitu.rules.Rule;
+import dev.insitu.rules.Unseen;
 import dev.insitu.rules.WorkBudget;
 import dev.insitu.rules.probability.PatternEvidence;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -266,11 +266,11 @@ public final class LaneRule {
   }
 
   /** False only if the known events, and unseen ones under these ceilings, can't make a hit. */
-  public boolean mayHit(List<Event> known, Map<String, Double> unseen, WorkBudget work) {
+  public boolean mayHit(List<Event> known, List<Unseen> unseen, WorkBudget work) {
     int tried = unseen.isEmpty() ? 1 : filters.size();
     for (int i = 0; i < tried; i++) {
       int filter = (spec.filter() + i) % filters.size();
-      Map<String, Double> scaled = shares[filter] == 1 ? unseen : scaled(unseen, shares[filter]);
+      List<Unseen> scaled = shares[filter] == 1 ? unseen : scaled(unseen, shares[filter]);
       if (!filters.get(filter).mayHit(known, scaled, work)) {
         return false;
       }
@@ -278,9 +278,9 @@ public final class LaneRule {
     return true;
   }
 
-  private static Map<String, Double> scaled(Map<String, Double> unseen, double share) {
-    Map<String, Double> scaled = new LinkedHashMap<>(2 * unseen.size());
-    unseen.forEach((site, weight) -> scaled.put(site, weight / share));
+  private static List<Unseen> scaled(List<Unseen> unseen, double share) {
+    List<Unseen> scaled = new ArrayList<>(unseen.size());
+    unseen.forEach(it -> scaled.add(new Unseen(it.site(), it.weight() / share, it.sites())));
     return scaled;
   }
 

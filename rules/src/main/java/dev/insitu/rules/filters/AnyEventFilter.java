@@ -2,9 +2,9 @@ package dev.insitu.rules.filters;
 
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Filter;
+import dev.insitu.rules.Unseen;
 import dev.insitu.rules.WorkBudget;
 import java.util.List;
-import java.util.Map;
 
 /** For a rule whose demands can't fail. All that a hit needs then is an event to end its window. */
 final class AnyEventFilter implements Filter {
@@ -29,8 +29,8 @@ final class AnyEventFilter implements Filter {
   }
 
   @Override
-  public boolean mayHit(List<Event> known, Map<String, Double> unseen, WorkBudget work) {
-    return !known.isEmpty() || unseen.values().stream().anyMatch(weight -> weight >= 1);
+  public boolean mayHit(List<Event> known, List<Unseen> unseen, WorkBudget work) {
+    return !known.isEmpty() || unseen.stream().anyMatch(some -> some.weight() >= 1);
   }
 
   @Override

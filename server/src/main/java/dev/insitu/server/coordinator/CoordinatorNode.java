@@ -12,6 +12,7 @@ import dev.insitu.api.routes.Api;
 import dev.insitu.api.routes.CoordinatorApi;
 import dev.insitu.api.routes.KeySpelling;
 import dev.insitu.api.routes.ListsApi;
+import dev.insitu.api.routes.Seen;
 import dev.insitu.connectors.Connector;
 import dev.insitu.connectors.KafkaSink;
 import dev.insitu.connectors.Webhook;
@@ -42,6 +43,7 @@ import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.KeyStatus;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Overview;
+import dev.insitu.protocol.message.PendingPage;
 import dev.insitu.protocol.message.PendingWindow;
 import dev.insitu.replication.ReplicatedLog;
 import dev.insitu.rules.Rule;
@@ -428,6 +430,16 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   }
 
   @Override
+  public Optional<Seen> seenBefore(long offset) {
+    return logService.seenBefore(offset);
+  }
+
+  @Override
+  public CompletableFuture<?> witness(Seen seen) {
+    return logService.witness(seen);
+  }
+
+  @Override
   public void requireLevel(FeatureLevel level, String feature) {
     FeatureGate.require(catalog(), level, feature);
   }
@@ -574,9 +586,8 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   }
 
   @Override
-  public CompletableFuture<List<PendingWindow>> pending(
-      String key, PendingWindow.Cursor after, int limit) {
-    return askActiveLocation(() -> coordinator.pending(key, after, limit, runtime.nowMs()));
+  public CompletableFuture<PendingPage> pending(String key, PendingWindow.Cursor after, int limit) {
+    return askActiveLocation(() -> coordinator.pendingPage(key, after, limit, runtime.nowMs()));
   }
 
   @Override
