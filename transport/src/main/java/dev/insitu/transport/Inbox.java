@@ -91,7 +91,9 @@ public final class Inbox {
   /** Coordinators carry messages for anyone, but a site speaks only for itself. */
   private boolean maySpeakFor(String sender, String origin) {
     Topology known = topology.get();
-    return sender.equals(origin) || known.membership().seats().containsKey(sender) || Topology.indexOf(known.sites(), sender) == Topology.indexOf(known.sites(), origin);
+    return sender.equals(origin)
+        || known.membership().seats().containsKey(sender)
+        || Topology.indexOf(known.sites(), sender) == Topology.indexOf(known.sites(), origin);
   }
 
   private void throttle() {
