@@ -348,6 +348,7 @@ public final class Coordinator {
       queryServer.receive(from, query, nowMs);
     } else if (message instanceof Message.PendingQuery query) {
       recovery.onPendingAsked(nowMs);
+
       queryServer.receive(from, query, nowMs);
     }
   }
@@ -382,6 +383,7 @@ public final class Coordinator {
     receiver.updateHeard(gateway.unreachable(), view.unheard());
     receiver.poll();
     recovery.passOnProgress();
+    overload.onDelay(dispatcher.delayMs(nowMs));
     dispatcher.poll(nowMs);
     queryClient.poll(view.assignment(), knowsWhoIsHeard(view, nowMs), nowMs);
     receiveFromSelf(nowMs);
