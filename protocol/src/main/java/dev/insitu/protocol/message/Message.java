@@ -212,7 +212,10 @@ public sealed interface Message {
     public static final int URGENT = Integer.MAX_VALUE;
 
     public enum Scope {
-      /** Name the keys that were mentioned since the beat, each by an empty claim. */
+      /**
+       * Name the keys that were mentioned since the beat, each by an empty claim, or by the one
+       * claim that is all that was said of it.
+       */
       MENTIONS,
       /** Restate those keys, because the reports that mentioned them were lost. */
       MISSED,
@@ -226,7 +229,23 @@ public sealed interface Message {
        */
       SUSPECTS,
       /** The same, but only those that may be a hit by what that site alone holds. */
-      HEAVY_SUSPECTS;
+      HEAVY_SUSPECTS,
+      /**
+       * The first of three passes that make a snapshot. Restate the keys of which more was said
+       * than one claim. Those with more than a few pushed events come without them.
+       */
+      NEAR,
+      /**
+       * Restate all keys in that way, but for those that the first pass is sure to have brought if
+       * it began at the beat or later.
+       */
+      CLAIMS,
+      /** Restate the keys with the events that those two have left out. */
+      EVENTS;
+
+      public boolean isOfSnapshot() {
+        return this == SNAPSHOT || this == NEAR || this == CLAIMS || this == EVENTS;
+      }
 
       public boolean isOfSuspects() {
         return this == SUSPECTS || this == HEAVY_SUSPECTS;
