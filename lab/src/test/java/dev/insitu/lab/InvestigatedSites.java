@@ -41,6 +41,7 @@ final class InvestigatedSites {
   final Set<String> away = new HashSet<>();
   long nowMs = 1_000_000;
   long answerBytes;
+  int messagesToDead;
 
   private final Script script;
   private final Topology topology;
@@ -138,6 +139,7 @@ final class InvestigatedSites {
   private void deliver(Delivery delivery) {
     String to = delivery.to();
     if (dead.contains(to)) {
+      messagesToDead++;
       return;
     } else if (investigators.containsKey(to)) {
       investigators.get(to).receive(delivery.from(), delivery.message(), nowMs);

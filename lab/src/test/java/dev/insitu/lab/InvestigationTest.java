@@ -57,7 +57,7 @@ class InvestigationTest {
     sites.dead.addAll(List.of("s19c", "s38c", "s38a", "c1", "s57a", "s57b", "s57c"));
     sites.away.add("s57");
 
-    for (long mostMs : List.of(1000L, 350L)) {
+    for (long mostMs : List.of(1000L, 400L)) {
       long startMs = sites.nowMs;
       Findings found = sites.find(search("k"));
       assertThat(found.events()).hasSize(19);
@@ -72,6 +72,19 @@ class InvestigationTest {
     sites.dead.addAll(List.of("s1a", "s1b", "s1c"));
 
     assertThat(sites.find(search("k")).unheard()).containsExactly("s1");
+  }
+
+  @Test
+  void aSilentSiteIsSentNoMoreThanOneThatAnswers() {
+    InvestigatedSites sites = new InvestigatedSites(3, RULE.formatted(""));
+    sites.dead.addAll(List.of("s1a", "s1b", "s1c"));
+
+    for (int tenth = 0; tenth < 100; tenth++) {
+      var unused = sites.ask(search("k" + tenth));
+      sites.pass(100);
+    }
+
+    assertThat(sites.messagesToDead).isLessThan(50);
   }
 
   @Test

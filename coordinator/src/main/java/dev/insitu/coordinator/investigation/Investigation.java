@@ -14,6 +14,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /**
  * One page of a key's events, while it is being fetched. Each site gives a few of its last events,
@@ -21,7 +22,7 @@ import java.util.concurrent.CompletableFuture;
  * asked for more, so a page costs about its own size however busy the key is.
  */
 final class Investigation {
-  /** A question that has had no answer for so long is asked again, by other ways. */
+  /** A question that has had no answer for so long is asked again. */
   static final long RETRY_MS = 400;
 
   /** A site that has not answered for so long is left out. */
@@ -33,8 +34,7 @@ final class Investigation {
   private static final int LEAST_SHARE = 16;
   private static final int MOST_BYTES = 2 << 20;
 
-  /** A question that is due, and how often it has been asked before. */
-  record Due(String site, EventQuestion question, int attempt) {}
+  record Due(String site, EventQuestion question) {}
 
   private static final class SiteSearch {
     final String name;
@@ -79,15 +79,16 @@ final class Investigation {
     sites.forEach(site -> unfinished.put(site, new SiteSearch(site, search.before(), nowMs)));
   }
 
-  /** Gives the questions that are due, and takes them to be asked. */
-  List<Due> takeDue(long nowMs) {
+  /** Gives the questions that are due at some sites, and takes them to be asked. */
+  List<Due> takeDue(Predicate<String> mayAsk, long nowMs) {
     List<SiteSearch> needed = unfinished.values().stream().filter(this::isNeeded).toList();
     int share = Math.min(limit, Math.max(LEAST_SHARE, 2 * limit / Math.max(1, needed.size())));
     List<Due> due = new ArrayList<>();
     for (SiteSearch site : needed) {
-      if (nowMs - site.askedMs >= RETRY_MS) {
+      if (nowMs - site.askedMs >= RETRY_MS && mayAsk.test(site.name)) {
         site.askedMs = nowMs;
-        due.add(new Due(site.name, questionFor(site, share), site.attempts++));
+        site.attempts++;
+        due.add(new Due(site.name, questionFor(site, share)));
       }
     }
     return due;
@@ -114,11 +115,11 @@ final class Investigation {
     return question.build();
   }
 
-  /** Returns whether this was the first answer to its question. */
-  boolean receive(String name, EventAnswer answer, long nowMs) {
+  /** Only the first answer to a question counts. */
+  void receive(String name, EventAnswer answer, long nowMs) {
     SiteSearch site = unfinished.get(name);
     if (site == null || site.step != answer.getStep()) {
-      return false;
+      return;
     }
     List<FoundEvent> found =
         FoundEvent.unpack(answer.getEvents().toByteArray(), name, search.key());
@@ -127,7 +128,7 @@ final class Investigation {
     site.askedMs = Time.MIN_TIME;
     site.answeredMs = nowMs;
     if (answer.getBusy()) {
-      return true;
+      return;
     }
     add(found, answer.getEvents().size());
     if (answer.hasKeptFromMs()) {
@@ -139,7 +140,6 @@ final class Investigation {
     } else {
       unfinished.remove(name);
     }
-    return true;
   }
 
   private void add(List<FoundEvent> found, int bytes) {

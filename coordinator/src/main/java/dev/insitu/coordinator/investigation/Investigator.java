@@ -24,7 +24,7 @@ import java.util.function.Supplier;
  */
 public final class Investigator {
   /** The least time between two rounds. */
-  static final long ROUND_MS = 150;
+  static final long ROUND_MS = 200;
 
   /** It bounds the memory, and the size of a round. */
   static final int MOST_OPEN = 32;
@@ -75,22 +75,24 @@ public final class Investigator {
   }
 
   private void sendRound(long nowMs) {
-    Map<SitePaths.Path, EventQuestions.Builder> round = new LinkedHashMap<>();
+    Map<String, EventQuestions.Builder> round = new LinkedHashMap<>();
     for (Investigation investigation : open.values()) {
-      for (Investigation.Due due : investigation.takeDue(nowMs)) {
-        for (SitePaths.Path path : paths().to(due.site(), due.attempt(), nowMs)) {
-          round
-              .computeIfAbsent(path, unused -> EventQuestions.newBuilder())
-              .addQuestions(due.question());
-        }
+      for (Investigation.Due due : investigation.takeDue(it -> paths().mayAsk(it, nowMs), nowMs)) {
+        round
+            .computeIfAbsent(due.site(), unused -> EventQuestions.newBuilder().setAsker(self))
+            .addQuestions(due.question());
       }
     }
     round.forEach(
-        (path, questions) -> {
-          questions.setAsker(self).setMember(path.member());
-          network.send(
-              path.via().equals(self) ? path.member() : path.via(),
-              new Message.Envelope(MessageBody.newBuilder().setEventQuestions(questions).build()));
+        (site, questions) -> {
+          for (SitePaths.Path path : paths().takeWaysTo(site, nowMs)) {
+            MessageBody body =
+                MessageBody.newBuilder()
+                    .setEventQuestions(questions.setMember(path.member()))
+                    .build();
+            network.send(
+                path.via().equals(self) ? path.member() : path.via(), new Message.Envelope(body));
+          }
         });
     roundMs = round.isEmpty() ? roundMs : nowMs;
   }
@@ -113,7 +115,9 @@ public final class Investigator {
       return;
     }
     if (answers.getAsker().equals(self)) {
-      take(site, new SitePaths.Path(isDirect ? self : from, answers.getMember()), answers, nowMs);
+      paths()
+          .onAnswer(site, new SitePaths.Path(isDirect ? self : from, answers.getMember()), nowMs);
+      take(site, answers, nowMs);
     } else if (isDirect
         && paths().isCoordinator(answers.getAsker())
         && !network.isCongested(answers.getAsker())) {
@@ -121,12 +125,12 @@ public final class Investigator {
     }
   }
 
-  private void take(String site, SitePaths.Path path, EventAnswers answers, long nowMs) {
+  private void take(String site, EventAnswers answers, long nowMs) {
     for (EventAnswer answer : answers.getAnswersList()) {
       Investigation investigation = open.get(answer.getId());
       try {
-        if (investigation != null && investigation.receive(site, answer, nowMs)) {
-          paths().onAnswer(site, path, nowMs);
+        if (investigation != null) {
+          investigation.receive(site, answer, nowMs);
         }
       } catch (WireException malformed) {
         // The site is asked again, and left out in the end.

@@ -11,13 +11,20 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The ways from one coordinator to each site, over links that are open anyway. */
+/**
+ * The ways from one coordinator to each site, over links that are open anyway. A site gets no
+ * further message while it owes an answer, but for a retry now and then. So a slow site is asked
+ * less, and never more.
+ */
 final class SitePaths {
   /** After so long, a way round a failure gives way to the usual one again. */
   private static final long DETOUR_MS = 60_000;
 
   /** To a member of a site, by way of a coordinator that may be this one. */
   record Path(String via, String member) {}
+
+  /** How many messages in a row a site has not answered, and when the next may follow. */
+  private record Silence(int attempts, long retryMs) {}
 
   private record Detour(Path path, long untilMs) {}
 
@@ -30,6 +37,7 @@ final class SitePaths {
   private final Map<String, Site> sites = new LinkedHashMap<>();
   private final Map<String, String> siteByMember = new HashMap<>();
   private final Map<String, Detour> detours = new HashMap<>();
+  private final Map<String, Silence> silences = new HashMap<>();
 
   SitePaths(String self, Topology topology) {
     this.topology = topology;
@@ -60,30 +68,42 @@ final class SitePaths {
     return coordinators.contains(node);
   }
 
-  /** One way at first. Each further attempt asks every member, each by another coordinator. */
-  List<Path> to(String name, int attempt, long nowMs) {
+  boolean mayAsk(String name, long nowMs) {
+    Silence silence = silences.get(name);
+    return silence == null || nowMs >= silence.retryMs();
+  }
+
+  /** One way at first. A retry asks every member, each by another coordinator. */
+  List<Path> takeWaysTo(String name, long nowMs) {
     Site site = sites.get(name);
     if (site == null) {
       return List.of();
     }
-    if (attempt == 0) {
-      Detour detour = detours.get(name);
-      return List.of(detour != null && nowMs < detour.untilMs() ? detour.path() : usual(site));
+    int attempts = silences.getOrDefault(name, new Silence(0, 0)).attempts();
+    long waitMs = attempts == 0 ? Investigation.RETRY_MS : 2 * Investigation.RETRY_MS;
+    silences.put(name, new Silence(attempts + 1, nowMs + waitMs));
+    if (attempts == 0) {
+      return List.of(preferred(name, site, nowMs));
     }
+    List<String> gateways = site.gateways();
     return IntStream.range(0, site.members().size())
         .mapToObj(
             i ->
-                new Path(
-                    site.gateways().get((attempt - 1 + i) % site.gateways().size()),
-                    site.members().get(i)))
+                new Path(gateways.get((attempts - 1 + i) % gateways.size()), site.members().get(i)))
         .toList();
   }
 
-  /** Notes the way by which a site's answer came first. */
+  /** After a retry, the way by which the first answer came is the one to take next. */
   void onAnswer(String name, Path path, long nowMs) {
-    if (!to(name, 0, nowMs).contains(path)) {
+    Silence silence = silences.remove(name);
+    if (silence != null && silence.attempts() > 1) {
       detours.put(name, new Detour(path, nowMs + DETOUR_MS));
     }
+  }
+
+  private Path preferred(String name, Site site, long nowMs) {
+    Detour detour = detours.get(name);
+    return detour != null && nowMs < detour.untilMs() ? detour.path() : usual(site);
   }
 
   /** All coordinators ask the same member, whose limits then hold for the site's whole line. */
