@@ -197,7 +197,7 @@ public final class PendingLister {
       return List.of();
     }
     return KeyEvaluation.listPending(
-        evaluator.input(key, rule, open, false),
+        evaluator.input(key, rule, open),
         WINDOWS_PER_STEP,
         key.state.events().size() > KeyEvaluation.COSTLY
             ? lastListedMs(
