@@ -111,7 +111,7 @@ public final class PendingLister {
 
   /** Since when the key has waited for its listing under a rule, or {@link Time#MAX_TIME}. */
   long dueSinceMs(LaneRule rule, String key) {
-    Change change = changed.get(new Subject(rule.id(), key));
+    Change change = changed.isEmpty() ? null : changed.get(new Subject(rule.id(), key));
     return change == null ? Time.MAX_TIME : change.sinceMs();
   }
 

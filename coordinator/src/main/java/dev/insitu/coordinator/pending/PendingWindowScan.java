@@ -83,7 +83,7 @@ public final class PendingWindowScan {
   }
 
   private boolean isLate() {
-    // The first page of a list has waited already, and pages are worked out one at a time.
+    // The first page of a list has waited already.
     boolean isLaterPage = !page.after().equals(Cursor.START);
     return nowMs() - askedMs >= (isLaterPage ? PATIENCE_MS / 4 : PATIENCE_MS);
   }
@@ -216,26 +216,23 @@ public final class PendingWindowScan {
 
   /** One window stands for all those of a key, and nothing is known of its probability. */
   private void listOverdue(LaneEvaluator lane) {
-    Set<String> unlisted =
-        lane.state.context().unheard().isEmpty()
-            ? Set.of()
-            : lane.lister.dueKeys().collect(Collectors.toSet());
-    Set<String> keys = keysInProgress(lane, unlisted);
+    boolean anyUnheard = !lane.state.context().unheard().isEmpty();
+    if (page.key().isEmpty()) {
+      lane.inProgress.update(page.after().equals(Cursor.START));
+    }
     for (LaneRule rule : lane.state.lane().members()) {
       String name = rule.rule().name();
-      for (String key : rule.isPreparing() ? Set.<String>of() : keys) {
-        Cursor first = new Cursor(name, key, Time.MIN_TIME);
-        // Its end moves, so it must not come again on the page that follows it.
-        if (first.compareTo(page.after()) <= 0
-            || found.size() == page.limit() && found.lastKey().compareTo(first) < 0) {
-          continue;
+      for (String key : rule.isPreparing() ? List.<String>of() : keysUnder(name, lane)) {
+        if (found.size() == page.limit()
+            && found.higherKey(new Cursor(name, key, Time.MIN_TIME)) == null) {
+          break;
         }
         OpenKey open = lane.state.openKey(key);
+        boolean isUnlisted = anyUnheard && lane.lister.dueSinceMs(rule, key) < Time.MAX_TIME;
         long endMs =
             open == null
-                ? parkedEndMs(lane, rule, key, unlisted.contains(key))
-                : overdueEndMs(
-                    lane, rule, open, open.pendingUnder(rule) != null && unlisted.contains(key));
+                ? parkedEndMs(lane, rule, key, isUnlisted)
+                : overdueEndMs(lane, rule, open, isUnlisted && open.pendingUnder(rule) != null);
         if (endMs < Time.MAX_TIME) {
           PendingWindow window = new PendingWindow(name, key, endMs, 0, List.of(), true);
           found.put(window.cursor(), window);
@@ -245,20 +242,12 @@ public final class PendingWindowScan {
     }
   }
 
-  /** Those that may be overdue. */
-  private Set<String> keysInProgress(LaneEvaluator evaluator, Set<String> unlisted) {
-    LaneState lane = evaluator.state;
-    Set<String> keys = new HashSet<>(unlisted);
-    keys.removeIf(key -> !page.key().isEmpty() && !key.equals(page.key()));
-    keysIn(evaluator).forEach(key -> keys.add(key.state.key));
-    if (page.key().isEmpty() && lane.parked().overdue() > 0) {
-      for (int part = 0; part < PackedKeys.PARTS; part++) {
-        lane.keysOf(part, lane.parked().overdueSelection()).forEach(keys::add);
-      }
-    } else if (!page.key().isEmpty() && !lane.parked().isEmpty()) {
-      keys.add(page.key());
+  private List<String> keysUnder(String rule, LaneEvaluator lane) {
+    if (page.key().isEmpty()) {
+      return lane.inProgress.after(page.after(), rule);
     }
-    return keys;
+    boolean isAhead = new Cursor(rule, page.key(), Time.MIN_TIME).compareTo(page.after()) > 0;
+    return isAhead ? List.of(page.key()) : List.of();
   }
 
   private void dropSurplus() {
@@ -269,7 +258,7 @@ public final class PendingWindowScan {
 
   /** The end to show for a key whose verdict waits for memory, or none. */
   private long parkedEndMs(LaneEvaluator lane, LaneRule rule, String key, boolean isUnlisted) {
-    KeyState.Parked parked = lane.state.peek(key).parked;
+    KeyState.Parked parked = lane.state.parked().isEmpty() ? null : lane.state.peek(key).parked;
     return parked != null
             && (isUnlisted
                 || lane.state.parked().isOverdue(parked)

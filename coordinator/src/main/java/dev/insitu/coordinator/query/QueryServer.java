@@ -14,10 +14,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An owner's side of the {@link QueryClient}. A page of all keys costs every shard some work, so
- * only one is worked out at a time, for all who had asked for it when it was begun.
+ * only a few are worked out at a time, each for all who had asked for it when it was begun.
  */
 public final class QueryServer {
-  private record Asker(String node, long id) {}
+  private static final int MOST_PAGES = 4;
+
+private record Asker(String node, long id) {}
 
   private record KeyQuestion(CompletableFuture<KeyStatus> answer, long sinceMs) {}
 
@@ -80,17 +82,15 @@ public final class QueryServer {
   public void poll(long nowMs) {
     keys.entrySet().removeIf(entry -> finish(entry.getKey(), entry.getValue(), nowMs));
     pages.entrySet().removeIf(entry -> finish(entry.getKey(), entry.getValue(), nowMs));
-    boolean scanning =
-        pages.values().stream()
-            .anyMatch(question -> question.scan != null && question.query.key().isEmpty());
+    long scans = pages.values().stream().filter(question -> question.scan != null && question.query.key().isEmpty()).map(question -> question.scan).distinct().count();
     for (PageQuestion question : pages.values()) {
       if (question.scan == null && !question.query.key().isEmpty()) {
         question.scan = begin(question.query, QueryClient.shardsOf(question.query.key()));
-      } else if (question.scan == null && !scanning) {
-        scanning = true;
+      } else if (question.scan == null && scans < MOST_PAGES) {
+scans++;
         PageMerge scan = begin(question.query, Shards.ALL);
         pages.values().stream()
-            .filter(other -> isSamePage(other.query, question.query))
+            .filter(other -> other.scan == null && isSamePage(other.query, question.query))
             .forEach(other -> other.scan = scan);
       }
     }

@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.shard;
 
+import dev.insitu.coordinator.pending.KeysInProgress;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeyEvaluation;
 import dev.insitu.coordinator.gaps.DeletedRuleGaps;
@@ -46,6 +47,7 @@ public final class LaneEvaluator {
 
   public final LaneState state;
   public final PendingLister lister;
+public final KeysInProgress inProgress;
 
   private final ShardEnvironment environment;
 
@@ -70,7 +72,8 @@ public final class LaneEvaluator {
       ListedWindows listed) {
     this.state = state;
     this.lister = new PendingLister(this, listed);
-    this.environment = environment;
+    this.inProgress = new KeysInProgress(state, lister);
+this.environment = environment;
 
     this.workByRule = workByRule;
     this.rules = new RuleEvaluator(this, environment, shard, workByRule);
@@ -101,7 +104,8 @@ public final class LaneEvaluator {
   }
 
   void tick() {
-    floods.poll(state, environment.memory());
+    inProgress.tick();
+floods.poll(state, environment.memory());
     for (Obligation owed : costly()) {
       if (owed.background != null && deletedRules.mayGiveUp(owed.key, owed.background)) {
         owed.cancelBackground();

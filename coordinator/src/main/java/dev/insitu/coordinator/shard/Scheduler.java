@@ -17,7 +17,7 @@ final class Scheduler {
   private interface Job {
     boolean isReady();
 
-    /** Does a little work, and returns how many units of a work budget that took. */
+    /** Call it just after it was ready. It returns how many units of a work budget it took. */
     long step();
   }
 
@@ -72,16 +72,18 @@ final class Scheduler {
     }
 
     final List<Member> members = new ArrayList<>();
-    double served;
+double served;
+@Nullable Member chosen;
 
     @Override
     public boolean isReady() {
-      return next() != null;
+      chosen = next();
+return chosen != null;
     }
 
     @Override
     public long step() {
-      Member next = Objects.requireNonNull(next());
+      Member next = Objects.requireNonNull(chosen);
       served = Math.max(served, next.served);
       long units = next.job.step();
       next.served = served + (double) units / next.weight;
