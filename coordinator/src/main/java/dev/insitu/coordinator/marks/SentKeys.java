@@ -1,5 +1,7 @@
 package dev.insitu.coordinator.marks;
 
+import java.util.LinkedHashMap;
+import java.util.Objects;
 import java.util.ArrayList;
 import java.util.List;
 import dev.insitu.coordinator.state.SiteId;
@@ -20,10 +22,12 @@ import org.jspecify.annotations.Nullable;
  * no known event, and so no evidence either. That holds for nearly all keys.
  *
  * <p>A shard gets a Bloom filter when it first asks. Each question then reads a few of the sites'
- * rows into it, and the answer is "maybe" until all are in. The log's thread adds what it writes.
+ * rows into it, and the answer for a site is "maybe" until all of its are in. The log's thread adds what it writes.
  */
 public final class SentKeys {
-  private static final int ROWS_PER_QUESTION = 256;
+  // A question reads for about a millisecond at most.
+  private static final int SCANS_PER_QUESTION = 8;
+ private static final int ROWS_PER_SCAN = 128;
 
   /** A key sets four bits of one word, so about one answer in a hundred is a needless "maybe". */
   private static final int KEYS_PER_WORD = 5;
@@ -33,6 +37,8 @@ public final class SentKeys {
   private static final int MOST_WORDS = 1 << 16;
   private static final int GROWTH = 4;
 
+  private record UnreadRows(SentMarks.Cursor marks, KnownEvents.Cursor events) {}
+
   /** The keys of one shard at the sites that it has asked about, each alone and with its site. */
   private static final class Filter {
     final Set<String> sites = ConcurrentHashMap.newKeySet();
@@ -40,8 +46,7 @@ public final class SentKeys {
     final AtomicInteger keys = new AtomicInteger();
 
     // These belong to the shard's thread.
-    final Queue<SentMarks.Cursor> unreadMarks = new ArrayDeque<>();
-    final Queue<KnownEvents.Cursor> unreadEvents = new ArrayDeque<>();
+    final Map<String, UnreadRows> unread = new LinkedHashMap<>();
     Set<SiteId> lastAsked = Set.of();
 
     Filter(int length) {
@@ -95,17 +100,17 @@ public final class SentKeys {
   /** False only if the log has nothing of the key at these sites. Ask on the key's shard. */
   public boolean mayHave(String key, Set<SiteId> sites) {
     long hash = Shards.hash(key);
-    Filter filter = wholeFilter(Shards.ofHash(hash), sites);
-    return filter == null || filter.mayContain(hash);
+    Filter filter = filterOf(Shards.ofHash(hash), sites);
+ return !filter.unread.isEmpty() || filter.mayContain(hash);
   }
 
   /** The names of those of the sites for which that may be so. */
   public List<String> sitesOf(String key, Set<SiteId> sites) {
     long hash = Shards.hash(key);
-    Filter filter = wholeFilter(Shards.ofHash(hash), sites);
+    Filter filter = filterOf(Shards.ofHash(hash), sites);
     List<String> found = new ArrayList<>();
     for (SiteId site : sites) {
-      if (filter == null || filter.mayContain(hashOf(hash, site.name()))) {
+      if (filter.unread.containsKey(site.name()) || filter.mayContain(hashOf(hash, site.name()))) {
         found.add(site.name());
       }
     }
@@ -116,8 +121,7 @@ public final class SentKeys {
     return HashCommon.murmurHash3(keyHash + site.hashCode());
   }
 
-  /** Null while some of the sites' rows are unread. */
-  private @Nullable Filter wholeFilter(int shard, Set<SiteId> sites) {
+  private Filter filterOf(int shard, Set<SiteId> sites) {
     Filter filter = filters.get(shard);
     if (filter == null || filter.isFull()) {
       filter = renew(shard, filter);
@@ -126,7 +130,8 @@ public final class SentKeys {
       filter.lastAsked = sites;
       watch(filter, shard, sites);
     }
-    return readOn(filter) ? filter : null;
+    readOn(filter);
+ return filter;
   }
 
   /** Call it once a mark or an event is in the store. Any earlier, a new filter could miss it. */
@@ -155,27 +160,28 @@ public final class SentKeys {
   private void watch(Filter filter, int shard, Set<SiteId> sites) {
     for (SiteId site : sites) {
       if (filter.sites.add(site.name())) {
-        filter.unreadMarks.add(marks.ofShard(shard, Map.of(site.name(), Long.MIN_VALUE)));
-        filter.unreadEvents.add(knownEvents.ofShard(shard, site.name()));
+        filter.unread.put(
+            site.name(),
+            new UnreadRows(
+                marks.ofShard(shard, Map.of(site.name(), Long.MIN_VALUE)),
+                knownEvents.ofShard(shard, site.name())));
       }
     }
   }
 
-  /** Reads a few rows, if any are left, and returns whether none was. */
-  private static boolean readOn(Filter filter) {
-    SentMarks.Cursor marks = filter.unreadMarks.peek();
-    KnownEvents.Cursor events = filter.unreadEvents.peek();
-    if (marks != null && marks.isDone()) {
-      filter.unreadMarks.remove();
-    } else if (marks != null) {
-      marks
-          .next(ROWS_PER_QUESTION, Integer.MAX_VALUE)
-          .forEach(mark -> filter.add(Shards.hash(mark.key()), mark.site()));
-    } else if (events != null && events.isDone()) {
-      filter.unreadEvents.remove();
-    } else if (events != null) {
-      events.next(ROWS_PER_QUESTION).forEach(known -> filter.add(Shards.hash(known.key()), known.event().site()));
+  private static void readOn(Filter filter) {
+    for (int scan = 0; scan < SCANS_PER_QUESTION && !filter.unread.isEmpty(); scan++) {
+      String site = filter.unread.keySet().iterator().next();
+      UnreadRows rows = Objects.requireNonNull(filter.unread.get(site));
+      if (!rows.marks().isDone()) {
+        rows.marks()
+            .next(ROWS_PER_SCAN, Integer.MAX_VALUE)
+            .forEach(mark -> filter.add(Shards.hash(mark.key()), site));
+      } else if (!rows.events().isDone()) {
+        rows.events().next(ROWS_PER_SCAN).forEach(known -> filter.add(Shards.hash(known.key()), site));
+      } else {
+        filter.unread.remove(site);
+      }
     }
-    return marks == null && events == null;
   }
 }

@@ -349,8 +349,7 @@ public final class KeyState {
               lane.restore(site.name(), key, push),
               site,
               push.savedBeat(),
-              push.seq(),
-              push.columns());
+              push.seq(), shared(push.columns()));
       if (push.replaces() == null || !replace(pushed, push.replaces())) {
         if (unmerged > 0
             || !events.isEmpty() && events.get(events.size() - 1).timeMs() > push.timeMs()) {
@@ -371,6 +370,12 @@ public final class KeyState {
     party.contributes |=
         statement.raisesFromMs() < Time.MAX_TIME
             || statement instanceof Statement.Resend resend && resend.fromMs() > Time.MIN_TIME;
+  }
+
+  /** A key's events have few kinds of columns, and each copy takes memory and a cache miss. */
+  private Projection shared(Projection columns) {
+    Projection last = events.isEmpty() ? columns : events.get(events.size() - 1).columns();
+    return last.equals(columns) ? last : columns;
   }
 
   /**
