@@ -2,11 +2,11 @@ package dev.insitu.lab.cluster;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** How to run many Java processes on one machine. */
 public final class JavaOptions {
-  static final List<String> NETWORK =
-      List.of("-XX:-UsePerfData", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-Xmn16m");
+  private static final int MANY_SITES = 100;
 
   /** As {@code insitu node} has them. */
   public static final List<String> OPTIMIZED =
@@ -20,6 +20,14 @@ public final class JavaOptions {
           "-XX:InlineSmallCode=600");
 
   private JavaOptions() {}
+
+  /** Only a network of many sites is worth a large heap and the optimizing compiler. */
+  static List<String> forNetwork(int sites) {
+    return sites < MANY_SITES
+        ? List.of("-XX:-UsePerfData", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-Xmn16m")
+        : Stream.concat(OPTIMIZED.stream(), Stream.of("-Xms512m", "-XX:ParallelGCThreads=2"))
+            .toList();
+  }
 
   /** What the user puts in {@code INSITU_NODE_JAVA_OPTIONS} comes last, and so prevails. */
   static List<String> forOneOf(int nodes) {
