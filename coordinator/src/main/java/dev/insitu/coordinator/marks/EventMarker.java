@@ -147,12 +147,17 @@ public final class EventMarker {
     return !isIdle();
   }
 
+  /** Whether some of the key's events have yet to be marked. */
+  public boolean isMarking(String key) {
+    return tasks.containsKey(key);
+  }
+
   /**
    * Marks the key's events for a rule out of their turn, as a verdict is about to show them.
    * Returns false if they are too many for now.
    */
   public boolean catchUp(String key, LaneRule rule) {
-    if (!tasks.containsKey(key)) {
+    if (!isMarking(key)) {
       return true;
     }
     // The work stops short of its limit only if none is left.

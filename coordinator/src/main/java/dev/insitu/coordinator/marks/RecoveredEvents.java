@@ -603,7 +603,7 @@ public final class RecoveredEvents {
         .removeIf(
             sent ->
                 !unheard.contains(sent.known().event().site())
-                    || alertLog.knownEvents().has(sent.known()));
+                    || sent.ticket().isDone() && alertLog.knownEvents().has(sent.known()));
     unlogged.replaceAll(
         (unused, last) ->
             last.ticket().isDone()

@@ -163,9 +163,7 @@ public final class KeySpiller {
     long bytes = excessOver(SHARE_FOR_BACKLOGS);
     for (LaneState lane : lanes.values()) {
       for (OpenKey key :
-          bytes > 0
-              ? lane.parked().candidates(Tier.BACKLOG, environment.memory()).toList()
-              : List.<OpenKey>of()) {
+          lane.parked().candidates(Tier.BACKLOG, environment.memory()).limit(keysToFree(bytes)).toList()) {
         if (bytes > 0) {
           bytes -= HeapUse.OPEN_KEY_BYTES + key.state.heapBytes();
           resumedPerTick = key.isUrgent() ? resumedPerTick : 0;
@@ -192,6 +190,7 @@ public final class KeySpiller {
           lane.parked()
               .candidates(tier, memory)
               .filter(key -> heaviest.contains(key.state.chargedSite()))
+ .limit(spared + keysToFree(bytes))
               .toList();
       long freed = 0;
       for (int i = 0; i < keys.size() - spared && freed < bytes; i++) {
@@ -201,6 +200,11 @@ public final class KeySpiller {
       bytes -= freed;
       resumedPerTick = freed > 0 ? 0 : resumedPerTick;
     }
+  }
+
+  /** No more open keys need be looked at to free so much. */
+  private static long keysToFree(long bytes) {
+    return bytes <= 0 ? 0 : 1 + bytes / HeapUse.OPEN_KEY_BYTES;
   }
 
   /** How many small open keys fit in one shard's part of these bytes. */

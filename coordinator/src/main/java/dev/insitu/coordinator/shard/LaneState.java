@@ -317,6 +317,14 @@ public final class LaneState {
     return context.unheard().stream().anyMatch(site -> context.lacksReports(site, shard));
   }
 
+  /** Has the log keep the key's events at unheard sites that may yet hold a window. */
+  void recordRecent(String key) {
+    // Every event is marked, so the keys of other sites need not be unpacked.
+    if (marker.isMarking(key) || recovered.mayHaveEvents(context, key)) {
+      recordPending(peek(key), Span.from(context.nowMs()));
+    }
+  }
+
   /** Keeps the events that hold these windows pending for whoever evaluates the key next. */
   void recordPending(KeyState state, Span ends) {
     recovered.record(context, state, ends.events(lane().withinMs()));

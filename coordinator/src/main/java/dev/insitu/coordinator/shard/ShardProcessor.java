@@ -512,7 +512,7 @@ final class ShardProcessor {
       if (recovered.unloggedUnits() >= items(MOST_UNLOGGED)) {
         return false;
       } else if (lostSiteScan.advance(
-          lanes, 1, (lane, key) -> lane.recordPending(lane.peek(key), Span.from(nowMs)))) {
+          lanes, 1, LaneState::recordRecent)) {
         lostSiteScan = null;
       }
     }
