@@ -130,6 +130,18 @@ public final class LaneState {
     store.discard();
   }
 
+  /** Prepares for those of these statements that are on its keys, in this order. */
+  void prefetch(List<Statement.OfKey> statements) {
+    int id = id();
+    List<String> keys = new ArrayList<>();
+    for (Statement.OfKey statement : statements) {
+      if (statement.lane() == id) {
+        keys.add(statement.key());
+      }
+    }
+    store.prefetch(keys);
+  }
+
   /** Takes those of a site's statements that are on one key. */
   void apply(ShardBatch.Statements from, List<Statement.OfKey> own) {
     OpenKey key = open.get(own.get(0).key());

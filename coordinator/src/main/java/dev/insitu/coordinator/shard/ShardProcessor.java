@@ -160,7 +160,7 @@ final class ShardProcessor {
       coverage.setLoading(true);
     }
     coverage.deferred().setHasNearKeys(!Shards.contains(batch.sites().lackingNearKeys(), id));
-    batch.statements().forEach(this::apply);
+    StatementPrefetcher.forEach(batch.statements(), lanes.values(), this::apply);
     mark(BackgroundWork.INLINE_UNITS);
     if (!batch.statements().isEmpty()) {
       spiller.count();

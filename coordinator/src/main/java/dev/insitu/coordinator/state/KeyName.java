@@ -4,6 +4,8 @@ import dev.insitu.rules.KeyedHash;
 
 /** A key as the stores find it. It is encoded and hashed once for each visit. */
 final class KeyName {
+  final String key;
+
   /** The start of its packed state. */
   final byte[] prefix;
 
@@ -12,13 +14,14 @@ final class KeyName {
 
   final int hash;
 
-  KeyName(byte[] prefix) {
-    this.prefix = prefix;
+  private KeyName(String key) {
+ this.key = key;
+ this.prefix = KeyStateCodec.prefix(key);
     this.part = PackedKeys.partOf(prefix);
     this.hash = (int) KeyedHash.of(prefix, prefix.length);
   }
 
   static KeyName of(String key) {
-    return new KeyName(KeyStateCodec.prefix(key));
+    return new KeyName(key);
   }
 }

@@ -67,7 +67,12 @@ public final class KeyStateStore {
   private final PackedKeys packed = new PackedKeys();
   private final KeyObjects objects = new KeyObjects();
   private final SpilledKeys spilled;
+  private final ArrayDeque<KeyName> prefetched = new ArrayDeque<>();
   private int nextSpilledPart;
+
+  /** Keeps the compiler from dropping the loads of {@link #prefetch}. */
+  @SuppressWarnings("UnusedVariable")
+  private int touched;
 
   public KeyStateStore(SiteIds sites) {
     this(sites, new SpillArea(new InMemoryKeyDisk()));
@@ -86,12 +91,43 @@ public final class KeyStateStore {
   public KeyState open(String key) {
     KeyState state = objects.get(key);
     if (state == null) {
-      KeyName name = KeyName.of(key);
+      KeyName name = nameOf(key);
       byte[] bytes = packed.remove(name);
       state = read(key, name, bytes != null ? bytes : spilled.take(key));
       objects.add(state);
     }
     return state;
+  }
+
+  /** Fetches the slots of keys that are about to be opened, in this order, into the cache. */
+  public void prefetch(List<String> keys) {
+    prefetched.clear();
+    int sum = 0;
+    // Each loop is so short that the processor runs ahead, and has many loads under way.
+    for (int i = 0; i < keys.size(); i++) {
+      sum += keys.get(i).length();
+    }
+    for (String key : keys) {
+      if (prefetched.isEmpty() || !prefetched.getLast().key.equals(key)) {
+        prefetched.add(KeyName.of(key));
+      }
+    }
+    for (KeyName name : prefetched) {
+      sum += packed.touchSlot(name);
+    }
+    for (KeyName name : prefetched) {
+      sum += packed.touchBytes(name);
+    }
+    touched = sum;
+  }
+
+  private KeyName nameOf(String key) {
+    for (KeyName next; (next = prefetched.poll()) != null; ) {
+      if (next.key.equals(key)) {
+        return next;
+      }
+    }
+    return KeyName.of(key);
   }
 
   /** The key's state, to be read and not changed. */
@@ -165,7 +201,7 @@ public final class KeyStateStore {
     long freed = 0;
     for (byte[] one : old) {
       if (freed < bytes && spilled.add(one)) {
-        packed.remove(new KeyName(KeyStateCodec.prefixOf(one)));
+        packed.remove(KeyName.of(KeyStateCodec.keyOf(one)));
         freed += PackedKeys.heapBytes(one);
       }
     }

@@ -39,6 +39,16 @@ public final class PackedKeys {
     bytes.addTo(bySeat);
   }
 
+  int touchSlot(KeyName name) {
+    PackedPart part = parts[name.part];
+    return part == null ? 0 : part.touchSlot(name);
+  }
+
+  int touchBytes(KeyName name) {
+    PackedPart part = parts[name.part];
+    return part == null ? 0 : part.touchBytes(name);
+  }
+
   byte @Nullable [] get(KeyName name) {
     PackedPart part = parts[name.part];
     return part == null ? null : part.get(name);

@@ -51,6 +51,18 @@ final class PackedPart {
     return slot < 0 ? null : bytesAt((int) slots[slot]);
   }
 
+  /** Reads where the key's search begins. The result means nothing. */
+  int touchSlot(KeyName name) {
+    return (int) slots[name.hash & slots.length - 1];
+  }
+
+  /** The same for the bytes of the key if it has its first slot, and else for the free room. */
+  int touchBytes(KeyName name) {
+    long slot = slots[name.hash & slots.length - 1];
+    int place = hashOf(slot) == name.hash ? (int) slot : usedBytes;
+    return place < 0 ? longs.get(~place).length : place < shorts.length ? shorts[place] : 0;
+  }
+
   /** The key must not be here. */
   void add(KeyName name, byte[] packed) {
     if (size + 1 > FULLEST * slots.length) {
