@@ -349,7 +349,7 @@ public final class KeyState {
               lane.restore(site.name(), key, push),
               site,
               push.savedBeat(),
-              push.seq(), shared(push.columns()));
+              push.seq(), push.columns());
       if (push.replaces() == null || !replace(pushed, push.replaces())) {
         if (unmerged > 0
             || !events.isEmpty() && events.get(events.size() - 1).timeMs() > push.timeMs()) {
@@ -372,11 +372,7 @@ public final class KeyState {
             || statement instanceof Statement.Resend resend && resend.fromMs() > Time.MIN_TIME;
   }
 
-  /** A key's events have few kinds of columns, and each copy takes memory and a cache miss. */
-  private Projection shared(Projection columns) {
-    Projection last = events.isEmpty() ? columns : events.get(events.size() - 1).columns();
-    return last.equals(columns) ? last : columns;
-  }
+  
 
   /**
    * Makes room for what follows. A span that does not reach up to the known events adds nothing to
