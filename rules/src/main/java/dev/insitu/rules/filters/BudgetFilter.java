@@ -149,22 +149,34 @@ final class BudgetFilter implements Filter {
    */
   private boolean maySpanSites(
       Count sites, List<Event> known, List<Unseen> unseen, WorkBudget work) {
-    Map<Object, Double> chances = new LinkedHashMap<>();
     int present = 0;
+    double mean = 0;
     for (Unseen some : unseen) {
-      String site = some.site();
-      if (site == null || rule.covers(site)) {
-        double chance = limitsPresence ? Math.min(1, meanOf(some.weight())) : 1;
-        present += chance == 1 ? some.sites() : 0;
-        if (present >= sites.need()) {
-          return true;
-        }
-        for (int i = 0; i < some.sites(); i++) {
-          chances.put(site == null ? new Object() : site, chance);
-        }
+      present += presenceOf(some) == 1 ? some.sites() : 0;
+      mean += presenceOf(some) * some.sites();
+    }
+    // A count's variance is at most its mean, so Cantelli's inequality bounds a shortfall. That
+    // spares a crowd of sites its distribution.
+    double surplus = Math.max(0, mean - sites.need() + 1);
+    if (present >= sites.need()
+        || surplus * surplus > threshold.lenient() * (mean + surplus * surplus)) {
+      return true;
+    }
+    Map<Object, Double> chances = new LinkedHashMap<>();
+    for (Unseen some : unseen) {
+      for (int i = 0; i < some.sites() && presenceOf(some) > 0; i++) {
+        chances.put(some.site() == null ? new Object() : some.site(), presenceOf(some));
       }
     }
     return sites.tally(known, chances, work).mayReach(threshold, 0);
+  }
+
+  /** The most that the chance can be that one of these sites counts. */
+  private double presenceOf(Unseen some) {
+    if (some.site() != null && !rule.covers(some.site())) {
+      return 0;
+    }
+    return limitsPresence ? Math.min(1, meanOf(some.weight())) : 1;
   }
 
   @Override

@@ -24,8 +24,8 @@ final class Band {
   private final int pageLength;
   private final double[] @Nullable [] pages;
 
-  /** Two spare pages, shared by all the bands that came from one. */
-  private final double[][] scratch;
+  /** Two spare pages, shared by all the bands that came from one. Most bands never need them. */
+  private final double[] @Nullable [] scratch;
 
   private int pageCount;
   private int low;
@@ -36,7 +36,7 @@ final class Band {
   static Band atZero(int need) {
     int pageLength = ceilingOf(need, ceilingOf(need, LONGEST_PAGE));
     Band band =
-        new Band(need, pageLength, new double[][] {new double[pageLength], new double[pageLength]});
+        new Band(need, pageLength, new double[2][]);
     double[] first = new double[pageLength];
     first[0] = 1;
     band.pages[0] = first;
@@ -45,7 +45,7 @@ final class Band {
     return band;
   }
 
-  private Band(int need, int pageLength, double[][] scratch) {
+  private Band(int need, int pageLength, double[] @Nullable [] scratch) {
     this.need = need;
     this.pageLength = pageLength;
     this.pages = new double[ceilingOf(need, pageLength)][];
@@ -145,7 +145,7 @@ final class Band {
 
   /** So many cells from a value on, which may be negative, in a spare page. */
   private double[] shifted(int origin, int length) {
-    double[] cells = scratch[1];
+    double[] cells = spare(1);
     for (int at = 0, count; at < length; at += count) {
       int value = origin + at;
       int offset = Math.floorMod(value, pageLength);
@@ -160,6 +160,15 @@ final class Band {
     return cells;
   }
 
+  private double[] spare(int number) {
+    double[] page = scratch[number];
+    if (page == null) {
+      page = new double[pageLength];
+      scratch[number] = page;
+    }
+    return page;
+  }
+
   private static void mix(double[] page, double stays, double[] moved, double chance, int length) {
     for (int i = 0; i < length; i++) {
       page[i] = stays * page[i] + chance * moved[i];
@@ -168,7 +177,7 @@ final class Band {
 
   private double[] scaled(double[] page, double scale, WorkBudget work) {
     work.charge(PAGE_UNITS + pageLength / 2);
-    double[] scaled = scratch[0];
+    double[] scaled = spare(0);
     for (int i = 0; i < scaled.length; i++) {
       scaled[i] = scale * page[i];
     }
@@ -201,7 +210,7 @@ final class Band {
 
   /** The copy lets the compiler vectorize the loop, in which all indexes are then the same. */
   private void addScaled(double[] from, int offset, double[] to, int at, int length, double scale) {
-    double[] aligned = scratch[1];
+    double[] aligned = spare(1);
     System.arraycopy(from, offset, aligned, at, length);
     for (int i = at; i < at + length; i++) {
       to[i] += scale * aligned[i];
