@@ -41,7 +41,7 @@ public final class RigCommand implements Callable<Integer> {
   @Spec private CommandSpec command;
 
   @Option(names = "--seconds", paramLabel = "SECONDS", description = "When the calls end.")
-  private long seconds = 120;
+  private long seconds = 60;
 
   @Option(names = "--seed", description = "Decides the calls.")
   private long seed = 1;
@@ -68,7 +68,7 @@ public final class RigCommand implements Callable<Integer> {
       names = "--history-speed",
       paramLabel = "TIMES",
       description = "How much faster than it happened.")
-  private int historySpeed = 6;
+  private int historySpeed = 4;
 
   @Option(
       names = "--storm",

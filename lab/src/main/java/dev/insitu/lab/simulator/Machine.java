@@ -179,7 +179,10 @@ public abstract sealed class Machine implements Network permits SiteMachine, Coo
   }
 
   public void receive(String from, Message message) {
-    if (!clock.receive(from, message, countedMs())) {
+    // Exact time may leap, which the clock would take for its own loss of time at each report.
+    boolean passesClock =
+        message instanceof Message.Reports && world.exactClockOffsetMs.isPresent();
+    if (passesClock || !clock.receive(from, message, countedMs())) {
       clock.poll(countedMs());
       handle(from, message);
     }

@@ -11,12 +11,15 @@ import dev.insitu.rules.Script;
 import dev.insitu.site.log.Batch;
 import dev.insitu.site.log.BatchCodec;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -30,8 +33,11 @@ public final class Replay {
   /** Long enough after the last event for any alert that is not hopelessly late. */
   private static final long DRAIN_MS = 10_000;
 
-  /** Every beat is simulated, so a longer silence would take too long to play. */
+  /** A longer silence is taken for a wrong time. */
   private static final long LONGEST_SILENCE_MS = 30 * 86_400_000L;
+
+  private static final int MINUTES_AROUND_A_LEAP = 3;
+  private static final int LEAST_SKIPPED_MINUTES = 15;
 
   private static final int EVENTS_READ_AHEAD = 4096;
 
@@ -61,6 +67,11 @@ public final class Replay {
   private final RuleNames ruleNames = new RuleNames();
   private LongSupplier delaysMs = () -> 0;
   private Lists lists = Lists.NONE;
+  private final NavigableMap<Integer, Integer> skippedBefore = new TreeMap<>();
+
+  /** Cluster time, less the simulation's. */
+  private long originMs;
+
   private long published;
   private long slowestAlertMs;
 
@@ -127,7 +138,7 @@ public final class Replay {
     List<Partition> sites =
         world.sites.values().stream().map(members -> members.get(0).partition).toList();
     ArrivalOrder arrivals = new ArrivalOrder(events, delaysMs);
-    long originMs = originMs(arrivals.firstTimeMs());
+    originMs = originMs(arrivals.firstTimeMs());
     world.exactClockOffsetMs = OptionalLong.of(originMs);
     try (ParallelScheduler scheduler = new ParallelScheduler(world.hub, sites, threads)) {
       world.start();
@@ -147,7 +158,7 @@ public final class Replay {
         }
         if (atMs > lastMs) {
           offer(instant, lastMs);
-          lastMs = atMs;
+          lastMs = atMs - skipIdleTime(scheduler, lastMs, atMs);
         }
         if (read % EVENTS_READ_AHEAD == 0) {
           advance(scheduler, lastMs);
@@ -170,8 +181,52 @@ public final class Replay {
           Stream.concat(Stream.of(world.hub), sites.stream()).map(part -> part.meter).toList();
       List<Usage> minutes = TrafficMeter.sum(meters, TrafficMeter.minuteOf(lastMs));
       minutes.forEach(minute -> minute.rules.putAll(ruleNames.apportion(minute.accounts)));
-      return new Outcome(minutes, slowestAlertMs);
+      return new Outcome(withSkipped(minutes), slowestAlertMs);
     }
+  }
+
+  /**
+   * Plays the first minutes of a long silence, and then lets cluster time leap at all nodes at
+   * once, to a few minutes before the next event. Their monotonic clocks don't, so nobody seems to
+   * have paused. Returns how far it has leapt.
+   */
+  private long skipIdleTime(ParallelScheduler scheduler, long lastMs, long nextMs) {
+    int fromMinute = TrafficMeter.minuteOf(lastMs) + MINUTES_AROUND_A_LEAP;
+    int minutes = TrafficMeter.minuteOf(nextMs) - MINUTES_AROUND_A_LEAP - fromMinute;
+    if (minutes < LEAST_SKIPPED_MINUTES) {
+      return 0;
+    }
+    advance(scheduler, TimeUnit.MINUTES.toMillis(fromMinute));
+    scheduler.await();
+    if (!isIdle()) {
+      return 0;
+    }
+    long leapMs = TimeUnit.MINUTES.toMillis(minutes);
+    originMs += leapMs;
+    world.exactClockOffsetMs = OptionalLong.of(originMs);
+    skippedBefore.put(fromMinute, minutes);
+    return leapMs;
+  }
+
+  private boolean isIdle() {
+    return !sitesLackLists()
+        && world.sites.values().stream()
+            .allMatch(members -> members.get(0).site().backlogs().isEmpty())
+        && world.coordinators.stream()
+            .flatMap(machine -> machine.coordinator().stats().stream())
+            .allMatch(shard -> shard.openKeys() == 0);
+  }
+
+  /** A minute that was skipped has the upkeep of the idle minute before it. */
+  private List<Usage> withSkipped(List<Usage> played) {
+    List<Usage> all = new ArrayList<>(played);
+    skippedBefore
+        .descendingMap()
+        .forEach(
+            (minute, count) ->
+                all.addAll(
+                    minute, Collections.nCopies(count, played.get(minute - 1).upkeepOnly())));
+    return all;
   }
 
   /**

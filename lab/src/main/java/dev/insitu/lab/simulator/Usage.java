@@ -35,6 +35,14 @@ public final class Usage {
         (one, other) -> new Part(one.records + other.records, one.bytes + other.bytes));
   }
 
+  Usage upkeepOnly() {
+    Usage idle = new Usage();
+    idle.frames = frames;
+    idle.upkeepBytes = upkeepBytes;
+    idle.coordinatorBytes = Math.min(coordinatorBytes, upkeepBytes);
+    return idle;
+  }
+
   public static Usage sum(List<Usage> minutes) {
     Usage sum = new Usage();
     for (Usage minute : minutes) {

@@ -4,16 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.cluster.Topology;
+import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Statement;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -60,5 +64,44 @@ class ReplayClockTest {
         .play(trace.iterator());
 
     assertThat(saved).containsExactlyInAnyOrder("500 in beat 1", "501 in beat 2");
+  }
+
+  /** Playing the four days beat by beat would take a quarter of an hour. */
+  @Test
+  void aMatchSpansASilenceThatIsSkipped() {
+    Script script =
+        Script.parse(
+            """
+            CREATE STREAM calls (caller TEXT);
+            CREATE RULE many ON calls PARTITION BY caller WITHIN 1 HOUR HAVING COUNT(*) >= 2;
+            """);
+    long lateMs = Duration.ofDays(4).toMillis();
+    List<Event> trace =
+        List.of(
+            new Event(1_000, "s0", List.of(new Value.Text("a"))),
+            new Event(3_000_000, "s1", List.of(new Value.Text("a"))),
+            new Event(lateMs, "s0", List.of(new Value.Text("a"))),
+            new Event(lateMs + 1, "s1", List.of(new Value.Text("a"))));
+    List<Command.Published> records = new ArrayList<>();
+
+    Replay.Outcome outcome =
+        new Replay(
+                script,
+                script.streams().get(0),
+                List.of("s0", "s1"),
+                Replay.Settings.of(Plan.ADAPTIVE),
+                records::add)
+            .play(trace.iterator());
+
+    assertThat(records)
+        .map(record -> ((Command.Alert) record).endMs())
+        .containsExactly(3_000_000L, lateMs + 1);
+    assertThat(outcome.slowestAlertMs()).isLessThan(2_000);
+    List<Usage> minutes = outcome.minutes();
+    assertThat(minutes).hasSize(4 * 24 * 60 + 1);
+    assertThat(minutes.get(50).events).isEqualTo(1);
+    double idleBytes = minutes.get(1).upkeepBytes;
+    assertThat((double) minutes.get(minutes.size() - 2).upkeepBytes)
+        .isBetween(0.9 * idleBytes, 1.1 * idleBytes);
   }
 }
