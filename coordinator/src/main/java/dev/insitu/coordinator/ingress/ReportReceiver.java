@@ -90,7 +90,7 @@ public final class ReportReceiver implements SiteGateway.Owner {
     SiteStream stream = streams.of(site);
     stream.sharedMs = nowMs;
     if (share instanceof Message.Announcement carried) {
-      stalled.onBusyLine(stream, SiteSubscription.lineMs(carried.bytes()), nowMs);
+      stalled.onBusyLine(stream, SiteSubscription.lineMs(carried.bytes()));
       // A few wide events fill the line as many short ones do, and answers wait behind them.
       stream.busyMs = Math.max(stream.busyMs, nowMs);
       return;
@@ -100,10 +100,13 @@ public final class ReportReceiver implements SiteGateway.Owner {
         waiting ->
             catalogOf(waiting) != catalogOf(share)
                 && alertLog.ruleSet().readableSince(catalogOf(waiting)) == Long.MAX_VALUE)) {
+      stream.neededBytes = 0;
       stream.earlyBytes = stream.early.stream().mapToLong(ReportReceiver::bytesToKeep).sum();
     }
     stream.hasDropped &= !(stream.early.isEmpty() && isInTurn(share));
-    if (stream.early.isEmpty() || mayQueue(stream, share)) {
+    if (stream.early.isEmpty() && offer(stream, share)) {
+      refused.onUnblocked(stream);
+    } else if (stream.early.isEmpty() || mayQueue(stream, share)) {
       stream.earlyBytes += bytesToKeep(share);
       stream.early.add(share);
       drain(stream);
@@ -126,6 +129,7 @@ public final class ReportReceiver implements SiteGateway.Owner {
     for (SiteStream stream : streams.all()) {
       stream.early.clear();
       stream.earlyBytes = 0;
+      stream.neededBytes = 0;
       stream.hasDropped = false;
       stream.cursor = Message.Subscribe.LATEST;
       stream.closedBeat = Scan.EVERYTHING;
@@ -137,15 +141,13 @@ public final class ReportReceiver implements SiteGateway.Owner {
     SiteStream stream = streams.of(site);
     stream.reconnectedMs = nowMs;
     stream.reconnections++;
-    stream.leastRoundTripMs = Long.MAX_VALUE;
+    stream.pace.restart();
     dispatcher.onMoved();
   }
 
   /** Takes in what was waiting for the log, or for room. */
   public void poll() {
-    if (!refused.isEmpty()) {
-      dispatcher.recountQuota();
-    }
+
     if (!busy.isEmpty()) {
       List.copyOf(busy).forEach(this::drain);
       busy.removeIf(stream -> stream.early.isEmpty());
@@ -155,6 +157,7 @@ public final class ReportReceiver implements SiteGateway.Owner {
   /** Such a site is taken back as one that was unreachable is: when it has caught up. */
   public void leaveOutStalledSites(Assignment assignment) {
     long beat = topology.beatOf(nowMs);
+    stalled.poll(dispatcher.delayMs(nowMs), nowMs);
     for (SiteStream stream : refused.poll(nowMs)) {
       if (dispatcher.owned() != Shards.NONE) {
         streams.setHeard(stream, false, nowMs);
@@ -256,47 +259,56 @@ public final class ReportReceiver implements SiteGateway.Owner {
   private void drain(SiteStream stream) {
     while (!stream.early.isEmpty()) {
       Message next = stream.early.element();
-
-      if (!dispatcher.canRead(catalogOf(next))) {
-        busy.add(stream);
-        return;
-      }
-      long bytes = SiteQuota.bytesOf(statementsOf(next));
-      boolean fits = dispatcher.quota().admits(stream, next, bytes, nowMs);
-      if (!fits && (isInTurn(next) || !stream.isComplete())) {
-        refused.note(stream, nowMs);
-      }
-      if (!fits && isInTurn(next) && refused.mayWait(stream, nowMs)) {
+      if (!offer(stream, next)) {
         busy.add(stream);
         return;
       }
       stream.early.remove();
       stream.earlyBytes -= bytesToKeep(next);
-      if (stream.early.isEmpty() || fits && bytes > 0 && isInTurn(next)) {
-        refused.onUnblocked(stream);
-      }
-      if (!fits) {
-        stream.hasDropped |= isInTurn(next);
-        continue;
-      }
-      // An unsound message counts as lost. If the site can't do better when asked, it is stalled.
-      if (next instanceof Reports reports && areSound(stream, reports.statements())) {
-        take(stream, reports);
-      } else if (next instanceof Restatements restated && areSound(stream, restated.statements())) {
-        take(stream, restated);
-      }
     }
+    refused.onUnblocked(stream);
+  }
+
+  /** Takes the stream's next message or drops it. Returns false if it must wait. */
+  private boolean offer(SiteStream stream, Message next) {
+    if (!dispatcher.canRead(catalogOf(next))) {
+      return false;
+    }
+    long bytes =
+        stream.neededBytes > 0 ? stream.neededBytes : SiteQuota.bytesOf(statementsOf(next));
+    stream.neededBytes = 0;
+    if (!dispatcher.quota().admits(stream, next, bytes, nowMs)) {
+      if (isInTurn(next) || !stream.isComplete()) {
+        refused.note(stream, nowMs);
+      }
+      boolean waits = isInTurn(next) && refused.mayWait(stream, nowMs);
+      stream.hasDropped |= isInTurn(next) && !waits;
+      stream.neededBytes = waits ? bytes : 0;
+      return !waits;
+    }
+    if (bytes > 0 && isInTurn(next)) {
+      refused.onUnblocked(stream);
+    }
+    // An unsound message counts as lost. If the site can't do better when asked, it is stalled.
+    if (next instanceof Reports reports && areSound(stream, reports.statements())) {
+      take(stream, reports);
+    } else if (next instanceof Restatements restated && areSound(stream, restated.statements())) {
+      take(stream, restated);
+    }
+    return true;
   }
 
   private boolean areSound(SiteStream stream, List<Statement> statements) {
     long lastBeat = topology.beatOf(nowMs + Time.EARLIEST_MS);
+    Lane lane = null;
     for (Statement statement : statements) {
       if (statement instanceof Statement.Allowance allowance
           && allowance.keptFromMs() > nowMs - Time.LATEST_MS) {
         // Nothing so young can have expired, and the claim would silence the rule at all sites.
         return false;
       }
-      Lane lane = dispatcher.lane(statement.lane());
+      lane =
+          lane != null && lane.id() == statement.lane() ? lane : dispatcher.lane(statement.lane());
       if (lane != null && !StatementCheck.isSound(statement, lane, stream.site.name(), lastBeat)) {
         return false;
       }
@@ -342,6 +354,7 @@ public final class ReportReceiver implements SiteGateway.Owner {
                 && reports.closedBeat() == stream.closedBeat
             ? ShardBatch.Kind.ANSWERS
             : ShardBatch.Kind.NEWS);
+    recovery.onReports(reports.answers() ? 0 : news.size());
     overload.onReports(stream.site, reports.statements().size(), stream.closedBeat, nowMs);
     stream.cursor = reports.next();
     stream.closedBeat = reports.closedBeat();
@@ -383,18 +396,20 @@ public final class ReportReceiver implements SiteGateway.Owner {
     Scan.Page page = restated.page();
     boolean recent = scan == stream.recent;
     long sinceBeat = scan.sinceBeat();
-    if (scan.timesNextPage() && scan != stream.heavySuspects) {
-      recovery.onAnswer(stream, Math.max(0, nowMs - scan.askedMs()));
-    }
+    recovery.timePage(stream, scan, page, nowMs);
     if (!scan.receive(page, inPlace && (stream.heard || recent), nowMs)) {
       return;
     }
     if (scan.scope() == Scan.Scope.LOOKUP) {
       recovery.onLookupPage(stream, scan);
-    } else if (!recent && scan != stream.heavySuspects) {
-      recovery.onBulkPage(scan, page);
+    } else if (scan == stream.replay) {
+      stream.replaysFirstClaims =
+          stream.replaysFirstClaims
+              || restated.statements().stream().anyMatch(SiteQuota::isFirstClaim);
+    } else if (scan == stream.nearKeys) {
+      stream.nearKeysBeat = Math.min(stream.nearKeysBeat, restated.closedBeat());
     }
-    if (scan.scope() == Scan.Scope.LOOKUP || scan.scope() == Scan.Scope.SNAPSHOT) {
+    if (scan.scope() == Scan.Scope.LOOKUP || scan.scope().isOfSnapshot()) {
       dispatch(stream.site, restated.statements(), Long.MAX_VALUE, ShardBatch.Kind.LOADED);
     } else if (scan.scope().isOfSuspects()) {
       dispatch(

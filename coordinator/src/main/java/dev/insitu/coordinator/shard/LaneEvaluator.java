@@ -237,7 +237,7 @@ public final class LaneEvaluator {
     }
     floods.watch(key, environment.memory(), context.nowMs());
     oweGapIfExpired(key, context);
-    key.forgetAnsweredProposals();
+    key.forgetAnsweredProposals(alert -> isLogged(key, alert));
     long units = evaluate(key, workClass, next.isPostponed(context));
     file(key);
     return units;
@@ -324,6 +324,12 @@ public final class LaneEvaluator {
         BackgroundWork.INLINE_UNITS / Math.min(LEAST_SHARE, rules + open.table.due(workClass) / 4);
     long forSites = UNITS_PER_SITE * state.context().covered().size();
     return Math.min(BackgroundWork.INLINE_UNITS, share + forSites);
+  }
+
+  private boolean isLogged(OpenKey key, OpenKey.Proposed alert) {
+    Long endMs =
+        environment.alertLog().alertedEnds(alert.rule(), key.state.key).higher(alert.endMs() - 1);
+    return endMs != null && endMs == alert.endMs();
   }
 
   private @Nullable Span unexpired(@Nullable Span ends) {
@@ -634,7 +640,8 @@ public final class LaneEvaluator {
     owed.pending = decision.pending();
     owed.suspended = Span.hull(decision.suspended(), owed.suspended);
     for (OpenKey.Proposed alert : key.proposed) {
-      if (alert.rule().equals(rule.rule().name())) {
+      // An evaluation that goes on at once would else read the windows of its alerts again.
+      if (alert.rule().equals(rule.rule().name()) && !decision.cutShort()) {
         owed.ends = new Span(alert.endMs(), Math.max(alert.endMs(), ends.lastMs())).hull(owed.ends);
       }
     }

@@ -6,10 +6,10 @@ import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Filter;
 import dev.insitu.rules.Rule;
+import dev.insitu.rules.Unseen;
 import dev.insitu.rules.WorkBudget;
 import dev.insitu.rules.probability.ImpliedRules;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,7 +87,7 @@ final class ImpliedFilter implements Filter {
   }
 
   @Override
-  public boolean mayHit(List<Event> known, Map<String, Double> unseen, WorkBudget work) {
+  public boolean mayHit(List<Event> known, List<Unseen> unseen, WorkBudget work) {
     return unseen.isEmpty()
         ? evaluator.isHit(known, work)
         : filters.stream().anyMatch(filter -> filter.mayHit(known, unseen, work));
