@@ -169,8 +169,7 @@ class KeyStateStoreTest {
     take(
         key,
         site,
-        new Statement.Push(
-            0, key, timeMs, 0, Statement.Push.NO_SEQ, values, LANE.allColumns(), null));
+        new Statement.Push(0, key, timeMs, 0, Statement.Push.NO_SEQ, values));
   }
 
   private static Statement.Claim claim(String key, long fromMs) {
