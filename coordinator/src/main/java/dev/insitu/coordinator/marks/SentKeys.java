@@ -1,15 +1,13 @@
 package dev.insitu.coordinator.marks;
 
-import java.util.LinkedHashMap;
-import java.util.Objects;
-import java.util.ArrayList;
-import java.util.List;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.protocol.cluster.Shards;
 import it.unimi.dsi.fastutil.HashCommon;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Queue;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -22,12 +20,13 @@ import org.jspecify.annotations.Nullable;
  * no known event, and so no evidence either. That holds for nearly all keys.
  *
  * <p>A shard gets a Bloom filter when it first asks. Each question then reads a few of the sites'
- * rows into it, and the answer for a site is "maybe" until all of its are in. The log's thread adds what it writes.
+ * rows into it, and the answer for a site is "maybe" until all of its are in. The log's thread adds
+ * what it writes.
  */
 public final class SentKeys {
   // A question reads for about a millisecond at most.
   private static final int SCANS_PER_QUESTION = 8;
- private static final int ROWS_PER_SCAN = 128;
+  private static final int ROWS_PER_SCAN = 128;
 
   /** A key sets four bits of one word, so about one answer in a hundred is a needless "maybe". */
   private static final int KEYS_PER_WORD = 5;
@@ -101,7 +100,7 @@ public final class SentKeys {
   public boolean mayHave(String key, Set<SiteId> sites) {
     long hash = Shards.hash(key);
     Filter filter = filterOf(Shards.ofHash(hash), sites);
- return !filter.unread.isEmpty() || filter.mayContain(hash);
+    return !filter.unread.isEmpty() || filter.mayContain(hash);
   }
 
   /** The names of those of the sites for which that may be so. */
@@ -131,7 +130,7 @@ public final class SentKeys {
       watch(filter, shard, sites);
     }
     readOn(filter);
- return filter;
+    return filter;
   }
 
   /** Call it once a mark or an event is in the store. Any earlier, a new filter could miss it. */
@@ -178,7 +177,9 @@ public final class SentKeys {
             .next(ROWS_PER_SCAN, Integer.MAX_VALUE)
             .forEach(mark -> filter.add(Shards.hash(mark.key()), site));
       } else if (!rows.events().isDone()) {
-        rows.events().next(ROWS_PER_SCAN).forEach(known -> filter.add(Shards.hash(known.key()), site));
+        rows.events()
+            .next(ROWS_PER_SCAN)
+            .forEach(known -> filter.add(Shards.hash(known.key()), site));
       } else {
         filter.unread.remove(site);
       }

@@ -163,7 +163,10 @@ public final class KeySpiller {
     long bytes = excessOver(SHARE_FOR_BACKLOGS);
     for (LaneState lane : lanes.values()) {
       for (OpenKey key :
-          lane.parked().candidates(Tier.BACKLOG, environment.memory()).limit(keysToFree(bytes)).toList()) {
+          lane.parked()
+              .candidates(Tier.BACKLOG, environment.memory())
+              .limit(keysToFree(bytes))
+              .toList()) {
         if (bytes > 0) {
           bytes -= HeapUse.OPEN_KEY_BYTES + key.state.heapBytes();
           resumedPerTick = key.isUrgent() ? resumedPerTick : 0;
@@ -190,7 +193,7 @@ public final class KeySpiller {
           lane.parked()
               .candidates(tier, memory)
               .filter(key -> heaviest.contains(key.state.chargedSite()))
- .limit(spared + keysToFree(bytes))
+              .limit(spared + keysToFree(bytes))
               .toList();
       long freed = 0;
       for (int i = 0; i < keys.size() - spared && freed < bytes; i++) {

@@ -506,8 +506,7 @@ final class ShardProcessor {
     for (int keys = 0; keys < items(SCANNED_PER_STEP) && lostSiteScan != null; keys++) {
       if (recovered.unloggedUnits() >= items(MOST_UNLOGGED)) {
         return false;
-      } else if (lostSiteScan.advance(
-          lanes, 1, LaneState::recordRecent)) {
+      } else if (lostSiteScan.advance(lanes, 1, LaneState::recordRecent)) {
         lostSiteScan = null;
       }
     }

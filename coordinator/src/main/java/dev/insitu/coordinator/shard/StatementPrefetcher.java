@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
+
 /**
  * Passes a batch's statements on in small groups, after it has fetched their keys' slots into the
  * cache. One statement after another would wait for each of those cache misses in turn.

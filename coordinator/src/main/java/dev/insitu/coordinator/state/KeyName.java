@@ -15,8 +15,8 @@ final class KeyName {
   final int hash;
 
   private KeyName(String key) {
- this.key = key;
- this.prefix = KeyStateCodec.prefix(key);
+    this.key = key;
+    this.prefix = KeyStateCodec.prefix(key);
     this.part = PackedKeys.partOf(prefix);
     this.hash = (int) KeyedHash.of(prefix, prefix.length);
   }

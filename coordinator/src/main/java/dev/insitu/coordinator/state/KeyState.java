@@ -349,7 +349,8 @@ public final class KeyState {
               lane.restore(site.name(), key, push),
               site,
               push.savedBeat(),
-              push.seq(), push.columns());
+              push.seq(),
+              push.columns());
       if (push.replaces() == null || !replace(pushed, push.replaces())) {
         if (unmerged > 0
             || !events.isEmpty() && events.get(events.size() - 1).timeMs() > push.timeMs()) {
@@ -371,8 +372,6 @@ public final class KeyState {
         statement.raisesFromMs() < Time.MAX_TIME
             || statement instanceof Statement.Resend resend && resend.fromMs() > Time.MIN_TIME;
   }
-
-  
 
   /**
    * Makes room for what follows. A span that does not reach up to the known events adds nothing to

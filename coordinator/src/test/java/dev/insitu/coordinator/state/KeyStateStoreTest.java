@@ -166,10 +166,7 @@ class KeyStateStoreTest {
 
   private void push(String key, int site, long timeMs) {
     List<Value> values = List.of(Value.ABSENT, new Value.Int(600), new Value.Chance(0.9));
-    take(
-        key,
-        site,
-        new Statement.Push(0, key, timeMs, 0, Statement.Push.NO_SEQ, values));
+    take(key, site, new Statement.Push(0, key, timeMs, 0, Statement.Push.NO_SEQ, values));
   }
 
   private static Statement.Claim claim(String key, long fromMs) {

@@ -35,8 +35,7 @@ final class Band {
   /** A band with all its mass at 0. */
   static Band atZero(int need) {
     int pageLength = ceilingOf(need, ceilingOf(need, LONGEST_PAGE));
-    Band band =
-        new Band(need, pageLength, new double[2][]);
+    Band band = new Band(need, pageLength, new double[2][]);
     double[] first = new double[pageLength];
     first[0] = 1;
     band.pages[0] = first;
