@@ -66,6 +66,23 @@ class RecoveryRunTest {
         .isPositive();
   }
 
+  @Test
+  void theLogAndTheStoreTakeProcessorTime() throws IOException {
+    RecoveryReport free = run(hardware(false), List.of(), List.of(), 1);
+    RecoveryReport charged = run(hardware(true), List.of(), List.of(), 1);
+
+    assertThat(charged.violations()).isEmpty();
+    assertThat(totalLoad(charged)).isGreaterThan(1.05 * totalLoad(free));
+  }
+
+  private static Hardware hardware(boolean chargesStorage) {
+    return new Hardware(1, 10, List.of(80), 2, 10, false, chargesStorage);
+  }
+
+  private static double totalLoad(RecoveryReport report) {
+    return report.steps().stream().mapToDouble(RecoveryReport.Step::load).sum();
+  }
+
   private static RecoveryReport run(
       double siteMbits, double slowdown, List<PlannedFault> faults, int threads)
       throws IOException {
@@ -79,19 +96,18 @@ class RecoveryRunTest {
       List<PlannedChange> changes,
       int threads)
       throws IOException {
+    return run(
+        new Hardware(siteMbits, 10, List.of(80), 4, slowdown, false), faults, changes, threads);
+  }
+
+  private static RecoveryReport run(
+      Hardware hardware, List<PlannedFault> faults, List<PlannedChange> changes, int threads)
+      throws IOException {
     TrafficSpec traffic =
         TrafficSpec.of(Scenario.MIXED, 1, 4, 4_000, SPAN_MS).withFraudsPerMinute(120, 1_000);
     return new RecoveryRun(
             new RecoveryRun.Settings(
-                script(),
-                List.of(traffic),
-                50,
-                6,
-                new Hardware(siteMbits, 10, List.of(80), 4, slowdown, false),
-                Long.MAX_VALUE,
-                faults,
-                changes,
-                true))
+                script(), List.of(traffic), 50, 6, hardware, Long.MAX_VALUE, faults, changes, true))
         .run(threads, step -> {});
   }
 
