@@ -52,7 +52,7 @@ class GoldenFoldersTest {
         cluster
             .caller("s0b")
             .save("text/csv", "caller,duration,premium\n+whole,60,0.9\n", "+whole");
-    assertKeeps("the receipt", cluster.read("receipt.json").get(0), Caller.JSON.readTree(receipt));
+    assertThat(Caller.JSON.readTree(receipt)).isEqualTo(cluster.read("receipt.json").get(0));
   }
 
   private static void finishesWhatWasUnderWay(GoldenCluster cluster) throws Exception {

@@ -477,11 +477,11 @@ class NodeTest {
   @Test
   void aRollbackOfASiteThatNoCoordinatorHasHeardIsNoticedByASender() throws Exception {
     List<String> members = NAMES.subList(0, 3);
-    String kept = save("a", "+1,1,1").get("seen").asText();
+    String kept = seenAfterSaving("a", "+1,1,1");
     NAMES.subList(3, 6).forEach(name -> nodes.remove(name).close());
     Map<Path, byte[]> snapshot = stopAndSnapshot(members);
     startAll(members);
-    String lost = save("a", "+2,1,1").get("seen").asText();
+    String lost = seenAfterSaving("a", "+2,1,1");
     members.forEach(name -> nodes.remove(name).close());
     rollBack(members, snapshot);
     startAll(members);
@@ -640,13 +640,25 @@ class NodeTest {
     return call(node, "POST", EVENTS, "caller,duration,premium\n" + row);
   }
 
-  /** Repeats the call for as long as the node answers 503. The body is its own idempotency key. */
+  private String seenAfterSaving(String node, String row) throws Exception {
+    return insist(node, "POST", EVENTS, "caller,duration,premium\n" + row)
+        .headers()
+        .firstValue("Seen")
+        .orElseThrow();
+  }
+
   private JsonNode call(String node, String method, String path, String body, String... headers)
       throws Exception {
+    return new ObjectMapper().readTree(insist(node, method, path, body, headers).body());
+  }
+
+  /** Repeats the call for as long as the node answers 503. The body is its own idempotency key. */
+  private HttpResponse<String> insist(
+      String node, String method, String path, String body, String... headers) throws Exception {
     while (true) {
       HttpResponse<String> response = attempt(node, method, path, body, headers);
       if (response.statusCode() != 503) {
-        return new ObjectMapper().readTree(response.body());
+        return response;
       }
       Thread.sleep(50);
     }

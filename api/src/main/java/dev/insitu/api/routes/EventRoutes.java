@@ -166,15 +166,22 @@ final class EventRoutes {
 
   private Reply answer(Receipt receipt, Optional<Batch.Identity> identity) {
     if (receipt instanceof Receipt.Saved saved) {
-      return Reply.json(
-          json -> {
-            json.writeStringField("site", site.site());
-            json.writeNumberField("first", saved.firstSeq());
-            json.writeNumberField("count", saved.count());
-            json.writeNumberField("saved_at", saved.savedAtMs());
-            json.writeNumberField("shift", saved.shiftMs());
-            Seen.write(json, site.seenOf(SavedBatch.of(saved, identity.orElse(null))));
-          });
+      byte[] body =
+          Json.object(
+              json -> {
+                json.writeStringField("site", site.site());
+                json.writeNumberField("first", saved.firstSeq());
+                json.writeNumberField("count", saved.count());
+                json.writeNumberField("saved_at", saved.savedAtMs());
+                json.writeNumberField("shift", saved.shiftMs());
+              });
+      // A repeat gets the same body from every build, so whatever is added to a receipt is a
+      // header.
+      return new Reply.Whole(
+          200,
+          "application/json",
+          body,
+          Seen.asHeader(site.seenOf(SavedBatch.of(saved, identity.orElse(null)))));
     }
     if (receipt instanceof Receipt.KeyReused reused) {
       throw new Problem(422, "another body was saved under this Idempotency-Key")

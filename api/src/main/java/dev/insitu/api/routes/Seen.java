@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.http.Request;
 import java.io.IOException;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -36,6 +37,10 @@ public record Seen(long position, long content, long seal) {
     if (seen.isPresent()) {
       json.writeStringField("seen", seen.get().text());
     }
+  }
+
+  static Map<String, String> asHeader(Optional<Seen> seen) {
+    return seen.map(known -> Map.of("Seen", known.text())).orElse(Map.of());
   }
 
   public static Optional<Seen> parse(String text) {

@@ -83,13 +83,14 @@ paths:
       parameters:
         - {name: site, in: query, schema: {type: string}, description: A node of another site refuses the batch.}
         - {name: Idempotency-Key, in: header, schema: {type: string}, description: A repeat within the hour saves nothing.}
-        - {name: Last-Seen, in: header, schema: {type: string}, description: The latest receipt's seen. A site that has lost that batch stops.}
+        - {name: Last-Seen, in: header, schema: {type: string}, description: The latest receipt's Seen. A site that has lost that batch stops.}
         - {name: Source, in: header, schema: {type: string}, description: Names the sender's clock.}
         - {name: Sent-At, in: header, schema: {type: integer}, description: That clock's reading.}
       requestBody: {required: true, content: {application/x-ndjson: {}, text/csv: {}}}
       responses:
         "200":
           description: Two members have it on disk.
+          headers: {Seen: {description: To be sent back as Last-Seen., schema: {type: string}}}
           content: {application/json: {schema: {$ref: "#/components/schemas/Receipt"}}}
         default: {$ref: "#/components/responses/Problem"}
     get:
@@ -560,7 +561,6 @@ components:
         count: {type: integer}
         saved_at: {type: integer}
         shift: {type: integer}
-        seen: {type: string}
     Event:
       type: object
       description: The stream's columns are further properties.

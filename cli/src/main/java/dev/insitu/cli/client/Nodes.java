@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectReader;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.insitu.cli.Output;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -157,6 +158,11 @@ public final class Nodes {
     HttpResponse<byte[]> response = exchange(request);
     JsonNode answer = EXACT_JSON.readTree(response.body());
     if (response.statusCode() == 200) {
+      // A page of alerts has this as a field, and a receipt as a header.
+      response
+          .headers()
+          .firstValue("Seen")
+          .ifPresent(seen -> ((ObjectNode) answer).put("seen", seen));
       return answer;
     }
     boolean tooLarge = response.statusCode() == 400 || response.statusCode() == 413;

@@ -46,8 +46,7 @@ class FeatureLevelTest {
     Command recover = new Command.Recover(atSite, 0, 900);
 
     assertThat(apply(foundedAt(FeatureLevel.V8, 100), recover).level()).isEqualTo(FeatureLevel.V9);
-    assertThat(CommandCodec.levelOf(CommandCodec.encode(List.of(recover))))
-        .isEqualTo(FeatureLevel.V9);
+    assertThat(CommandCodec.encode(List.of(recover))).as("0.1.0 stops at it").startsWith(2);
   }
 
   @Test

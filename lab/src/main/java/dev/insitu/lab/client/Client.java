@@ -2,6 +2,7 @@ package dev.insitu.lab.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.insitu.lab.cluster.LocalCluster;
 import dev.insitu.lab.cluster.LocalNode;
 import java.io.IOException;
@@ -81,11 +82,23 @@ public final class Client {
 
   private byte[] send(LocalNode node, HttpRequest.Builder request)
       throws IOException, InterruptedException {
+    return exchange(node, request).body();
+  }
+
+  /** A receipt's header {@code Seen} becomes a field, as it is in a page of alerts. */
+  private static JsonNode jsonOf(HttpResponse<byte[]> reply) throws IOException {
+    JsonNode answer = JSON.readTree(reply.body());
+    reply.headers().firstValue("Seen").ifPresent(seen -> ((ObjectNode) answer).put("seen", seen));
+    return answer;
+  }
+
+  private HttpResponse<byte[]> exchange(LocalNode node, HttpRequest.Builder request)
+      throws IOException, InterruptedException {
     HttpResponse<byte[]> reply =
         http.send(request.build(), HttpResponse.BodyHandlers.ofByteArray());
     int status = reply.statusCode();
     if (status == 200) {
-      return reply.body();
+      return reply;
     }
     String message =
         "%s answered %d: %s"
@@ -124,9 +137,10 @@ public final class Client {
         LocalNode node = members.get(member);
         long limitMs = firstLimitMs << Math.min(3, attempt / members.size());
         try {
-          byte[] answer = send(node, complete.apply(request(node, path, limitMs)));
+          HttpResponse<byte[]> answer =
+              exchange(node, complete.apply(request(node, path, limitMs)));
           preferred.set(member);
-          return JSON.readTree(answer);
+          return jsonOf(answer);
         } catch (Refused refused) {
           throw refused;
         } catch (IOException failure) {

@@ -80,11 +80,6 @@ public final class CommandCodec {
     return entry;
   }
 
-  /** The level that a cluster must have before this entry may be appended. */
-  public static FeatureLevel levelOf(byte[] entry) {
-    return FeatureLevel.of(new ByteReader(entry).readByte() + LEVEL_OFFSET);
-  }
-
   /**
    * Reads an entry.
    *
@@ -92,8 +87,8 @@ public final class CommandCodec {
    * @throws WireException if no build can
    */
   public static List<Command> decode(byte[] entry) {
-    levelOf(entry);
-    ByteReader in = new ByteReader(entry, 1);
+    ByteReader in = new ByteReader(entry);
+    FeatureLevel.of(in.readByte() + LEVEL_OFFSET);
     List<Command> commands = in.readList(new Reader(in)::command);
     if (in.hasMore()) {
       throw new UnknownFormatException("the fields that follow an entry's last command");

@@ -4,7 +4,6 @@ import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Statement;
 import dev.insitu.protocol.proto.ListAnchors;
 import dev.insitu.protocol.proto.ListUpdate;
-import dev.insitu.protocol.proto.SiteEntryBody;
 import dev.insitu.site.admission.Charge;
 import java.util.List;
 import java.util.Map;
@@ -75,9 +74,6 @@ public sealed interface Entry {
    * the site keeps events only for the rules that it has, until the next of these.
    */
   record Confirm(long step, long atMs) implements Move {}
-
-  /** A rare move in protobuf. Its kinds are listed in {@code envelopes.proto}. */
-  record Envelope(long step, SiteEntryBody body) implements Move {}
 
   /** Begins or ends a {@link RollbackCheck}. */
   record Resume(long step, RollbackCheck.Doubt doubt) implements Move {}

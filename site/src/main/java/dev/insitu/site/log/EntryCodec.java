@@ -9,7 +9,6 @@ import dev.insitu.protocol.codec.UnknownFormatException;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Statement;
 import dev.insitu.protocol.proto.ListAnchors;
-import dev.insitu.protocol.proto.ListUpdate;
 import dev.insitu.protocol.proto.SiteEntryBody;
 import dev.insitu.site.admission.Charge;
 import dev.insitu.site.admission.Load;
@@ -39,7 +38,6 @@ public final class EntryCodec {
   private static final int AT_LEVEL = 9;
 
   private static final int ENVELOPE = 10;
-  private static final int OF_LIST = 11;
 
   /** Comes before a checkpoint of a site that has lists. */
   private static final int LIST_ANCHORS = 12;
@@ -78,11 +76,7 @@ public final class EntryCodec {
       begin(out, RESUME, resume.step());
       writeDoubt(out, resume.doubt());
     } else if (entry instanceof Entry.OfList ofList) {
-      begin(out, OF_LIST, 0);
-      out.writeBytes(ofList.update().toByteArray());
-    } else if (entry instanceof Entry.Envelope envelope) {
-      begin(out, ENVELOPE, envelope.step());
-      out.writeBytes(envelope.body().toByteArray());
+      writeEnvelope(out, SiteEntryBody.newBuilder().setListUpdate(ofList.update()));
     } else if (entry instanceof Entry.Seal seal) {
       begin(out, SEAL, seal.step());
     } else if (entry instanceof Entry.Checkpoint checkpoint) {
@@ -147,8 +141,8 @@ public final class EntryCodec {
         yield read(in, anchors);
       }
       case LIST_ANCHORS -> read(in, Protos.parse(ListAnchors.parser(), in.readBytes()));
-      case OF_LIST -> new Entry.OfList(Protos.parse(ListUpdate.parser(), in.readBytes()));
-      case ENVELOPE -> new Entry.Envelope(step, readBody(in));
+
+      case ENVELOPE -> readEnvelope(in);
       case SEAL -> new Entry.Seal(step);
       case CHECKPOINT ->
           new Entry.Checkpoint(
@@ -169,13 +163,19 @@ public final class EntryCodec {
     };
   }
 
-  private static SiteEntryBody readBody(ByteReader in) {
+  private static void writeEnvelope(ByteWriter out, SiteEntryBody.Builder body) {
+    begin(out, ENVELOPE, 0);
+    out.writeBytes(body.build().toByteArray());
+  }
+
+  private static Entry readEnvelope(ByteReader in) {
     SiteEntryBody body = Protos.parse(SiteEntryBody.parser(), in.readBytes());
-    if (body.getKindCase() == SiteEntryBody.KindCase.KIND_NOT_SET) {
-      throw new UnknownFormatException(
-          "the entry " + body.getUnknownFields().asMap().keySet() + " in a site's log");
-    }
-    return body;
+    return switch (body.getKindCase()) {
+      case LIST_UPDATE -> new Entry.OfList(body.getListUpdate());
+      case KIND_NOT_SET ->
+          throw new UnknownFormatException(
+              "the entry " + body.getUnknownFields().asMap().keySet() + " in a site's log");
+    };
   }
 
   private static void needs(ByteWriter out, FeatureLevel level) {
