@@ -9,10 +9,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 
-
 /**
- * The names of one lane's keys that may be overdue, in the order of the list. A reader asks for many
- * pages in a row, so they are gathered anew only for a first page, or once they are a beat old.
+ * The names of one lane's keys that may be overdue, in the order of the list. A reader asks for
+ * many pages in a row, so they are gathered anew only for a first page, or once they are a beat
+ * old.
  */
 public final class KeysInProgress {
   private final LaneState lane;

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class QueryServer {
   private static final int MOST_PAGES = 4;
 
-private record Asker(String node, long id) {}
+  private record Asker(String node, long id) {}
 
   private record KeyQuestion(CompletableFuture<KeyStatus> answer, long sinceMs) {}
 
@@ -82,12 +82,17 @@ private record Asker(String node, long id) {}
   public void poll(long nowMs) {
     keys.entrySet().removeIf(entry -> finish(entry.getKey(), entry.getValue(), nowMs));
     pages.entrySet().removeIf(entry -> finish(entry.getKey(), entry.getValue(), nowMs));
-    long scans = pages.values().stream().filter(question -> question.scan != null && question.query.key().isEmpty()).map(question -> question.scan).distinct().count();
+    long scans =
+        pages.values().stream()
+            .filter(question -> question.scan != null && question.query.key().isEmpty())
+            .map(question -> question.scan)
+            .distinct()
+            .count();
     for (PageQuestion question : pages.values()) {
       if (question.scan == null && !question.query.key().isEmpty()) {
         question.scan = begin(question.query, QueryClient.shardsOf(question.query.key()));
       } else if (question.scan == null && scans < MOST_PAGES) {
-scans++;
+        scans++;
         PageMerge scan = begin(question.query, Shards.ALL);
         pages.values().stream()
             .filter(other -> other.scan == null && isSamePage(other.query, question.query))

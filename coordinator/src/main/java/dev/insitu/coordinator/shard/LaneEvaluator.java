@@ -1,11 +1,11 @@
 package dev.insitu.coordinator.shard;
 
-import dev.insitu.coordinator.pending.KeysInProgress;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeyEvaluation;
 import dev.insitu.coordinator.gaps.DeletedRuleGaps;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.memory.DecidedFloods;
+import dev.insitu.coordinator.pending.KeysInProgress;
 import dev.insitu.coordinator.pending.ListedWindows;
 import dev.insitu.coordinator.pending.PendingLister;
 import dev.insitu.coordinator.pull.LargeKeyTransfer;
@@ -47,7 +47,7 @@ public final class LaneEvaluator {
 
   public final LaneState state;
   public final PendingLister lister;
-public final KeysInProgress inProgress;
+  public final KeysInProgress inProgress;
 
   private final ShardEnvironment environment;
 
@@ -73,7 +73,7 @@ public final KeysInProgress inProgress;
     this.state = state;
     this.lister = new PendingLister(this, listed);
     this.inProgress = new KeysInProgress(state, lister);
-this.environment = environment;
+    this.environment = environment;
 
     this.workByRule = workByRule;
     this.rules = new RuleEvaluator(this, environment, shard, workByRule);
@@ -105,7 +105,7 @@ this.environment = environment;
 
   void tick() {
     inProgress.tick();
-floods.poll(state, environment.memory());
+    floods.poll(state, environment.memory());
     for (Obligation owed : costly()) {
       if (owed.background != null && deletedRules.mayGiveUp(owed.key, owed.background)) {
         owed.cancelBackground();

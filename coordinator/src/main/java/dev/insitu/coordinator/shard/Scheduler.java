@@ -72,13 +72,13 @@ final class Scheduler {
     }
 
     final List<Member> members = new ArrayList<>();
-double served;
-@Nullable Member chosen;
+    double served;
+    @Nullable Member chosen;
 
     @Override
     public boolean isReady() {
       chosen = next();
-return chosen != null;
+      return chosen != null;
     }
 
     @Override
