@@ -32,6 +32,8 @@ The link format has one more kind of scan, and a site with many suspects weighs 
 
 ## What is left
 
+The list no longer waits for the lookups, and [says when it may lack a match](obligations-and-scheduler.md#a-page-that-may-lack-a-match). That mended the case in the next paragraph.
+
 While another site is unheard, the whole list does not wait for the lookups, as it is needed most then. It has all windows that may wait for that site, and the rule says `pending`, but it can lack a match of the replay that waits for no site.
 `theWholeListDoesNotLeaveOutAMatchThatIsDueWhileAnotherSiteIsAway` shows that, and is expected to fail.
 We tried two fixes, and `aPageHasTheWindowsThatAReturningSiteCompletesAfterATakeover` rejects both. Letting the list wait for the lookups passed the new test, but no page that was asked for in 10 s of the cut was answered.

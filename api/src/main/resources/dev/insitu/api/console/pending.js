@@ -24,7 +24,8 @@ async function refresh() {
     cursors.length > 0 && html("button", { onclick: () => turnTo(cursors.slice(0, -1)) }, "Previous"),
     page.windows.length > 0 && span("", first > 0 || next ? ` ${first + 1}–${first + page.windows.length} ` : page.windows.length),
     next !== undefined && html("button", { onclick: () => turnTo([...cursors, next]) }, "Next"));
-  show(byId("pending"), page.windows.map(row));
+  show(byId("pending"), page.windows.map(row),
+    page.complete === false && html("li", { class: "row" }, span("note", "Keys are still being restated, so some matches may be missing here.")));
 }
 
 async function turnTo(others) {

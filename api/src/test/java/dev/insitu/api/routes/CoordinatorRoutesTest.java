@@ -219,6 +219,13 @@ class CoordinatorRoutesTest {
   }
 
   @Test
+  void aPageThatMayLackAMatchSaysSo() {
+    coordinator.hasAllWindows = false;
+
+    assertThat(client.get("/v1/pending").body()).isEqualTo("{\"windows\":[],\"complete\":false}");
+  }
+
+  @Test
   void aPageCanEndOnTheLongestKey() {
     Random random = new Random(1);
     String escapes =

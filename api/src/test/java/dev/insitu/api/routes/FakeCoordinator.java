@@ -49,6 +49,7 @@ public class FakeCoordinator extends FakeNode implements CoordinatorApi {
       "CREATE RULE two ON calls PARTITION BY caller WITHIN 1 MINUTE WHERE premium HAVING COUNT(*) >= 2 WITH PROBABILITY >= 0.5";
 
   final List<PendingWindow> windows = new CopyOnWriteArrayList<>();
+  volatile boolean hasAllWindows = true;
   final List<Long> readOffsets = new CopyOnWriteArrayList<>();
   private final List<Command.Published> log = new CopyOnWriteArrayList<>();
   private CompletableFuture<Void> grown = new CompletableFuture<>();
@@ -238,6 +239,6 @@ public class FakeCoordinator extends FakeNode implements CoordinatorApi {
                 .filter(window -> window.cursor().compareTo(after) > 0)
                 .limit(limit)
                 .toList(),
-            true));
+            hasAllWindows));
   }
 }

@@ -20,7 +20,7 @@ import java.util.Set;
  * source refused. All others go once the budget is passed by a margin, since nothing holds back a
  * backlog, a successor's fetches, or a site that ignores backpressure.
  *
- * <p>If open keys alone take too much, those that only wait for sites or for an idle worker are
+ * <p>If open keys alone take too much, those that only wait for sites or in a backlog are
  * <em>parked</em>: closed, with a note of their undecided ends. They are opened again in turn, or
  * by their next statement.
  */
