@@ -21,6 +21,15 @@ It ignored `Country` where `send` stopped, so an optional column silently got it
 Of the release's refusals, nine said only that the header had no column `time`. Those that remain name the line, and the value if one is at fault, such as `$1200.00`.
 The four warnings are for texts such as `Sale` beside `sale`. We don't fold those: a site would not, and `reference` must agree with it.
 
+The same forms through `send` and over HTTP showed one more silent difference. A program that quotes every cell writes a missing text as `""`, which is by contract an empty text.
+Commands now warn of that too. A site keeps to RFC 4180 and exact names, and refuses the other forms with their line.
+
+| time, in three alternating runs on three shared cores | the release | now |
+| --- | --- | --- |
+| `reference` on 2 million calls, with a rule that reads none | 2.4 to 2.7 s | 2.7 to 3.0 s |
+| a site's decoding of one call in CSV | 207 to 228 ns | 217 to 263 ns |
+| the same in JSON | 454 to 699 ns | 436 to 533 ns |
+
 We first meant only to name a semicolon or a title row in the message. Reading them took one rule, which is that the header is the row and the separator that name the most expected columns.
 It brought a new way to misread, since `1.250` between semicolons may mean 1250, so that form is refused. Compact dates are refused and not guessed, because `270104090000` is also a valid number of milliseconds. `--time-format` reads them.
 

@@ -28,7 +28,7 @@ final class TextDoubts {
 
   /** The rest of a sentence about this text, at most once. */
   Optional<String> check(String text) {
-    if (done || text.isEmpty() || !texts.add(text)) {
+    if (done || !texts.add(text)) {
       return Optional.empty();
     }
     Optional<String> doubt = doubtOf(text);
@@ -39,7 +39,9 @@ final class TextDoubts {
   private Optional<String> doubtOf(String text) {
     String plain = Normalizer.normalize(text, Normalizer.Form.NFKC);
     String folded = plain.toLowerCase(Locale.ROOT).replaceFirst("\\.$", "");
-    if (!plain.equals(plain.strip())) {
+    if (text.isEmpty()) {
+      return Optional.of("is an empty text, as it is quoted; a missing value has no quotes");
+    } else if (!plain.equals(plain.strip())) {
       return Optional.of("has spaces around it, which count as part of the text");
     } else if (WORDS_FOR_MISSING.contains(folded)) {
       return Optional.of("is read as a text; only an empty cell is a missing value");
