@@ -106,7 +106,13 @@ class SavedFilesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"\"\",an empty text", "DE ,spaces around", "NULL,only an empty cell", "3.85911E+11,rounded", "hr,alike"})
+  @CsvSource({
+    "\"\",an empty text",
+    "DE ,spaces around",
+    "NULL,only an empty cell",
+    "3.85911E+11,rounded",
+    "hr,alike"
+  })
   void aDoubtfulTextGetsAWarning(String text, String doubt) throws IOException {
     String cell = doubt.startsWith("spaces") ? text + " " : text;
 
