@@ -18,6 +18,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - [Accepting a loss](accepting-a-loss.md): what happens when most of a site's disks are gone.
 - [Who votes in the alert log](alert-log-voters.md).
 - [The baseline](baseline.md), and [the comparison with Flink](comparison.md).
+- [One table of obligations, and one scheduler](obligations-and-scheduler.md), in place of the shards' flags and queues.
 - [The full size](full-size.md): 400 sites on real machines, and [how such a run is checked](field-test.md).
 - [Fifty sites](fifty-sites.md) on the sharded coordinator: bytes, faults and six failures, and [what it can carry](coordinator-capacity.md).
 
@@ -162,6 +163,7 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [A key whose alerts came a few at a time was not listed as evaluating](slow-key-is-not-listed.md)
 - [A flooding key was not listed under a rule with a small claim](slow-pull-under-a-small-claim.md)
 - [Under a backlog, the pending list and the rules' status left out what was owed](listing-under-a-backlog.md)
+- [A key's status could leave out an event that was acknowledged a moment before](key-status-and-a-fast-site.md)
 - [A few matches that waited for a long replay showed nowhere](few-matches-in-a-long-replay.md)
 - [A rule whose WHERE was changed during a cut alerted a held window](marks-of-another-where.md)
 
@@ -245,7 +247,6 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [Late turns of the shards made each other later](late-turns-grow.md)
 
 **Still wholly open**
-- [A key's status can leave out an event that was acknowledged a moment before](key-status-and-a-fast-site.md)
 - [A key is alerted again within QUIET after a restore, while a site is cut off](quiet-after-a-restore.md)
 - [Alerts that are right, but late](late-alerts.md)
 - [The kinds of lateness that the ordeal still finds](lateness-in-the-ordeal.md)
