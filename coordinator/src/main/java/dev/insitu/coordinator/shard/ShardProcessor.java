@@ -159,7 +159,7 @@ final class ShardProcessor {
       coverage.setLoading(true);
     }
     coverage.deferred().setHasNearKeys(!Shards.contains(batch.sites().lackingNearKeys(), id));
-    batch.statements().forEach(this::apply);
+    StatementPrefetcher.forEach(batch.statements(), lanes.values(), this::apply);
     mark(BackgroundWork.INLINE_UNITS);
     if (!batch.statements().isEmpty()) {
       spiller.count();
@@ -506,8 +506,7 @@ final class ShardProcessor {
     for (int keys = 0; keys < items(SCANNED_PER_STEP) && lostSiteScan != null; keys++) {
       if (recovered.unloggedUnits() >= items(MOST_UNLOGGED)) {
         return false;
-      } else if (lostSiteScan.advance(
-          lanes, 1, (lane, key) -> lane.recordPending(lane.peek(key), Span.from(nowMs)))) {
+      } else if (lostSiteScan.advance(lanes, 1, LaneState::recordRecent)) {
         lostSiteScan = null;
       }
     }
