@@ -38,7 +38,7 @@ charged to the verdict's budget, and stops at half a millisecond plus what the v
 window may be larger than the heap.
 
 It is not free where tests are dear. With 70 `LIKE` tests an event and 1,000 overlapping windows, `HeldWindowsTest` missed its five seconds when
-the totals first landed, and passes again with the scheduler's later changes. The evaluators share work between overlapping windows, and the totals don't. That is the place to look if a backlog of alerts is slow.
+the totals first landed, and passed again once an evaluation went on after a key's last alert instead of rereading. The evaluators share work between overlapping windows, and the totals don't. That is the place to look if a backlog of alerts is slow.
 
 ## Steps
 

@@ -19,3 +19,5 @@ If its first offset was jumped over, the console bisects for the offset at which
 ## Cost
 
 When it opens, the console makes one more request, and about 50 more for each jump among the last 200 records.
+
+The list now begins with [a search from the end](searching-alerts.md), which goes back over a jump by itself, and the bisection is gone.

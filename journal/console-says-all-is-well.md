@@ -15,7 +15,7 @@ The calls for the rules, the overview and the pending windows give up after 4 s,
 
 ## Test
 
-`ConsoleTour.seeThatThePageIsOutOfDateWhileItsCoordinatorIsSilent` and `seeThePendingListKeptBehindTheRules`.
+`StatusTour.seeThatThePageIsOutOfDateWhileItsCoordinatorIsSilent` and `seeThePendingListKeptBehindTheRules`.
 
 ## Cost
 

@@ -15,7 +15,7 @@ The console says that the pending windows are not known, and shows such a decima
 
 ## Test
 
-`ConsoleTour.seeThatThePendingListIsUnknownWhileItsCallFails` and `readALongDecimalExactly`.
+`StatusTour.seeThatThePendingListIsUnknownWhileItsCallFails` and `ConsoleTour.readALongDecimalExactly`.
 
 ## Cost
 

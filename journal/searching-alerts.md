@@ -27,7 +27,7 @@ One way to search was worth more than that. It grows with the log: expect half a
 ## The chart
 
 The span of the matching alerts is not known before the pass. `AlertCounts` starts with periods of a second, and merges them whenever 128 would not do.
-Over HTTP, counting all alerts first took 103 ms at the median, against 32 for a filter that selects few. The difference was a map lookup and two divisions for each alert. Neighbours in the log mostly share both, and now reuse them.
+Over HTTP, counting all alerts first took 103 ms at the median, against 32 for a filter that selects few. The difference was a map lookup and two divisions for each alert. Neighbours in the log mostly share both, and now reuse them. The figures in the table are from after that change, and the one over HTTP was not taken again.
 
 ## Exports
 
