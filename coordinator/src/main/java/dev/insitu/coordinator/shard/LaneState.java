@@ -130,6 +130,18 @@ public final class LaneState {
     store.discard();
   }
 
+  /** Prepares for those of these statements that are on its keys, in this order. */
+  void prefetch(List<Statement.OfKey> statements) {
+    int id = id();
+    List<String> keys = new ArrayList<>();
+    for (Statement.OfKey statement : statements) {
+      if (statement.lane() == id) {
+        keys.add(statement.key());
+      }
+    }
+    store.prefetch(keys);
+  }
+
   /** Takes those of a site's statements that are on one key. */
   void apply(ShardBatch.Statements from, List<Statement.OfKey> own) {
     OpenKey key = open.get(own.get(0).key());
@@ -315,6 +327,14 @@ public final class LaneState {
   private boolean isAnyAbsent(String key) {
     int shard = Shards.of(key);
     return context.unheard().stream().anyMatch(site -> context.lacksReports(site, shard));
+  }
+
+  /** Has the log keep the key's events at unheard sites that may yet hold a window. */
+  void recordRecent(String key) {
+    // Every event is marked, so the keys of other sites need not be unpacked.
+    if (marker.isMarking(key) || recovered.mayHaveEvents(context, key)) {
+      recordPending(peek(key), Span.from(context.nowMs()));
+    }
   }
 
   /** Keeps the events that hold these windows pending for whoever evaluates the key next. */
