@@ -61,8 +61,24 @@ The golden folders took three tricks, since a node is built to distrust exactly 
 
 A site is cut off when the folder is packed. So the test also shows that the stored pending window gets its alert, and the stored alert its revision.
 
+## The rolling upgrade under load
+
+`tools/test-rolling-upgrade` ran with its 12 nodes and the bench on 3 cores, on a machine whose load was twice its cores. No run lost or doubled an event or an alert, or raised a false one.
+Two whole runs each had one alert of about 1,100 that was late, at 2,236 and 2,235 ms. In the run whose logs were kept, it came when a site's leader was stopped 0.2 s after a coordinator had
+restarted, so that two starting JVMs shared the cores with an election. Both the site and the active coordinator still ran 0.1.0.
+
+To see whether the upgrade is to blame, those first four restarts were run by themselves:
+
+| restarts | slowest alert in two runs |
+| --- | --- |
+| from 0.1.0 to 0.1.0 | 1,412 and 1,942 ms |
+| from 0.1.0 to this build | 1,758 and 1,468 ms |
+
+That shows no difference, and proves no innocence either. The test is unchanged, and has yet to run on cores of its own.
+
 ## Wrong guesses
 
+- That a new field in an answer breaks nobody. A receipt gained one, and a batch that was repeated after the upgrade then got another answer than before it. What is added to a receipt is now a header.
 - That the link's format could guard new fields of alerts. The voters' connections code log entries with the same models, and send before they have agreed on anything. Those models must follow the entry and not the link.
 - That a further RocksDB table is harmless until it is used. It is created at the start, and 0.1.0 can't open a store that has it.
 - That -1 is no catalog's version. No real one has it, but the codec's property test drew it. The codec now writes the marker for that version too.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.insitu.host.Build;
 import dev.insitu.protocol.cluster.FeatureLevel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -38,6 +39,11 @@ class GoldenFoldersTest {
       List<String> records = awaitRecords(cluster, 9);
       assertThat(records.subList(7, records.size()))
           .containsExactlyInAnyOrder("alert twice +new", "alert everywhere +new");
+      if (level.allows(FeatureLevel.V9)) {
+        cluster.caller("s1a").save(call("+gone") + call("+listed") + call("+added"));
+        assertThat(awaitRecords(cluster, 11).stream().skip(9))
+            .containsExactlyInAnyOrder("alert listed +listed", "alert listed +added");
+      }
     }
   }
 
@@ -65,10 +71,13 @@ class GoldenFoldersTest {
         .containsExactlyInAnyOrder("alert twice +half", "alert everywhere +half");
   }
 
-  private static void raisesTheLevelOnlyWithEveryNode(GoldenCluster cluster, FeatureLevel level)
+  private void raisesTheLevelOnlyWithEveryNode(GoldenCluster cluster, FeatureLevel level)
       throws Exception {
     Caller.await(() -> cluster.run("upgrade", "--dry-run").exitCode() == 0);
     assertThat(cluster.run("upgrade", "--dry-run").out()).contains(Build.VERSION, "and can go to");
+    Path entries = Files.writeString(folder.resolve("entries.txt"), "+1\n");
+    assertThat(cluster.run("lists", "put", "watched", entries).err())
+        .contains("feature level 9", "insitu upgrade");
     cluster.kill("s1c");
     Run refused = cluster.run("upgrade");
     assertThat(refused.exitCode()).isEqualTo(Failures.FOUND_WANTING);
@@ -78,6 +87,8 @@ class GoldenFoldersTest {
 
     assertThat(cluster.run("upgrade", "--without", "s1c").out())
         .contains("is now at feature level");
+    assertThat(cluster.run("lists", "put", "watched", entries).err())
+        .doesNotContain("feature level");
     cluster.start("s1c");
   }
 
@@ -95,8 +106,10 @@ class GoldenFoldersTest {
       for (int i = 0; i < earlier.size(); i++) {
         assertKeeps(place + "[" + i + "]", earlier.get(i), later.get(i));
       }
-    } else {
-      assertThat(later).as(place).isEqualTo(earlier);
+    } else if (earlier.isNumber() && later.isNumber()) {
+      // The recording has written 2.0 as 2.
+      assertThat(later.decimalValue()).as(place).isEqualByComparingTo(earlier.decimalValue());
+    } else { assertThat(later).as(place).isEqualTo(earlier);
     }
   }
 

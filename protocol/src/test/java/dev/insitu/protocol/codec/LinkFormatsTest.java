@@ -58,7 +58,8 @@ class LinkFormatsTest {
   @Test
   void whatAnOldNodeWouldMisreadIsNeverEncodedForIt() {
     Message scan = new Message.Scan(1, Message.Scan.Scope.NEAR, 1, 0, 0, 0, 9, List.of());
- for (Message message : List.of(RAISED, ENVELOPE, scan, new Message.Relay("c0", "s0a", RAISED))) {
+    for (Message message :
+        List.of(RAISED, ENVELOPE, scan, new Message.Relay("c0", "s0a", RAISED))) {
       assertThat(carry(LinkEncoder.VERSION, message)).isEqualTo(message);
       assertThat(LinkEncoder.formatFor(message)).isGreaterThan(OF_RELEASE);
       assertThatThrownBy(() -> encoder(OF_RELEASE).encode(message))

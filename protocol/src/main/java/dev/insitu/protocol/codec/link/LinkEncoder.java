@@ -46,7 +46,10 @@ public final class LinkEncoder {
     } else if (message instanceof Message.Catalog catalog) {
       return catalog.level().linkFormat();
     }
-    boolean isOfLevel9 = message instanceof Message.Envelope || (message instanceof Message.Scan scan && scan.scope().compareTo(Message.Scan.Scope.NEAR) >= 0);
+    boolean isOfLevel9 =
+        message instanceof Message.Envelope
+            || (message instanceof Message.Scan scan
+                && scan.scope().compareTo(Message.Scan.Scope.NEAR) >= 0);
     return isOfLevel9 ? FeatureLevel.V9.linkFormat() : OLDEST_VERSION;
   }
 
