@@ -10,6 +10,10 @@ import dev.insitu.lab.cluster.LocalNode;
 import dev.insitu.protocol.catalog.Plan;
 import java.io.IOException;
 import java.net.URI;
+import com.microsoft.playwright.Locator;
+import com.microsoft.playwright.Page;
+import com.microsoft.playwright.assertions.LocatorAssertions;
+import com.microsoft.playwright.assertions.PlaywrightAssertions;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -185,7 +189,53 @@ class ListsTest {
   }
 
   @Test
-  @Order(6)
+@Order(6)
+void theConsoleShowsAndChangesLists() throws Exception {
+String markup = "<img src=x onerror=alert(1)>/?#";
+try (Browser browser = Browser.signedIn(nodes(null).get(1).url(), cluster.processes().token())) {
+ Page page = browser.page;
+ page.click("nav >> text=Lists");
+ page.click("#list-names >> text=hot");
+ expect(page.locator("#list-title")).containsText("tested by hot_calls");
+ expect(page.locator("#list-entries tbody tr")).hasCount(50);
+
+ page.fill("#list-add [name=entry]", markup);
+ page.fill("#list-add [name=reason]", "reported by the roaming partner " + markup);
+ page.selectOption("#list-add [name=life]", "86400000");
+ page.click("#list-add button");
+ expect(page.locator("#list-outcome")).containsText("has " + markup);
+ page.fill("#list-find input", markup);
+ page.click("#list-find button");
+ expect(page.locator("#list-entries tbody tr")).containsText(new String[] {"roaming partner " + markup});
+ browser.photograph("lists-entry");
+ browser.beNarrow();
+ browser.photograph("lists-narrow");
+ browser.beWide();
+ page.click("#list-entries button");
+ expect(page.locator("#list-entries")).containsText("No entry begins with");
+
+ browser.open("lists?list=hot&from=+71000001");
+ page.click("#list-entries >> text=Next");
+ expect(page.locator("#list-entries")).containsText("First");
+ browser.photograph("lists");
+
+ page.fill("#list-create input", "watched");
+ page.click("#list-create button");
+ expect(page.locator("#list-title")).containsText("watched");
+ page.setInputFiles("#list-file input", cluster.file("table.csv", "+1;\n"));
+ page.click("#list-file button");
+ expect(page.locator("#list-outcome")).containsText("line 1: the line looks like a row of a table");
+ page.setInputFiles("#list-file input", cluster.file("watched.txt", "\ufeff+1\r\n+2\r\n"));
+ page.click("#list-file button");
+ expect(page.locator("#list-entries tbody tr")).hasCount(2);
+ expect(page.locator("#list-names [aria-current]")).containsText("At all sites");
+}
+assertThat(entries("watched", "--site", "s1")).containsExactly("+1", "+2");
+}
+
+private static LocatorAssertions expect(Locator part) { return PlaywrightAssertions.assertThat(part); }
+
+@Test @Order(7)
   void sitesKeepAListThatAllCoordinatorsHaveLostUntilItIsPutAgain() throws Exception {
     List<LocalNode> coordinators = nodes(null);
     for (LocalNode node : coordinators) {

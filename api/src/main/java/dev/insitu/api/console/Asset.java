@@ -35,7 +35,7 @@ public record Asset(String name, String mediaType, byte[] content) {
                 "forms.js",
                 "health.js",
                 "investigate.js",
-                "loading.js",
+                "lists.js", "loading.js",
                 "main.js",
                 "pages.js",
                 "pending.js",

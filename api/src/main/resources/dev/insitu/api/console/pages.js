@@ -6,8 +6,9 @@
 
 import { alertPage } from "./evidence.js";
 import { investigatePage } from "./investigate.js";
+import { listsPage } from "./lists.js";
 import { rulesPage } from "./editor.js";
 import { searchPage } from "./search.js";
 import { watchPage } from "./watch.js";
 
-export const pages = [watchPage, searchPage, alertPage, investigatePage, rulesPage];
+export const pages = [watchPage, searchPage, alertPage, investigatePage, rulesPage, listsPage];
