@@ -139,7 +139,7 @@ public final class Site {
       Function<byte[], CompletableFuture<?>> log) {
     this.floodLimits = floodLimits;
     this.tape = new PagedLog(pages);
-    this.lists = new SiteLists(tape);
+    this.lists = new SiteLists(new PagedLog(new HeapPages()));
 
     this.position = Topology.indexOf(topology.sites(), node);
     this.topology = topology;
@@ -283,6 +283,11 @@ public final class Site {
             .flatMap(cache -> cache.rules().stream())
             .filter(rule -> !rule.keepsUp() && rule.rule.untilMs() > nowMs)
             .map(rule -> rule.rule);
+  }
+
+  /** Gives the lists pages of their own, in place of the heap. Call it before the first entry. */
+  public void keepListsOn(Pages pages) {
+    lists = new SiteLists(new PagedLog(pages));
   }
 
   public SiteLists lists() {
@@ -466,14 +471,14 @@ public final class Site {
   /** Forgets everything, because the log will be replayed from a later place. */
   public void reset() {
     forgetState();
-    lists = new SiteLists(tape);
-    tape.keepFrom(Long.MAX_VALUE);
-    tape.discardBefore(tape.end());
+    lists = lists.cleared();
   }
 
   private void forgetState() {
     state = null;
     caughtUp = false;
+    tape.keepFrom(Long.MAX_VALUE);
+    tape.discardBefore(tape.end());
     trimPoints.clear();
     standDown();
   }

@@ -62,6 +62,9 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
    */
   private static final long NEWEST_PAGES_BYTES = CACHE_BUDGET_BYTES / 8;
 
+  /** Short lists stay in memory, and long ones are read from the disk. */
+  private static final long LIST_PAGES_BYTES = 4 << 20;
+
   /** And how much for the indexes. What they need beyond that is read from the disk. */
   private static final long INDEX_BYTES = CACHE_BUDGET_BYTES / 2;
 
@@ -84,6 +87,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   private final WitnessFile witness;
   private final CoreThread witnessThread;
   private final ScratchPages pages;
+  private final ScratchPages listPages;
 
   private final SiteStatsReporter statsReporter;
   private final Site site;
@@ -117,6 +121,8 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
             statsReporter,
             entry -> runtime.appends().watch(runtime.log().appendAsLeader(entry)));
     site.limitIndexes(INDEX_BYTES);
+    listPages = new ScratchPages(config.data().resolve("scratch-lists"), LIST_PAGES_BYTES);
+    site.keepListsOn(listPages);
     saves = new SaveQueue(this::append, runtime::monotonicMs);
     NodeMetrics metrics = runtime.metrics();
     metrics.coreGauge("insitu_site_leading", "1 if this member leads", () -> leading ? 1 : 0);
@@ -268,6 +274,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   public void close() {
     witnessThread.close();
     pages.close();
+    listPages.close();
   }
 
   private void catchUp() {

@@ -125,7 +125,7 @@ public final class SiteLists {
 
   /** About how much of the heap they take. */
   public long heldBytes() {
-    return heldBytes;
+    return heldBytes + pages.heldBytes();
   }
 
   // The log.
@@ -217,12 +217,14 @@ public final class SiteLists {
   /** Drops the versions of the events before this number. */
   public void expireBefore(long seq) {
     lists.values().forEach(list -> list.expireBefore(seq));
+    pages.discardBefore(runs().mapToLong(run -> run.firstPosition).reduce(pages.end(), Math::min));
     recount();
   }
 
-  /** Nothing of a list lies on the pages before this position. */
-  public long firstPosition() {
-    return runs().mapToLong(run -> run.firstPosition).reduce(Long.MAX_VALUE, Math::min);
+  /** No lists, on the same pages. */
+  public SiteLists cleared() {
+    pages.discardBefore(pages.end());
+    return new SiteLists(pages);
   }
 
   private Stream<SortedRun> runs() {

@@ -382,7 +382,7 @@ public final class SiteState {
       tape.keepFrom(
           lanes().stream()
               .mapToLong(cache -> cache.histories().firstShelvedPosition())
-              .reduce(lists.firstPosition(), Math::min));
+              .reduce(Long.MAX_VALUE, Math::min));
       store.expireBefore(floorMs - 2 * Time.EARLIEST_MS);
       lists.expireBefore(store.firstSeq());
     }
