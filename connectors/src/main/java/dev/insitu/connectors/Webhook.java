@@ -7,6 +7,7 @@ import dev.insitu.api.routes.CoordinatorApi;
 import dev.insitu.api.routes.RecordJson;
 import dev.insitu.coordinator.alerts.AlertFilter;
 import dev.insitu.coordinator.alerts.AlertPage;
+import dev.insitu.coordinator.liveness.Assignment;
 import dev.insitu.host.config.WebhookSettings;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.Command;
@@ -107,8 +108,7 @@ public final class Webhook implements Connector {
         noted = reached;
         notedMs = coordinator.monotonicMs();
       }
-      AlertPage page =
-          AlertTail.read(coordinator, this, assignment, offset, PAGE, waitingSinceMs());
+      AlertPage page = AlertTail.read(coordinator, assignment, offset, PAGE, waitingSinceMs());
       for (AlertPage.Item item : page.items()) {
         if (!assignment.lasts()) {
           return;

@@ -44,6 +44,7 @@ import dev.insitu.protocol.message.KeyStatus;
 import dev.insitu.protocol.message.MemberStatus;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Network;
+import dev.insitu.protocol.message.PendingPage;
 import dev.insitu.protocol.message.PendingWindow;
 import dev.insitu.protocol.message.Request;
 import dev.insitu.rules.Script;
@@ -282,9 +283,15 @@ public final class Coordinator {
   }
 
   /** The first pending windows after a cursor; of one key, unless that is empty. */
-  public CompletableFuture<List<PendingWindow>> pending(
+  public CompletableFuture<PendingPage> pendingPage(
       String key, PendingWindow.Cursor after, int limit, long nowMs) {
     return queryClient.pending(key, after, limit, nowMs);
+  }
+
+  /** Only the windows of that page. */
+  public CompletableFuture<List<PendingWindow>> pending(
+      String key, PendingWindow.Cursor after, int limit, long nowMs) {
+    return pendingPage(key, after, limit, nowMs).thenApply(PendingPage::windows);
   }
 
   /** The sites that this coordinator is the active gateway of. */
@@ -341,6 +348,7 @@ public final class Coordinator {
       queryServer.receive(from, query, nowMs);
     } else if (message instanceof Message.PendingQuery query) {
       recovery.onPendingAsked(nowMs);
+
       queryServer.receive(from, query, nowMs);
     }
   }
@@ -375,6 +383,7 @@ public final class Coordinator {
     receiver.updateHeard(gateway.unreachable(), view.unheard());
     receiver.poll();
     recovery.passOnProgress();
+    overload.onDelay(dispatcher.delayMs(nowMs));
     dispatcher.poll(nowMs);
     queryClient.poll(view.assignment(), knowsWhoIsHeard(view, nowMs), nowMs);
     receiveFromSelf(nowMs);

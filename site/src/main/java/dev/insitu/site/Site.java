@@ -10,7 +10,6 @@ import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Network;
 import dev.insitu.protocol.message.Request;
 import dev.insitu.protocol.message.RuleWatermark;
-import dev.insitu.protocol.proto.EventAnswers;
 import dev.insitu.protocol.proto.EventQuestions;
 import dev.insitu.protocol.proto.ListAnchors;
 import dev.insitu.protocol.proto.ListUpdate;
@@ -30,6 +29,7 @@ import dev.insitu.site.log.Entry;
 import dev.insitu.site.log.EntryCodec;
 import dev.insitu.site.log.Receipt;
 import dev.insitu.site.log.RollbackCheck;
+import dev.insitu.site.log.SavedBatch;
 import dev.insitu.site.log.SenderShifts;
 import dev.insitu.site.log.SiteState;
 import dev.insitu.site.log.TrimPoints;
@@ -231,7 +231,7 @@ public final class Site {
   }
 
   /** Looks keys up for people. There are no answers while this member would give wrong ones. */
-  public Optional<EventAnswers> lookUp(LookupServer server, EventQuestions questions) {
+  public Optional<Message.Envelope> lookUp(LookupServer server, EventQuestions questions) {
     return state == null || !isReady() || state.isResuming() || isRefused(state)
         ? Optional.empty()
         : Optional.of(server.answer(state, questions));
@@ -440,6 +440,18 @@ public final class Site {
     return state != null && isRefused(state)
         ? Optional.of(entryToAcceptLoss(state.incarnation()))
         : Optional.empty();
+  }
+
+  /** Whether it lacks this acknowledged batch, which is a loss if the log is wholly applied. */
+  public boolean lacks(SavedBatch batch) {
+    return state != null && state.lacks(batch);
+  }
+
+  /** The entry, for any member to append, that makes the site stay out over such a loss. */
+  public Optional<byte[]> entryOnLostBatch(long savedAtMs) {
+    return Optional.ofNullable(state)
+        .map(known -> RollbackCheck.onLostBatch(known, savedAtMs))
+        .map(EntryCodec::encode);
   }
 
   /** Of a site that stays out, whether its earlier disks would in turn lack batches of these. */

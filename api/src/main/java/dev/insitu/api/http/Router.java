@@ -15,10 +15,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /** Finds a request's route and checks its token, before any of its body is kept. */
 final class Router {
   private static final String SCHEME = "Bearer ";
+  private static final String ROLES = "sites take events, and coordinators serve alerts and rules";
+
+  /** What a proxy puts before the path (RFC 9112, 3.2.2). */
+  private static final Pattern ORIGIN = Pattern.compile("(?i)^https?://[^/?]*");
 
   /** The token is empty if the route needs none. */
   record Match(
@@ -38,11 +43,12 @@ final class Router {
 
   /** The request's route, or else a {@link Problem}. */
   Match route(HttpRequest head) {
+    String target = ORIGIN.matcher(head.uri()).replaceFirst("");
     List<String> segments;
     Map<String, List<String>> query;
     try {
       QueryStringDecoder uri =
-          QueryStringDecoder.builder().semicolonIsNormalChar(true).build(escaped(head.uri()));
+          QueryStringDecoder.builder().semicolonIsNormalChar(true).build(escaped(target));
       segments =
           Arrays.stream(uri.rawPath().split("/", -1))
               .map(QueryStringDecoder::decodeComponent)
@@ -61,6 +67,7 @@ final class Router {
           require(Right.valueOf(route.access().name()), head);
         }
         route.checkQuery(query);
+        refuseCompressedBody(head);
         String token = route.access() == Route.Access.ANYONE ? "" : tokenOf(head);
         return new Match(route, arguments.get(), query, token);
       }
@@ -68,11 +75,11 @@ final class Router {
     }
     rightsOf(head);
     if (otherMethods.isEmpty()) {
-      throw Problem.notFound(
-          "this node has no such path; sites take events, and coordinators serve alerts and rules");
+      throw Problem.notFound("this node has no such path; " + ROLES);
     }
     String allowed = String.join(", ", otherMethods);
-    throw new Problem(405, "this path takes " + allowed).withHeader("Allow", allowed);
+    throw new Problem(405, "here this path takes " + allowed + "; " + ROLES)
+        .withHeader("Allow", allowed);
   }
 
   /**
@@ -90,6 +97,13 @@ final class Router {
       throw Problem.badRequest("the address is not UTF-8");
     }
     return text.toString();
+  }
+
+  private static void refuseCompressedBody(HttpRequest head) {
+    if (!head.headers().get("Content-Encoding", "identity").equalsIgnoreCase("identity")) {
+      throw new Problem(415, "send the body uncompressed, without a Content-Encoding")
+          .withHeader("Accept-Encoding", "identity");
+    }
   }
 
   private void require(Right needed, HttpRequest head) {

@@ -4,6 +4,7 @@ import dev.insitu.ingest.Intake;
 import dev.insitu.site.list.SiteLists;
 import dev.insitu.site.log.Batch;
 import dev.insitu.site.log.Receipt;
+import dev.insitu.site.log.SavedBatch;
 import dev.insitu.site.store.EventPage;
 import java.util.List;
 import java.util.Optional;
@@ -50,6 +51,16 @@ public interface SiteApi extends NodeApi {
    * be. Its load is charged to the source.
    */
   CompletableFuture<Receipt> save(Batch batch, String source);
+
+  /** The same, but it fails with a 503 if the site has lost the sender's last batch. */
+  default CompletableFuture<Receipt> save(Batch batch, String source, Optional<Seen> last) {
+    return save(batch, source);
+  }
+
+  /** What names this batch in the sender's next call. */
+  default Optional<Seen> seenOf(SavedBatch saved) {
+    return Optional.empty();
+  }
 
   /** The answer that a batch with this idempotency key got, at any member. */
   CompletableFuture<Optional<Receipt>> receiptFor(Batch.Identity identity);

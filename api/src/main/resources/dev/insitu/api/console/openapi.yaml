@@ -83,12 +83,14 @@ paths:
       parameters:
         - {name: site, in: query, schema: {type: string}, description: A node of another site refuses the batch.}
         - {name: Idempotency-Key, in: header, schema: {type: string}, description: A repeat within the hour saves nothing.}
+        - {name: Last-Seen, in: header, schema: {type: string}, description: The latest receipt's Seen. A site that has lost that batch stops.}
         - {name: Source, in: header, schema: {type: string}, description: Names the sender's clock.}
         - {name: Sent-At, in: header, schema: {type: integer}, description: That clock's reading.}
       requestBody: {required: true, content: {application/x-ndjson: {}, text/csv: {}}}
       responses:
         "200":
           description: Two members have it on disk.
+          headers: {Seen: {description: To be sent back as Last-Seen., schema: {type: string}}}
           content: {application/json: {schema: {$ref: "#/components/schemas/Receipt"}}}
         default: {$ref: "#/components/responses/Problem"}
     get:
@@ -145,6 +147,7 @@ paths:
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/limit"
         - {name: wait, in: query, schema: {type: integer}, description: Milliseconds to wait for a record.}
+        - {name: Last-Seen, in: header, schema: {type: string}, description: The latest page's seen. A log that has lost that record gets a gap.}
         - $ref: "#/components/parameters/rule"
         - $ref: "#/components/parameters/key"
         - $ref: "#/components/parameters/since"
@@ -594,6 +597,7 @@ components:
       properties:
         records: {type: array, items: {$ref: "#/components/schemas/Record"}}
         next: {type: integer}
+        seen: {type: string}
     Record:
       type: object
       description: A gap has site, from, until and perhaps rule; an alert or a revision has the others.
@@ -729,6 +733,7 @@ components:
       type: object
       required: [windows]
       properties:
+        complete: {type: boolean, description: "There only if false: a match that waits for no site may be missing."}
         next: {type: string}
         windows:
           type: array

@@ -15,6 +15,7 @@ import dev.insitu.coordinator.state.Span;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.message.Statement;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -127,6 +128,18 @@ public final class LaneState {
 
   public void discard() {
     store.discard();
+  }
+
+  /** Prepares for those of these statements that are on its keys, in this order. */
+  void prefetch(List<Statement.OfKey> statements) {
+    int id = id();
+    List<String> keys = new ArrayList<>();
+    for (Statement.OfKey statement : statements) {
+      if (statement.lane() == id) {
+        keys.add(statement.key());
+      }
+    }
+    store.prefetch(keys);
   }
 
   /** Takes those of a site's statements that are on one key. */
@@ -312,7 +325,16 @@ public final class LaneState {
 
   /** Whether some unheard site may have said things of the key that never came here. */
   private boolean isAnyAbsent(String key) {
-    return context.unheard().stream().anyMatch(site -> context.lacksReports(site, key));
+    int shard = Shards.of(key);
+    return context.unheard().stream().anyMatch(site -> context.lacksReports(site, shard));
+  }
+
+  /** Has the log keep the key's events at unheard sites that may yet hold a window. */
+  void recordRecent(String key) {
+    // Every event is marked, so the keys of other sites need not be unpacked.
+    if (marker.isMarking(key) || recovered.mayHaveEvents(context, key)) {
+      recordPending(peek(key), Span.from(context.nowMs()));
+    }
   }
 
   /** Keeps the events that hold these windows pending for whoever evaluates the key next. */

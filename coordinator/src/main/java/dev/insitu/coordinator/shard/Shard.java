@@ -5,6 +5,7 @@ import dev.insitu.coordinator.pending.PendingWindowScan;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.KeyStatus;
+import dev.insitu.protocol.message.PendingPage;
 import dev.insitu.protocol.message.PendingWindow;
 import java.util.List;
 import java.util.Objects;
@@ -102,6 +103,11 @@ public final class Shard {
   }
 
   public void deliver(ShardBatch batch, long nowMs) {
+    deliver(batch, nowMs, () -> {});
+  }
+
+  /** The step runs once the batch has been applied or dropped. */
+  public void deliver(ShardBatch batch, long nowMs, Runnable then) {
     deliveredMs.add(nowMs);
     post(
         () -> {
@@ -109,6 +115,7 @@ public final class Shard {
             processor.apply(batch);
           }
           deliveredMs.remove();
+          then.run();
         });
   }
 
@@ -137,7 +144,7 @@ public final class Shard {
   }
 
   /** Whether a {@link #tick} has yet to be done. */
-  public boolean isTicking() {
+  private boolean isTicking() {
     return postedTicks.get() > 0;
   }
 
@@ -164,11 +171,11 @@ public final class Shard {
   }
 
   /** The shard's first pending windows after a cursor; of one key, unless that is empty. */
-  public CompletableFuture<List<PendingWindow>> pending(
-      String key, PendingWindow.Cursor after, int limit) {
-    CompletableFuture<List<PendingWindow>> answer = new CompletableFuture<>();
+  public CompletableFuture<PendingPage> pending(String key, PendingWindow.Cursor after, int limit) {
+    CompletableFuture<PendingPage> answer = new CompletableFuture<>();
     whileOwned(owned -> owned.queries().ask(new PendingWindowScan.Page(key, after, limit), answer));
-    return onceMarked(answer, page -> page.stream().map(PendingWindow::key).distinct().toList());
+    return onceMarked(
+        answer, page -> page.windows().stream().map(PendingWindow::key).distinct().toList());
   }
 
   /**

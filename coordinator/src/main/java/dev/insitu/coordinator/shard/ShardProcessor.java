@@ -5,7 +5,6 @@ import dev.insitu.coordinator.evaluation.SitePosition;
 import dev.insitu.coordinator.marks.EarlierEventMarker;
 import dev.insitu.coordinator.marks.KnownEventScan;
 import dev.insitu.coordinator.marks.RecoveredEvents;
-import dev.insitu.coordinator.memory.HeapUse;
 import dev.insitu.coordinator.memory.KeySpiller;
 import dev.insitu.coordinator.pending.ListedKeyScan;
 import dev.insitu.coordinator.pending.ListedWindows;
@@ -78,7 +77,10 @@ final class ShardProcessor {
   private final Scheduler scheduler = new Scheduler();
 
   private Set<String> unheard = Set.of();
-  private long nowMs;
+
+  /** It is not known until there is a lane. */
+  private long nowMs = Time.MAX_TIME;
+
   private long mailboxUnits;
 
   /** The last instant at which some site had a new leader or path. */
@@ -135,7 +137,6 @@ final class ShardProcessor {
       }
     }
     apply(first);
-    owedReplay.onAsked(nowMs);
   }
 
   QueryExecutor queries() {
@@ -144,9 +145,10 @@ final class ShardProcessor {
 
   void apply(ShardBatch batch) {
     Set<String> unheardBefore = unheard;
+    boolean begins = nowMs == Time.MAX_TIME;
     updateLanes(batch.contexts());
     boolean returned = progress.update(batch.sites());
-    if (returned || progress.hasAskedForReplay()) {
+    if (begins || returned || progress.hasAskedForReplay()) {
       owedReplay.onAsked(nowMs);
     }
     if (!unheardBefore.containsAll(unheard)) {
@@ -157,7 +159,7 @@ final class ShardProcessor {
       coverage.setLoading(true);
     }
     coverage.deferred().setHasNearKeys(!Shards.contains(batch.sites().lackingNearKeys(), id));
-    batch.statements().forEach(this::apply);
+    StatementPrefetcher.forEach(batch.statements(), lanes.values(), this::apply);
     mark(BackgroundWork.INLINE_UNITS);
     if (!batch.statements().isEmpty()) {
       spiller.count();
@@ -194,7 +196,7 @@ final class ShardProcessor {
     progress.onOpened(statements.sinceBeat());
     List<Statement.OfKey> list = statements.list();
     mailboxUnits += UNITS_PER_STATEMENT * list.size();
-    long unneededBytes = 0;
+
     for (int first = 0, end; first < list.size(); first = end) {
       Statement.OfKey head = list.get(first);
       end = first + 1;
@@ -205,13 +207,9 @@ final class ShardProcessor {
       }
       LaneState lane = lanes.get(head.lane());
       if (lane != null && lane.lane().covers(statements.site().name())) {
-        boolean isCharged = first == 0 || !list.get(first - 1).key().equals(head.key());
-        unneededBytes +=
-            isCharged && lane.openKey(head.key()) != null ? HeapUse.bytesToOpen(head.key()) : 0;
         lane.apply(statements, list.subList(first, end));
       }
     }
-    environment.memory().use().noteUnneeded(statements.site(), unneededBytes);
   }
 
   /** The scan is not over until all keys are loaded. */
@@ -319,7 +317,7 @@ final class ShardProcessor {
   private long listNext() {
     long units = 0;
     for (LaneEvaluator lane : evaluators.values()) {
-      units += lane.lister.hasDue() ? step(lane.lister::advanceNext) : 0;
+      units += lane.lister.hasDue() ? STEP_UNITS + lane.lister.advanceNext() : 0;
     }
     return units;
   }
@@ -508,8 +506,7 @@ final class ShardProcessor {
     for (int keys = 0; keys < items(SCANNED_PER_STEP) && lostSiteScan != null; keys++) {
       if (recovered.unloggedUnits() >= items(MOST_UNLOGGED)) {
         return false;
-      } else if (lostSiteScan.advance(
-          lanes, 1, (lane, key) -> lane.recordPending(lane.peek(key), Span.from(nowMs)))) {
+      } else if (lostSiteScan.advance(lanes, 1, LaneState::recordRecent)) {
         lostSiteScan = null;
       }
     }

@@ -16,8 +16,10 @@ import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.rules.WorkBudget;
 import dev.insitu.server.runtime.NodeRuntime;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A simulated coordinator. Unless it has a {@link Processor}, its shards take their first turn at
@@ -92,19 +94,35 @@ public final class CoordinatorMachine extends Machine implements Workers {
   byte[] apply(long index, byte[] entry) {
     RecordLog records = coordinator.alertLog().records();
     long offset = records.nextOffset();
+    List<Runnable> effects = new ArrayList<>();
+    effects.add(() -> proposer.onApplied(entry));
+    effects.add(() -> world.onEntryApplied.accept(this));
+    Runnable tell = () -> effects.forEach(Runnable::run);
+    Processor processor = storagePayer();
+    if (processor == null) {
+      applyToState(index, entry);
+    } else {
+      processor.apply(entry.length, !log.isCaughtUp(this), () -> applyToState(index, entry), tell);
+    }
+    while (offset < records.nextOffset()) {
+      AlertPage page = records.read(AlertFilter.ALL, offset, Integer.MAX_VALUE);
+      effects.add(
+          () ->
+              page.items().forEach(item -> world.reader.read(name, item.offset(), item.record())));
+      offset = page.next();
+    }
+    if (processor == null) {
+      tell.run();
+    }
+    return new byte[0];
+  }
+
+  private void applyToState(long index, byte[] entry) {
     List<RuntimeException> failures = coordinator.alertLog().apply(index, entry);
     if (!failures.isEmpty()) {
       // A node would skip the command, but here a bug must show.
       throw failures.get(0);
     }
-    proposer.onApplied(entry);
-    world.onEntryApplied.accept(this);
-    while (offset < records.nextOffset()) {
-      AlertPage page = records.read(AlertFilter.ALL, offset, Integer.MAX_VALUE);
-      page.items().forEach(item -> world.reader.read(name, item.offset(), item.record()));
-      offset = page.next();
-    }
-    return new byte[0];
   }
 
   @Override
@@ -172,7 +190,14 @@ public final class CoordinatorMachine extends Machine implements Workers {
                 : log.append(this, entry));
   }
 
+  /** The processor, if it pays for the log and the store. */
+  private @Nullable Processor storagePayer() {
+    Hardware hardware = world.hardware;
+    return hardware != null && hardware.chargesStorage() ? processor() : null;
+  }
+
   private Coordinator newCoordinator() {
+    Processor processor = storagePayer();
     return new Coordinator(
         name,
         topology,
@@ -184,7 +209,9 @@ public final class CoordinatorMachine extends Machine implements Workers {
                 : new MemoryBudget(world.budgetBytes, new InMemoryKeyDisk(), world.pageStore))
             .withLeastQuota(world.leastQuotaBytes),
         this,
-        new AlertLogStateMachine(world.topology, new InMemoryStore()),
+        new AlertLogStateMachine(
+            world.topology,
+            processor == null ? new InMemoryStore() : new ChargedStore(processor::chargeStore)),
         proposer,
         this,
         world.signer);

@@ -7,7 +7,6 @@ import dev.insitu.protocol.bounds.Terms;
 import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.catalog.Plan;
-import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Projection;
@@ -290,13 +289,15 @@ public final class Plain {
 
   public static Steps readSteps(ByteReader in) {
     int changes = in.readCount();
-    Steps steps = Steps.NONE.set(Time.MIN_TIME, Time.MAX_TIME, readLevel(in));
-    long startMs = 0;
+    int[] levels = new int[changes + 1];
+    long[] changesMs = new long[changes];
+    levels[0] = readLevel(in);
     for (int i = 0; i < changes; i++) {
-      startMs += in.readSignedLong();
-      steps = steps.set(startMs, Time.MAX_TIME, readLevel(in));
+      changesMs[i] = (i == 0 ? 0 : changesMs[i - 1]) + in.readSignedLong();
+
+      levels[i + 1] = readLevel(in);
     }
-    return steps;
+    return Steps.of(levels, changesMs);
   }
 
   private static void writeHead(

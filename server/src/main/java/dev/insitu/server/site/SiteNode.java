@@ -4,6 +4,7 @@ import dev.insitu.api.console.SiteStatsReporter;
 import dev.insitu.api.http.HttpServer;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.routes.Api;
+import dev.insitu.api.routes.Seen;
 import dev.insitu.api.routes.SiteApi;
 import dev.insitu.connectors.Connector;
 import dev.insitu.connectors.KafkaSource;
@@ -13,9 +14,7 @@ import dev.insitu.ingest.Intake;
 import dev.insitu.protocol.clock.ClusterClock;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.Message;
-import dev.insitu.protocol.proto.EventAnswers;
 import dev.insitu.protocol.proto.EventQuestions;
-import dev.insitu.protocol.proto.MessageBody;
 import dev.insitu.replication.RaftLog;
 import dev.insitu.replication.ReplicatedLog;
 import dev.insitu.rules.Schema;
@@ -28,6 +27,7 @@ import dev.insitu.site.Site;
 import dev.insitu.site.log.Batch;
 import dev.insitu.site.log.BatchCodec;
 import dev.insitu.site.log.Receipt;
+import dev.insitu.site.log.SavedBatch;
 import dev.insitu.site.lookup.LookupServer;
 import dev.insitu.site.store.EventPage;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -39,6 +39,7 @@ import java.util.OptionalLong;
 import java.util.SortedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -72,11 +73,11 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   private static final long CATCH_UP_MS = 200;
 
   private static final String LOST_DISKS =
-      "this site's disks lack events that it had acknowledged, as the coordinators know. Put back"
+      "this site's disks lack events that it had acknowledged, as the coordinators or a sender know. Put back"
           + " the disks that it last ran on, or accept the loss with 'insitu force-vote %s'";
 
   private static final String SAVED_SINCE_LOSS =
-      "this site's disks lack events that it had acknowledged, as the coordinators know, and hold"
+      "this site's disks lack events that it had acknowledged, as the coordinators or a sender know, and hold"
           + " later ones that its earlier disks lack. To keep the later ones, accept the loss with"
           + " 'insitu force-vote %s', and send the earlier ones again";
 
@@ -92,6 +93,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   private final SiteStatsReporter statsReporter;
   private final Site site;
   private final SaveQueue saves;
+  private final SenderWitnesses senders;
   private final IngestGate gate;
   private final LookupServer lookups = new LookupServer(System::nanoTime);
   private boolean leading;
@@ -123,6 +125,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
     site.limitIndexes(INDEX_BYTES);
     listPages = new ScratchPages(config.data().resolve("scratch-lists"), LIST_PAGES_BYTES);
     site.keepListsOn(listPages);
+    senders = new SenderWitnesses(runtime, site);
     saves = new SaveQueue(this::append, runtime::monotonicMs);
     NodeMetrics metrics = runtime.metrics();
     metrics.coreGauge("insitu_site_leading", "1 if this member leads", () -> leading ? 1 : 0);
@@ -227,13 +230,9 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
       var unused =
           runtime
               .askUpToDate(() -> site.lookUp(lookups, questions))
-              .thenAccept(answers -> answers.ifPresent(it -> send(coordinator, it)));
+              .thenAccept(
+                  answers -> answers.ifPresent(it -> runtime.links().send(coordinator, it)));
     }
-  }
-
-  private void send(String coordinator, EventAnswers answers) {
-    MessageBody body = MessageBody.newBuilder().setEventAnswers(answers).build();
-    runtime.links().send(coordinator, new Message.Envelope(body));
   }
 
   private void handOver(String successor) {
@@ -345,13 +344,30 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
 
   @Override
   public CompletableFuture<Receipt> save(Batch batch, String source) {
+    return save(batch, source, Optional.empty());
+  }
+
+  @Override
+  public Optional<Seen> seenOf(SavedBatch saved) {
+    return senders.seenOf(saved);
+  }
+
+  @Override
+  public CompletableFuture<Receipt> save(Batch batch, String source, Optional<Seen> last) {
     byte[] encoded = BatchCodec.encode(batch);
     if (encoded.length > MAX_BATCH_BYTES) {
       throw Problem.tooLarge("the batch is too large to save at once: send it in parts")
           .with("max_events", batch.events().size() / 2);
     }
+    Supplier<CompletableFuture<Receipt>> checked =
+        () ->
+            last.filter(senders::lacks).isEmpty()
+                ? enqueue(batch, encoded, source)
+                : senders
+                    .confirm(last.get())
+                    .thenComposeAsync(held -> enqueue(batch, encoded, source), runtime.core());
     CompletableFuture<Receipt> receipt =
-        runtime.core().ask(() -> enqueue(batch, encoded, source)).thenCompose(Function.identity());
+        runtime.core().ask(checked).thenCompose(Function.identity());
     return runtime.forClient(receipt, SaveQueue.UNCONFIRMED);
   }
 

@@ -228,6 +228,13 @@ public final class SiteState {
     return doubt.failed() && savedAtMs > topology.timeOf(doubt.lastBeat() + 1);
   }
 
+  /** Whether it lacks an acknowledged batch for which no accepted loss accounts. */
+  public boolean lacks(SavedBatch batch) {
+    boolean beforeLoss =
+        incarnation.followsLoss() && batch.firstSeq() < incarnation.sinceMs() * SEQS_PER_MS;
+    return !beforeLoss && batch.savedAtMs() >= incarnation.sinceMs() && store.lacks(batch);
+  }
+
   /** Entries may be missing here, so nothing is saved until a checkpoint begins an incarnation. */
   public void interrupt() {
     sealed = true;
