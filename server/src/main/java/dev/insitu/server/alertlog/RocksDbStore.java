@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
@@ -57,6 +58,7 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
   private static final long CACHE_BYTES = 32 << 20;
   private static final long MEMTABLE_BYTES = 16 << 20;
   private static final int CHECK_OPEN_FILES = 32;
+  private static final int CHECKPOINT_TRIES = 4;
   private static final int BLOOM_BITS_PER_KEY = 10;
 
   private interface Call<T> {
@@ -210,12 +212,7 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
     return use(
         db -> {
           Path fresh = folder.resolve("checkpoint");
-          Folders.delete(fresh);
-          long lastWrite = db.getLatestSequenceNumber();
-          try (Checkpoint checkpoint = Checkpoint.create(db)) {
-            checkpoint.createCheckpoint(fresh.toString());
-          }
-          long lastEntry = checkAndFindLastEntry(fresh, lastWrite);
+          long lastEntry = checkpoint(db, fresh);
           for (Path file : Folders.list(fresh)) {
             Files.move(file, target.resolve(file.getFileName()));
           }
@@ -223,18 +220,40 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
         });
   }
 
+  /**
+   * Returns the last entry of a new checkpoint. One that is made while a full write buffer is being
+   * flushed can lack the latest writes, although nothing is damaged. The next one then has them,
+   * which it has not if the list of files has lost its end.
+   */
+  private long checkpoint(RocksDB db, Path target) throws RocksDBException, IOException {
+    long lastWrite = db.getLatestSequenceNumber();
+    for (int tries = 0; tries < CHECKPOINT_TRIES; tries++) {
+      Folders.delete(target);
+      try (Checkpoint checkpoint = Checkpoint.create(db)) {
+        checkpoint.createCheckpoint(target.toString());
+      }
+      OptionalLong lastEntry = checkAndFindLastEntry(target, lastWrite);
+      if (lastEntry.isPresent()) {
+        return lastEntry.getAsLong();
+      }
+      LOG.info("A checkpoint of the alert store lacks its latest writes, and is made again");
+    }
+    throw new RocksDBException("the list of its files has lost its end");
+  }
+
   /** A checkpoint copies the list of table files, which a running database never reads again. */
-  private long checkAndFindLastEntry(Path checkpoint, long lastWrite) throws RocksDBException {
+  private OptionalLong checkAndFindLastEntry(Path checkpoint, long lastWrite)
+      throws RocksDBException {
     List<ColumnFamilyHandle> opened = new ArrayList<>();
     try (DBOptions frugal = new DBOptions(options).setMaxOpenFiles(CHECK_OPEN_FILES);
         RocksDB copy = RocksDB.openReadOnly(frugal, checkpoint.toString(), tables, opened)) {
       try (RocksIterator entries = copy.newIterator(opened.get(Table.ENTRIES.ordinal()))) {
         if (copy.getLatestSequenceNumber() < lastWrite) {
-          throw new RocksDBException("the list of its files has lost its end");
+          return OptionalLong.empty();
         }
         entries.seekToLast();
         entries.status();
-        return entries.isValid() ? Rows.number(entries.key(), 1) : -1;
+        return OptionalLong.of(entries.isValid() ? Rows.number(entries.key(), 1) : -1);
       } finally {
         opened.forEach(ColumnFamilyHandle::close);
       }
