@@ -10,7 +10,7 @@ We had argued that nothing could tell such a rollback from a crash. That is true
 
 ## Options
 
-Only the chosen ones were built. The others were ruled out by reasoning, and have no numbers.
+Only the last two were built. The others were ruled out by reasoning, and have no numbers.
 
 | option | why not, or why |
 | --- | --- |
@@ -18,7 +18,8 @@ Only the chosen ones were built. The others were ruled out by reasoning, and hav
 | show an alert only once a site has stored its mark | a wide-area round trip more for every alert, and none while all sites are away |
 | an opaque cursor in place of the offset | breaks every reader that keeps a number |
 | a query parameter beside the offset | a node of the release answers 400 to an unknown one, so a reader could not fail over during an upgrade |
-| **a field `seen` in each answer, sent back in the header `Last-Seen`** | old nodes and old clients ignore it |
+| a field `seen` in each answer | built first. The upgrade check then failed: a batch that is repeated across an upgrade must get the same answer |
+| **that field in a page, and the header `Seen` on a receipt, sent back as `Last-Seen`** | old nodes and old clients ignore them |
 
 What should a node do on finding the named thing missing? A 409 to that one client needs no secret, but tells nobody else, leaves no `gap`, and lets a site go on using its numbers again.
 So the node does what it does for any other witness. The alert log takes the existing command `Witnessed`, and a site the existing move that fails its rollback check. No format changed.
