@@ -109,7 +109,8 @@ class GoldenFoldersTest {
     } else if (earlier.isNumber() && later.isNumber()) {
       // The recording has written 2.0 as 2.
       assertThat(later.decimalValue()).as(place).isEqualByComparingTo(earlier.decimalValue());
-    } else { assertThat(later).as(place).isEqualTo(earlier);
+    } else {
+      assertThat(later).as(place).isEqualTo(earlier);
     }
   }
 
