@@ -35,6 +35,7 @@ public record Asset(String name, String mediaType, byte[] content) {
                 "forms.js",
                 "health.js",
                 "investigate.js",
+                "lists.js",
                 "loading.js",
                 "main.js",
                 "pages.js",

@@ -63,6 +63,9 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
    */
   private static final long NEWEST_PAGES_BYTES = CACHE_BUDGET_BYTES / 8;
 
+  /** Short lists stay in memory, and long ones are read from the disk. */
+  private static final long LIST_PAGES_BYTES = 4 << 20;
+
   /** And how much for the indexes. What they need beyond that is read from the disk. */
   private static final long INDEX_BYTES = CACHE_BUDGET_BYTES / 2;
 
@@ -85,6 +88,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   private final WitnessFile witness;
   private final CoreThread witnessThread;
   private final ScratchPages pages;
+  private final ScratchPages listPages;
 
   private final SiteStatsReporter statsReporter;
   private final Site site;
@@ -119,6 +123,8 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
             statsReporter,
             entry -> runtime.appends().watch(runtime.log().appendAsLeader(entry)));
     site.limitIndexes(INDEX_BYTES);
+    listPages = new ScratchPages(config.data().resolve("scratch-lists"), LIST_PAGES_BYTES);
+    site.keepListsOn(listPages);
     senders = new SenderWitnesses(runtime, site);
     saves = new SaveQueue(this::append, runtime::monotonicMs);
     NodeMetrics metrics = runtime.metrics();
@@ -267,6 +273,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   public void close() {
     witnessThread.close();
     pages.close();
+    listPages.close();
   }
 
   private void catchUp() {
