@@ -174,14 +174,19 @@ class SharedWorkersTest implements Workers {
     closeBeat();
     run(false);
 
+    announce(S1, BROAD, new RuleWatermark(beat - 10, 50, 0));
+    call(10 * KEYS, 7, beat);
+    closeBeat();
+    run(false);
     int cheap = put("cheap", "n = 20");
     run(false);
-    while (dispatcher.isRescanning(0, cheap)) {
+    for (int turn = 0; turn < 2 * KEYS && dispatcher.isRescanning(0, cheap); turn++) {
       idleTurns.remove().run();
     }
 
     assertThat(dispatcher.isRescanning(0, crowded)).isTrue();
     assertThat(dispatcher.isRescanning(0, cheap)).isFalse();
+    assertThat(postponed().get("broad").queuedKeys()).as("a backlog that wants turns").isPositive();
   }
 
   @ParameterizedTest
@@ -211,15 +216,20 @@ class SharedWorkersTest implements Workers {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {5, KEYS})
+  @ValueSource(ints = {16, KEYS})
   void aLiveRuleThatLagsIsPausedOnlyIfManyOfItsKeysWait(int waiting) {
     announce(S1, BROAD, new RuleWatermark(beat - 10, 50, 0));
-    call(waiting, 1, beat);
+    call(KEYS, 1, beat);
     for (int beats = 0; beats < 4; beats++) {
       closeBeat();
       run(false);
     }
-    assertThat(postponed().get("broad").queuedMs() > 1_000).isEqualTo(waiting == KEYS);
+    // Each turn works off its share, which leaves the last keys waiting since the beginning.
+    OwedWork left = postponed().get("broad");
+    while (left.queuedKeys() > waiting) {
+      left = postponed().get("broad");
+    }
+    assertThat(left.queuedMs()).isGreaterThan(1_000);
     List<Request> pauses = new ArrayList<>();
 
     new RulePauser(proposer)

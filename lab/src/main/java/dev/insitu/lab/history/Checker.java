@@ -89,7 +89,7 @@ public final class Checker {
       new TruthCheck(evidence, violations).run();
       new HeldCheck(history, evidence).run(violations);
       new ListingCheck(history, evidence).run(violations);
-      DeadlineCheck deadlines = new DeadlineCheck(evidence);
+      DeadlineCheck deadlines = new DeadlineCheck(history, evidence);
       checks.add(deadlines);
       new LagStatusCheck(history, evidence, violations).run(deadlines);
       deadlines.checkListed(history.pendingAnswers, violations);

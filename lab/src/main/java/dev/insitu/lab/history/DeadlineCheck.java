@@ -15,10 +15,12 @@ import java.util.TreeMap;
 
 /** Promise 2: an alert stands for every hit, in time. */
 final class DeadlineCheck {
+  private final History history;
   private final Evidence evidence;
   private final Rule rule;
 
-  DeadlineCheck(Evidence evidence) {
+  DeadlineCheck(History history, Evidence evidence) {
+    this.history = history;
     this.evidence = evidence;
     this.rule = evidence.rule;
   }
@@ -51,7 +53,8 @@ final class DeadlineCheck {
                 seen.alert().revision() || evidence.allowedDelayMs(key, seen.atMs()) > 0
                     ? Time.MAX_TIME
                     : completedMs(window);
-            if (completedMs < Time.MAX_TIME && excuse(window, completedMs, seen.atMs()).isEmpty()) {
+            if (completedMs < Time.MAX_TIME
+                && excuse(key, window, completedMs, seen.atMs()).isEmpty()) {
               delays.add(new Checker.Delay(completedMs, Math.max(0, seen.atMs() - completedMs)));
             }
           }
@@ -74,8 +77,8 @@ final class DeadlineCheck {
     List<Saved> window = evidence.window(key, seen.alert().endMs());
     long completedMs = completedMs(window);
     return answers.stream()
-        .filter(it -> completedMs < owedBeforeMs(window, it.askedMs()))
-        .filter(it -> excuse(window, it.askedMs(), it.answeredMs()).isEmpty())
+        .filter(it -> completedMs < owedBeforeMs(key, window, it.askedMs()))
+        .filter(it -> excuse(key, window, it.askedMs(), it.answeredMs()).isEmpty())
         .filter(it -> it.answeredMs() + Fault.DEADLINE_MS <= seen.atMs())
         .filter(it -> !lists(it, key))
         .findFirst()
@@ -129,6 +132,7 @@ final class DeadlineCheck {
       List<Saved> window = evidence.window(events, endMs);
       long owedBeforeMs =
           owedBeforeMs(
+              key,
               window,
               seenMs < Time.MAX_TIME
                   ? seenMs - evidence.allowedDelayMs(key, seenMs)
@@ -156,20 +160,36 @@ final class DeadlineCheck {
   }
 
   /** An alert seen at {@code seenMs} is late for a match that was complete before this. */
-  private long owedBeforeMs(List<Saved> window, long seenMs) {
-    Optional<Fault> excuse = excuse(window, seenMs, seenMs - 1);
+  private long owedBeforeMs(String key, List<Saved> window, long seenMs) {
+    Optional<Fault> excuse = excuse(key, window, seenMs, seenMs - 1);
     return excuse.isPresent()
-        ? owedBeforeMs(window, excuse.get().fromMs())
+        ? owedBeforeMs(key, window, excuse.get().fromMs())
         : seenMs - Fault.DEADLINE_MS;
   }
 
-  private Optional<Fault> excuse(List<Saved> window, long firstMs, long lastMs) {
+  private Optional<Fault> excuse(String key, List<Saved> window, long firstMs, long lastMs) {
     for (Fault fault : evidence.hindrances) {
-      if (fault.showsBetween(firstMs, lastMs) && delays(fault, window)) {
+      if (fault.showsBetween(firstMs, lastMs)
+          && (delays(fault, window) || holdsByUnreadableEvent(fault, key, window))) {
         return Optional.of(fault);
       }
     }
     return Optional.empty();
+  }
+
+  /**
+   * Whether the site had sent an event of the window's key and span without a column that the rule
+   * reads. Nobody can tell that such an event is irrelevant, so the window must wait for the site.
+   */
+  private boolean holdsByUnreadableEvent(Fault fault, String key, List<Saved> window) {
+    if (!fault.delaysItsSite() || !rule.covers(fault.site()) || window.isEmpty()) {
+      return false;
+    }
+    long endMs = window.get(window.size() - 1).timeMs();
+    return history.received.getOrDefault(key, List.of()).stream()
+        .filter(it -> it.site().equals(fault.site()) && it.atMs() < fault.untilMs())
+        .filter(it -> it.push().timeMs() > endMs - rule.withinMs() && it.push().timeMs() <= endMs)
+        .anyMatch(it -> !it.readers().test(rule));
   }
 
   private boolean delays(Fault fault, List<Saved> window) {
@@ -203,13 +223,16 @@ final class DeadlineCheck {
                     seenMs == Time.MAX_TIME
                         || completedMs
                             >= owedBeforeMs(
-                                window, it.fromMs() - evidence.allowedDelayMs(key, it.fromMs())))
+                                key,
+                                window,
+                                it.fromMs() - evidence.allowedDelayMs(key, it.fromMs())))
             .anyMatch(outage -> hasGap(outage, window, endMs))) {
       return false;
     } else if (seenMs < Time.MAX_TIME) {
       String detail =
           "%s was seen %d ms later, %d ms after it was due"
-              .formatted(name, seenMs - completedMs, seenMs - dueMs(window, completedMs, seenMs));
+              .formatted(
+                  name, seenMs - completedMs, seenMs - dueMs(key, window, completedMs, seenMs));
       found.add(new Violation(Kind.LATE, detail));
     } else if (outages.isEmpty()) {
       found.add(new Violation(Kind.MISSED, name + " has no alert"));
@@ -220,7 +243,7 @@ final class DeadlineCheck {
   }
 
   /** For a late alert, the end of its 2 s or of the last outage that excused it. */
-  private long dueMs(List<Saved> window, long completedMs, long seenMs) {
+  private long dueMs(String key, List<Saved> window, long completedMs, long seenMs) {
     return evidence.hindrances.stream()
         .filter(fault -> fault.recoveredMs() < seenMs && delays(fault, window))
         .mapToLong(Fault::recoveredMs)
