@@ -19,6 +19,9 @@ public final class Csv {
       Pattern.compile(
           "(?is)(true|false)\\s*|(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*\\W*\\d.*");
 
+  /** A spreadsheet that expects another separator begins a cell there, whatever the quotes. */
+  private static final Pattern INNER_FORMULA = Pattern.compile("[;\\t\\r\\n](?=[\" ]*[-=+@])");
+
   private static final DateTimeFormatter TIME =
       DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss.SSS'Z'").withZone(ZoneOffset.UTC);
 
@@ -43,7 +46,8 @@ public final class Csv {
     }
     boolean isPlain =
         Character.isLetter(text.codePointAt(0)) && !CONVERTED_WORDS.matcher(text).matches();
-    return "\"" + (isPlain ? "" : "'") + text.replace("\"", "\"\"") + "\"";
+    String guarded = (isPlain ? "" : "'") + INNER_FORMULA.matcher(text).replaceAll("$0'");
+    return "\"" + guarded.replace("\"", "\"\"") + "\"";
   }
 
   /** A spreadsheet's numbers have 15 digits, so a longer whole one, such as a card's, is a text. */

@@ -25,7 +25,7 @@ class SearchRoutesTest {
             record(false, "=1+1", 0.95),
             record(true, "+385911", 0.9),
             record(false, "say \"a,b\"", 1),
-            record(false, "Mar1", 1)));
+            record(false, "Mar1;=2", 1)));
   }
 
   @AfterEach
@@ -71,7 +71,7 @@ class SearchRoutesTest {
     assertThat(page.body().lines())
         .satisfiesExactly(
             line -> assertThat(line).startsWith("\uFEFF\"offset\",\"type\""),
-            line -> assertThat(line).contains(",\"'Mar1\","),
+            line -> assertThat(line).contains(",\"'Mar1;'=2\","),
             line -> assertThat(line).contains(",\"say \"\"a,b\"\"\","),
             line -> assertThat(line).contains(",\"'+385911\",1970-01-01T00:01:40.000Z,0.9,"),
             line -> assertThat(line).contains(",\"'=1+1\","));
