@@ -64,7 +64,8 @@ A site is cut off when the folder is packed. So the test also shows that the sto
 ## The rolling upgrade under load
 
 `tools/test-rolling-upgrade` ran with its 12 nodes and the bench on 3 cores, on a machine whose load was twice its cores. No run lost or doubled an event or an alert, or raised a false one.
-Two whole runs each had one alert of about 1,100 that was late, at 2,236 and 2,235 ms. In the run whose logs were kept, it came when a site's leader was stopped 0.2 s after a coordinator had
+Of three whole runs, the last kept every promise, with a slowest alert of 1,670 ms. One coordinator took 24 s to be ready in it, where others took 2 to 9, and the cause is not known.
+The first two each had one alert of about 1,100 that was late, at 2,236 and 2,235 ms. In the run whose logs were kept, it came when a site's leader was stopped 0.2 s after a coordinator had
 restarted, so that two starting JVMs shared the cores with an election. Both the site and the active coordinator still ran 0.1.0.
 
 To see whether the upgrade is to blame, those first four restarts were run by themselves:
@@ -74,7 +75,7 @@ To see whether the upgrade is to blame, those first four restarts were run by th
 | from 0.1.0 to 0.1.0 | 1,412 and 1,942 ms |
 | from 0.1.0 to this build | 1,758 and 1,468 ms |
 
-That shows no difference, and proves no innocence either. The test is unchanged, and has yet to run on cores of its own.
+That shows no difference, but is too little to clear the upgrade. Nothing was fixed between the runs, so the last one proves little. The test has yet to run on cores of its own.
 
 ## Wrong guesses
 
