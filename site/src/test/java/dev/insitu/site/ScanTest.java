@@ -55,6 +55,29 @@ class ScanTest {
   }
 
   @Property(tries = 30)
+  void theFirstTwoPassesBringAllTermsWhateverIsSaidBetweenThem(@ForAll long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    SiteTest.Harness site = live(random, 20, 500);
+    long beat = mentions(site).get(mentions(site).size() - 1).beat();
+    List<Statement.OfKey> taken = scan(site, random, Scan.Scope.NEAR, Shards.ALL, beat);
+    int before = mentions(site).size();
+    goOn(site, random, 20, 500);
+    mentions(site).stream().skip(before).forEach(mention -> taken.add(mention.statement()));
+    taken.addAll(scan(site, random, Scan.Scope.CLAIMS, Shards.ALL, beat));
+
+    Map<String, KeyView> said = viewOf(mentions(site).stream().map(Mention::statement));
+    Map<String, KeyView> known = viewOf(taken.stream());
+    said.forEach(
+        (key, view) ->
+            assertThat(known.containsKey(key) ? known.get(key).terms() : Terms.SILENT)
+                .isEqualTo(view.terms()));
+
+    taken.addAll(scan(site, random, Scan.Scope.EVENTS, Shards.ALL, Scan.EVERYTHING));
+    said.values().removeIf(view -> view.pushedTimes().size() <= 2);
+    assertThat(viewOf(taken.stream())).containsAllEntriesOf(said);
+  }
+
+  @Property(tries = 30)
   void everyMentionedKeyIsNamedWithAllTheWindowsThatItsMentionsBearOn(@ForAll long seed) {
     SplittableRandom random = new SplittableRandom(seed);
     SiteTest.Harness site = live(random, 100, 500);
@@ -138,6 +161,11 @@ class ScanTest {
   /** Some events are late, and some are pulled. */
   private static SiteTest.Harness live(SplittableRandom random, int steps, long stepMs) {
     SiteTest.Harness site = new SiteTest.Harness();
+    goOn(site, random, steps, stepMs);
+    return site;
+  }
+
+  private static void goOn(SiteTest.Harness site, SplittableRandom random, int steps, long stepMs) {
     for (int step = 0; step < steps; step++) {
       for (int count = random.nextInt(6); count > 0; count--) {
         long timeMs = site.nowMs - random.nextLong(random.nextInt(5) == 0 ? 200_000 : 400);
@@ -153,7 +181,6 @@ class ScanTest {
       site.tell(new Message.Requests(true, List.of(pull)));
       site.pass(stepMs);
     }
-    return site;
   }
 
   private static List<Mention> mentions(SiteTest.Harness site) {
@@ -210,7 +237,10 @@ class ScanTest {
     Map<String, KeyView> views = new HashMap<>();
     statements.forEach(
         statement -> {
-          KeyView view = views.getOrDefault(statement.key(), silent);
+          KeyView view =
+              statement instanceof Statement.Resend
+                  ? silent
+                  : views.getOrDefault(statement.key(), silent);
           Set<Long> times = new TreeSet<>(view.pushedTimes());
           if (statement instanceof Statement.Push push) {
             times.add(push.timeMs());

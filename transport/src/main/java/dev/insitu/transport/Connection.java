@@ -1,12 +1,14 @@
 package dev.insitu.transport;
 
 import dev.insitu.host.Timers;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.ShardSecret;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.codec.WireException;
 import dev.insitu.protocol.codec.link.LinkContext;
 import dev.insitu.protocol.codec.link.LinkDecoder;
 import dev.insitu.protocol.codec.link.LinkEncoder;
+import dev.insitu.protocol.codec.link.TeamBundles;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.transport.LinkCounters.Count;
 import io.netty.buffer.ByteBuf;
@@ -322,7 +324,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
     byte[] payload;
     try {
-      payload = encoder.encode(message);
+      payload = sendsBundles() ? TeamBundles.encode(message, encoder) : encoder.encode(message);
       WireException.require(payload.length <= Frames.LIMIT_BYTES, "the message is too long");
     } catch (RuntimeException unfit) {
       LOG.warn("A {} can't be sent: {}", message.getClass().getSimpleName(), unfit.toString());
@@ -350,7 +352,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
       decoder =
           new LinkDecoder(version, beatMs, identified().distant ? linkContext : new LinkContext());
     }
-    return decoder.decode(payload);
+    return sendsBundles() ? TeamBundles.decode(payload, decoder) : decoder.decode(payload);
+  }
+
+  /** Both ends come to the same answer. */
+  private boolean sendsBundles() {
+    return !identified().distant && version >= FeatureLevel.V9.linkFormat();
   }
 
   /** What was read after a bad message must not be delivered. */

@@ -46,12 +46,16 @@ final class BulkScans {
     }
   }
 
+  /** Sites that take turns are soon in different shards, and so keep all workers busy. */
+  private static final Comparator<Turn> IN_TURN =
+      Comparator.comparingInt(Turn::rank).thenComparingLong(turn -> turn.scan().askedMs());
+
   /** The site that is furthest behind goes first, so that the shards are done one by one. */
-  private static final Comparator<Turn> TURNS =
+  private static final Comparator<Turn> BY_SHARD =
       Comparator.comparingInt(Turn::rank)
           .thenComparingLong(turn -> turn.scan().sinceBeat())
           .thenComparingInt(turn -> turn.scan().nextSlot())
-          .thenComparingLong(turn -> turn.scan().askedMs());
+          .thenComparing(IN_TURN);
 
   private final ShardDispatcher dispatcher;
   private final BulkWindow window;
@@ -109,7 +113,7 @@ final class BulkScans {
         turns.add(new Turn(site, scan));
       }
     }
-    turns.sort(TURNS);
+    turns.sort(needs.byShard() ? BY_SHARD : IN_TURN);
     for (Turn turn : turns) {
       // Most scans of a calm cluster end within a small first part, so those wait for no room.
       boolean isFirst = turn.scan().nextSlot() == 0;

@@ -390,9 +390,11 @@ public final class RecoveryScheduler {
     }
     long delayMs = dispatcher.delayMs(nowMs);
     lookupWindow.poll(() -> delayMs, nowMs);
-    // The first beat of a takeover is left to the keys whose alerts can still be on time.
+    // In the first beat of a takeover, nothing is to queue ahead of the keys of the last beats.
     boolean open =
-        lookupWindow.isOpen(delayMs, nowMs) && Math.abs(nowMs - acquiredMs) >= topology.beatMs();
+        lookupWindow.isOpen(delayMs, nowMs)
+            && (Math.abs(nowMs - acquiredMs) >= topology.beatMs()
+                || urgentLookups.slotsInFlight() == 0 && delayMs == 0);
     sites.forEach(site -> askForHeavySuspects(site, send));
     // Without room for further names, the lookups must not wait for them.
     boolean naming = sites.stream().anyMatch(site -> !site.suspects.isDone() && mayName(site));
