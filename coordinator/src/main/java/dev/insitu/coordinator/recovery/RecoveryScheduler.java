@@ -75,7 +75,10 @@ public final class RecoveryScheduler {
   /** What all sites' answers for one slot count for in the {@link BulkWindow}. */
   private static final int BYTES_PER_SLOT = 128;
 
-  /** Fewer at once would take too many round trips for the matches of a minute. */
+  /**
+   * After an outage, fewer at once would take too many round trips for the matches of a minute. An
+   * ordinary takeover has few matches to find, and takes half as many.
+   */
   private static final int LEAST_SUSPECT_SLOTS = 48;
 
   /** The matches that an outage has held back are due so long after it. */
@@ -131,7 +134,6 @@ public final class RecoveryScheduler {
   private long lastPageMs = Time.MIN_TIME;
   private long lastPageAskedMs;
 
-  private long acquiredMs = Time.MIN_TIME;
   private long pendingAskedMs = Time.MIN_TIME;
 
   /** Whether the replay that a return has begun, or its lookups, are unfinished. */
@@ -185,7 +187,7 @@ public final class RecoveryScheduler {
       queueSnapshot(stream, beats);
     }
     if (acquired != Shards.NONE) {
-      acquiredMs = nowMs;
+
       lookupWindow.restart();
       scanWindow.restart();
     }
@@ -390,17 +392,15 @@ public final class RecoveryScheduler {
     }
     long delayMs = dispatcher.delayMs(nowMs);
     lookupWindow.poll(() -> delayMs, nowMs);
-    // In the first beat of a takeover, nothing is to queue ahead of the keys of the last beats.
-    boolean open =
-        lookupWindow.isOpen(delayMs, nowMs)
-            && (Math.abs(nowMs - acquiredMs) >= topology.beatMs()
-                || urgentLookups.slotsInFlight() == 0 && delayMs == 0);
+    boolean open = lookupWindow.isOpen(delayMs, nowMs);
     sites.forEach(site -> askForHeavySuspects(site, send));
     // Without room for further names, the lookups must not wait for them.
     boolean naming = sites.stream().anyMatch(site -> !site.suspects.isDone() && mayName(site));
     // Until all sites have named their suspects, a light one may yet turn out to be heavy.
     if (open) {
-      lookUpSuspects(naming && catchingUp ? 1 : LEAST_SUSPECT_WEIGHT);
+      lookUpSuspects(
+          naming && catchingUp ? 1 : LEAST_SUSPECT_WEIGHT,
+          afterReturn || longReplay ? LEAST_SUSPECT_SLOTS : LEAST_SUSPECT_SLOTS / 2);
     }
     boolean onlySuspects = catchingUp && (naming || suspects.hasWaiting(1));
     if (open && !onlySuspects && !suspects.hasWaiting(LEAST_SUSPECT_WEIGHT)) {
@@ -462,12 +462,12 @@ public final class RecoveryScheduler {
         .forEach(site -> ask(site, site.replay, limits.bytes(bulk.lineBytes(site)), send));
   }
 
-  private void lookUpSuspects(double leastWeight) {
+  private void lookUpSuspects(double leastWeight, int leastSlots) {
     if (!suspectLookups.mayBegin(nowMs)) {
       return;
     }
     int most = limits.items(SLOW_SLOTS_PER_SHARD) * Long.bitCount(dispatcher.owned());
-    int slots = Math.min(most, LEAST_SUSPECT_SLOTS + lookupWindow.bytes() / BYTES_PER_SLOT);
+    int slots = Math.min(most, leastSlots + lookupWindow.bytes() / BYTES_PER_SLOT);
     for (int room = slots - suspectLookups.slotsInFlight();
         room > 0 && suspects.hasWaiting(leastWeight);
         room--) {
