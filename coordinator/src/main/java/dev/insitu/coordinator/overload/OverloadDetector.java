@@ -26,8 +26,10 @@ public final class OverloadDetector {
   /** Keys may wait for so many rounds, as after a takeover, before lighter sites are blamed too. */
   private static final int SPARED_ROUNDS = 2;
 
-  /** Each further round halves the rate that a site keeps, but only so often. */
-  private static final int MOST_HALVINGS = 4;
+  /**
+   * Each further round halves the rate that a site keeps, but all sites together keep about this.
+   */
+  private static final int LEAST_CLUSTER_RATE = 400;
 
   /**
    * A site that sends more may be near its limit, which it raises only if told that all is well.
@@ -55,6 +57,7 @@ public final class OverloadDetector {
   private final long budgetBytes;
   private final Topology topology;
   private final SiteIds sites;
+  private final int mostHalvings;
   private final Map<SiteId, Traffic> traffic = new LinkedHashMap<>();
   private long roundStartMs;
 
@@ -70,6 +73,11 @@ public final class OverloadDetector {
     this.budgetBytes = budgetBytes;
     this.topology = topology;
     this.sites = sites;
+    int leastRate =
+        Math.min(
+            LIGHT_RATE / 16, Math.max(1, LEAST_CLUSTER_RATE / Math.max(1, sites.all().size())));
+    this.mostHalvings =
+        Integer.numberOfLeadingZeros(leastRate) - Integer.numberOfLeadingZeros(LIGHT_RATE);
   }
 
   /**
@@ -106,7 +114,7 @@ public final class OverloadDetector {
     long lateSites = traffic.values().stream().filter(sent -> sent.late).count();
     boolean isShared = behind || alertsWait || lateSites > Math.max(1, sites.all().size() / 2);
     roundsBehind =
-        Math.max(0, Math.min(SPARED_ROUNDS + MOST_HALVINGS, roundsBehind + (isShared ? 1 : -1)));
+        Math.max(0, Math.min(SPARED_ROUNDS + mostHalvings, roundsBehind + (isShared ? 1 : -1)));
     if (!shards.isEmpty()) {
       // This coordinator sees only its own shards' share of what a site sends.
       double toRate =

@@ -36,11 +36,11 @@ class OverloadDetectorTest {
   @Test
   void manyLightSitesAreSlowedOnceADelayLastsAndFreedWhenItEnds() {
     assertThat(round(100, 900, 600)).as("a takeover's first second").isEmpty();
-    for (int round = 0; round < 4; round++) {
+    for (int round = 0; round < 9; round++) {
       round(100, 900, 600);
     }
 
-    assertThat(round(100, 900, 600)).hasSize(400).allMatch(leastRate -> leastRate < 50);
+    assertThat(round(5, 900, 600)).hasSize(400).containsOnly(1);
     assertThat(round(100, 200, 0)).isEmpty();
   }
 

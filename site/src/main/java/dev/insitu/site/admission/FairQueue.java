@@ -24,8 +24,11 @@ final class FairQueue {
   /** After so many beats without a complaint, a rate that was cut is restored quickly. */
   private static final int RECOVERY_BEATS = 12;
 
-  /** However low the rate is, bursts of this share of the usual limit pass. */
+  /** At a low rate, bursts of this share of the usual limit still pass. */
   private static final double SMALLEST_LIMIT = 1.0 / 8;
+
+  /** But they are no more than so many seconds' worth, or a cut would not tell for minutes. */
+  private static final double LONGEST_BURST_SECONDS = 15;
 
   /** A source's backlog ends when every busy source has been served this much. */
   private record Backlog(long source, double end) {}
@@ -62,7 +65,8 @@ final class FairQueue {
    * so one source alone fills only half of the queue, and leaves room for another's large batch.
    */
   boolean admits(long source, double load) {
-    double limit = Math.max(rate, SMALLEST_LIMIT * usualRate);
+    double limit =
+        Math.max(rate, Math.min(SMALLEST_LIMIT * usualRate, LONGEST_BURST_SECONDS * rate));
     double own = backlogOf(source);
     double ahead = own;
     int longer = shortestFirst.size();
