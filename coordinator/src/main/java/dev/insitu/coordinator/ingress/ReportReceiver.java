@@ -401,7 +401,7 @@ public final class ReportReceiver implements SiteGateway.Owner {
       return;
     }
     if (scan.scope() == Scan.Scope.LOOKUP) {
-      recovery.onLookupPage(stream, scan);
+      recovery.onLookupPage(stream, scan, restated.statements().size());
     } else if (scan == stream.replay) {
       stream.replaysFirstClaims =
           stream.replaysFirstClaims

@@ -14,7 +14,7 @@ import java.util.List;
  *
  * <p>Each site's {@link LinePace} shares out its line, and one {@link BulkWindow} the coordinator.
  * That window heeds only the queues that bulk work is in, so keys that wait for an evaluation do
- * not close it. If the live statements alone keep those queues long, they earn the scans a share.
+ * not close it. If live statements and lookups keep those queues long, they earn the scans a share.
  */
 final class BulkScans {
   /** Sends a request, if it is due. */
@@ -33,8 +33,10 @@ final class BulkScans {
 
   private static final int LEAST_PART_BYTES = 128;
 
-  /** A quarter of what a site guesses that a claim takes. */
-  private static final int BYTES_PER_LIVE_STATEMENT = 4;
+  /** About what a site guesses that a claim takes. */
+  private static final int CLAIM_BYTES = 16;
+
+  private static final int LIVE_STATEMENTS_PER_CLAIM = 4;
 
   /** A share that goes unused for about so long lapses, or it would come as a burst. */
   private static final long EARNED_FOR_MS = 1_000;
@@ -76,8 +78,20 @@ final class BulkScans {
   }
 
   void onLive(int statements, long nowMs) {
+    earn((long) CLAIM_BYTES * statements / LIVE_STATEMENTS_PER_CLAIM, nowMs);
+  }
+
+  /**
+   * Only the snapshots end the lookups, so they get at least as much as those take. With many sites
+   * most of that is the cost of the messages.
+   */
+  void onLookupAnswer(int statements, int sites, long nowMs) {
+    earn((long) CLAIM_BYTES * statements + sites, nowMs);
+  }
+
+  private void earn(long bytes, long nowMs) {
     lapse(nowMs);
-    earnedBytes += (long) BYTES_PER_LIVE_STATEMENT * statements;
+    earnedBytes += bytes;
   }
 
   /** Notes the end of a part. A small one shows nothing of what the line can carry. */

@@ -573,7 +573,11 @@ public final class RecoveryScheduler {
     slowLookups.forEachCursor(action);
   }
 
-  public void onLookupPage(SiteStream stream, ScanCursor scan) {
+  public void onLookupPage(SiteStream stream, ScanCursor scan, int statements) {
+    // The matches that an outage has held back come first.
+    if (scan.askedBytes() == Scan.URGENT && Math.abs(nowMs - replayBegunMs) >= CATCH_UP_MS) {
+      bulk.onLookupAnswer(statements, streams.all().size(), nowMs);
+    }
     urgentLookups.cursorsOf(stream).forEach(cursor -> cursor.onPageOf(scan, nowMs));
   }
 
