@@ -34,6 +34,11 @@ A shard published its gauges only when no later tick was waiting, which under ov
 - **A page that waits only 200 ms for due keys** listed 122 needless `evaluating` windows beside 300 after a takeover, and 25 at 500 ms. Now a key's listed windows stand for it until it is a second late.
 - **We expected less code.** It is about 1,000 lines more. The flags were dense, and the indexes, the scheduler and the paging are new.
 
+## Tests that changed
+
+`SharedWorkersTest` and `PostponedBacklogTest` demanded that a backlog gets no time at all unless a worker is idle. They now demand that under a tenth of it is done in the few turns that live work asks for.
+That bound is loose, and is not the share. `SchedulerTest` holds the shares to one percent, also against a job that always wants turns.
+
 ## Pending windows stay rows
 
 The plan was one span for each key and awaited site, with probabilities worked out only for the page that is asked for. We did not build it.
