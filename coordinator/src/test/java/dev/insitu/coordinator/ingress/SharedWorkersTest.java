@@ -174,7 +174,6 @@ class SharedWorkersTest implements Workers {
     closeBeat();
     run(false);
 
-    
     int cheap = put("cheap", "n = 20");
     run(false);
     for (int turn = 0; turn < KEYS / 3 && dispatcher.isRescanning(0, cheap); turn++) {
@@ -183,7 +182,6 @@ class SharedWorkersTest implements Workers {
 
     assertThat(dispatcher.isRescanning(0, crowded)).isTrue();
     assertThat(dispatcher.isRescanning(0, cheap)).isFalse();
-    
   }
 
   @ParameterizedTest
