@@ -92,6 +92,8 @@ The cost is up to 5 MB of heap, and with that many rules one scan of the key's m
 The same tester saw an edit that was taken back during a cut hold a match for an event which had come without one of the rule's columns. That is the third case above, and a cost of counting such a rule as new.
 
 ## What is left
+[A later change](sent-events-hold-every-rule.md) closed most of this.
+
 **An event whose value for the new key is nowhere.** If the owner was lost together with the site, before the rule came, and no alert shows the event, only its mark is left.
 `soDoesANewRuleWithAnotherKey` shows that, and is expected to fail. The same goes for an event that was sent without that column,
 and, after any takeover, for one that the log was not given: it gets only the old rule's last window, and only a sample of a flood.
