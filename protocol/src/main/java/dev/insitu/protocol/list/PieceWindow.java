@@ -10,6 +10,7 @@ public final class PieceWindow {
 
   private final int most;
   private int size = 1;
+private int slowInARow;
   private long fastestMs = Long.MAX_VALUE;
 
   public PieceWindow(int most) {
@@ -22,6 +23,12 @@ public final class PieceWindow {
 
   public void onAcknowledged(long roundTripMs) {
     fastestMs = Math.min(fastestMs, roundTripMs);
-    size = roundTripMs - fastestMs <= QUEUE_MS ? Math.min(most, size + 1) : Math.max(1, size - 1);
+    if (roundTripMs - fastestMs <= QUEUE_MS) {
+slowInARow = 0;
+size = Math.min(most, size + 1);
+} else if (++slowInARow > size) {
+// A pause at the receiver delays one window. Only a queue goes on delaying the next.
+size = Math.max(1, size - 1);
+}
   }
 }

@@ -192,13 +192,14 @@ final class HeldList {
   /** The first piece drops any transfer, since a replay from there would lack its beginning. */
   private void copy(ListPiece piece, Anchor place) {
     Use latest = latest();
-    if (piece.getNumber() == 0 && isFilled() && piece.getAfter().equals(latest.version())) {
+    boolean begins = piece.getNumber() == 0 && piece.getAfter().equals(latest.version());
+transfer = begins ? null : transfer;
+if (begins && isFilled()) {
       SortedRun run = new SortedRun(pages, piece.getRun());
       copy = new Copy(run, latest.contents().withCopy(run), place);
       uses.set(
           uses.size() - 1,
           new Use(latest.version(), copy.contents(), latest.fromSeq(), latest.fromPublicSeq()));
-      transfer = null;
     }
     if (copy != null && copy.run().add(piece) && copy.run().isComplete()) {
       copy.contents().finishCopy();

@@ -381,7 +381,8 @@ public final class SiteState {
     long reservedFromMs = reservedFromMs();
     long wantedMs = keepsSpareEvents() ? catalog.wantedWindowMs() : 0;
     long floorMs = Math.min(reservedFromMs, closedMs() - Time.KEPT_MS - wantedMs);
-    for (LaneCache cache : lanes()) {
+    for (Lane lane : awaitingLists) { floorMs = Math.min(floorMs, closedMs() - Time.KEPT_MS - lane.withinMs()); }
+for (LaneCache cache : lanes()) {
       cache.reserveFrom(reservedFromMs);
       floorMs = Math.min(floorMs, cache.floorMs(closedMs()));
     }
@@ -403,11 +404,11 @@ public final class SiteState {
 
   /**
    * The first instant that a rule may need which was put since the last confirmation. While the
-   * site is in touch, that is later than what it keeps anyway. A rule that has yet to be compiled,
-   * or that waits for a list, may need any event.
+   * site is in touch, that is later than what it keeps anyway. A rule that has yet to be compiled
+ * may need any event.
    */
   private long reservedFromMs() {
-    if (!hasAllRules() || !awaitingLists.isEmpty()) {
+    if (!hasAllRules()) {
       return Time.MIN_TIME;
     }
     return Math.max(confirmedMs - CONFIRMATION_SLACK_MS, closedMs() - Time.KEPT_MS)
