@@ -58,11 +58,17 @@ Pieces are paced by their round trips (`PieceWindow`), both into the log and tow
 
 ## What was measured
 
-[docs/lists.md](../docs/lists.md#costs) has the figures and their method.
+[docs/lists.md](../docs/lists.md#costs) has the figures and their method. That run's own timer gave one alert 22 s, across a step of the machine's wall clock that the sites logged too. The alert
+log's times show none late, and the benchmark now uses a monotonic clock.
+
+On 32 cores, a site under the main rule alone saved 449,000 to 458,000 events a second before lists (three runs), and 461,000 and 500,000 after (two runs; the third's figure was lost).
+
+The window first shrank with every slow acknowledgement. On three busy cores, one site then still lacked the list after 130 s, at 2,000 events a second. It now shrinks only after a whole window of slow ones.
+The next run took 60 s, but had half the traffic, as had an earlier one that took 45 s. So the gain is not shown.
 
 ## What failed
 
-- **Coordinators stopped under the first long upload**, in all four runs with traffic and in neither of two with little or none. A snapshot's check found that the checkpoint lacked the latest writes, and took that
+- **Coordinators stopped under the first long upload**, in four runs with traffic and in neither of two with little or none. A snapshot's check found that the checkpoint lacked the latest writes, and took that
   for a damaged store. Our first guess was an empty range deletion, which takes a sequence number and leaves no row. It was wrong. With three column families, 232 checkpoints under
   writes showed nothing. With eight, of which six were seldom written, 12 of 223 lacked a few writes when taken just after an automatic flush. We did not find the cause inside RocksDB.
   An upload fills the write buffers just as a snapshot falls due, since both are 16 MB. The checkpoint is now made again.
