@@ -181,7 +181,7 @@ class HttpFairnessTest {
     serve(HELD_BYTES);
     String last = "HEAD /ready HTTP/1.1\r\nConnection: close\r\n\r\n";
     String answers = client.converse(READY.repeat(500) + last);
-    assertThat(answers.split("HTTP/1.1 200", -1)).hasSize(501);
+    assertThat(answers.split("HTTP/1.1 200", -1)).hasSize(502);
     assertThat(answers).endsWith("\r\n\r\n");
   }
 
