@@ -72,11 +72,11 @@ public final class ListFile {
   }
 
   /** Whether a number is followed by another column. */
-private static boolean isNumberAndMore(String entry) {
-return (entry.indexOf(',') > 0 || entry.indexOf(';') > 0) && entry.matches("\\+?[0-9]+[,;].*");
-}
+  private static boolean isNumberAndMore(String entry) {
+    return (entry.indexOf(',') > 0 || entry.indexOf(';') > 0) && entry.matches("\\+?[0-9]+[,;].*");
+  }
 
-/** Such a line would load, and then never match an event. */
+  /** Such a line would load, and then never match an event. */
   private static Optional<String> signOfTable(String entry) {
     if (entry.startsWith("\"") && entry.endsWith("\"")) {
       return Optional.of("the entry is in quotes, as in a CSV file: save the list as plain text");
@@ -85,8 +85,13 @@ return (entry.indexOf(',') > 0 || entry.indexOf(';') > 0) && entry.matches("\\+?
       return Optional.of(
           "a spreadsheet has rounded this number: format the column as text, and export it again");
     }
-    if (entry.startsWith("# ") || entry.startsWith("```")) { return Optional.of("the line looks like a comment: give only entries"); }
-return isNumberAndMore(entry) || entry.endsWith(",") || entry.endsWith(";") || entry.startsWith("sep=")
+    if (entry.startsWith("# ") || entry.startsWith("```")) {
+      return Optional.of("the line looks like a comment: give only entries");
+    }
+    return isNumberAndMore(entry)
+            || entry.endsWith(",")
+            || entry.endsWith(";")
+            || entry.startsWith("sep=")
         ? Optional.of("the line looks like a row of a table: save one column, as plain text")
         : Optional.empty();
   }

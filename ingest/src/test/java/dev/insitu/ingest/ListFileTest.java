@@ -39,7 +39,9 @@ class ListFileTest {
       value = {
         "a\tb|a tab",
         "\"+385\"|in quotes",
-        "+385;;|row of a table", "+385,checked|row of a table", "# Exported today|comment",
+        "+385;;|row of a table",
+        "+385,checked|row of a table",
+        "# Exported today|comment",
         "3.85911E+11|spreadsheet"
       })
   void aLineThatWouldNeverMatchIsRefusedWithItsNumber(String line, String reason) {

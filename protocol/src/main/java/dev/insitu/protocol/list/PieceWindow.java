@@ -10,7 +10,7 @@ public final class PieceWindow {
 
   private final int most;
   private int size = 1;
-private int slowInARow;
+  private int slowInARow;
   private long fastestMs = Long.MAX_VALUE;
 
   public PieceWindow(int most) {
@@ -24,11 +24,11 @@ private int slowInARow;
   public void onAcknowledged(long roundTripMs) {
     fastestMs = Math.min(fastestMs, roundTripMs);
     if (roundTripMs - fastestMs <= QUEUE_MS) {
-slowInARow = 0;
-size = Math.min(most, size + 1);
-} else if (++slowInARow > size) {
-// A pause at the receiver delays one window. Only a queue goes on delaying the next.
-size = Math.max(1, size - 1);
-}
+      slowInARow = 0;
+      size = Math.min(most, size + 1);
+    } else if (++slowInARow > size) {
+      // A pause at the receiver delays one window. Only a queue goes on delaying the next.
+      size = Math.max(1, size - 1);
+    }
   }
 }

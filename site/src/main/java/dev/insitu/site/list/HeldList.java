@@ -193,8 +193,8 @@ final class HeldList {
   private void copy(ListPiece piece, Anchor place) {
     Use latest = latest();
     boolean begins = piece.getNumber() == 0 && piece.getAfter().equals(latest.version());
-transfer = begins ? null : transfer;
-if (begins && isFilled()) {
+    transfer = begins ? null : transfer;
+    if (begins && isFilled()) {
       SortedRun run = new SortedRun(pages, piece.getRun());
       copy = new Copy(run, latest.contents().withCopy(run), place);
       uses.set(

@@ -160,7 +160,10 @@ public final class ListKeeper {
         new Message.Envelope(MessageBody.newBuilder().setListHoldings(holdings).build()));
   }
 
-  /** A large list makes the log up to half as long again. Copying one that has no version yet only drops its stalled transfer. */
+  /**
+   * A large list makes the log up to half as long again. Copying one that has no version yet only
+   * drops its stalled transfer.
+   */
   private static boolean isCopyDue(HeldList list, long nowMs, long keptMs) {
     HeldList.Anchor anchor = list.anchor();
     if (anchor == null || nowMs - list.receivingMs() < STALLED_MS) {
@@ -170,7 +173,8 @@ public final class ListKeeper {
     long bytes =
         layers.stream().mapToLong(layer -> layer instanceof SortedRun run ? run.bytes() : 0).sum();
     long edits = layers.stream().filter(Edits.class::isInstance).mapToLong(Layer::size).sum();
-    return nowMs - anchor.atMs() >= (list.isFilled() && bytes < SMALL_BYTES ? SMALL_COPY_EVERY_MS : keptMs / 2)
+    return nowMs - anchor.atMs()
+            >= (list.isFilled() && bytes < SMALL_BYTES ? SMALL_COPY_EVERY_MS : keptMs / 2)
         || layers.size() > MOST_LAYERS
         || edits > MOST_EDITS;
   }

@@ -381,8 +381,10 @@ public final class SiteState {
     long reservedFromMs = reservedFromMs();
     long wantedMs = keepsSpareEvents() ? catalog.wantedWindowMs() : 0;
     long floorMs = Math.min(reservedFromMs, closedMs() - Time.KEPT_MS - wantedMs);
-    for (Lane lane : awaitingLists) { floorMs = Math.min(floorMs, closedMs() - Time.KEPT_MS - lane.withinMs()); }
-for (LaneCache cache : lanes()) {
+    for (Lane lane : awaitingLists) {
+      floorMs = Math.min(floorMs, closedMs() - Time.KEPT_MS - lane.withinMs());
+    }
+    for (LaneCache cache : lanes()) {
       cache.reserveFrom(reservedFromMs);
       floorMs = Math.min(floorMs, cache.floorMs(closedMs()));
     }
@@ -405,7 +407,7 @@ for (LaneCache cache : lanes()) {
   /**
    * The first instant that a rule may need which was put since the last confirmation. While the
    * site is in touch, that is later than what it keeps anyway. A rule that has yet to be compiled
- * may need any event.
+   * may need any event.
    */
   private long reservedFromMs() {
     if (!hasAllRules()) {
