@@ -31,17 +31,19 @@ public final class ListsCommand {
   void put(
       @Mixin Target target,
       @Mixin Output output,
-      @Option(names = "--empty", description = "Lets a file without entries empty the list.") boolean mayEmpty,
-@Parameters(paramLabel = "NAME", description = "The list.") String name,
+      @Option(names = "--empty", description = "Lets a file without entries empty the list.")
+          boolean mayEmpty,
+      @Parameters(paramLabel = "NAME", description = "The list.") String name,
       @Parameters(paramLabel = "FILE", description = "One entry a line.") Path file)
       throws IOException, InterruptedException {
     // This also checks the file, before any of it is sent.
     long[] lines = {0};
     ListFile.read(file, entry -> lines[0]++);
     if (lines[0] == 0 && !mayEmpty) {
-throw new IllegalArgumentException(file + " has no entries; if the list is to be empty, add --empty");
-}
-output.note("sending %,d lines".formatted(lines[0]));
+      throw new IllegalArgumentException(
+          file + " has no entries; if the list is to be empty, add --empty");
+    }
+    output.note("sending %,d lines".formatted(lines[0]));
     printChange(output, target.coordinators().upload(pathOf(name), file));
   }
 
