@@ -20,6 +20,7 @@ import picocli.CommandLine.Option;
 /** The {@code --rules} option, for any command to mix in. */
 public final class RulesFile {
   private static final Pattern DECLARATION = Pattern.compile("(?im)^\\s*CREATE\\s+STREAM\\b");
+  private static final Pattern RULE = Pattern.compile("(?im)^\\s*CREATE\\s+RULE\\b");
 
   @Option(
       names = "--rules",
@@ -45,6 +46,10 @@ public final class RulesFile {
 
   /** The rules of a file that declares its streams, or else its one rule on a cluster's. */
   public static List<Rule> rulesFor(List<Schema> streams, Path file) throws IOException {
+    if (!declaresStreams(file) && RULE.matcher(TextFile.readWhole(file)).results().count() > 1) {
+      throw new IllegalArgumentException(
+          file + " has several rules, so it must declare their streams; 'insitu streams list' prints them");
+    }
     return parse(
         file,
         text ->
