@@ -48,7 +48,8 @@ public final class RulesFile {
   public static List<Rule> rulesFor(List<Schema> streams, Path file) throws IOException {
     if (!declaresStreams(file) && RULE.matcher(TextFile.readWhole(file)).results().count() > 1) {
       throw new IllegalArgumentException(
-          file + " has several rules, so it must declare their streams; 'insitu streams list' prints them");
+          file
+              + " has several rules, so it must declare their streams; 'insitu streams list' prints them");
     }
     return parse(
         file,

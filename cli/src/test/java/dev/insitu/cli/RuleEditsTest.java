@@ -77,7 +77,8 @@ class RuleEditsTest {
     Path one = cluster.file("one.sql", read.replace(">= 2", ">= 3"));
     Path other = cluster.file("other.sql", read.replace(">= 2", ">= 4"));
     cluster.run("rules", "check", one);
-    assertThat(cluster.attempt("rules", "put", cluster.file("two.sql", read + read)).err()).contains("must declare their streams");
+    assertThat(cluster.attempt("rules", "put", cluster.file("two.sql", read + read)).err())
+        .contains("must declare their streams");
     cluster.run("rules", "put", one);
 
     assertThat(cluster.attempt("rules", "put", other).err()).contains("has changed since");
