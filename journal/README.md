@@ -32,6 +32,9 @@ One file for each key decision: the problem, the options with their numbers, and
 - [What one event and one window may cost](sliding-windows.md), and [refusing work before it is acknowledged](backpressure.md).
 - [Cluster time through restarts](cluster-time.md).
 - Memory and processor time of [a site](site-memory-and-cpu.md) and of [a coordinator](coordinator-memory.md).
+- [A feature level](feature-level.md), so that a change of format needs no empty disks.
+- [Clients as witnesses](clients-as-witnesses.md) against a rollback.
+- [One reader for users' files](one-reader-of-files.md), and [Kafka events that went unseen](unseen-kafka-events.md).
 
 **Alerts on time**
 - [Shards and budgets](shards-and-budgets.md): why a costly key delays only itself.
@@ -40,6 +43,8 @@ One file for each key decision: the problem, the options with their numbers, and
 - [A rule that reaches back to expired events](longer-windows.md).
 - [What a deleted rule may cost](retired-rules.md), and the failures that nobody heard of.
 - [One source of truth on who is alive](liveness.md).
+- The collapse at full size: [what a statement costs](cost-of-a-statement.md), [loading at the speed of the lines](loading-at-the-speed-of-the-lines.md), and [a slow coordinator that made more work for itself](slow-coordinator-makes-more-work.md).
+- [A sent event holds the windows of every rule](sent-events-hold-every-rule.md).
 
 **Finding bugs**
 - [The reference, the traffic and the checker](reference-and-checker.md).
@@ -50,14 +55,19 @@ One file for each key decision: the problem, the options with their numbers, and
 - [What a successor must remember](pending-through-takeovers.md) of a site that is cut off.
 - [When a coordinator has too much to do](overload.md): readers, needless takeovers and slow sites.
 - [The independent check](independent-check.md), and [a hostile review](review-of-the-cores.md).
+- [The rig](rig.md), which gives real coordinators the load of 400 sites on one machine.
+- [The layout, and tests side by side](tests-side-by-side.md).
 
 **The language**
 - [Filters for a larger language](implied-filters.md), from the simple rules that a rule implies.
 - [Evidence that shows each step of a pattern](pattern-evidence.md).
+- [Lists](lists.md).
 
 **Running it**
 - [The console](console.md), [Kafka](kafka-exactly-once.md), and adding and removing [sites](changing-sites.md) and [coordinators](changing-coordinators.md).
 - [Slips of operators and senders](slips.md), and [fair shares in the HTTP server](http-fairness.md).
+- [Saves that cross, and files that stop halfway](changing-many-rules.md).
+- [Alerts that explain themselves](alerts-that-explain-themselves.md), [searching a million of them](searching-alerts.md), and [investigating a key](investigating-a-key.md).
 
 ## Bugs
 

@@ -1,5 +1,6 @@
 package dev.insitu.cli.events;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.QuoteStrategies;
@@ -142,7 +143,7 @@ public final class SendCommand implements Callable<Integer> {
   }
 
   private void sendRows(Schema stream, Shipment shipment) throws IOException, InterruptedException {
-    long shiftMs = endNow ? System.currentTimeMillis() - latestMs(stream) : 0;
+    long shiftMs = endNow ? shiftToNowMs(stream) : 0;
     try (EventFile rows = EventFile.open(file, stream, timeUnit.newColumn(), output::note);
         Progress progress = new Progress("send", Files.size(file) >> 20, " MB")) {
       if (onlySite != null || (site == null && target.isLocal())) {
@@ -178,6 +179,13 @@ public final class SendCommand implements Callable<Integer> {
   /** Empty stands for whichever site is at the given addresses. */
   private String siteOf(EventFile row) {
     return site != null ? site : row.has("site") ? row.site() : "";
+  }
+
+  /** A coordinator tells cluster time, and a site's member does not. */
+  private long shiftToNowMs(Schema stream) throws IOException, InterruptedException {
+    long latestMs = latestMs(stream);
+    JsonNode nowMs = target.nodesOf(site).get("/v1/streams").path("now");
+    return nowMs.asLong(System.currentTimeMillis()) - latestMs;
   }
 
   /** Rows of other sites count, so that all parts of one file keep their distances in time. */
