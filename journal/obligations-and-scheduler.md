@@ -69,3 +69,7 @@ Three simulated tests of lateness are still expected to fail. In each, the worke
 | `PendingInAStormTest.coordinatorsThatAreShort…` | no page | The statements alone are more than the cores can apply. |
 
 A key has one span of ends in progress for each rule, so its newest windows still wait behind its oldest. A site's return wakes the keys that wait for any unheard site, and not only its own.
+
+We have not shown that a small storm with five takeovers is on time. On real processes, the release had 5 late alerts in one run on a machine that was nearly idle.
+Two builds with the table had 905 and 869, the latest by 42 s, on a machine with more runnable threads than cores. Their faults were drawn out by 23 s, and the whole list went unanswered for up to 78 s.
+No answer was wrong. The runs can't be compared, so a regression is not ruled out. An attempt to run both builds side by side was given too little time, and gave no result.
