@@ -40,6 +40,13 @@ Each row is one run on a machine on which other programs took three to eight of 
 
 The six points were not measured one by one. With 400 sites they were not enough together, since the messages cost more than the statements in them.
 
+**In a storm with full windows, the rig's takeover still takes over 45 s.** At first the owners got 40,000 restatements a second, nearly all for lookups, and after 35 s had only an eighth of the near keys.
+The few live statements earned next to nothing. With the share that lookups earn, they got 90,000 a second and had a third of all keys after 45 s, with both cores full and no site named.
+The rig's owners have 400 links for one core each, where those of the full size have eight cores.
+
+With three sites and 2.1 million phones on one core, a takeover loaded in 19 s with no late alert. One in the third second of a cold start loaded in 25 and 34 s, and 4 and 6 of 446 alerts were late, by up to 2 s.
+All of those were of the second around the takeover, whose recent mentions name 150,000 first claims. Looking no deferred claim up while the shards queue did not help (the run with 6), and was dropped.
+
 ## What failed
 
 All of these were in the simulator, whose coordinators are a hundred times slower than real ones.
@@ -56,7 +63,7 @@ All of these were in the simulator, whose coordinators are a hundred times slowe
 
 ## What is left
 
-- With 400 sites and a core for each owner, the recent mentions take 1.5 s, so the matches of a takeover's first seconds are late.
+- With 400 sites and a core for each owner, the recent mentions take 1.5 s, so the matches of a takeover's first seconds are late. In a cold start they should leave the first claims to a second scan.
 - While a site is away, the pending list waits for the replay. In a cold start that is as long as a snapshot, since it names every new key again.
 - `tools/recovery.pml` does not model deferred claims or the passes. The proof, `ColdStartTest` and `ScanTest` do.
 - Below feature level 9 a snapshot has one pass.

@@ -32,6 +32,8 @@ and over the greatest lateness because one dishonest site could then hide anothe
 It hashed each key twice, and went through each message four times to count its bytes. It now hashes once, and counts what waits only if something does.
 A gateway passes statements to its teammates plain (`TeamBundles`), where it range-coded them a second time.
 
+In the rig's load, taking in messages was 9% of an owner's samples, where its shards were 39%. The time for one statement was not measured by itself, nor was the gain of the plain bundles.
+
 ## Backpressure
 
 It tripped when any shard had waited 250 ms at a tick, which a beat's burst does at half of the cores. And it never slowed a site under 500 pushes a second, which 400 sites exceed together at a far lower rate each.
@@ -41,6 +43,14 @@ It tripped when any shard had waited 250 ms at a tick, which a beat's burst does
 
 Our first floor was 31 a second, which suits the full size. The rig's sites are a twelfth of that size, and push five. With the cores halved for two minutes, keys waited 90 s and no batch was refused.
 The floor is now 400 a second for all sites together, and a site's burst is at most 15 s of its rate.
+
+| floor | longest wait in two minutes of halved cores | open keys | refused | the queue was gone |
+| --- | --- | --- | --- | --- |
+| 31 for each site | 92 s | 110,000 | none | 60 s after the cores returned |
+| 400 for all sites | 14 s | 17,000 | about 175 batches a second | 30 s before they returned |
+
+Each is one run, and neither named a healthy site. The machine was less busy in the second, so not all of the gain is the floor's. Its alerts could not be timed:
+from a disturbance in its warm-up on, all of them read about 16.5 s too slow, also with empty queues. We suspect a freeze of the machine that parted the clocks.
 
 Claims are still not counted in a batch's load, so a cold start is not slowed.
 
