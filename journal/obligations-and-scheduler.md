@@ -40,7 +40,8 @@ A shard published its gauges only when no later tick was waiting, which under ov
 That bound is loose, and is not the share. `SchedulerTest` holds the shares to one percent, also against a job that always wants turns.
 
 `DeadlineCheck` now excuses a window for whose key and span a lost site had sent an event that the rule can't read, since such an event holds the window. Ordeal seeds 11 and 13 need that.
-The excuse is too wide: it also covers an event of another lane that has all columns, and one whose columns already fail the rule. Nor does `HeldCheck` demand that hold.
+Its first form was too wide: it also covered an event of another lane that has all columns, and one whose columns already fail the rule. An independent reader found that, and both are now left out, the second by the product's own `PartialTest`.
+`HeldCheck` does not demand that hold; only `SentEventHoldsItsWindowTest` does.
 
 ## Pending windows stay rows
 

@@ -189,7 +189,7 @@ final class DeadlineCheck {
     return history.received.getOrDefault(key, List.of()).stream()
         .filter(it -> it.site().equals(fault.site()) && it.atMs() < fault.untilMs())
         .filter(it -> it.push().timeMs() > endMs - rule.withinMs() && it.push().timeMs() <= endMs)
-        .anyMatch(it -> !it.readers().test(rule));
+        .anyMatch(it -> it.doubters().test(rule));
   }
 
   private boolean delays(Fault fault, List<Saved> window) {

@@ -51,8 +51,11 @@ public final class History {
     }
   }
 
-  /** The readers are the rules for which the event has come with all its columns. */
-  record Received(String site, Predicate<Rule> readers, Statement.Push push, long atMs) {}
+  /**
+   * @param readers the rules for which the event has come with all its columns
+   * @param doubters the rules for which it lacks a column, and is not ruled out by the others
+   */
+  record Received(String site, Predicate<Rule> readers, Predicate<Rule> doubters, Statement.Push push, long atMs) {}
 
   record Sighting(String coordinator, long offset, Command.Published record, long seenAtMs) {}
 
@@ -165,10 +168,10 @@ public final class History {
 
   /** An event has reached a coordinator, with all that these rules read of it. */
   public synchronized void received(
-      String site, Predicate<Rule> readers, Statement.Push push, long atMs) {
+      String site, Predicate<Rule> readers, Predicate<Rule> doubters, Statement.Push push, long atMs) {
     received
         .computeIfAbsent(push.key(), unused -> new ArrayList<>())
-        .add(new Received(site, readers, push, atMs));
+        .add(new Received(site, readers, doubters, push, atMs));
   }
 
   /** A record of the alert log as one coordinator served it. */

@@ -1,5 +1,9 @@
 package dev.insitu.lab.simulator;
 
+import dev.insitu.protocol.catalog.Relevance;
+import dev.insitu.rules.probability.PartialTest;
+import dev.insitu.rules.WorkBudget;
+import dev.insitu.rules.Event;
 import dev.insitu.lab.history.History;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.message.Message;
@@ -40,12 +44,22 @@ final class ReceivedPushes implements World.Listener {
           .filter(held -> held.lane() == push.lane())
           .findFirst()
           .ifPresent(
-              held -> history.received(site, readers(held.rule(), push), push, clock.getAsLong()));
+              held -> history.received(site, readers(held.rule(), push), doubters(site, push), push, clock.getAsLong()));
     }
   }
 
   private Predicate<Rule> readers(Rule ofLane, Statement.Push push) {
     return rule -> Lane.canShare(rule, ofLane) && push.columns().covers(columnsOf(rule));
+  }
+
+  private Predicate<Rule> doubters(String site, Statement.Push push) {
+    return rule ->
+        !push.columns().covers(columnsOf(rule))
+            && new PartialTest(rule, Relevance.predicatesOf(rule.body()).toList())
+                .mayPass(
+                    new Event(push.timeMs(), site, push.values()),
+                    push.columns().columns(),
+                    WorkBudget.of(WorkBudget.MOST_UNCANCELLABLE));
   }
 
   private synchronized Projection columnsOf(Rule rule) {

@@ -67,7 +67,7 @@ public record Relevance(long digest, int gapMs) {
   }
 
   /** An event is relevant if it may satisfy one of these. */
-  static Stream<Predicate> predicatesOf(Rule.Body body) {
+  public static Stream<Predicate> predicatesOf(Rule.Body body) {
     if (body instanceof Rule.Having having) {
       return Stream.of(having.where());
     } else if (body instanceof Rule.Compound compound) {
