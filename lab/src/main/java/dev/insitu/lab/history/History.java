@@ -55,7 +55,12 @@ public final class History {
    * @param readers the rules for which the event has come with all its columns
    * @param doubters the rules for which it lacks a column, and is not ruled out by the others
    */
-  record Received(String site, Predicate<Rule> readers, Predicate<Rule> doubters, Statement.Push push, long atMs) {}
+  record Received(
+      String site,
+      Predicate<Rule> readers,
+      Predicate<Rule> doubters,
+      Statement.Push push,
+      long atMs) {}
 
   record Sighting(String coordinator, long offset, Command.Published record, long seenAtMs) {}
 
@@ -168,7 +173,11 @@ public final class History {
 
   /** An event has reached a coordinator, with all that these rules read of it. */
   public synchronized void received(
-      String site, Predicate<Rule> readers, Predicate<Rule> doubters, Statement.Push push, long atMs) {
+      String site,
+      Predicate<Rule> readers,
+      Predicate<Rule> doubters,
+      Statement.Push push,
+      long atMs) {
     received
         .computeIfAbsent(push.key(), unused -> new ArrayList<>())
         .add(new Received(site, readers, doubters, push, atMs));

@@ -1,16 +1,16 @@
 package dev.insitu.lab.simulator;
 
-import dev.insitu.protocol.catalog.Relevance;
-import dev.insitu.rules.probability.PartialTest;
-import dev.insitu.rules.WorkBudget;
-import dev.insitu.rules.Event;
 import dev.insitu.lab.history.History;
 import dev.insitu.protocol.catalog.Lane;
+import dev.insitu.protocol.catalog.Relevance;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Projection;
 import dev.insitu.protocol.message.Statement;
 import dev.insitu.rules.Evaluator;
+import dev.insitu.rules.Event;
 import dev.insitu.rules.Rule;
+import dev.insitu.rules.WorkBudget;
+import dev.insitu.rules.probability.PartialTest;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -44,7 +44,13 @@ final class ReceivedPushes implements World.Listener {
           .filter(held -> held.lane() == push.lane())
           .findFirst()
           .ifPresent(
-              held -> history.received(site, readers(held.rule(), push), doubters(site, push), push, clock.getAsLong()));
+              held ->
+                  history.received(
+                      site,
+                      readers(held.rule(), push),
+                      doubters(site, push),
+                      push,
+                      clock.getAsLong()));
     }
   }
 
