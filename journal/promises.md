@@ -159,6 +159,7 @@ Each check adds a row to the first table, and a column to one of the others.
 | 8 | 2027-01-06 | 4dc107a | 7405 | An independent check on real processes: 13 clusters. |
 | 9 | 2027-01-06 | 4dc107a | 7501 | An independent check on real processes: 13 clusters, and the tester's own random rules and evaluator. |
 | 10 | 2027-01-06 | acb6f98 | 7503 | An independent check on real processes: 13 clusters. |
+| 11 | 2027-01-08 | 400f0a0 | 9101 | An independent check on real processes: 13 clusters, 2.2 million events and about 30,500 alerts. [Its results](#check-11) are apart, as the machine misbehaved. |
 
 In such a check every node is its own process. All that clients send and get is recorded while nodes fail under load, and the record is then held
 against each promise. "Held" means that the record shows no violation. It is no proof: [faults](../docs/faults.md) that a check does not inflict can still break the promise.
@@ -348,3 +349,69 @@ We have not traced those. [One cause of such gaps](listing-under-a-backlog.md) h
 **A second long run** at 4dc107a (seed 7502) had five cores to itself on the same busy machine. It lasted 92 minutes, with 4.1 million events, 68,366 alerts and 76 faults of nodes, with cuts between them.
 The log got no `gap`. No acknowledged event of the last hour was lost or changed, and no alert was missed, double or wrong in its probability. 96 alerts were late, and the slowest took 5.6 s.
 In its first minutes, and again for about eight minutes, the senders fell up to 71 s behind, which broke the check's limit on acknowledgements. We have not traced that. The traffic ended before the last two faults.
+
+## Check 11
+
+It ran once, on seven cores. No acknowledged event was lost, and no alert was missed, false or double. Later changes to the lookups, the snapshots and the backpressure are not covered.
+Three things disturbed it, so its delays can't be compared with those of earlier checks:
+
+- Other work, including the trials below, kept the cores full (6.7 of 7, at a load average of about 90) in the first four clusters. The control without faults was late too. After that 3.3 to 3.8 were busy.
+- The whole machine froze four times, for 15 to 21 s, with its monotonic clock. Cluster time then [stays behind](time-that-the-coordinators-lost.md).
+- From the third cluster to the seventh, the wall clock gained 5 ms a second on the monotonic one. The design assumes 0.05. The check takes the wall clock for the truth, and the error of `shift` grew at just that rate.
+
+Delays are counted from when an alert was due, without the freezes.
+
+| cluster | disturbed by | P11: late, worst | P12: late, worst | P26: longest without a list | P33: rules that lagged |
+| --- | --- | --- | --- | --- | --- |
+| no faults | load | 114, 1.1 s | | | |
+| takeovers in a cut | load | 131, 6.4 s | 596, 6.0 s | 16 s | 3 |
+| a second cut | load, freeze | 219, 85 s | 208, 6.7 s | 16 s | 3 |
+| the same, `central` | load, freeze, drift | 478, 11.5 s | 11, 10.6 s | 27 s, with the freeze | 3 |
+| a cut after a takeover | freeze, drift | | | | |
+| leaders together | drift | 9, 0.3 s | | | |
+| takeovers in a storm | freeze, drift | 58, 0.8 s | 276, 8.2 s | 38 s with the freeze, and 20 s | 3 |
+| blackouts | drift | | | | |
+| changes of rules in a storm | | 4, 6.5 s | 60, 3.7 s | 18 s | 1 |
+| disks, late events, random faults, restores | | | | | |
+
+The alerts that were 85 s late missed the 4 s between a takeover and a second cut. They were then rightly held, as the two sites were not back together until the end.
+The changes of rules in a storm were undisturbed, so P11, P12, P26 and P33 are still **broken** by lateness. The control also broke P6, with 412 ms, and the freezes broke P7 eight times.
+
+The check reports these violations of safety too:
+
+| no. | count | when |
+| --- | --- | --- |
+| P36 | 16,322 | only with the drift, or after a freeze |
+| P35 | 81 | only after a freeze |
+| P28 | 436 | only after a freeze. In each, the window's `end` lags the wall clock, and the probability is right for that window |
+| P2, P4, P37 | 4, 4, 5 | only after the first freeze: sites saved batches that were too old by the wall clock, and which the check expected them to refuse |
+| P15, P29 | 5, 2 | a healthy site was named, within 8 s of the end of a freeze. We have not traced those |
+
+### Changed tests
+
+Every test and checker that differs from the release's was read, up to 8d5f8cd. None was run against a broken product to prove its strictness. Those not named here are as strict as before, or follow a change in the changelog.
+
+| test | finding |
+| --- | --- |
+| `SharedWorkersTest` | Two cases had been weakened. The few keys that must not pause a rule no longer waited, which has been mended. A cheap rule got any number of deferred turns; those are now bounded, but the backlog beside it only waits for pulls. |
+| `SharedWorkersTest`, `PostponedBacklogTest` | Looser [by design](obligations-and-scheduler.md#tests-that-changed): under a tenth of a backlog, where it was none. |
+| `LostSiteLogTest`, `LogWitnessesTest` | Each expected failure became an easier case, in which a client sends `Last-Seen`, and is strict about that. A rollback without such a client still goes unnoticed, and is no longer a test that is expected to fail. |
+| `PartitionBacklogTest`, `SiteQuotaTest`, `SiteSnapshotTest` | The first is stricter. The second follows the new accounting with the same figures. The third counts pages as they arrive, with the same limits. |
+| `DeadlineCheck` | It has one new excuse, for a window that an event without one of the rule's columns holds. That was too wide and has been narrowed. It now asks the engine's `PartialTest`, so it shares any mistake of that, and `HeldCheck` does not demand the hold. |
+| `ConsoleAfterARestoreTest` | Its made-up search now hands the console the record from before the gap, so it proves less. |
+| `Trial` | The two older kinds of random rule get a third of the tries each, where they got half. |
+| `InvestigationTest` | It is new since the release. Its limit of 350 ms was raised to 400 when the rounds changed. |
+
+### The new features, tried by hand
+
+On two sites, these gave right answers or clear refusals: lists through a cut, the death of a coordinator in an upload and the restart of a cut-off site; search, counts and export; an investigation of 4,200 events in pages;
+nine puts that raced with one `If-Match`, of which one won; files of rules with a mistake, and incomplete sets of changes; 15 odd or repeated files for `send`; and made-up or misplaced values of `Last-Seen`.
+No rollback was tried. On one site, a rolling upgrade from the release worked, and `insitu upgrade` refused while a node was old or down.
+
+| found | state |
+| --- | --- |
+| `lists put` refuses what `lists show --entries` prints if `add` has listed a text such as `3.85911E+11`, so the steps after a restore fail for that list. It exits with 1, where 2 is documented | open |
+| An export did not guard a formula that follows a semicolon in a key | fixed since |
+| `rules put` of two rules without their stream did not name the cause | fixed since |
+
+We suspected that `saved_at` stands still after a site restarts while no coordinator runs. It does not, in this build or the release. With the members' `clock` files deleted, it went on running, but further behind.
