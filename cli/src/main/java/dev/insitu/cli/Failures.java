@@ -1,5 +1,6 @@
 package dev.insitu.cli;
 
+import dev.insitu.ingest.ListFile;
 import dev.insitu.host.config.ConfigException;
 import dev.insitu.rules.RuleException;
 import java.io.PrintWriter;
@@ -55,6 +56,7 @@ public final class Failures {
         || failure instanceof RuleException
         || failure instanceof IllegalArgumentException
         || failure instanceof CharacterCodingException
+        || failure instanceof ListFile.BadLine
         || failure instanceof NoSuchFileException;
   }
 

@@ -28,6 +28,7 @@ class FailuresTest {
           cluster up --dir ~/c --sites 0 --rules ~/good.sql      | from 1 to 400 sites
           cluster cut --dir ~/c s0                               | no cluster was started
           deploy --dir ~/d --rules ~/good.sql ~/bad.sql          | bad.sql:2:1:
+          lists put --dir ~/c blocked ~/good.sql                 | good.sql, line 1:
           replace --dir ~/d old new                              | deployment.json: no such file
           """)
   void explainsBadInputWithoutAStackTrace(String line, String explanation) throws IOException {
