@@ -1,7 +1,7 @@
 package dev.insitu.cli;
 
-import dev.insitu.ingest.ListFile;
 import dev.insitu.host.config.ConfigException;
+import dev.insitu.ingest.ListFile;
 import dev.insitu.rules.RuleException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
