@@ -1,5 +1,6 @@
 package dev.insitu.ingest;
 
+import dev.insitu.rules.Join;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -66,6 +67,16 @@ public final class Json {
 
   /** Writes the event's time and columns as fields, in the form in which they are sent. */
   public static void writeEvent(JsonGenerator json, Schema stream, Event event) throws IOException {
+    Join join = stream.join();
+    Schema source = join == null ? null : join.sourceOf(event).orElse(null);
+    if (join != null && source != null) {
+      // A column of that name is the user's, and wins.
+      if (source.indexOf("stream") < 0) {
+        json.writeStringField("stream", source.name());
+      }
+      writeEvent(json, source, join.eventOf(source, event));
+      return;
+    }
     json.writeNumberField("time", event.time());
     for (int column = 0;
         column < Math.min(stream.columns().size(), event.values().size());

@@ -21,6 +21,11 @@ import java.util.stream.Stream;
 public record Lists(Map<String, Set<String>> entries) {
   public static final Lists NONE = new Lists(Map.of());
 
+  /** An event of the named stream, as a rule with these rows sees it. */
+  public Event rowOf(Schema rows, String stream, Event sent) {
+    return rows.rowOf(stream, answer(rows.join() == null ? rows : Schema.named(stream, rows.sources()).orElseThrow(), sent));
+  }
+
   /** An event with a stream's declared columns, as a rule on that stream sees it. */
   public Event answer(Schema stream, Event sent) {
     if (sent.values().size() == stream.columns().size()) {

@@ -171,10 +171,8 @@ public record Rule(
 
   /** The same rule on its stream as it is now, unless that has done more than gain columns. */
   public Optional<Rule> onWider(List<Schema> streams) {
-    List<Schema.Column> columns = stream.columns();
-    return Schema.named(stream.name(), streams)
-        .filter(wider -> wider.columns().size() >= columns.size())
-        .filter(wider -> wider.columns().subList(0, columns.size()).equals(columns))
+    return Join.rowsNamed(stream.name(), streams)
+.filter(wider -> stream.sources().stream().allMatch(old -> hasOnlyGrown(old, streams)))
         .map(
             wider ->
                 new Rule(
@@ -189,6 +187,11 @@ public record Rule(
                     waitsForAllSites,
                     text,
                     totals));
+  }
+
+  private static boolean hasOnlyGrown(Schema old, List<Schema> streams) {
+    List<Schema.Column> now = Schema.named(old.name(), streams).orElseThrow().columns();
+    return now.size() >= old.columns().size() && now.subList(0, old.columns().size()).equals(old.columns());
   }
 
   /** A short name for the text, for the parts of a rule that would each keep a copy of it. */

@@ -18,8 +18,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The catalog and the rules also have a hidden column for each {@link ListTest}. Senders and
  * readers see only the {@link #declared} ones.
+ *
+ * @param join what it is made of, if it is the row type of a rule on several streams
  */
-public record Schema(String name, List<Column> columns) {
+public record Schema(String name, List<Column> columns, @Nullable Join join) {
+  public Schema(String name, List<Column> columns) {
+    this(name, columns, null);
+  }
+
   /**
    * A declared column.
    *
@@ -54,6 +60,11 @@ public record Schema(String name, List<Column> columns) {
           0,
           0,
           test);
+    }
+
+    /** Whether it only fills a place in a {@link Join}. */
+    public boolean isVacant() {
+      return equals(Join.VACANT);
     }
 
     public boolean isHidden() {
@@ -141,6 +152,26 @@ public record Schema(String name, List<Column> columns) {
 
   public static Optional<Schema> named(String name, List<Schema> streams) {
     return streams.stream().filter(stream -> stream.name().equals(name)).findFirst();
+  }
+
+  /** The streams whose events are its rows. */
+  public List<Schema> sources() {
+    return join == null ? List.of(this) : join.sources();
+  }
+
+  /** Whether the stream with this name is among its {@link #sources}. */
+  public boolean reads(String stream) {
+    return join == null ? name.equals(stream) : join.placeOf(stream) >= 0;
+  }
+
+  /** The names of its sources, with commas between. */
+  public String label() {
+    return join == null ? name : join.label();
+  }
+
+  /** An event of one of its sources, as a row. */
+  public Event rowOf(String stream, Event event) {
+    return join == null ? event : join.rowOf(stream, event, columns.size());
   }
 
   /** A stream can only gain columns, so their number tells its versions apart. */

@@ -26,8 +26,8 @@ public record Script(List<Schema> streams, List<Rule> rules, List<String> lists)
   public List<Schema> catalogStreams() {
     List<Schema> widened = new ArrayList<>(streams);
     for (Rule rule : rules.stream().filter(it -> !it.lists().isEmpty()).toList()) {
-      Schema stream = parseRule(rule.text(), widened).stream();
-      widened.replaceAll(old -> old.name().equals(stream.name()) ? stream : old);
+      List<Schema> sources = parseRule(rule.text(), widened).stream().sources();
+widened.replaceAll(old -> Schema.named(old.name(), sources).orElse(old));
     }
     return List.copyOf(widened);
   }
@@ -52,7 +52,7 @@ public record Script(List<Schema> streams, List<Rule> rules, List<String> lists)
     return ScriptReader.storedStream(text);
   }
 
-  /** Whether a rule has a list, CASE, COALESCE or LENGTH, which nodes below level 9 can't parse. */
+  /** Whether a rule has anything that nodes below level 9 can't parse. */
   public static boolean needsLevel9(Rule rule) {
     return ScriptReader.needsLevel9(rule.text());
   }

@@ -43,7 +43,7 @@ class MistakesTest {
           BY k          | BY ^t                     | t can't be a key         | TEXT or INT
           BY k          | BY k, ^n / 3              | n / 3 can't be a key     | don't divide
           BY k          | BY k, n, k, n, ^k         | at most 4 parts          | remove
-          one ON s      | one ON s, ^z              | several streams          | one stream
+          one ON s      | one ON s, ^z              | no stream z              | use s
           BY k          | BY ^within                | unexpected within        | a name
           10 MINUTES    | 10 ^WEEKS                 | unexpected WEEKS         | HOURS, MILLISECONDS
           10 MINUTES    | ^2 DAYS                   | too long                 | 24 HOURS
@@ -107,7 +107,7 @@ class MistakesTest {
           (x x)         | (x ^NOT y x)              | undo an absence          | SETTLE
           PATTERN       | ^STRICT PATTERN           | undo a strict order      | SETTLE
           (x x)         | (PERMUTE(x, x, x, x, ^x)) | at most 4 steps          | FILTER
-          x AS          | x ON ^z AS                | several streams          | one stream
+          x AS          | x ON ^z AS                | does not read a stream z | use s
           AS NOT b      | AS n > ^y.n               | y is not an earlier step | PATTERN
           (x x) DEFINE  | (y y z x) DEFINE z AS n > ^y.n, | occurs once        | name of its own
           (x x) DEFINE  | (x z) DEFINE z AS n > ^x.n, | step x is uncertain    | last step that compares

@@ -39,7 +39,7 @@ public record Explanation(
 
   /** Explains one of the rules that share a lane, in a cluster with these sites. */
   public static Explanation of(Rule rule, List<Rule> laneRules, Plan plan, Roster roster) {
-    Lane lane = new Lane(LaneSpec.of(0, plan, laneRules), List.of(rule.stream()));
+    Lane lane = new Lane(LaneSpec.of(0, plan, laneRules), rule.stream().sources());
     LaneRule member = lane.members().get(laneRules.indexOf(rule));
     double scale = member.share(0);
     Explanation numbers =

@@ -102,7 +102,7 @@ public final class SiteStatsReporter implements Network {
         .collect(Collectors.groupingBy(rule -> rule.stream().name()))
         .values()
         .stream()
-        .mapToDouble(rules -> centralBytesPerEvent(site, rules, firstSeq))
+        .flatMapToDouble(rules -> rules.get(0).stream().sources().stream().mapToDouble(stream -> centralBytesPerEvent(site, rules, stream, firstSeq)))
         .sum();
   }
 
@@ -119,10 +119,9 @@ public final class SiteStatsReporter implements Network {
   }
 
   /** One stream's part. Its sample ends early if its events are wide or its rules costly. */
-  private static double centralBytesPerEvent(Site site, List<Rule> rules, long firstSeq) {
-    Schema stream = rules.get(0).stream();
+  private static double centralBytesPerEvent(Site site, List<Rule> rules, Schema stream, long firstSeq) {
     List<SavedEvent> sample =
-        affordable(site.read(stream.name(), firstSeq, SAMPLE).as(stream), rules);
+        affordable(site.read(stream.name(), firstSeq, SAMPLE).as(rules.get(0).stream()), rules);
     long afterSeq = sample.isEmpty() ? site.nextSeq() : sample.get(sample.size() - 1).seq() + 1;
     long untilSeq =
         site.read(stream.name(), afterSeq, 1).events().isEmpty() ? site.nextSeq() : afterSeq;

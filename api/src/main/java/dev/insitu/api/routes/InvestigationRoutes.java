@@ -1,5 +1,6 @@
 package dev.insitu.api.routes;
 
+import java.util.stream.Collectors;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -66,7 +67,7 @@ final class InvestigationRoutes {
           .forEach(
               member ->
                   byStream
-                      .computeIfAbsent(lane.stream().name(), unused -> new TreeMap<>())
+                      .computeIfAbsent(lane.stream().label(), unused -> new TreeMap<>())
                       .computeIfAbsent(lane.keyName(), unused -> new TreeSet<>())
                       .add(member.rule().name()));
     }
@@ -89,7 +90,7 @@ final class InvestigationRoutes {
   }
 
   private CompletableFuture<Reply> events(Request request) {
-    String stream = request.arguments().get(0);
+    String stream = Stream.of(request.arguments().get(0).split(",", -1)).sorted().collect(Collectors.joining(","));
     if (request.parameter("column").isEmpty() || request.parameter("value").isEmpty()) {
       throw Problem.badRequest(
           "give column and value, as in ?column=caller&value=V; only a site lists all its events");
@@ -112,7 +113,7 @@ final class InvestigationRoutes {
     if (lanes.isEmpty()) {
       throw refusalOf(stream, column);
     }
-    EventSearch search = searchOf(request, lanes.get(0));
+    EventSearch search = searchOf(request, stream, lanes.get(0));
     long nowMs = nowMs();
     return coordinator
         .investigate(search)
@@ -126,12 +127,10 @@ final class InvestigationRoutes {
   }
 
   private Problem refusalOf(String stream, String column) {
-    if (Schema.named(stream, coordinator.streams()).isEmpty()) {
-      return Problem.notFound("there is no stream " + stream);
-    }
+    for (String name : stream.split(",", -1)) { if (Schema.named(name, coordinator.streams()).isEmpty()) { return Problem.notFound("there is no stream " + name); } }
     Set<String> keys = new TreeSet<>();
     coordinator.heldRules().stream()
-        .filter(rule -> rule.stream().name().equals(stream))
+        .filter(rule -> rule.stream().reads(stream) || rule.stream().label().equals(stream))
         .forEach(rule -> keys.add(rule.key().describe(rule.stream())));
     return keys.contains(column)
         ? Problem.unavailable("this coordinator is still taking up the rule with this key")
@@ -140,14 +139,13 @@ final class InvestigationRoutes {
                 .formatted(stream, keys.isEmpty() ? "nothing" : String.join(" or ", keys)));
   }
 
-  private static EventSearch searchOf(Request request, Lane lane) {
+  private static EventSearch searchOf(Request request, String stream, Lane lane) {
     long sinceMs = request.time("since", Time.MIN_TIME);
     long untilMs = request.time("until", Time.MAX_TIME);
     if (sinceMs > untilMs) {
       throw Problem.badRequest("since must not be later than until");
     }
-    return new EventSearch(
-        lane.stream().name(),
+    return new EventSearch(stream,
         lane.keyName(),
         KeySpelling.of(lane.key(), request.parameter("value").orElseThrow()),
         sinceMs,
@@ -191,8 +189,7 @@ final class InvestigationRoutes {
   private static List<KeyStanding> standings(
       EventSearch search, Findings findings, List<Lane> lanes, long nowMs) {
     List<LaneRule> rules =
-        lanes.stream()
-            .flatMap(lane -> inForce(lane, nowMs))
+        lanes.stream().filter(lane -> lane.stream().label().equals(search.stream())).flatMap(lane -> inForce(lane, nowMs))
             .sorted(Comparator.comparing(member -> member.rule().name()))
             .toList();
     List<KeyStanding> standings = new ArrayList<>();

@@ -103,7 +103,7 @@ final class OneAlertRoutes {
     json.writeEndArray();
     if (rule.isPresent()) {
       json.writeObjectFieldStart("window");
-      json.writeStringField("stream", rule.get().stream().name());
+      json.writeStringField("stream", rule.get().stream().label());
       json.writeStringField("column", rule.get().key().describe(rule.get().stream()));
       json.writeNumberField("since", found.alert().endMs() - rule.get().withinMs() + 1);
       json.writeNumberField("until", found.alert().endMs());
@@ -125,7 +125,7 @@ final class OneAlertRoutes {
     return Reply.json(
         json -> {
           json.writeStringField("text", rise.rule().text());
-          json.writeStringField("stream", rise.rule().stream().name());
+          json.writeStringField("stream", rise.rule().stream().label());
           json.writeNumberField("threshold", rise.rule().threshold());
           json.writeBooleanField("complete", rise.complete());
           json.writeArrayFieldStart("steps");

@@ -1,5 +1,6 @@
 package dev.insitu.api.routes;
 
+import dev.insitu.rules.Join;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -116,7 +117,7 @@ public final class RecordJson {
     json.writeNumberField("raised_at", alert.raisedAtMs());
     Json.writeNames(json, "unheard", alert.unheard());
     Schema stream =
-        Schema.named(alert.stream(), streams.get()).orElse(new Schema(alert.stream(), List.of()));
+        Join.rowsNamed(alert.stream(), streams.get()).orElse(new Schema(alert.stream(), List.of()));
     json.writeArrayFieldStart("events");
     for (Command.Exhibit exhibit : alert.evidence()) {
       json.writeStartObject();

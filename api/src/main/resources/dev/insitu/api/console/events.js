@@ -17,6 +17,13 @@ export const scale = (firstMs, lastMs, width) => (ms) =>
 /** A drawing is as wide as its card, so that its text has the size of other text. */
 export const widthOf = (card) => Math.max(300, card.clientWidth - 34);
 
+/** The columns of the events of one stream, or of several whose names are joined by commas. */
+export function columnsOf(names, streams) {
+  const own = streams.filter(({ name }) => names?.split(",").includes(name));
+  const all = [...(own.length > 1 ? [{ name: "stream" }] : []), ...own.flatMap(({ columns }) => columns)];
+  return own.length === 0 ? undefined : [...new Map(all.map((column) => [column.name, column])).values()];
+}
+
 export const scoresOf = (columns) => columns.filter(({ type }) => type === "UNCERTAIN_BOOLEAN").map(({ name }) => name);
 
 /** A dot's size gives the highest of the event's scores. Its label is that, after its step if it has one. */
@@ -26,8 +33,9 @@ export function timeline(events, scores, x, width, steps = new Map()) {
     const rest = bySite.sort((one, other) => other[1].length - one[1].length).splice(MOST_TRACKS - 1);
     bySite.push([`+${rest.length}`, rest.flatMap(([, own]) => own)]);
   }
-  const chanceOf = (event) => (scores.length > 0 ? Math.max(...scores.map((name) => event[name] ?? 0)) : 1);
-  const labelOf = (event) => [steps.get(event), scores.length > 0 && chanceOf(event).toFixed(2)].filter(Boolean).join(" ");
+  const isScored = (event) => scores.some((name) => name in event);
+  const chanceOf = (event) => (isScored(event) ? Math.max(...scores.map((name) => event[name] ?? 0)) : 1);
+  const labelOf = (event) => [steps.get(event), isScored(event) && chanceOf(event).toFixed(2)].filter(Boolean).join(" ");
   const tracks = bySite.map(([site, own], row) => {
     const y = row * TRACK + 20;
     const gap = (event) => Math.max(LEAST_LABEL_GAP, 7 * labelOf(event).length);
@@ -49,7 +57,7 @@ export function timeline(events, scores, x, width, steps = new Map()) {
 export function timeAxis(firstMs, lastMs, x, width) {
   const gaps = lastMs > firstMs ? Math.max(1, Math.floor(width / 220)) : 0;
   const ticks = Array.from({ length: gaps + 1 }, (_, i) => lastMs - (i * (lastMs - firstMs)) / Math.max(1, gaps));
-  const text = lastMs - firstMs < 10_000 ? preciseClock : clock;
+  const text = lastMs - firstMs < 10_000 ? preciseClock : lastMs - firstMs < 2 * 86_400_000 ? clock : day;
   return svg("svg", { class: "axis", viewBox: `0 0 ${width} 16` },
     ticks.map((ms) => svg("text", { x: x(ms), y: 12, "text-anchor": "middle" }, text(ms))));
 }

@@ -2,7 +2,7 @@
 
 import { get, isPassing } from "./api.js";
 import { byId, html, link, span, svg } from "./dom.js";
-import { LEFT, eventTable, isMet, scale, scoresOf, timeAxis, timeline, totalBars, widthOf } from "./events.js";
+import { LEFT, columnsOf, eventTable, isMet, scale, scoresOf, timeAxis, timeline, totalBars, widthOf } from "./events.js";
 import { count, dateTime, duration, percent, some } from "./format.js";
 import { load } from "./loading.js";
 
@@ -23,7 +23,7 @@ export function showEvidence(card, offset) {
       get(`${path}/rise`).catch((problem) => (isPassing(problem) ? Promise.reject(problem) : undefined)),
       get("v1/streams"),
     ]);
-    const columns = streams.find((stream) => stream.name === window?.stream)?.columns ?? columnsIn(alert.events);
+    const columns = columnsOf(window?.stream, streams) ?? columnsIn(alert.events);
     const others = columns.filter(({ name }) => name !== window?.column);
     return [heading(alert, window), revisions(alert, history), reasons(alert), details(alert, others, rise, widthOf(card))];
   });

@@ -2,7 +2,7 @@
 
 import { address, get } from "./api.js";
 import { button, byId, go, html, link, show, span } from "./dom.js";
-import { eventTable, scale, scoresOf, timeAxis, timeline, totalBars, widthOf } from "./events.js";
+import { columnsOf, eventTable, scale, scoresOf, timeAxis, timeline, totalBars, widthOf } from "./events.js";
 import { count, dateTime, percent, some } from "./format.js";
 import { fillForm, onSubmit } from "./forms.js";
 import { load, unload } from "./loading.js";
@@ -60,7 +60,8 @@ function showAlerts(key) {
 
 async function investigate(stream, asked, after, isWanted) {
   const path = `v1/streams/${encodeURIComponent(stream)}`;
-  const [found, { columns }] = await Promise.all([get(address(`${path}/events`, { ...asked, after, limit: PAGE })), get(path)]);
+  const [found, { streams }] = await Promise.all([get(address(`${path}/events`, { ...asked, after, limit: PAGE })), get("v1/streams")]);
+  const columns = columnsOf(stream, streams) ?? [];
   const verdicts = found.rules?.map((rule) => verdict(rule, asked)) ?? [html("p", { class: "note" }, "See the newest page.")];
   if (isWanted()) byId("key-rules").replaceChildren(...verdicts);
   const { events, unheard, next } = found;

@@ -95,14 +95,12 @@ public final class RulesCommand {
   }
 
   private static void requireStreams(List<Schema> streams, List<Rule> rules, Path file) {
-    for (Rule rule : rules) {
-      if (Schema.named(rule.stream().name(), streams)
-          .filter(own -> SchemaEvolution.refusal(rule.stream(), own).isEmpty())
+    for (Schema read : rules.stream().flatMap(rule -> rule.stream().sources().stream()).toList()) { if (Schema.named(read.name(), streams).filter(own -> SchemaEvolution.refusal(read, own).isEmpty())
           .isEmpty()) {
         throw new IllegalArgumentException(
             ("the cluster has no stream %s with the columns that %s declares;"
                     + " run 'insitu streams put' first")
-                .formatted(rule.stream().name(), file));
+                .formatted(read.name(), file));
       }
     }
   }
@@ -152,7 +150,7 @@ public final class RulesCommand {
       for (Rule rule : checked(target, file)) {
         String key = rule.key().describe(rule.stream());
         List<String> filters = Filter.of(rule).stream().map(Filter::describe).toList();
-        rows.add(List.of(file.toString(), rule.name(), rule.stream().name(), key));
+        rows.add(List.of(file.toString(), rule.name(), rule.stream().label(), key));
         List<String> notes = RuleNotes.of(rule);
         notes.forEach(note -> output.note(rule.name() + ": " + note));
         checked.add(

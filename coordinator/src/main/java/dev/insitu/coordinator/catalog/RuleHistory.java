@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.catalog;
 
+import java.util.ArrayList;
 import static dev.insitu.coordinator.log.KeyValueStore.Table.STATE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -98,8 +99,9 @@ public final class RuleHistory {
 
   void put(Rule rule, int version) {
     ByteWriter row = new ByteWriter();
-    row.writeString(rule.stream().storedText());
-    row.writeString(rule.text());
+    List<Schema> streams = rule.stream().sources();
+    row.writeString(streams.get(0).storedText()); row.writeString(rule.text());
+    streams.stream().skip(1).forEach(further -> row.writeString(further.storedText()));
     unwritten.put(versionRow(rule.name(), version), row.toByteArray());
     held.put(new VersionId(rule.name(), version), rule);
     OfName old = of(rule.name());
@@ -287,8 +289,12 @@ public final class RuleHistory {
 
   private static Rule decode(byte[] row) {
     ByteReader in = new ByteReader(row);
-    Schema stream = Plain.parseStream(in.readString());
-    return Script.parseRule(in.readString(), List.of(stream));
+    List<Schema> streams = new ArrayList<>(List.of(Plain.parseStream(in.readString())));
+    String text = in.readString();
+    while (in.hasMore()) {
+      streams.add(Plain.parseStream(in.readString()));
+    }
+    return Script.parseRule(text, streams);
   }
 
   private static String versionRow(String name, int version) {

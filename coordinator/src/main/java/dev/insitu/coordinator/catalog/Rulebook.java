@@ -470,7 +470,7 @@ public final class Rulebook {
     try {
       Rule rule = Script.parseRule(text, List.copyOf(streams.values()));
       // Its hidden columns keep their places from now on, unless the command publishes nothing.
-      streams.put(rule.stream().name(), rule.stream());
+      rule.stream().sources().forEach(stream -> streams.put(stream.name(), stream));
       return Optional.of(rule);
     } catch (RuleException unfit) {
       return Optional.empty();

@@ -52,7 +52,7 @@ public final class Lane {
   Lane(LaneSpec spec, List<Schema> streams, @Nullable Lane earlier, Map<String, LaneRule> byText) {
     this.spec = spec;
     Map<Integer, LaneRule> before =
-        earlier != null && streams.contains(earlier.stream()) ? earlier.byId : Map.of();
+        earlier != null && streams.containsAll(earlier.stream().sources()) ? earlier.byId : Map.of();
     List<LaneRule> all = new ArrayList<>();
     for (LaneSpec.Member member : spec.members()) {
       LaneRule rule = before.get(member.id());
@@ -73,8 +73,9 @@ public final class Lane {
     this.lists = anyRule().lists();
     BitSet columns = new BitSet();
     for (int position = 0; position < stream().columns().size(); position++) {
-      ListTest test = stream().columns().get(position).test();
-      columns.set(position, test == null || lists.contains(test.list()));
+      Schema.Column column = stream().columns().get(position);
+      ListTest test = column.test();
+      columns.set(position, test == null ? !column.isVacant() : lists.contains(test.list()));
     }
     this.allColumns = new Projection(anyRule().key().toSend(columns));
   }
@@ -203,8 +204,8 @@ public final class Lane {
     return key().describe(stream());
   }
 
-  public boolean hasKeyNamed(String streamName, String name) {
-    return stream().name().equals(streamName) && keyName().equals(name);
+  /** The streams are one of the lane's, or else the {@link Schema#label} of them all. */
+  public boolean hasKeyNamed(String streams, String name) { return (stream().reads(streams) || stream().label().equals(streams)) && keyName().equals(name);
   }
 
   public boolean hasKey(Event event) {

@@ -84,7 +84,7 @@ public final class LaneCompiler {
       Lane known = lanes.get(spec.id());
       later.put(
           spec.id(),
-          known != null && known.spec().equals(spec) && catalog.streams().contains(known.stream())
+          known != null && known.spec().equals(spec) && catalog.streams().containsAll(known.stream().sources())
               ? known
               : new Lane(spec, catalog.streams(), known, byText));
     }

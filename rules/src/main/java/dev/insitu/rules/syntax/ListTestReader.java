@@ -1,5 +1,8 @@
 package dev.insitu.rules.syntax;
 
+import org.jspecify.annotations.Nullable;
+import dev.insitu.rules.syntax.grammar.RulesParser.NameContext;
+import org.antlr.v4.runtime.tree.Trees;
 import dev.insitu.rules.Expressions;
 import dev.insitu.rules.ListTest;
 import dev.insitu.rules.Predicate;
@@ -22,8 +25,7 @@ final class ListTestReader {
 
   /** The test without its NOT. {@code left} is its left side, which may be of an earlier step. */
   static Predicate read(TestContext test, Typed left, Scope scope) {
-    Schema.Column column = column(test, scope);
-    int position = scope.hiddenColumn(test, column);
+    
     List<Predicate.Operand> leaves = Expressions.leaves(left.operand()).toList();
     boolean ofEarlier = leaves.stream().anyMatch(Predicate.EarlierRef.class::isInstance);
     if (ofEarlier && leaves.stream().anyMatch(Predicate.ColumnRef.class::isInstance)) {
@@ -32,6 +34,9 @@ final class ListTestReader {
           "a list can be tested only against the columns of one event",
           "test each step by itself");
     }
+    Scope one = scope.ofOneEvent(stepOf(test.left), test);
+    Schema.Column column = column(test, one);
+    int position = scope.adopt(one, one.hiddenColumn(test, column));
     Predicate.Operand answer =
         ofEarlier ? new Predicate.EarlierRef(position) : new Predicate.ColumnRef(position);
     return new Predicate.Compare(
@@ -40,6 +45,16 @@ final class ListTestReader {
             : Expressions.call(ScalarFunction.AMONG, left.operand(), answer),
         Predicate.Operator.EQUAL,
         ONE);
+  }
+
+  /** The step that an expression names, if it names one. */
+  private static @Nullable NameContext stepOf(ParseTree expression) {
+    for (ParseTree part : Trees.getDescendants(expression)) {
+      if (part instanceof PrimaryContext term && term.field != null) {
+        return term.first;
+      }
+    }
+    return null;
   }
 
   /** The hidden column of the test. */

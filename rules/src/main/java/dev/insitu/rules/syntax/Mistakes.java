@@ -22,13 +22,6 @@ final class Mistakes extends BaseErrorListener {
 
   private static final int LONGEST_QUOTE = 40;
 
-  static RuleException noJoins(ParserRuleContext place) {
-    return at(
-        place,
-        "a rule on several streams is not available yet",
-        "send both kinds of event to one stream, with a column that tells them apart");
-  }
-
   /** The text as it was written, with its spaces. */
   static String source(ParserRuleContext place) {
     Interval span = Interval.of(place.getStart().getStartIndex(), place.getStop().getStopIndex());

@@ -1,5 +1,6 @@
 package dev.insitu.rules.syntax;
 
+import dev.insitu.rules.Join;
 import dev.insitu.rules.Expressions;
 import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Rule;
@@ -62,7 +63,10 @@ final class PatternReader {
     Set<String> names = new HashSet<>();
     for (DefinitionContext definition : pattern.definition()) {
       ScriptReader.requireNew(names, definition.step, "step");
-      definitions.put(definition.step.getText(), define(definition));
+      scope.bind(definition.step, definition.stream);
+    }
+    for (DefinitionContext definition : pattern.definition()) {
+definitions.put(definition.step.getText(), define(definition));
     }
     pattern.stage().forEach(this::add);
     definitions.forEach(
@@ -81,11 +85,13 @@ final class PatternReader {
   }
 
   private Definition define(DefinitionContext definition) {
-    if (definition.stream != null && !definition.stream.getText().equals(scope.stream().name())) {
-      throw Mistakes.noJoins(definition.stream);
-    }
+    scope.enter(definition.step.getText());
     expressions.enter(definition.step.getText());
     Predicate whole = predicates.read(definition.predicate());
+    Join join = scope.stream().join();
+    if (join != null) {
+      whole = Predicate.both(join.isOf(definition.stream.getText()), whole);
+    }
     List<NameContext> others = expressions.otherSteps();
     if (others.isEmpty()) {
       return new Definition(definition, whole, null, new Predicate.Always());

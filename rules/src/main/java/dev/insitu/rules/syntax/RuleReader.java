@@ -35,10 +35,7 @@ final class RuleReader {
 
   static Rule read(
       CreateRuleContext rule, List<Schema> streams, @Nullable Collection<String> lists) {
-    if (!rule.joined.isEmpty()) {
-      throw Mistakes.noJoins(rule.joined.get(0));
-    }
-    Scope scope = new Scope(stream(rule.streamName, streams), lists);
+    Scope scope = new Scope(JoinReader.read(rule, streams), lists);
     PartitionKey key = key(rule.sum(), scope);
     long withinMs = withinMs(rule.within);
     List<Total> totals = new ArrayList<>();
@@ -81,20 +78,6 @@ final class RuleReader {
             "add WITH PROBABILITY >= 0.8, or another number, after this");
       }
     }
-  }
-
-  private static Schema stream(NameContext name, List<Schema> streams) {
-    for (Schema stream : streams) {
-      if (stream.name().equals(name.getText())) {
-        return stream;
-      }
-    }
-    throw Mistakes.at(
-        name,
-        "there is no stream " + name.getText(),
-        streams.isEmpty()
-            ? "declare it with CREATE STREAM"
-            : "use " + Mistakes.anyOf(streams.stream().map(Schema::name).toList()));
   }
 
   private static String site(SiteContext site) {

@@ -1,5 +1,9 @@
 package dev.insitu.rules.syntax;
 
+import java.util.HashMap;
+import dev.insitu.rules.Join;
+import java.util.Map;
+import org.antlr.v4.runtime.ParserRuleContext;
 import dev.insitu.rules.Expressions;
 import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Schema;
@@ -12,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What a rule may name: its stream's columns, the site, the time and the lists. The stream gains a
- * hidden column for each new test of a list.
+ * hidden column for each new test of a list. In a rule on several streams, a step may name the columns of its own.
  */
 final class Scope {
   /** Every event that a site reads has a place for each, and a column is never dropped. */
@@ -20,6 +24,11 @@ final class Scope {
 
   private Schema stream;
   private final @Nullable Collection<String> lists;
+
+  /** The name of the stream of each step that names one. */
+  private final Map<String, String> stepStreams = new HashMap<>();
+
+  private String currentStep = "";
 
   /** Without any collection of lists, every name is taken for one. */
   Scope(Schema stream, @Nullable Collection<String> lists) {
@@ -29,6 +38,53 @@ final class Scope {
 
   Schema stream() {
     return stream;
+  }
+
+  /** Takes the stream that a step's definition names, if it names one. */
+  void bind(NameContext step, @Nullable NameContext source) {
+    String choices = Mistakes.anyOf(stream.sources().stream().map(Schema::name).toList());
+    if (source == null && stream.join() != null) {
+      throw Mistakes.at(step, "step " + step.getText() + " does not name its stream",
+          "write '%s ON stream AS', with %s".formatted(step.getText(), choices));
+    } else if (source != null && !stream.reads(source.getText())) {
+      throw Mistakes.at(source, "the rule does not read a stream " + source.getText(),
+          "use " + choices + ", or add it after the rule's ON");
+    } else if (source != null) {
+      stepStreams.put(step.getText(), source.getText());
+    }
+  }
+
+  /** From now on, a column that names no step is this one's. */
+  void enter(String step) {
+    currentStep = step;
+  }
+
+  /** The stream of a step's events. Without a step, it is that of the definition in hand. */
+  private Schema sourceOf(@Nullable NameContext step, ParserRuleContext place) {
+    if (stream.join() == null) {
+      return stream;
+    }
+    String name = step == null ? currentStep : step.getText();
+    return Schema.named(stepStreams.getOrDefault(name, ""), stream.sources())
+        .orElseThrow(() -> Mistakes.at(place, "step " + name + " is not defined, so its stream is unknown",
+            "define it, as in '%s ON %s AS TRUE'".formatted(name, stream.sources().get(0).name())));
+  }
+
+  /** What one event of a step may name, with the positions that its own stream has. */
+  Scope ofOneEvent(@Nullable NameContext step, ParserRuleContext place) {
+    return new Scope(sourceOf(step, place), lists);
+  }
+
+  /** Takes over the stream of {@link #ofOneEvent}, and returns where a column of it lies here. */
+  int adopt(Scope one, int column) {
+    Join join = stream.join();
+    if (join == null) {
+      stream = one.stream;
+      return column;
+    }
+    Join wider = join.with(one.stream);
+    stream = wider.rows();
+    return wider.position(one.stream.name(), column);
   }
 
   String list(NameContext name) {
@@ -63,21 +119,27 @@ final class Scope {
   }
 
   /** The position of the named column, {@link Predicate#SITE} or {@link Predicate#TIME}. */
-  int column(NameContext name) {
+  int column(@Nullable NameContext step, NameContext name) {
     if (name.getText().equalsIgnoreCase("site")) {
       return Predicate.SITE;
     } else if (name.getText().equalsIgnoreCase("time")) {
       return Predicate.TIME;
     }
-    int column = stream.indexOf(name.getText());
-    if (column < 0) {
-      Stream<String> declared = stream.declared().columns().stream().map(Schema.Column::name);
+    Join join = stream.join();
+    if (join != null && join.keyColumns().contains(name.getText())) {
+      Schema any = join.sources().get(0);
+      return join.position(any.name(), any.indexOf(name.getText()));
+    }
+    Schema source = sourceOf(step, step == null ? name : step);
+    int column = source.indexOf(name.getText());
+if (column < 0) {
+Stream<String> declared = source.declared().columns().stream().map(Schema.Column::name);
       throw Mistakes.at(
           name,
-          "stream " + stream.name() + " has no column " + name.getText(),
+          "stream " + source.name() + " has no column " + name.getText(),
           "use " + Mistakes.anyOf(Stream.concat(declared, Stream.of("time", "site")).toList()));
     }
-    return column;
+    return join == null ? column : join.position(source.name(), column);
   }
 
   Schema.Column declaration(int column) {

@@ -1,5 +1,6 @@
 package dev.insitu.site.admission;
 
+import dev.insitu.site.store.SavedEvent;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.rules.Event;
@@ -46,7 +47,7 @@ public final class CostlyRuleDetector {
     sampled++;
     for (LaneCache cache : state.lanes()) {
       Lane lane = cache.lane();
-      Event event = state.store().eventOf(lane.stream(), seq);
+      SavedEvent saved = cache.store().get(seq); Event event = saved == null ? null : saved.event();
       if (event != null && lane.hasKey(event) && lane.plan() == Plan.ADAPTIVE) {
         KeyHistory history = cache.find(lane.keyOf(event));
         for (RuleState rule : cache.rules()) {

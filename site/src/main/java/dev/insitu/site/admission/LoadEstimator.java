@@ -53,7 +53,7 @@ public final class LoadEstimator {
     List<Event> events = batch.events();
     List<LaneCache> lanes =
         state.lanes().stream()
-            .filter(cache -> cache.lane().stream().name().equals(batch.stream().name()))
+            .filter(cache -> cache.lane().stream().reads(batch.stream().name()))
             .toList();
     UnaryOperator<Event> preview = state.store().preview(batch.stream());
     int wanted =
@@ -67,17 +67,13 @@ public final class LoadEstimator {
     for (; sampled < wanted && units < WorkBudget.UNITS_PER_MILLISECOND; sampled++) {
       Event event = preview.apply(events.get(random.nextInt(events.size())));
       units += EVENT_UNITS + WorkSlice.widthUnits(event);
+      boolean isPushed = false;
       for (LaneCache cache : lanes) {
-        units += addUnits(cache, event, unitsByRule) + keyUnits(cache.lane(), event);
+        Event row = cache.lane().stream().rowOf(batch.stream().name(), event);
+        units += addUnits(cache, row, unitsByRule) + keyUnits(cache.lane(), row);
+        isPushed = isPushed || (isLikelyPushed(cache, row, state.closedMs()) && hasRoom(cache, row, eventsPerSample, pushesByKey));
       }
-      pushed +=
-          lanes.stream()
-                  .anyMatch(
-                      cache ->
-                          isLikelyPushed(cache, event, state.closedMs())
-                              && hasRoom(cache, event, eventsPerSample, pushesByKey))
-              ? 1
-              : 0;
+      pushed += isPushed ? 1 : 0;
     }
     double scale = (double) events.size() / Math.max(1, sampled);
     double pushesEach =

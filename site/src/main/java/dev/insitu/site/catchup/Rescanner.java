@@ -88,8 +88,8 @@ public final class Rescanner {
   private void run() {
     for (int i = 0; i < cursorsMs.length; i++) {
       Rescan rescan = running.get(i);
-      SavedEvent next = rescan.isDone(state.closedSeq()) ? null : cache.read(rescan.nextSeq());
-      cursorsMs[i] = next == null ? state.closedMs() : next.savedAtMs();
+      rescan.advanceTo(cache.store().firstSeq());
+cursorsMs[i] = rescan.isDone(state.closedSeq()) ? state.closedMs() : cache.store().savedFromMs(rescan.nextSeq());
       earliestMs = Math.min(earliestMs, cursorsMs[i]);
     }
     while (!leaders.isEmpty() && !slice.isOver()) {
@@ -108,10 +108,7 @@ public final class Rescanner {
     }
     long untilSeq = Math.min(leader.nextCheckedSeq(), state.closedSeq());
     long[] reachedSeq = {untilSeq};
-    state
-        .store()
-        .scan(
-            cache.lane().stream(),
+    cache.store().scan(
             leader.nextSeq(),
             untilSeq,
             leader.rule.rule().untilMs(),

@@ -1,5 +1,6 @@
 package dev.insitu.site.catchup;
 
+import dev.insitu.site.store.LaneEvents;
 import dev.insitu.protocol.message.Request;
 import dev.insitu.protocol.message.RuleWatermark;
 import dev.insitu.site.filter.RuleFilter;
@@ -22,7 +23,7 @@ public final class RuleBacklog {
   /** When the rule began to lag, or this member to lead. */
   public final long sinceMs;
 
-  private final SiteState site;
+  private final SiteState site; private final LaneEvents events;
 
   /** A pull, and the beat since which it or one that it repeats has been waiting. */
   record WaitingPull(Request.Pull pull, long sinceBeat) {}
@@ -34,7 +35,7 @@ public final class RuleBacklog {
 
   private long pushes;
 
-  public RuleBacklog(SiteState site, RuleFilter rule, long fromSeq) {
+  public RuleBacklog(SiteState site, LaneEvents events, RuleFilter rule, long fromSeq) { this.events = events;
     this.site = site;
     this.sinceMs = site.closedMs();
     this.rescan =
@@ -71,9 +72,8 @@ public final class RuleBacklog {
    * passed over, which moves the watermark even of a rule that stands still.
    */
   public RuleWatermark watermark() {
-    rescan.advanceTo(site.store().firstSeq());
-    SavedEvent next = rescan.isDone(site.closedSeq()) ? null : site.store().get(rescan.nextSeq());
-    long beat = next == null ? site.closedBeat() : site.topology().beatOf(next.savedAtMs()) - 1;
+    rescan.advanceTo(events.firstSeq());
+    long beat = rescan.isDone(site.closedSeq()) ? site.closedBeat() : site.topology().beatOf(events.savedFromMs(rescan.nextSeq())) - 1;
     return new RuleWatermark(
         pulls.isEmpty() ? beat : Math.min(beat, pulls().next().sinceBeat()),
         rescan.percent(site.closedSeq()),

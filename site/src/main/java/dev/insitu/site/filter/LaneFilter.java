@@ -215,7 +215,7 @@ public final class LaneFilter {
       known.forEach(
           rule ->
               rules.computeIfAbsent(
-                  rule.id(), id -> new RuleFilter(state, cache.lane(), rule, throttle)));
+                  rule.id(), id -> new RuleFilter(state, cache, rule, throttle)));
     }
     boolean pushing = rules.size() > 1 && together.mode() == FilterStrategy.Mode.PUSHING;
     // What a new rule overspends must not make the older or the cheaper ones push their events.
@@ -268,10 +268,7 @@ public final class LaneFilter {
 
     LongSet marked = new LongOpenHashSet();
     cache.unchecked().values().forEach(marked::addAll);
-    state
-        .store()
-        .scan(
-            cache.lane().stream(),
+    cache.store().scan(
             state.reportedSeq(),
             state.closedSeq(),
             doubting.stream().mapToLong(rule -> rule.rule().untilMs()).max().orElseThrow(),
@@ -421,7 +418,7 @@ public final class LaneFilter {
     double unclaimed = 0;
     double novel = 0;
     for (long seq = fromSeq; seq < state.closedSeq(); seq += stride) {
-      Event event = state.store().eventOf(lane.stream(), seq);
+      SavedEvent saved = cache.store().get(seq); Event event = saved == null ? null : saved.event();
       if (event == null || !rule.isRelevant(event)) {
         continue;
       }

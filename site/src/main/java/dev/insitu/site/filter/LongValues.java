@@ -1,5 +1,6 @@
 package dev.insitu.site.filter;
 
+import dev.insitu.site.store.LaneEvents;
 import dev.insitu.protocol.codec.ByteWriter;
 import dev.insitu.protocol.message.Projection;
 import dev.insitu.rules.Event;
@@ -53,7 +54,7 @@ public final class LongValues {
    * slices can part those events. One of them is taken to stand for all.
    */
   public static boolean crowdAnInstant(LaneCache cache, RuleState rule, String key, long fromMs) {
-    EventStore store = cache.store();
+    LaneEvents store = cache.store();
     LongList seqs = cache.index().newest(key, fromMs - 1, GiantKey.TOO_MANY_EVENTS);
     if (!store.exceed(seqs, MOST_EXCESS_BYTES)) {
       return false;

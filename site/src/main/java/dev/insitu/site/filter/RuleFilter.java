@@ -1,5 +1,6 @@
 package dev.insitu.site.filter;
 
+import dev.insitu.site.store.LaneEvents;
 import dev.insitu.protocol.bounds.Steps;
 import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.catalog.Lane;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RuleFilter {
   private final SiteState site;
-  private final RuleState state;
+  private final LaneEvents events; private final RuleState state;
   private final int lane;
   private final RuleThrottle throttle;
   private final RuleThrottle.Account account = new RuleThrottle.Account();
@@ -53,8 +54,7 @@ public final class RuleFilter {
   private double claims;
   private int replies;
 
-  RuleFilter(SiteState site, Lane lane, RuleState state, RuleThrottle throttle) {
-    this.site = site;
+  RuleFilter(SiteState site, LaneCache cache, RuleState state, RuleThrottle throttle) { Lane lane = cache.lane(); this.site = site; this.events = cache.store();
     this.state = state;
     this.lane = lane.id();
     this.throttle = throttle;
@@ -81,10 +81,8 @@ public final class RuleFilter {
     account.established = !state.rule.mayLag(Math.min(state.openedMs(), site.closedMs()));
     if (state.watermark().lags()) {
       backlog =
-          new RuleBacklog(
-              site,
-              this,
-              site.store().firstSavedAfter(site.topology().timeOf(state.watermark().beat())));
+          new RuleBacklog(site, events, this,
+              events.firstSavedAfter(site.topology().timeOf(state.watermark().beat())));
     }
   }
 
@@ -146,7 +144,7 @@ public final class RuleFilter {
       allowance =
           Steps.NONE.set(Time.MIN_TIME, Time.MAX_TIME, wantsAllowance() ? share : WeightLevel.NONE);
       long fromSeq = firstSeqFrom(rule().fromMs() - rule().withinMs(), cache);
-      backlog = fromSeq < site.closedSeq() ? new RuleBacklog(site, this, fromSeq) : null;
+      backlog = fromSeq < site.closedSeq() ? new RuleBacklog(site, events, this, fromSeq) : null;
     } else if (!enforced || withdrawal != null || lags()) {
       return;
     } else if (wantsAllowance() && allowance.last() < share) {
@@ -163,7 +161,7 @@ public final class RuleFilter {
 
   private long firstSeqFrom(long fromMs, LaneCache cache) {
     return Math.min(
-        site.closedSeq(), Math.max(site.store().firstSeq(), cache.index().firstSeqFrom(fromMs)));
+        site.closedSeq(), Math.max(events.firstSeq(), cache.index().firstSeqFrom(fromMs)));
   }
 
   /** A new leader starts a withdrawal afresh, which is safe as nothing has been promised. */
@@ -224,7 +222,7 @@ public final class RuleFilter {
   }
 
   public void fallBehind() {
-    backlog = backlog != null ? backlog : new RuleBacklog(site, this, site.reportedSeq());
+    backlog = backlog != null ? backlog : new RuleBacklog(site, events, this, site.reportedSeq());
   }
 
   public boolean mayStartCatchingUp() {

@@ -1,5 +1,7 @@
 package dev.insitu.site.index;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
 import dev.insitu.rules.Schema;
 import dev.insitu.site.WorkSlice;
 import dev.insitu.site.lane.LaneCache;
@@ -140,10 +142,10 @@ public final class Indexer {
 
   private void index(List<LaneCache> caches, long untilSeq, boolean sliced) {
     limitTables();
-    for (Schema stream : state.catalog().streams()) {
-      List<LaneCache> readers = new ArrayList<>(caches);
-      readers.removeIf(cache -> !cache.lane().stream().name().equals(stream.name()));
-      long reachedSeq = index(stream, readers, untilSeq, sliced);
+    Map<String, List<LaneCache>> byRows = new LinkedHashMap<>();
+    caches.forEach(cache -> byRows.computeIfAbsent(cache.lane().stream().name(), unused -> new ArrayList<>()).add(cache));
+    for (List<LaneCache> readers : byRows.values()) {
+      long reachedSeq = index(readers.get(0).lane().stream(), readers, untilSeq, sliced);
       readers.forEach(cache -> cache.index().markIndexed(reachedSeq, state.closedSeq()));
     }
     shelveExcess();

@@ -1,5 +1,6 @@
 package dev.insitu.site.lane;
 
+import dev.insitu.site.store.LaneEvents;
 import dev.insitu.protocol.bounds.Terms;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.clock.Time;
@@ -86,7 +87,7 @@ public final class KeyHistories {
     long mentionedMs = Time.MIN_TIME;
   }
 
-  private final EventStore store;
+  private final LaneEvents store;
   private final PagedLog tape;
   private final Map<String, KeyHistory> histories = new Object2ObjectOpenCustomHashMap<>(KEYED);
   private final Int2ObjectMap<Bucket> buckets = new Int2ObjectOpenHashMap<>();
@@ -100,7 +101,7 @@ public final class KeyHistories {
   private int shelvedKeys;
   private long shelvedBytes;
 
-  KeyHistories(EventStore store, PagedLog tape) {
+  KeyHistories(LaneEvents store, PagedLog tape) {
     this.store = store;
     this.tape = tape;
   }

@@ -1,5 +1,7 @@
 package dev.insitu.site.lane;
 
+import dev.insitu.site.store.LaneEvents;
+import dev.insitu.site.store.RecentEvents;
 import dev.insitu.protocol.bounds.Steps;
 import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.catalog.Lane;
@@ -45,7 +47,7 @@ public final class LaneCache {
   /** Events with more columns are held without those that no rule of the lane reads. */
   private static final int FEW_COLUMNS = 32;
 
-  private final EventStore store;
+  private final LaneEvents store;
   private final LaneIndex index;
   private final Map<Integer, RuleState> rules = new TreeMap<>();
   private final KeyHistories histories;
@@ -67,9 +69,9 @@ public final class LaneCache {
 
   public LaneCache(Lane lane, EventStore store, PagedLog tape, long closedSeq, FloodLimits limits) {
     this.lane = lane;
-    this.store = store;
+    this.store = new RecentEvents(store, lane);
     this.index = new LaneIndex(store, tape, lane, closedSeq);
-    this.histories = new KeyHistories(store, tape);
+    this.histories = new KeyHistories(this.store, tape);
     this.floods = new FloodingKeys(limits, lane.plan());
     update(lane);
     // After a replay, this is the only way for the rules to have any bound from the index.
@@ -81,8 +83,7 @@ public final class LaneCache {
   }
 
   /** Takes a later form of the same lane, which rules have joined or left. */
-  public void update(Lane later) {
-    lane = later;
+  public void update(Lane later) { lane = later; store.update(later);
     rules.keySet().removeIf(id -> later.member(id) == null);
 
     for (LaneRule rule : later.members()) {
@@ -135,7 +136,7 @@ public final class LaneCache {
     return rules.get(id);
   }
 
-  public EventStore store() {
+  public LaneEvents store() {
     return store;
   }
 
@@ -444,8 +445,8 @@ public final class LaneCache {
     long neededMs = Math.max(rule.fromMs(), nowMs - Time.KEPT_MS) - rule.withinMs();
     boolean swept =
         neededMs < sweptBeforeMs
-            && store.oldestSavedIn(neededMs - 2 * Time.EARLIEST_MS, Time.MAX_TIME) < sweptBeforeMs;
-    long fromMs = Math.max(store.keptFromMs(lane.stream()), swept ? sweptBeforeMs : Time.MIN_TIME);
+            && store.oldestSavedAfter(neededMs - 2 * Time.EARLIEST_MS) < sweptBeforeMs;
+    long fromMs = Math.max(store.keptFromMs(), swept ? sweptBeforeMs : Time.MIN_TIME);
     return neededMs < fromMs ? fromMs : Time.MIN_TIME;
   }
 

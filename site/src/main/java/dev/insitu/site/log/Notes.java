@@ -35,7 +35,7 @@ public final class Notes {
       return ((Note.Said) note).statement();
     }
     LaneCache cache = state.lane(pushed.lane());
-    SavedEvent saved = state.store().get(pushed.seq());
+    SavedEvent saved = cache == null ? null : cache.store().get(pushed.seq());
     if (cache == null || saved == null) {
       return null;
     }
@@ -49,7 +49,7 @@ public final class Notes {
         cache.lane().keyOf(event),
         event.time(),
         state.topology().beatOf(saved.savedAtMs()),
-        pushed.exhibit() ? state.store().publicSeq(saved.seq()) : Statement.Push.NO_SEQ,
+        pushed.exhibit() ? cache.store().publicSeq(saved.seq()) : Statement.Push.NO_SEQ,
         pushed.columns().apply(values),
         pushed.columns(),
         pushed.replaces(),

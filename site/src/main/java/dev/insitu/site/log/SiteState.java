@@ -427,9 +427,8 @@ public final class SiteState {
     boolean mayWait = false;
     for (Note note : report.notes()) {
       if (note instanceof Note.Pushed pushed) {
-        SavedEvent saved = store.get(pushed.seq());
-        if (saved != null) {
-          Objects.requireNonNull(lanes.get(pushed.lane()))
+        LaneCache cache = Objects.requireNonNull(lanes.get(pushed.lane()));
+SavedEvent saved = cache.store().get(pushed.seq()); if (saved != null) { cache
               .markPushed(saved, pushed, pushed.seq() >= reportedSeq, closedMs());
         }
       } else {

@@ -1,5 +1,6 @@
 package dev.insitu.site.lookup;
 
+import dev.insitu.rules.Join;
 import com.google.protobuf.ByteString;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.clock.Time;
@@ -73,13 +74,10 @@ public final class KeyLookup {
    */
   public static Optional<EventAnswer> answer(
       SiteState state, EventQuestion question, int mostBytes) {
-    Optional<Schema> stream = Schema.named(question.getStream(), state.catalog().streams());
-    Optional<PartitionKey> key =
+    Optional<Lane> lane =
         state.allLanes().stream()
-            .filter(lane -> lane.hasKeyNamed(question.getStream(), question.getColumn()))
-            .map(Lane::key)
-            .findAny();
-    if (stream.isEmpty() || key.isEmpty()) {
+            .filter(it -> it.hasKeyNamed(question.getStream(), question.getColumn()))
+            .min(Comparator.comparingInt(it -> it.stream().sources().size())); if (lane.isEmpty()) {
       return Optional.empty();
     }
     LaneIndex index =
@@ -90,7 +88,7 @@ public final class KeyLookup {
             .min(Comparator.comparingLong(LaneIndex::firstSeq))
             .orElse(null);
     return Optional.of(
-        new KeyLookup(state.store(), question, stream.get(), key.get(), index, mostBytes).run());
+        new KeyLookup(state.store(), question, lane.get().stream(), lane.get().key(), index, mostBytes).run());
   }
 
   private EventAnswer run() {
@@ -169,15 +167,14 @@ public final class KeyLookup {
   private boolean take(LongList candidates, long from) {
     for (int i = 0; i < candidates.size(); i++) {
       long seq = candidates.getLong(i);
-      SavedEvent saved = isInSpan(store.timeOf(seq)) ? store.get(seq) : null;
-      if (saved == null || store.eventOf(stream, seq) == null || !matches(saved.event())) {
+      SavedEvent saved = isInSpan(store.timeOf(seq)) ? store.get(stream, seq) : null; if (saved == null || !matches(saved.event())) {
         continue;
       }
       if (count >= question.getMostEvents() || found.size() >= mostBytes) {
         searchedFrom = seq + 1;
         return false;
       }
-      found.add(new FoundEvent(store.publicSeq(seq), saved.savedAtMs(), saved.event()));
+      found.add(new FoundEvent(store.publicSeq(seq), saved.savedAtMs(), asAsked(saved.event()).orElseThrow()));
       count++;
     }
     searchedFrom = Math.min(searchedFrom, from);
@@ -187,7 +184,14 @@ public final class KeyLookup {
   private boolean matches(Event event) {
     return isInSpan(event.time())
         && key.isPresent(event)
-        && key.of(event).equals(question.getKey());
+        && key.of(event).equals(question.getKey()) && asAsked(event).isPresent(); }
+
+  /** The question may be about one stream, which has the key only as a part of a join. */
+  private Optional<Event> asAsked(Event row) {
+    Join join = stream.join();
+    return join == null || !stream.reads(question.getStream())
+        ? Optional.of(row)
+        : join.sourceOf(row).filter(source -> source.name().equals(question.getStream())).map(source -> join.eventOf(source, row));
   }
 
   private boolean isInSpan(long timeMs) {

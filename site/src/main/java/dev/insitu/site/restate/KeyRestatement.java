@@ -1,5 +1,6 @@
 package dev.insitu.site.restate;
 
+import dev.insitu.site.store.LaneEvents;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.Request;
 import dev.insitu.protocol.message.Statement;
@@ -52,9 +53,9 @@ final class KeyRestatement {
     if (history.oldestSentMs >= firstMs) {
       firstMs = Time.MIN_TIME;
     } else {
-      seqs = between(state, seqs, firstMs, Time.MAX_TIME);
+      seqs = between(cache.store(), seqs, firstMs, Time.MAX_TIME);
     }
-    if (state.store().exceed(LongList.of(seqs), SCANNED_BYTES)
+    if (cache.store().exceed(LongList.of(seqs), SCANNED_BYTES)
         || LongValues.excessOfSent(cache, history, LongList.of(seqs)) > SCANNED_EXCESS_BYTES) {
       firstMs = history.newestSentMs + 1;
       seqs = new long[0];
@@ -75,13 +76,12 @@ final class KeyRestatement {
       SiteState state, Request.Fetch fetch, Consumer<Request.Fetch> oversized) {
     LaneCache cache = state.lane(fetch.lane());
     KeyHistory history = cache == null ? null : cache.find(fetch.key());
-    long firstMs =
-        history == null || history.oldestSentMs >= fetch.fromMs() ? Time.MIN_TIME : fetch.fromMs();
+    if (cache == null || history == null) {
+ return List.of(new Statement.Resend(fetch.lane(), fetch.key(), Time.MIN_TIME, fetch.untilMs(), false, Time.MAX_TIME));
+}
+long firstMs = history.oldestSentMs >= fetch.fromMs() ? Time.MIN_TIME : fetch.fromMs();
     long[] seqs =
-        history == null
-            ? new long[0]
-            : between(
-                state,
+        between(cache.store(),
                 history.sentByTime == null
                     ? history.sentSeqs()
                     : history.sentByTime.latestBefore(fetch.untilMs(), MOST_FETCHED),
@@ -89,18 +89,18 @@ final class KeyRestatement {
                 fetch.untilMs());
     ToLongFunction<LongList> excessOf =
         some ->
-            cache == null || history == null ? 0 : LongValues.excessOfSent(cache, history, some);
+            LongValues.excessOfSent(cache, history, some);
     if (seqs.length > MOST_FETCHED
-        || state.store().exceed(LongList.of(seqs), FETCHED_BYTES)
+        || cache.store().exceed(LongList.of(seqs), FETCHED_BYTES)
         || excessOf.applyAsLong(LongList.of(seqs)) > LongValues.MOST_EXCESS_BYTES) {
-      NavigableMap<Long, LongList> byTime = byTime(state, seqs);
-      firstMs = firstThatFits(state, byTime, excessOf);
+      NavigableMap<Long, LongList> byTime = byTime(cache.store(), seqs);
+      firstMs = firstThatFits(cache.store(), byTime, excessOf);
       if (firstMs == Time.MAX_TIME) {
         oversized.accept(
             new Request.Fetch(fetch.lane(), fetch.key(), byTime.lastKey(), fetch.untilMs(), true));
         return List.of();
       }
-      seqs = between(state, seqs, firstMs, fetch.untilMs());
+      seqs = between(cache.store(), seqs, firstMs, fetch.untilMs());
     }
     return write(
         state,
@@ -109,17 +109,16 @@ final class KeyRestatement {
         seqs);
   }
 
-  private static NavigableMap<Long, LongList> byTime(SiteState state, long[] seqs) {
+  private static NavigableMap<Long, LongList> byTime(LaneEvents store, long[] seqs) {
     NavigableMap<Long, LongList> byTime = new TreeMap<>();
     for (long seq : seqs) {
-      byTime.computeIfAbsent(state.store().timeOf(seq), unused -> new LongArrayList(2)).add(seq);
+      byTime.computeIfAbsent(store.timeOf(seq), unused -> new LongArrayList(2)).add(seq);
     }
     return byTime;
   }
 
   /** The instant from which the events fit one answer, or {@link Time#MAX_TIME} if none do. */
-  private static long firstThatFits(
-      SiteState state, NavigableMap<Long, LongList> byTime, ToLongFunction<LongList> excessOf) {
+  private static long firstThatFits(LaneEvents store, NavigableMap<Long, LongList> byTime, ToLongFunction<LongList> excessOf) {
     long firstMs = Time.MAX_TIME;
     long events = 0;
     long bytes = 0;
@@ -130,7 +129,7 @@ final class KeyRestatement {
           || bytes >= FETCHED_BYTES
           || excessBytes >= LongValues.MOST_EXCESS_BYTES
           || seqs.size() > MOST_IN_INSTANT
-          || state.store().exceed(seqs, INSTANT_BYTES)) {
+          || store.exceed(seqs, INSTANT_BYTES)) {
         break;
       }
       long excess = excessOf.applyAsLong(seqs);
@@ -140,7 +139,7 @@ final class KeyRestatement {
       excessBytes += excess;
       firstMs = instant.getKey();
       events += seqs.size();
-      bytes += seqs.longStream().map(state.store()::bytesOf).sum();
+      bytes += seqs.longStream().map(store::bytesOf).sum();
     }
     return firstMs;
   }
@@ -156,11 +155,11 @@ final class KeyRestatement {
   }
 
   /** An event that has expired is in no span. */
-  private static long[] between(SiteState state, long[] seqs, long fromMs, long untilMs) {
+  private static long[] between(LaneEvents store, long[] seqs, long fromMs, long untilMs) {
     return Arrays.stream(seqs)
         .filter(
             seq -> {
-              long timeMs = state.store().timeOf(seq);
+              long timeMs = store.timeOf(seq);
               return timeMs >= fromMs && timeMs < untilMs;
             })
         .toArray();

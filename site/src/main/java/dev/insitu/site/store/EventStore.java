@@ -104,9 +104,7 @@ public final class EventStore {
       @Nullable RowLayout parsed,
       int mostRestBytes,
       long position) {
-    boolean isOf(String stream) {
-      return version.schema.name().equals(stream);
-    }
+    String stream() { return version.schema.name(); }
 
     long heldBytes() {
       return BATCH_OVERHEAD_BYTES
@@ -294,10 +292,7 @@ public final class EventStore {
             + stored.layout().restBytes(bodyOf(stored), (int) (seq - stored.firstSeq()));
   }
 
-  /** How much more than a call record the event takes. */
-  public int excessBytesOf(long seq) {
-    return Math.max(0, bytesOf(seq) - ORDINARY_BYTES);
-  }
+  
 
   /** Whether these events together take more than so many bytes, by {@link #bytesOf}. */
   public boolean exceed(LongList seqs, long bytes) {
@@ -312,10 +307,14 @@ public final class EventStore {
     return sum > bytes;
   }
 
-  /** As {@link #get}, for an event that may be of another stream. */
-  public @Nullable Event eventOf(Schema stream, long seq) {
-    SavedEvent saved = get(seq);
-    return saved != null && batches.get(batchOf(seq)).isOf(stream.name()) ? saved.event() : null;
+  /** The event as a row of this type, unless it has expired or is of another stream. */
+  public @Nullable SavedEvent get(Schema rows, long seq) {
+    Stored stored = seq < firstSeq() ? null : batches.get(batchOf(seq));
+    if (stored == null || !rows.reads(stored.stream())) {
+      return null;
+    }
+    int row = (int) (seq - stored.firstSeq());
+    return new SavedEvent(seq, stored.savedAtMs(), rows.rowOf(stored.stream(), read(stored, row, row + 1)[0]));
   }
 
   /** Visits a stream's events in a range of numbers, for as long as the visitor returns true. */
@@ -330,7 +329,7 @@ public final class EventStore {
         i < batches.size() && batches.get(i).firstSeq() < untilSeq;
         i++) {
       Stored stored = batches.get(i);
-      if (!stored.isOf(stream.name())
+      if (!stream.reads(stored.stream())
           || Math.min(stored.oldestMs(), stored.savedAtMs()) >= untilMs) {
         continue;
       }
@@ -340,7 +339,7 @@ public final class EventStore {
         int row = (int) (seq - stored.firstSeq());
         long rows = Math.min(ROWS_PER_READ, stored.rowsIn(BYTES_PER_READ));
         for (Event event : read(stored, row, row + (int) Math.min(rows, endSeq - seq))) {
-          if (!visitor.test(new SavedEvent(seq++, stored.savedAtMs(), event))) {
+          if (!visitor.test(new SavedEvent(seq++, stored.savedAtMs(), stream.rowOf(stored.stream(), event)))) {
             return;
           }
         }
@@ -365,7 +364,7 @@ public final class EventStore {
               Math.max(
                   0,
                   Math.min(limit - events.size(), stored.firstPublicSeq() + stored.count() - seq));
-      if (!stored.isOf(stream) || count == 0) {
+      if (!stream.equals(stored.stream()) || count == 0) {
         continue;
       }
       if (!events.isEmpty() && !columns.equals(stored.version().schema)) {
@@ -435,7 +434,10 @@ public final class EventStore {
    * ahead of its saving than the time has leapt since.
    */
   public long keptFromMs(Schema stream) {
-    Expired last = lastExpired.get(stream.name());
+    return stream.sources().stream().mapToLong(it -> keptFromMs(it.name())).max().orElseThrow();
+  }
+
+  private long keptFromMs(String stream) { Expired last = lastExpired.get(stream);
     return last == null
         ? Time.MIN_TIME
         : Math.min(last.datedBeforeMs(), last.agedFromMs() + 2 * Time.EARLIEST_MS);

@@ -1,5 +1,5 @@
 // One token of lookahead decides nearly everything here, so errors point at the word at fault.
-// SETTLE, STRICT, NOT in a pattern and joins are parsed only to be refused with a reason.
+// SETTLE, STRICT and NOT in a pattern are parsed only to be refused with a reason.
 grammar Rules;
 
 options { caseInsensitive = true; }
