@@ -1,5 +1,6 @@
 package dev.insitu.site.store;
 
+import java.util.Objects;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.rules.Schema;
