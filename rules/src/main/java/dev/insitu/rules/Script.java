@@ -37,12 +37,14 @@ public record Script(List<Schema> streams, List<Rule> rules, List<String> lists)
     return ScriptReader.stream(text);
   }
 
-  /** Parses one CREATE RULE on one of the given streams, or throws a {@link RuleException}. */
+  /** Parses one CREATE RULE, or the text of a {@link Shadow}, on one of the given streams, or throws a {@link RuleException}. */
   public static Rule parseRule(String text, List<Schema> streams) {
-    return ScriptReader.rule(text, streams, null);
+    String plain = Shadow.plainText(text);
+    Rule rule = ScriptReader.rule(plain, streams, null);
+    return plain.length() == text.length() ? rule : Shadow.of(rule);
   }
 
-  /** The same, but the rule may test only these lists. */
+  /** The same for a text from a user, which is no shadow and may test only these lists. */
   public static Rule parseRule(String text, List<Schema> streams, Collection<String> lists) {
     return ScriptReader.rule(text, streams, lists);
   }
