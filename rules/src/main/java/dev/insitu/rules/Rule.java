@@ -192,7 +192,18 @@ public record Rule(
   }
 
   Rule renamed(String otherName, String otherText) {
-    return new Rule(otherName, stream, sites, key, withinMs, body, threshold, quietMs, waitsForAllSites, otherText, totals);
+    return new Rule(
+        otherName,
+        stream,
+        sites,
+        key,
+        withinMs,
+        body,
+        threshold,
+        quietMs,
+        waitsForAllSites,
+        otherText,
+        totals);
   }
 
   /** A short name for the text, for the parts of a rule that would each keep a copy of it. */

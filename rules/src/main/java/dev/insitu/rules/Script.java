@@ -37,7 +37,10 @@ public record Script(List<Schema> streams, List<Rule> rules, List<String> lists)
     return ScriptReader.stream(text);
   }
 
-  /** Parses one CREATE RULE, or the text of a {@link Shadow}, on one of the given streams, or throws a {@link RuleException}. */
+  /**
+   * Parses one CREATE RULE, or the text of a {@link Shadow}, on one of the given streams, or throws
+   * a {@link RuleException}.
+   */
   public static Rule parseRule(String text, List<Schema> streams) {
     String plain = Shadow.plainText(text);
     Rule rule = ScriptReader.rule(plain, streams, null);
