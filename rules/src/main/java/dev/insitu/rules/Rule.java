@@ -194,6 +194,21 @@ public record Rule(
     return now.size() >= old.columns().size() && now.subList(0, old.columns().size()).equals(old.columns());
   }
 
+  Rule renamed(String otherName, String otherText) {
+    return new Rule(
+        otherName,
+        stream,
+        sites,
+        key,
+        withinMs,
+        body,
+        threshold,
+        quietMs,
+        waitsForAllSites,
+        otherText,
+        totals);
+  }
+
   /** A short name for the text, for the parts of a rule that would each keep a copy of it. */
   public String fingerprint() {
     try {
