@@ -1,11 +1,11 @@
 package dev.insitu.ingest;
 
-import dev.insitu.rules.Join;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import dev.insitu.rules.Event;
+import dev.insitu.rules.Join;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Value;
 import java.io.ByteArrayOutputStream;

@@ -23,7 +23,10 @@ public record Lists(Map<String, Set<String>> entries) {
 
   /** An event of the named stream, as a rule with these rows sees it. */
   public Event rowOf(Schema rows, String stream, Event sent) {
-    return rows.rowOf(stream, answer(rows.join() == null ? rows : Schema.named(stream, rows.sources()).orElseThrow(), sent));
+    return rows.rowOf(
+        stream,
+        answer(
+            rows.join() == null ? rows : Schema.named(stream, rows.sources()).orElseThrow(), sent));
   }
 
   /** An event with a stream's declared columns, as a rule on that stream sees it. */

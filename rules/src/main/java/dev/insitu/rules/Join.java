@@ -1,20 +1,21 @@
 package dev.insitu.rules;
 
-import java.util.ArrayList;
-import java.util.RandomAccess;
 import java.util.AbstractList;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import java.util.Optional;
-import java.util.Objects;
-import java.util.stream.IntStream;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.RandomAccess;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
 /**
  * Several streams as one row type, so that evaluators, filters and links see a single {@link
- * Schema}. A row has the number of its stream, the columns of the key, and then the other columns of
- * all streams in turns. So no position moves when a stream gains a column. The columns of the other
- * streams are missing in a row.
+ * Schema}. A row has the number of its stream, the columns of the key, and then the other columns
+ * of all streams in turns. So no position moves when a stream gains a column. The columns of the
+ * other streams are missing in a row.
  *
  * @param sources sorted by name
  * @param keyColumns the names of the columns that the key reads, sorted. Every source has them.
@@ -43,7 +44,8 @@ public record Join(List<Schema> sources, List<String> keyColumns) {
     List<Schema> sources = streams.stream().filter(it -> names.contains(it.name())).toList();
     List<String> key = List.of(parts).subList(1, parts.length);
     return sources.size() == names.size()
-            && sources.stream().allMatch(it -> key.stream().allMatch(column -> it.indexOf(column) >= 0))
+            && sources.stream()
+                .allMatch(it -> key.stream().allMatch(column -> it.indexOf(column) >= 0))
         ? Optional.of(new Join(sources, key).rows())
         : Optional.empty();
   }
@@ -61,7 +63,8 @@ public record Join(List<Schema> sources, List<String> keyColumns) {
         columns.add(qualified(source, column));
       }
     }
-    String name = Stream.concat(Stream.of(label()), keyColumns.stream()).collect(Collectors.joining("/"));
+    String name =
+        Stream.concat(Stream.of(label()), keyColumns.stream()).collect(Collectors.joining("/"));
     return new Schema(name, List.copyOf(columns), this);
   }
 
@@ -69,7 +72,13 @@ public record Join(List<Schema> sources, List<String> keyColumns) {
     Schema.Column own = column < source.columns().size() ? source.columns().get(column) : null;
     return own == null || keyColumns.contains(own.name())
         ? VACANT
-        : new Schema.Column(source.name() + "." + own.name(), own.type(), Value.ABSENT, own.precision(), own.scale(), own.test());
+        : new Schema.Column(
+            source.name() + "." + own.name(),
+            own.type(),
+            Value.ABSENT,
+            own.precision(),
+            own.scale(),
+            own.test());
   }
 
   String label() {
@@ -79,13 +88,16 @@ public record Join(List<Schema> sources, List<String> keyColumns) {
   /** The same join, with another version of one of its streams. */
   public Join with(Schema source) {
     return new Join(
-        sources.stream().map(old -> old.name().equals(source.name()) ? source : old).toList(), keyColumns);
+        sources.stream().map(old -> old.name().equals(source.name()) ? source : old).toList(),
+        keyColumns);
   }
 
   /** The test that a row is of this stream. */
   public Predicate isOf(String stream) {
     return new Predicate.Compare(
-        new Predicate.ColumnRef(TAG), Predicate.Operator.EQUAL, new Predicate.Literal(new Value.Int(placeOf(stream))));
+        new Predicate.ColumnRef(TAG),
+        Predicate.Operator.EQUAL,
+        new Predicate.Literal(new Value.Int(placeOf(stream))));
   }
 
   /** Where a column of one of the streams lies in a row. */
@@ -107,7 +119,10 @@ public record Join(List<Schema> sources, List<String> keyColumns) {
 
   /** The stream of a row, unless that has come without its columns. */
   public Optional<Schema> sourceOf(Event row) {
-    return !row.values().isEmpty() && row.value(TAG) instanceof Value.Int tag && tag.number() >= 0 && tag.number() < sources.size()
+    return !row.values().isEmpty()
+            && row.value(TAG) instanceof Value.Int tag
+            && tag.number() >= 0
+            && tag.number() < sources.size()
         ? Optional.of(sources.get((int) tag.number()))
         : Optional.empty();
   }
@@ -125,7 +140,8 @@ public record Join(List<Schema> sources, List<String> keyColumns) {
   }
 
   Event rowOf(String stream, Event event, int width) {
-    return new Event(event.time(), event.site(), new Values(this, placeOf(stream), event.values(), width));
+    return new Event(
+        event.time(), event.site(), new Values(this, placeOf(stream), event.values(), width));
   }
 
   /** It copies nothing, so a site still tests no list whose answer is not read. */
@@ -151,7 +167,9 @@ public record Join(List<Schema> sources, List<String> keyColumns) {
         return own.get(join.sources.get(place).indexOf(join.keyColumns.get(position - 1)));
       }
       int column = rest / join.sources.size();
-      return rest % join.sources.size() == place && column < own.size() ? own.get(column) : Value.ABSENT;
+      return rest % join.sources.size() == place && column < own.size()
+          ? own.get(column)
+          : Value.ABSENT;
     }
 
     @Override

@@ -172,7 +172,7 @@ public record Rule(
   /** The same rule on its stream as it is now, unless that has done more than gain columns. */
   public Optional<Rule> onWider(List<Schema> streams) {
     return Join.rowsNamed(stream.name(), streams)
-.filter(wider -> stream.sources().stream().allMatch(old -> hasOnlyGrown(old, streams)))
+        .filter(wider -> stream.sources().stream().allMatch(old -> hasOnlyGrown(old, streams)))
         .map(
             wider ->
                 new Rule(
@@ -191,7 +191,8 @@ public record Rule(
 
   private static boolean hasOnlyGrown(Schema old, List<Schema> streams) {
     List<Schema.Column> now = Schema.named(old.name(), streams).orElseThrow().columns();
-    return now.size() >= old.columns().size() && now.subList(0, old.columns().size()).equals(old.columns());
+    return now.size() >= old.columns().size()
+        && now.subList(0, old.columns().size()).equals(old.columns());
   }
 
   Rule renamed(String otherName, String otherText) {

@@ -27,7 +27,7 @@ public record Script(List<Schema> streams, List<Rule> rules, List<String> lists)
     List<Schema> widened = new ArrayList<>(streams);
     for (Rule rule : rules.stream().filter(it -> !it.lists().isEmpty()).toList()) {
       List<Schema> sources = parseRule(rule.text(), widened).stream().sources();
-widened.replaceAll(old -> Schema.named(old.name(), sources).orElse(old));
+      widened.replaceAll(old -> Schema.named(old.name(), sources).orElse(old));
     }
     return List.copyOf(widened);
   }

@@ -102,7 +102,10 @@ public final class SiteStatsReporter implements Network {
         .collect(Collectors.groupingBy(rule -> rule.stream().name()))
         .values()
         .stream()
-        .flatMapToDouble(rules -> rules.get(0).stream().sources().stream().mapToDouble(stream -> centralBytesPerEvent(site, rules, stream, firstSeq)))
+        .flatMapToDouble(
+            rules ->
+                rules.get(0).stream().sources().stream()
+                    .mapToDouble(stream -> centralBytesPerEvent(site, rules, stream, firstSeq)))
         .sum();
   }
 
@@ -119,7 +122,8 @@ public final class SiteStatsReporter implements Network {
   }
 
   /** One stream's part. Its sample ends early if its events are wide or its rules costly. */
-  private static double centralBytesPerEvent(Site site, List<Rule> rules, Schema stream, long firstSeq) {
+  private static double centralBytesPerEvent(
+      Site site, List<Rule> rules, Schema stream, long firstSeq) {
     List<SavedEvent> sample =
         affordable(site.read(stream.name(), firstSeq, SAMPLE).as(rules.get(0).stream()), rules);
     long afterSeq = sample.isEmpty() ? site.nextSeq() : sample.get(sample.size() - 1).seq() + 1;

@@ -1,6 +1,5 @@
 package dev.insitu.api.routes;
 
-import java.util.stream.Collectors;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -31,6 +30,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Serves a key's events from all sites, with how it stands under each rule. */
@@ -90,7 +90,10 @@ final class InvestigationRoutes {
   }
 
   private CompletableFuture<Reply> events(Request request) {
-    String stream = Stream.of(request.arguments().get(0).split(",", -1)).sorted().collect(Collectors.joining(","));
+    String stream =
+        Stream.of(request.arguments().get(0).split(",", -1))
+            .sorted()
+            .collect(Collectors.joining(","));
     if (request.parameter("column").isEmpty() || request.parameter("value").isEmpty()) {
       throw Problem.badRequest(
           "give column and value, as in ?column=caller&value=V; only a site lists all its events");
@@ -127,7 +130,11 @@ final class InvestigationRoutes {
   }
 
   private Problem refusalOf(String stream, String column) {
-    for (String name : stream.split(",", -1)) { if (Schema.named(name, coordinator.streams()).isEmpty()) { return Problem.notFound("there is no stream " + name); } }
+    for (String name : stream.split(",", -1)) {
+      if (Schema.named(name, coordinator.streams()).isEmpty()) {
+        return Problem.notFound("there is no stream " + name);
+      }
+    }
     Set<String> keys = new TreeSet<>();
     coordinator.heldRules().stream()
         .filter(rule -> rule.stream().reads(stream) || rule.stream().label().equals(stream))
@@ -145,7 +152,8 @@ final class InvestigationRoutes {
     if (sinceMs > untilMs) {
       throw Problem.badRequest("since must not be later than until");
     }
-    return new EventSearch(stream,
+    return new EventSearch(
+        stream,
         lane.keyName(),
         KeySpelling.of(lane.key(), request.parameter("value").orElseThrow()),
         sinceMs,
@@ -189,7 +197,9 @@ final class InvestigationRoutes {
   private static List<KeyStanding> standings(
       EventSearch search, Findings findings, List<Lane> lanes, long nowMs) {
     List<LaneRule> rules =
-        lanes.stream().filter(lane -> lane.stream().label().equals(search.stream())).flatMap(lane -> inForce(lane, nowMs))
+        lanes.stream()
+            .filter(lane -> lane.stream().label().equals(search.stream()))
+            .flatMap(lane -> inForce(lane, nowMs))
             .sorted(Comparator.comparing(member -> member.rule().name()))
             .toList();
     List<KeyStanding> standings = new ArrayList<>();

@@ -1,6 +1,5 @@
 package dev.insitu.api.routes;
 
-import dev.insitu.rules.Join;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -10,6 +9,7 @@ import dev.insitu.ingest.Json;
 import dev.insitu.protocol.message.AlertSummary;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.rules.Event;
+import dev.insitu.rules.Join;
 import dev.insitu.rules.Schema;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -209,7 +209,8 @@ final class RuleRoutes {
                 Script.parseRule(
                     statement, StreamRoutes.known(coordinator), coordinator.listNames()));
     if (Script.needsLevel9(rule)) {
-      coordinator.requireLevel(FeatureLevel.V9, "lists, several streams, CASE, COALESCE and LENGTH");
+      coordinator.requireLevel(
+          FeatureLevel.V9, "lists, several streams, CASE, COALESCE and LENGTH");
     }
     return rule;
   }

@@ -95,7 +95,9 @@ public final class RulesCommand {
   }
 
   private static void requireStreams(List<Schema> streams, List<Rule> rules, Path file) {
-    for (Schema read : rules.stream().flatMap(rule -> rule.stream().sources().stream()).toList()) { if (Schema.named(read.name(), streams).filter(own -> SchemaEvolution.refusal(read, own).isEmpty())
+    for (Schema read : rules.stream().flatMap(rule -> rule.stream().sources().stream()).toList()) {
+      if (Schema.named(read.name(), streams)
+          .filter(own -> SchemaEvolution.refusal(read, own).isEmpty())
           .isEmpty()) {
         throw new IllegalArgumentException(
             ("the cluster has no stream %s with the columns that %s declares;"

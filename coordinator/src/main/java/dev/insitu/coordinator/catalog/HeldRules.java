@@ -113,7 +113,10 @@ public record HeldRules(List<Held> all) {
     Held added = new Held(laneFor(rule, fromMs).orElse(-1), rule, Time.MAX_TIME, true);
     List<Held> ofStream =
         all.stream()
-            .filter(held -> rule.stream().sources().stream().anyMatch(it -> held.rule().stream().reads(it.name())))
+            .filter(
+                held ->
+                    rule.stream().sources().stream()
+                        .anyMatch(it -> held.rule().stream().reads(it.name())))
             .toList();
     return excess(all, added, "rule versions", MAX_VERSIONS, Stream::count)
         .or(

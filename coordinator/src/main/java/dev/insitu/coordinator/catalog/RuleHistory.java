@@ -1,6 +1,5 @@
 package dev.insitu.coordinator.catalog;
 
-import java.util.ArrayList;
 import static dev.insitu.coordinator.log.KeyValueStore.Table.STATE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -17,6 +16,7 @@ import dev.insitu.protocol.proto.RuleStamp;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -100,7 +100,8 @@ public final class RuleHistory {
   void put(Rule rule, int version) {
     ByteWriter row = new ByteWriter();
     List<Schema> streams = rule.stream().sources();
-    row.writeString(streams.get(0).storedText()); row.writeString(rule.text());
+    row.writeString(streams.get(0).storedText());
+    row.writeString(rule.text());
     streams.stream().skip(1).forEach(further -> row.writeString(further.storedText()));
     unwritten.put(versionRow(rule.name(), version), row.toByteArray());
     held.put(new VersionId(rule.name(), version), rule);

@@ -52,7 +52,9 @@ public final class Lane {
   Lane(LaneSpec spec, List<Schema> streams, @Nullable Lane earlier, Map<String, LaneRule> byText) {
     this.spec = spec;
     Map<Integer, LaneRule> before =
-        earlier != null && streams.containsAll(earlier.stream().sources()) ? earlier.byId : Map.of();
+        earlier != null && streams.containsAll(earlier.stream().sources())
+            ? earlier.byId
+            : Map.of();
     List<LaneRule> all = new ArrayList<>();
     for (LaneSpec.Member member : spec.members()) {
       LaneRule rule = before.get(member.id());
@@ -205,7 +207,8 @@ public final class Lane {
   }
 
   /** The streams are one of the lane's, or else the {@link Schema#label} of them all. */
-  public boolean hasKeyNamed(String streams, String name) { return (stream().reads(streams) || stream().label().equals(streams)) && keyName().equals(name);
+  public boolean hasKeyNamed(String streams, String name) {
+    return (stream().reads(streams) || stream().label().equals(streams)) && keyName().equals(name);
   }
 
   public boolean hasKey(Event event) {

@@ -84,7 +84,9 @@ public final class LaneCompiler {
       Lane known = lanes.get(spec.id());
       later.put(
           spec.id(),
-          known != null && known.spec().equals(spec) && catalog.streams().containsAll(known.stream().sources())
+          known != null
+                  && known.spec().equals(spec)
+                  && catalog.streams().containsAll(known.stream().sources())
               ? known
               : new Lane(spec, catalog.streams(), known, byText));
     }

@@ -157,7 +157,8 @@ final class ExpressionReader {
   }
 
   private Typed column(PrimaryContext term) {
-    int position = term.field == null ? scope.column(null, term.first) : scope.column(term.first, term.field);
+    int position =
+        term.field == null ? scope.column(null, term.first) : scope.column(term.first, term.field);
     Operand held = new Predicate.ColumnRef(position);
     if (term.field != null && !ignoresSteps && !term.first.getText().equals(step)) {
       if (step == null) {

@@ -1,15 +1,15 @@
 package dev.insitu.rules.syntax;
 
 import dev.insitu.rules.Expressions;
-import java.util.ArrayList;
-import dev.insitu.rules.Schema;
-import java.util.HashMap;
-import java.util.Map;
 import dev.insitu.rules.Join;
-import java.util.List;
+import dev.insitu.rules.Schema;
 import dev.insitu.rules.syntax.grammar.RulesParser.CreateRuleContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.NameContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.SumContext;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 
 /** Checks the streams after ON, and gives the type of the rule's rows. */
 final class JoinReader {
@@ -22,9 +22,13 @@ final class JoinReader {
       if (sources.contains(source)) {
         throw Mistakes.at(name, "the rule already reads " + source.name(), "name each stream once");
       } else if (rule.having() != null) {
-        throw Mistakes.at(name, "HAVING reads one stream", "write a PATTERN whose steps each name their stream, or a rule for each stream");
+        throw Mistakes.at(
+            name,
+            "HAVING reads one stream",
+            "write a PATTERN whose steps each name their stream, or a rule for each stream");
       } else if (sources.size() == Join.MOST_STREAMS) {
-        throw Mistakes.at(name, "a rule reads at most " + Join.MOST_STREAMS + " streams", "remove some");
+        throw Mistakes.at(
+            name, "a rule reads at most " + Join.MOST_STREAMS + " streams", "remove some");
       }
       sources.add(source);
     }
@@ -42,14 +46,16 @@ final class JoinReader {
     Typed read = new ExpressionReader(new Scope(source, null)).read(part);
     for (int position : Expressions.columns(read.operand()).stream().toArray()) {
       if (position >= source.columns().size() || source.columns().get(position).isHidden()) {
-        throw Mistakes.at(part, "the key of several streams can't test a list", "test the list in the steps");
+        throw Mistakes.at(
+            part, "the key of several streams can't test a list", "test the list in the steps");
       }
       Schema.Column own = source.columns().get(position).withFallback(null);
       Schema.Column other = key.putIfAbsent(own.name(), own);
       if (other != null && (other.type() != own.type() || other.scale() != own.scale())) {
         throw Mistakes.at(
             part,
-            "stream %s has '%s', where the first has '%s'".formatted(source.name(), own.text(), other.text()),
+            "stream %s has '%s', where the first has '%s'"
+                .formatted(source.name(), own.text(), other.text()),
             "partition by columns that have the same name and type in all of the streams");
       }
     }
@@ -57,7 +63,11 @@ final class JoinReader {
 
   private static Schema stream(NameContext name, List<Schema> streams) {
     return Schema.named(name.getText(), streams)
-        .orElseThrow(() -> Mistakes.at(name, "there is no stream " + name.getText(),
+        .orElseThrow(
+            () ->
+                Mistakes.at(
+                    name,
+                    "there is no stream " + name.getText(),
                     streams.isEmpty()
                         ? "declare it with CREATE STREAM"
                         : "use " + Mistakes.anyOf(streams.stream().map(Schema::name).toList())));

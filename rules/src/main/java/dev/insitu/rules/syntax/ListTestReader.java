@@ -1,18 +1,18 @@
 package dev.insitu.rules.syntax;
 
-import org.jspecify.annotations.Nullable;
-import dev.insitu.rules.syntax.grammar.RulesParser.NameContext;
-import org.antlr.v4.runtime.tree.Trees;
 import dev.insitu.rules.Expressions;
 import dev.insitu.rules.ListTest;
 import dev.insitu.rules.Predicate;
 import dev.insitu.rules.ScalarFunction;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Value;
+import dev.insitu.rules.syntax.grammar.RulesParser.NameContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.PrimaryContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.TestContext;
 import java.util.List;
 import org.antlr.v4.runtime.tree.ParseTree;
+import org.antlr.v4.runtime.tree.Trees;
+import org.jspecify.annotations.Nullable;
 
 /** Turns IN LIST and STARTS WITH LIST into tests of a hidden column. */
 final class ListTestReader {
@@ -25,7 +25,7 @@ final class ListTestReader {
 
   /** The test without its NOT. {@code left} is its left side, which may be of an earlier step. */
   static Predicate read(TestContext test, Typed left, Scope scope) {
-    
+
     List<Predicate.Operand> leaves = Expressions.leaves(left.operand()).toList();
     boolean ofEarlier = leaves.stream().anyMatch(Predicate.EarlierRef.class::isInstance);
     if (ofEarlier && leaves.stream().anyMatch(Predicate.ColumnRef.class::isInstance)) {

@@ -1,7 +1,7 @@
 package dev.insitu.rules.syntax;
 
-import dev.insitu.rules.Join;
 import dev.insitu.rules.Expressions;
+import dev.insitu.rules.Join;
 import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Rule.Link;
@@ -66,7 +66,7 @@ final class PatternReader {
       scope.bind(definition.step, definition.stream);
     }
     for (DefinitionContext definition : pattern.definition()) {
-definitions.put(definition.step.getText(), define(definition));
+      definitions.put(definition.step.getText(), define(definition));
     }
     pattern.stage().forEach(this::add);
     definitions.forEach(

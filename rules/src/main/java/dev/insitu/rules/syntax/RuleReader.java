@@ -8,7 +8,6 @@ import dev.insitu.rules.Schema;
 import dev.insitu.rules.Total;
 import dev.insitu.rules.syntax.grammar.RulesParser.CreateRuleContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.DurationContext;
-import dev.insitu.rules.syntax.grammar.RulesParser.NameContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.NumberContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.SiteContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.SumContext;

@@ -1,22 +1,23 @@
 package dev.insitu.rules.syntax;
 
-import java.util.HashMap;
-import dev.insitu.rules.Join;
-import java.util.Map;
-import org.antlr.v4.runtime.ParserRuleContext;
 import dev.insitu.rules.Expressions;
+import dev.insitu.rules.Join;
 import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.syntax.grammar.RulesParser.NameContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.TestContext;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.antlr.v4.runtime.ParserRuleContext;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a rule may name: its stream's columns, the site, the time and the lists. The stream gains a
- * hidden column for each new test of a list. In a rule on several streams, a step may name the columns of its own.
+ * hidden column for each new test of a list. In a rule on several streams, a step may name the
+ * columns of its own.
  */
 final class Scope {
   /** Every event that a site reads has a place for each, and a column is never dropped. */
@@ -44,10 +45,14 @@ final class Scope {
   void bind(NameContext step, @Nullable NameContext source) {
     String choices = Mistakes.anyOf(stream.sources().stream().map(Schema::name).toList());
     if (source == null && stream.join() != null) {
-      throw Mistakes.at(step, "step " + step.getText() + " does not name its stream",
+      throw Mistakes.at(
+          step,
+          "step " + step.getText() + " does not name its stream",
           "write '%s ON stream AS', with %s".formatted(step.getText(), choices));
     } else if (source != null && !stream.reads(source.getText())) {
-      throw Mistakes.at(source, "the rule does not read a stream " + source.getText(),
+      throw Mistakes.at(
+          source,
+          "the rule does not read a stream " + source.getText(),
           "use " + choices + ", or add it after the rule's ON");
     } else if (source != null) {
       stepStreams.put(step.getText(), source.getText());
@@ -66,8 +71,13 @@ final class Scope {
     }
     String name = step == null ? currentStep : step.getText();
     return Schema.named(stepStreams.getOrDefault(name, ""), stream.sources())
-        .orElseThrow(() -> Mistakes.at(place, "step " + name + " is not defined, so its stream is unknown",
-            "define it, as in '%s ON %s AS TRUE'".formatted(name, stream.sources().get(0).name())));
+        .orElseThrow(
+            () ->
+                Mistakes.at(
+                    place,
+                    "step " + name + " is not defined, so its stream is unknown",
+                    "define it, as in '%s ON %s AS TRUE'"
+                        .formatted(name, stream.sources().get(0).name())));
   }
 
   /** What one event of a step may name, with the positions that its own stream has. */
@@ -132,8 +142,8 @@ final class Scope {
     }
     Schema source = sourceOf(step, step == null ? name : step);
     int column = source.indexOf(name.getText());
-if (column < 0) {
-Stream<String> declared = source.declared().columns().stream().map(Schema.Column::name);
+    if (column < 0) {
+      Stream<String> declared = source.declared().columns().stream().map(Schema.Column::name);
       throw Mistakes.at(
           name,
           "stream " + source.name() + " has no column " + name.getText(),

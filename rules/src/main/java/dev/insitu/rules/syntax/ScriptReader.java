@@ -97,7 +97,8 @@ public final class ScriptReader {
         .anyMatch(
             part ->
                 (part instanceof TestContext test && test.LIST() != null)
-                    || part instanceof ChoiceContext || (part instanceof CreateRuleContext whole && !whole.joined.isEmpty())
+                    || part instanceof ChoiceContext
+                    || (part instanceof CreateRuleContext whole && !whole.joined.isEmpty())
                     || (part instanceof PrimaryContext term
                         && List.of("COALESCE", "LENGTH")
                             .contains(ExpressionReader.function(term))));

@@ -1,6 +1,5 @@
 package dev.insitu.site.admission;
 
-import dev.insitu.site.store.SavedEvent;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.rules.Event;
@@ -8,6 +7,7 @@ import dev.insitu.site.lane.KeyHistory;
 import dev.insitu.site.lane.LaneCache;
 import dev.insitu.site.lane.RuleState;
 import dev.insitu.site.log.SiteState;
+import dev.insitu.site.store.SavedEvent;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -47,7 +47,8 @@ public final class CostlyRuleDetector {
     sampled++;
     for (LaneCache cache : state.lanes()) {
       Lane lane = cache.lane();
-      SavedEvent saved = cache.store().get(seq); Event event = saved == null ? null : saved.event();
+      SavedEvent saved = cache.store().get(seq);
+      Event event = saved == null ? null : saved.event();
       if (event != null && lane.hasKey(event) && lane.plan() == Plan.ADAPTIVE) {
         KeyHistory history = cache.find(lane.keyOf(event));
         for (RuleState rule : cache.rules()) {

@@ -71,7 +71,10 @@ public final class LoadEstimator {
       for (LaneCache cache : lanes) {
         Event row = cache.lane().stream().rowOf(batch.stream().name(), event);
         units += addUnits(cache, row, unitsByRule) + keyUnits(cache.lane(), row);
-        isPushed = isPushed || (isLikelyPushed(cache, row, state.closedMs()) && hasRoom(cache, row, eventsPerSample, pushesByKey));
+        isPushed =
+            isPushed
+                || (isLikelyPushed(cache, row, state.closedMs())
+                    && hasRoom(cache, row, eventsPerSample, pushesByKey));
       }
       pushed += isPushed ? 1 : 0;
     }

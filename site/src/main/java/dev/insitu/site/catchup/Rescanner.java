@@ -89,7 +89,10 @@ public final class Rescanner {
     for (int i = 0; i < cursorsMs.length; i++) {
       Rescan rescan = running.get(i);
       rescan.advanceTo(cache.store().firstSeq());
-cursorsMs[i] = rescan.isDone(state.closedSeq()) ? state.closedMs() : cache.store().savedFromMs(rescan.nextSeq());
+      cursorsMs[i] =
+          rescan.isDone(state.closedSeq())
+              ? state.closedMs()
+              : cache.store().savedFromMs(rescan.nextSeq());
       earliestMs = Math.min(earliestMs, cursorsMs[i]);
     }
     while (!leaders.isEmpty() && !slice.isOver()) {
@@ -108,7 +111,9 @@ cursorsMs[i] = rescan.isDone(state.closedSeq()) ? state.closedMs() : cache.store
     }
     long untilSeq = Math.min(leader.nextCheckedSeq(), state.closedSeq());
     long[] reachedSeq = {untilSeq};
-    cache.store().scan(
+    cache
+        .store()
+        .scan(
             leader.nextSeq(),
             untilSeq,
             leader.rule.rule().untilMs(),

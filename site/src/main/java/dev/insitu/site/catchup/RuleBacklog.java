@@ -1,11 +1,10 @@
 package dev.insitu.site.catchup;
 
-import dev.insitu.site.store.LaneEvents;
 import dev.insitu.protocol.message.Request;
 import dev.insitu.protocol.message.RuleWatermark;
 import dev.insitu.site.filter.RuleFilter;
 import dev.insitu.site.log.SiteState;
-import dev.insitu.site.store.SavedEvent;
+import dev.insitu.site.store.LaneEvents;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -23,7 +22,8 @@ public final class RuleBacklog {
   /** When the rule began to lag, or this member to lead. */
   public final long sinceMs;
 
-  private final SiteState site; private final LaneEvents events;
+  private final SiteState site;
+  private final LaneEvents events;
 
   /** A pull, and the beat since which it or one that it repeats has been waiting. */
   record WaitingPull(Request.Pull pull, long sinceBeat) {}
@@ -35,7 +35,8 @@ public final class RuleBacklog {
 
   private long pushes;
 
-  public RuleBacklog(SiteState site, LaneEvents events, RuleFilter rule, long fromSeq) { this.events = events;
+  public RuleBacklog(SiteState site, LaneEvents events, RuleFilter rule, long fromSeq) {
+    this.events = events;
     this.site = site;
     this.sinceMs = site.closedMs();
     this.rescan =
@@ -73,7 +74,10 @@ public final class RuleBacklog {
    */
   public RuleWatermark watermark() {
     rescan.advanceTo(events.firstSeq());
-    long beat = rescan.isDone(site.closedSeq()) ? site.closedBeat() : site.topology().beatOf(events.savedFromMs(rescan.nextSeq())) - 1;
+    long beat =
+        rescan.isDone(site.closedSeq())
+            ? site.closedBeat()
+            : site.topology().beatOf(events.savedFromMs(rescan.nextSeq())) - 1;
     return new RuleWatermark(
         pulls.isEmpty() ? beat : Math.min(beat, pulls().next().sinceBeat()),
         rescan.percent(site.closedSeq()),

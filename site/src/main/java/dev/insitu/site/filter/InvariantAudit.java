@@ -79,7 +79,10 @@ public final class InvariantAudit {
     OfLane lane = laneOf(cache.lane().id());
     readNewEvents(cache, lane);
     for (String key : lane.changed) {
-      List<SavedEvent> events = lane.eventsByKey.getOrDefault(key, List.of()).stream().filter(saved -> saved.seq() >= cache.store().firstSeq()).toList();
+      List<SavedEvent> events =
+          lane.eventsByKey.getOrDefault(key, List.of()).stream()
+              .filter(saved -> saved.seq() >= cache.store().firstSeq())
+              .toList();
       cache.rules().stream()
           .filter(RuleState::isOpen)
           .forEach(rule -> audit(key, cache.find(key), rule, events));
@@ -90,7 +93,9 @@ public final class InvariantAudit {
   private void readNewEvents(LaneCache cache, OfLane lane) {
     long fromSeq = Math.max(lane.nextSeq, cache.store().firstSeq());
     lane.nextSeq = state.reportedSeq();
-    cache.store().scan(
+    cache
+        .store()
+        .scan(
             fromSeq,
             lane.nextSeq,
             saved -> {
@@ -131,7 +136,7 @@ public final class InvariantAudit {
     long checkedMs =
         rule.watermark().lags() ? state.topology().timeOf(rule.watermark().beat()) : Time.MAX_TIME;
     return events.stream()
-        .filter(saved ->  saved.savedAtMs() <= checkedMs)
+        .filter(saved -> saved.savedAtMs() <= checkedMs)
         .filter(saved -> history == null || !history.isKnownTo(rule.rule, saved.seq()))
         .filter(saved -> saved.countsFor(rule.rule))
         .map(SavedEvent::event)

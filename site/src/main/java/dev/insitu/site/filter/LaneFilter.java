@@ -214,8 +214,7 @@ public final class LaneFilter {
       rules.keySet().removeIf(id -> cache.rule(id) == null);
       known.forEach(
           rule ->
-              rules.computeIfAbsent(
-                  rule.id(), id -> new RuleFilter(state, cache, rule, throttle)));
+              rules.computeIfAbsent(rule.id(), id -> new RuleFilter(state, cache, rule, throttle)));
     }
     boolean pushing = rules.size() > 1 && together.mode() == FilterStrategy.Mode.PUSHING;
     // What a new rule overspends must not make the older or the cheaper ones push their events.
@@ -268,7 +267,9 @@ public final class LaneFilter {
 
     LongSet marked = new LongOpenHashSet();
     cache.unchecked().values().forEach(marked::addAll);
-    cache.store().scan(
+    cache
+        .store()
+        .scan(
             state.reportedSeq(),
             state.closedSeq(),
             doubting.stream().mapToLong(rule -> rule.rule().untilMs()).max().orElseThrow(),
@@ -418,7 +419,8 @@ public final class LaneFilter {
     double unclaimed = 0;
     double novel = 0;
     for (long seq = fromSeq; seq < state.closedSeq(); seq += stride) {
-      SavedEvent saved = cache.store().get(seq); Event event = saved == null ? null : saved.event();
+      SavedEvent saved = cache.store().get(seq);
+      Event event = saved == null ? null : saved.event();
       if (event == null || !rule.isRelevant(event)) {
         continue;
       }

@@ -1,6 +1,5 @@
 package dev.insitu.site.filter;
 
-import dev.insitu.site.store.LaneEvents;
 import dev.insitu.protocol.codec.ByteWriter;
 import dev.insitu.protocol.message.Projection;
 import dev.insitu.rules.Event;
@@ -8,6 +7,7 @@ import dev.insitu.site.lane.KeyHistory;
 import dev.insitu.site.lane.LaneCache;
 import dev.insitu.site.lane.RuleState;
 import dev.insitu.site.store.EventStore;
+import dev.insitu.site.store.LaneEvents;
 import dev.insitu.site.store.SavedEvent;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;

@@ -1,6 +1,5 @@
 package dev.insitu.site.filter;
 
-import dev.insitu.site.store.LaneEvents;
 import dev.insitu.protocol.bounds.Steps;
 import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.catalog.Lane;
@@ -15,6 +14,7 @@ import dev.insitu.site.catchup.RuleThrottle;
 import dev.insitu.site.lane.LaneCache;
 import dev.insitu.site.lane.RuleState;
 import dev.insitu.site.log.SiteState;
+import dev.insitu.site.store.LaneEvents;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Objects;
 import java.util.Optional;
@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RuleFilter {
   private final SiteState site;
-  private final LaneEvents events; private final RuleState state;
+  private final LaneEvents events;
+  private final RuleState state;
   private final int lane;
   private final RuleThrottle throttle;
   private final RuleThrottle.Account account = new RuleThrottle.Account();
@@ -54,7 +55,10 @@ public final class RuleFilter {
   private double claims;
   private int replies;
 
-  RuleFilter(SiteState site, LaneCache cache, RuleState state, RuleThrottle throttle) { Lane lane = cache.lane(); this.site = site; this.events = cache.store();
+  RuleFilter(SiteState site, LaneCache cache, RuleState state, RuleThrottle throttle) {
+    Lane lane = cache.lane();
+    this.site = site;
+    this.events = cache.store();
     this.state = state;
     this.lane = lane.id();
     this.throttle = throttle;
@@ -81,7 +85,10 @@ public final class RuleFilter {
     account.established = !state.rule.mayLag(Math.min(state.openedMs(), site.closedMs()));
     if (state.watermark().lags()) {
       backlog =
-          new RuleBacklog(site, events, this,
+          new RuleBacklog(
+              site,
+              events,
+              this,
               events.firstSavedAfter(site.topology().timeOf(state.watermark().beat())));
     }
   }

@@ -1,7 +1,5 @@
 package dev.insitu.site.index;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
 import dev.insitu.rules.Schema;
 import dev.insitu.site.WorkSlice;
 import dev.insitu.site.lane.LaneCache;
@@ -9,7 +7,9 @@ import dev.insitu.site.log.SiteState;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Brings the lanes' indexes up to the closed events, in steps too short to hold up saving. */
 public final class Indexer {
@@ -143,7 +143,11 @@ public final class Indexer {
   private void index(List<LaneCache> caches, long untilSeq, boolean sliced) {
     limitTables();
     Map<String, List<LaneCache>> byRows = new LinkedHashMap<>();
-    caches.forEach(cache -> byRows.computeIfAbsent(cache.lane().stream().name(), unused -> new ArrayList<>()).add(cache));
+    caches.forEach(
+        cache ->
+            byRows
+                .computeIfAbsent(cache.lane().stream().name(), unused -> new ArrayList<>())
+                .add(cache));
     for (List<LaneCache> readers : byRows.values()) {
       long reachedSeq = index(readers.get(0).lane().stream(), readers, untilSeq, sliced);
       readers.forEach(cache -> cache.index().markIndexed(reachedSeq, state.closedSeq()));

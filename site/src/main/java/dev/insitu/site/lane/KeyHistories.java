@@ -1,6 +1,5 @@
 package dev.insitu.site.lane;
 
-import dev.insitu.site.store.LaneEvents;
 import dev.insitu.protocol.bounds.Terms;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.clock.Time;
@@ -9,7 +8,7 @@ import dev.insitu.protocol.message.Statement;
 import dev.insitu.rules.KeyedHash;
 import dev.insitu.site.index.SeqsByTime;
 import dev.insitu.site.log.Note;
-import dev.insitu.site.store.EventStore;
+import dev.insitu.site.store.LaneEvents;
 import dev.insitu.site.store.PagedLog;
 import dev.insitu.site.store.SavedEvent;
 import it.unimi.dsi.fastutil.Hash;

@@ -1,7 +1,5 @@
 package dev.insitu.site.lane;
 
-import dev.insitu.site.store.LaneEvents;
-import dev.insitu.site.store.RecentEvents;
 import dev.insitu.protocol.bounds.Steps;
 import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.catalog.Lane;
@@ -17,7 +15,9 @@ import dev.insitu.site.index.KeyIndex;
 import dev.insitu.site.index.LaneIndex;
 import dev.insitu.site.log.Note;
 import dev.insitu.site.store.EventStore;
+import dev.insitu.site.store.LaneEvents;
 import dev.insitu.site.store.PagedLog;
+import dev.insitu.site.store.RecentEvents;
 import dev.insitu.site.store.SavedEvent;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -83,7 +83,9 @@ public final class LaneCache {
   }
 
   /** Takes a later form of the same lane, which rules have joined or left. */
-  public void update(Lane later) { lane = later; store.update(later);
+  public void update(Lane later) {
+    lane = later;
+    store.update(later);
     rules.keySet().removeIf(id -> later.member(id) == null);
 
     for (LaneRule rule : later.members()) {

@@ -428,8 +428,9 @@ public final class SiteState {
     for (Note note : report.notes()) {
       if (note instanceof Note.Pushed pushed) {
         LaneCache cache = Objects.requireNonNull(lanes.get(pushed.lane()));
-SavedEvent saved = cache.store().get(pushed.seq()); if (saved != null) { cache
-              .markPushed(saved, pushed, pushed.seq() >= reportedSeq, closedMs());
+        SavedEvent saved = cache.store().get(pushed.seq());
+        if (saved != null) {
+          cache.markPushed(saved, pushed, pushed.seq() >= reportedSeq, closedMs());
         }
       } else {
         Statement statement = ((Note.Said) note).statement();

@@ -1,6 +1,5 @@
 package dev.insitu.site.lookup;
 
-import dev.insitu.rules.Join;
 import com.google.protobuf.ByteString;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.clock.Time;
@@ -9,6 +8,7 @@ import dev.insitu.protocol.proto.EventAnswer;
 import dev.insitu.protocol.proto.EventPlace;
 import dev.insitu.protocol.proto.EventQuestion;
 import dev.insitu.rules.Event;
+import dev.insitu.rules.Join;
 import dev.insitu.rules.PartitionKey;
 import dev.insitu.rules.Schema;
 import dev.insitu.site.index.LaneIndex;
@@ -77,7 +77,8 @@ public final class KeyLookup {
     Optional<Lane> lane =
         state.allLanes().stream()
             .filter(it -> it.hasKeyNamed(question.getStream(), question.getColumn()))
-            .min(Comparator.comparingInt(it -> it.stream().sources().size())); if (lane.isEmpty()) {
+            .min(Comparator.comparingInt(it -> it.stream().sources().size()));
+    if (lane.isEmpty()) {
       return Optional.empty();
     }
     LaneIndex index =
@@ -88,7 +89,9 @@ public final class KeyLookup {
             .min(Comparator.comparingLong(LaneIndex::firstSeq))
             .orElse(null);
     return Optional.of(
-        new KeyLookup(state.store(), question, lane.get().stream(), lane.get().key(), index, mostBytes).run());
+        new KeyLookup(
+                state.store(), question, lane.get().stream(), lane.get().key(), index, mostBytes)
+            .run());
   }
 
   private EventAnswer run() {
@@ -167,14 +170,17 @@ public final class KeyLookup {
   private boolean take(LongList candidates, long from) {
     for (int i = 0; i < candidates.size(); i++) {
       long seq = candidates.getLong(i);
-      SavedEvent saved = isInSpan(store.timeOf(seq)) ? store.get(stream, seq) : null; if (saved == null || !matches(saved.event())) {
+      SavedEvent saved = isInSpan(store.timeOf(seq)) ? store.get(stream, seq) : null;
+      if (saved == null || !matches(saved.event())) {
         continue;
       }
       if (count >= question.getMostEvents() || found.size() >= mostBytes) {
         searchedFrom = seq + 1;
         return false;
       }
-      found.add(new FoundEvent(store.publicSeq(seq), saved.savedAtMs(), asAsked(saved.event()).orElseThrow()));
+      found.add(
+          new FoundEvent(
+              store.publicSeq(seq), saved.savedAtMs(), asAsked(saved.event()).orElseThrow()));
       count++;
     }
     searchedFrom = Math.min(searchedFrom, from);
@@ -184,14 +190,18 @@ public final class KeyLookup {
   private boolean matches(Event event) {
     return isInSpan(event.time())
         && key.isPresent(event)
-        && key.of(event).equals(question.getKey()) && asAsked(event).isPresent(); }
+        && key.of(event).equals(question.getKey())
+        && asAsked(event).isPresent();
+  }
 
   /** The question may be about one stream, which has the key only as a part of a join. */
   private Optional<Event> asAsked(Event row) {
     Join join = stream.join();
     return join == null || !stream.reads(question.getStream())
         ? Optional.of(row)
-        : join.sourceOf(row).filter(source -> source.name().equals(question.getStream())).map(source -> join.eventOf(source, row));
+        : join.sourceOf(row)
+            .filter(source -> source.name().equals(question.getStream()))
+            .map(source -> join.eventOf(source, row));
   }
 
   private boolean isInSpan(long timeMs) {

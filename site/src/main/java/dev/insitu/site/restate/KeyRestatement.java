@@ -1,6 +1,5 @@
 package dev.insitu.site.restate;
 
-import dev.insitu.site.store.LaneEvents;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.Request;
 import dev.insitu.protocol.message.Statement;
@@ -9,6 +8,7 @@ import dev.insitu.site.lane.KeyHistory;
 import dev.insitu.site.lane.LaneCache;
 import dev.insitu.site.log.Notes;
 import dev.insitu.site.log.SiteState;
+import dev.insitu.site.store.LaneEvents;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
@@ -77,19 +77,20 @@ final class KeyRestatement {
     LaneCache cache = state.lane(fetch.lane());
     KeyHistory history = cache == null ? null : cache.find(fetch.key());
     if (cache == null || history == null) {
- return List.of(new Statement.Resend(fetch.lane(), fetch.key(), Time.MIN_TIME, fetch.untilMs(), false, Time.MAX_TIME));
-}
-long firstMs = history.oldestSentMs >= fetch.fromMs() ? Time.MIN_TIME : fetch.fromMs();
+      return List.of(
+          new Statement.Resend(
+              fetch.lane(), fetch.key(), Time.MIN_TIME, fetch.untilMs(), false, Time.MAX_TIME));
+    }
+    long firstMs = history.oldestSentMs >= fetch.fromMs() ? Time.MIN_TIME : fetch.fromMs();
     long[] seqs =
-        between(cache.store(),
-                history.sentByTime == null
-                    ? history.sentSeqs()
-                    : history.sentByTime.latestBefore(fetch.untilMs(), MOST_FETCHED),
-                firstMs,
-                fetch.untilMs());
-    ToLongFunction<LongList> excessOf =
-        some ->
-            LongValues.excessOfSent(cache, history, some);
+        between(
+            cache.store(),
+            history.sentByTime == null
+                ? history.sentSeqs()
+                : history.sentByTime.latestBefore(fetch.untilMs(), MOST_FETCHED),
+            firstMs,
+            fetch.untilMs());
+    ToLongFunction<LongList> excessOf = some -> LongValues.excessOfSent(cache, history, some);
     if (seqs.length > MOST_FETCHED
         || cache.store().exceed(LongList.of(seqs), FETCHED_BYTES)
         || excessOf.applyAsLong(LongList.of(seqs)) > LongValues.MOST_EXCESS_BYTES) {
@@ -118,7 +119,8 @@ long firstMs = history.oldestSentMs >= fetch.fromMs() ? Time.MIN_TIME : fetch.fr
   }
 
   /** The instant from which the events fit one answer, or {@link Time#MAX_TIME} if none do. */
-  private static long firstThatFits(LaneEvents store, NavigableMap<Long, LongList> byTime, ToLongFunction<LongList> excessOf) {
+  private static long firstThatFits(
+      LaneEvents store, NavigableMap<Long, LongList> byTime, ToLongFunction<LongList> excessOf) {
     long firstMs = Time.MAX_TIME;
     long events = 0;
     long bytes = 0;

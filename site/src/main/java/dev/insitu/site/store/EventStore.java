@@ -104,7 +104,9 @@ public final class EventStore {
       @Nullable RowLayout parsed,
       int mostRestBytes,
       long position) {
-    String stream() { return version.schema.name(); }
+    String stream() {
+      return version.schema.name();
+    }
 
     long heldBytes() {
       return BATCH_OVERHEAD_BYTES
@@ -292,8 +294,6 @@ public final class EventStore {
             + stored.layout().restBytes(bodyOf(stored), (int) (seq - stored.firstSeq()));
   }
 
-  
-
   /** Whether these events together take more than so many bytes, by {@link #bytesOf}. */
   public boolean exceed(LongList seqs, long bytes) {
     long most = 0;
@@ -314,7 +314,8 @@ public final class EventStore {
       return null;
     }
     int row = (int) (seq - stored.firstSeq());
-    return new SavedEvent(seq, stored.savedAtMs(), rows.rowOf(stored.stream(), read(stored, row, row + 1)[0]));
+    return new SavedEvent(
+        seq, stored.savedAtMs(), rows.rowOf(stored.stream(), read(stored, row, row + 1)[0]));
   }
 
   /** Visits a stream's events in a range of numbers, for as long as the visitor returns true. */
@@ -339,7 +340,8 @@ public final class EventStore {
         int row = (int) (seq - stored.firstSeq());
         long rows = Math.min(ROWS_PER_READ, stored.rowsIn(BYTES_PER_READ));
         for (Event event : read(stored, row, row + (int) Math.min(rows, endSeq - seq))) {
-          if (!visitor.test(new SavedEvent(seq++, stored.savedAtMs(), stream.rowOf(stored.stream(), event)))) {
+          if (!visitor.test(
+              new SavedEvent(seq++, stored.savedAtMs(), stream.rowOf(stored.stream(), event)))) {
             return;
           }
         }
@@ -437,7 +439,8 @@ public final class EventStore {
     return stream.sources().stream().mapToLong(it -> keptFromMs(it.name())).max().orElseThrow();
   }
 
-  private long keptFromMs(String stream) { Expired last = lastExpired.get(stream);
+  private long keptFromMs(String stream) {
+    Expired last = lastExpired.get(stream);
     return last == null
         ? Time.MIN_TIME
         : Math.min(last.datedBeforeMs(), last.agedFromMs() + 2 * Time.EARLIEST_MS);

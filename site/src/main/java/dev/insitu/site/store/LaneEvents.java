@@ -2,9 +2,9 @@ package dev.insitu.site.store;
 
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.clock.Time;
-import org.jspecify.annotations.Nullable;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The events that one lane can read, by their numbers, as rows of its {@link Schema}. */
 public interface LaneEvents {

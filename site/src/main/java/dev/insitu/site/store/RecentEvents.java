@@ -1,12 +1,12 @@
 package dev.insitu.site.store;
 
-import java.util.Objects;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.rules.Schema;
-import org.jspecify.annotations.Nullable;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Objects;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** A lane's view of the {@link EventStore}. */
 public final class RecentEvents implements LaneEvents {
@@ -19,25 +19,39 @@ public final class RecentEvents implements LaneEvents {
   }
 
   @Override
-  public void update(Lane later) { rows = later.stream(); }
+  public void update(Lane later) {
+    rows = later.stream();
+  }
 
   @Override
-  public long firstSeq() { return store.firstSeq(); }
+  public long firstSeq() {
+    return store.firstSeq();
+  }
 
   @Override
-  public @Nullable SavedEvent get(long seq) { return store.get(rows, seq); }
+  public @Nullable SavedEvent get(long seq) {
+    return store.get(rows, seq);
+  }
 
   @Override
-  public long timeOf(long seq) { return store.timeOf(seq); }
+  public long timeOf(long seq) {
+    return store.timeOf(seq);
+  }
 
   @Override
-  public long publicSeq(long seq) { return store.publicSeq(seq); }
+  public long publicSeq(long seq) {
+    return store.publicSeq(seq);
+  }
 
   @Override
-  public int bytesOf(long seq) { return store.bytesOf(seq); }
+  public int bytesOf(long seq) {
+    return store.bytesOf(seq);
+  }
 
   @Override
-  public boolean exceed(LongList seqs, long bytes) { return store.exceed(seqs, bytes); }
+  public boolean exceed(LongList seqs, long bytes) {
+    return store.exceed(seqs, bytes);
+  }
 
   @Override
   public void scan(long fromSeq, long untilSeq, long untilMs, Predicate<SavedEvent> visitor) {
@@ -45,17 +59,27 @@ public final class RecentEvents implements LaneEvents {
   }
 
   @Override
-  public long firstDatedFrom(long timeMs) { return store.firstDatedFrom(timeMs); }
+  public long firstDatedFrom(long timeMs) {
+    return store.firstDatedFrom(timeMs);
+  }
 
   @Override
-  public long firstSavedAfter(long timeMs) { return store.firstSavedAfter(timeMs); }
+  public long firstSavedAfter(long timeMs) {
+    return store.firstSavedAfter(timeMs);
+  }
 
   @Override
-  public long keptFromMs() { return store.keptFromMs(rows); }
+  public long keptFromMs() {
+    return store.keptFromMs(rows);
+  }
 
   @Override
-  public long oldestSavedAfter(long timeMs) { return store.oldestSavedIn(timeMs, Time.MAX_TIME); }
+  public long oldestSavedAfter(long timeMs) {
+    return store.oldestSavedIn(timeMs, Time.MAX_TIME);
+  }
 
   @Override
-  public long savedFromMs(long seq) { return Objects.requireNonNull(store.get(seq)).savedAtMs(); }
+  public long savedFromMs(long seq) {
+    return Objects.requireNonNull(store.get(seq)).savedAtMs();
+  }
 }
