@@ -107,6 +107,12 @@ public record Join(List<Schema> sources, List<String> keyColumns) {
     return 1 + (inKey >= 0 ? inKey : keyColumns.size() + column * sources.size() + place);
   }
 
+  /** False where a row of this stream always has a missing value. */
+  public boolean mayHold(String stream, int position) {
+    int rest = position - 1 - keyColumns.size();
+    return rest < 0 || rest % sources.size() == placeOf(stream);
+  }
+
   /** The place of a stream among the sources, or -1. */
   int placeOf(String stream) {
     for (int place = 0; place < sources.size(); place++) {

@@ -101,14 +101,16 @@ public final class EventsCommand implements Callable<Integer> {
             .filter(key -> key.get("column").asText().equals(column))
             .map(key -> key.get("stream").asText())
             .toList();
-    if (streams.size() != 1) {
+    // A rule on several streams gives the events of them all.
+    List<String> widest = streams.stream().filter(one -> streams.stream().allMatch(other -> Set.of(one.split(",", -1)).containsAll(Set.of(other.split(",", -1))))).toList();
+    if (widest.isEmpty()) {
       throw new IllegalArgumentException(
           streams.isEmpty()
               ? "no rule is partitioned by %s; choose from %s"
                   .formatted(column, keys.stream().map(key -> key.get("column").asText()).toList())
               : "say with --stream which of %s is meant".formatted(streams));
     }
-    return new Question(streams.get(0), query);
+    return new Question(widest.get(0), query);
   }
 
   private Question ofAlert(Nodes coordinators) throws IOException, InterruptedException {

@@ -1,5 +1,6 @@
 package dev.insitu.cli.rules;
 
+import java.util.LinkedHashMap;
 import dev.insitu.cli.RulesFile;
 import dev.insitu.cli.TimeUnitOption;
 import dev.insitu.host.config.ConfigException;
@@ -76,15 +77,20 @@ final class RuleTests {
         Lists lists = listsOf(test, script, shared);
         String name = test.find("name").map(YamlNode::text).orElse("test " + (outcomes.size() + 1));
         String ruleName = test.get("rule").text();
-        String csv = test.get("events").text();
+        YamlNode given = test.get("events");
         List<Alert> expected =
             test.find("alerts").map(YamlNode::items).orElse(List.of()).stream()
                 .map(RuleTests::expected)
                 .toList();
         try {
           Rule rule = RulesFile.named(script.rules(), ruleName);
-          List<Event> events = events(csv, rule.stream().declared(), timeUnit.newColumn(), notes);
-          events.replaceAll(event -> lists.answer(rule.stream(), event));
+          List<Event> events = new ArrayList<>();
+          for (Map.Entry<Schema, String> table : tablesOf(given, rule.stream()).entrySet()) {
+            Schema stream = table.getKey().declared();
+            events(table.getValue(), stream, timeUnit.newColumn(), notes)
+                .forEach(event -> events.add(lists.rowOf(rule.stream(), stream.name(), event)));
+          }
+          events.sort(Comparator.comparingLong(Event::time));
           outcomes.add(compare(file, name, expected, new Reference(rule).alerts(events)));
         } catch (IllegalArgumentException mistake) {
           throw new IllegalArgumentException(
@@ -96,6 +102,19 @@ final class RuleTests {
       throw new ConfigException(file, 1, 1, "there are no tests", SHAPE);
     }
     return outcomes;
+  }
+
+  /** The CSV of each stream. A rule on several has one under the name of each that has events. */
+  private static Map<Schema, String> tablesOf(YamlNode events, Schema rows) {
+    if (rows.join() == null && !events.isMapping()) {
+      return Map.of(rows, events.text());
+    } else if (!events.isMapping() || events.entries().isEmpty()) {
+      throw events.mistake("the rule reads several streams, so give the events of each under its name, as in '%s: |'".formatted(rows.sources().get(0).name()));
+    }
+    Map<Schema, String> tables = new LinkedHashMap<>();
+    events.entries().forEach((name, csv) ->
+        tables.put(Schema.named(name, rows.sources()).orElseThrow(() -> csv.mistake("the rule reads no stream named " + name)), csv.text()));
+    return tables;
   }
 
   /** The lists that a file or a test gives take the place of those with the same names. */
@@ -189,7 +208,6 @@ final class RuleTests {
     if (events.isEmpty()) {
       throw new IllegalArgumentException("it has no events");
     }
-    events.sort(Comparator.comparingLong(Event::time));
     return events;
   }
 

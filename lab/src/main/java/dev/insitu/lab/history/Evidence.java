@@ -71,8 +71,7 @@ final class Evidence {
     this.history = history;
     List<List<Saved>> bySite =
         history.saved.entrySet().stream()
-            .filter(source -> source.getKey().stream().equals(rule.stream().name()))
-            .map(Map.Entry::getValue)
+            .filter(source -> rule.stream().reads(source.getKey().stream())).map(source -> rowsOf(source.getKey().stream(), source.getValue()))
             .toList();
     bySite.forEach(events -> noteFloods(events.stream(), history.floodEvents));
     noteFloods(bySite.stream().flatMap(List::stream), history.overflowEvents);
@@ -187,5 +186,9 @@ final class Evidence {
       }
     }
     return low;
+  }
+
+  private List<Saved> rowsOf(String stream, List<Saved> events) {
+    return rule.stream().join() == null ? events : events.stream().map(saved -> saved.asRow(rule.stream(), stream)).toList();
   }
 }

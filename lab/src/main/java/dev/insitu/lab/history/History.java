@@ -1,5 +1,6 @@
 package dev.insitu.lab.history;
 
+import dev.insitu.rules.Schema;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.KeyStatus;
@@ -42,6 +43,11 @@ public final class History {
   record Source(String stream, String site) {}
 
   record Saved(SavedEvent saved, long ackedAtMs) {
+    /** The event, which is of the named stream, as a rule with these rows sees it. */
+    Saved asRow(Schema rows, String stream) {
+      return rows.join() == null ? this : new Saved(new SavedEvent(saved.seq(), saved.savedAtMs(), rows.rowOf(stream, saved.event())), ackedAtMs);
+    }
+
     long timeMs() {
       return saved.event().time();
     }

@@ -28,8 +28,7 @@ final class KeyedEvents {
     Map<String, List<Saved>> byKey = new HashMap<>();
     history.saved.forEach(
         (source, events) -> {
-          if (source.stream().equals(rule.stream().name())) {
-            events.forEach(saved -> add(saved, rule, byKey));
+          if (rule.stream().reads(source.stream())) { events.forEach(saved -> add(saved.asRow(rule.stream(), source.stream()), rule, byKey));
           }
         });
     byKey.values().parallelStream()

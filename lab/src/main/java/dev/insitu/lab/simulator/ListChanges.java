@@ -1,5 +1,6 @@
 package dev.insitu.lab.simulator;
 
+import dev.insitu.rules.Join;
 import dev.insitu.coordinator.list.ListHandler;
 import dev.insitu.coordinator.list.ListRows;
 import dev.insitu.lab.history.History;
@@ -54,14 +55,13 @@ final class ListChanges {
   private final Map<Place, Lists> listsOfEvents = new HashMap<>();
   private final List<Runnable> untold = new ArrayList<>();
 
-  /** Null until the end. */
-  private @Nullable Schema stream;
+  /** With their hidden columns only at the end. */ private List<Schema> streams;
 
   ListChanges(World world, SplittableRandom random, Consumer<String> diary) {
     this.world = world;
     this.random = random;
     this.diary = diary;
-    this.names = world.script.lists();
+    this.names = world.script.lists(); this.streams = world.script.streams();
     if (!names.isEmpty()) {
       world.onEntryApplied = this::noteVersions;
       ListUploads.fill(world, RandomListRules.LISTS);
@@ -177,11 +177,10 @@ final class ListChanges {
   }
 
   /**
-   * Runs what tells the history of events: at once if there are no lists, and otherwise at the end.
+   * Runs what tells the history of events: at once if there are no lists or joins, and otherwise at the end.
    */
   void tell(Runnable telling) {
-    if (names.isEmpty()) {
-      telling.run();
+    if (names.isEmpty() && world.script.streams().size() == 1) { telling.run();
     } else {
       untold.add(telling);
     }
@@ -193,7 +192,7 @@ final class ListChanges {
    */
   void finish(History history) {
     CoordinatorMachine coordinator = world.coordinators.get(0);
-    stream = coordinator.coordinator().alertLog().catalog().streams().get(0);
+    streams = coordinator.coordinator().alertLog().catalog().streams();
     untold.forEach(Runnable::run);
     for (String list : names) {
       ListHandler logged = coordinator.coordinator().alertLog().lists();
@@ -216,53 +215,47 @@ final class ListChanges {
     }
   }
 
+
   /** The events have all declared columns. */
-  List<SavedEvent> answered(List<SavedEvent> events) {
+  List<SavedEvent> answered(String stream, List<SavedEvent> events) {
+    Schema columns = Schema.named(stream, streams).orElseThrow();
     return events.stream()
-        .map(
-            saved ->
-                new SavedEvent(
-                    saved.seq(), saved.savedAtMs(), answered(saved.seq(), saved.event())))
+        .map(saved -> new SavedEvent(saved.seq(), saved.savedAtMs(), answered(columns, saved.seq(), saved.event())))
         .toList();
   }
 
-  /**
-   * The exhibits as the checker has their events. The operator gives an event all declared columns.
-   */
-  Command.Published answered(Command.Published record, UnaryOperator<Event> padding) {
-    return record instanceof Command.Alert alert
-        ? alert.withEvidence(
-            alert.evidence().stream()
-                .map(
-                    shown ->
-                        new Command.Exhibit(
-                            shown.seq(),
-                            answered(shown.seq(), padding.apply(declared(shown.event())))))
-                .toList())
-        : record;
+  /** The exhibits as the checker has their events, with all declared columns. */
+  Command.Published answered(Command.Published record, StreamChanges padding) {
+    if (!(record instanceof Command.Alert alert)) {
+      return record;
+    }
+    Schema rows = Join.rowsNamed(alert.stream(), streams).orElseThrow();
+    Join join = rows.join();
+    List<Command.Exhibit> exhibits = new ArrayList<>();
+    for (Command.Exhibit shown : alert.evidence()) {
+      Schema stream = join == null ? rows : join.sourceOf(shown.event()).orElseThrow();
+      Event own = join == null ? shown.event() : join.eventOf(stream, shown.event());
+      Event whole = answered(stream, shown.seq(), padding.padded(stream.name(), declared(stream, own)));
+      exhibits.add(new Command.Exhibit(shown.seq(), rows.rowOf(stream.name(), whole)));
+    }
+    return alert.withEvidence(exhibits);
   }
 
-  private Event declared(Event shown) {
-    Schema columns = stream;
-    return columns == null || names.isEmpty()
+  private Event declared(Schema stream, Event shown) {
+    return names.isEmpty()
         ? shown
-        : new Event(
-            shown.time(),
-            shown.site(),
+        : new Event(shown.time(), shown.site(),
             IntStream.range(0, shown.values().size())
-                .filter(i -> !columns.columns().get(i).isHidden())
+                .filter(i -> !stream.columns().get(i).isHidden())
                 .mapToObj(shown.values()::get)
                 .toList());
   }
 
-  private Event answered(long seq, Event padded) {
-    if (stream == null || names.isEmpty()) {
+  private Event answered(Schema stream, long seq, Event padded) {
+    if (names.isEmpty()) {
       return padded;
     }
-    Event sent =
-        new Event(padded.time(), padded.site(), padded.values().subList(0, stream.version()));
-    return listsOfEvents
-        .getOrDefault(new Place(padded.site(), seq), Lists.NONE)
-        .answer(stream, sent);
+    Event sent = new Event(padded.time(), padded.site(), padded.values().subList(0, stream.version()));
+    return listsOfEvents.getOrDefault(new Place(padded.site(), seq), Lists.NONE).answer(stream, sent);
   }
 }

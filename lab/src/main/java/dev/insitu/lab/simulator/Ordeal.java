@@ -1,5 +1,6 @@
 package dev.insitu.lab.simulator;
 
+import dev.insitu.lab.traffic.RandomJoins;
 import dev.insitu.coordinator.catalog.RuleStatus;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.shard.PieceLimits;
@@ -60,6 +61,12 @@ public final class Ordeal {
    */
   public static final long FIRST_LIST_SEED = 900_000_000_000L;
 
+  /** From this seed on, most rules are patterns on two streams. Only the odd ones have lists. */
+  public static final long FIRST_JOIN_SEED = 950_000_000_000L;
+
+  /** From this seed on, they also have windows of hours or days, and most runs last for hours. */
+  public static final long FIRST_LONG_SEED = 960_000_000_000L;
+
   /** From this seed up to twice as far, half of the faults break single links. */
   public static final long FIRST_BROKEN_LINK_SEED = 40_000_000_000L;
 
@@ -109,15 +116,12 @@ public final class Ordeal {
     this.hasDiary = diary != null;
     this.random = new SplittableRandom(seed);
     this.diary = diary == null ? line -> {} : line -> diary.accept(nowMs() + " " + line);
-    this.spanMs =
-        random.nextInt(25) == 0
+    this.spanMs = seed >= FIRST_LONG_SEED && random.nextInt(4) > 0 ? random.nextLong(10_000_000, 20_000_000) : random.nextInt(25) == 0
             ? random.nextLong(5_000_000, 9_000_000)
             : random.nextLong(40_000, 240_000);
     List<String> sites = IntStream.range(0, random.nextInt(2, 9)).mapToObj(i -> "s" + i).toList();
-    boolean withLists = seed >= FIRST_LIST_SEED;
-    boolean extended =
-        withLists || (seed >= FIRST_CRAMPED_SEED ? seed % 2 == 1 : seed >= FIRST_EXTENDED_SEED);
-    this.workload = new Workload(random.split(), sites, spanMs, extended, withLists);
+    boolean isUsual = seed >= FIRST_LIST_SEED; boolean withLists = isUsual && (seed < FIRST_JOIN_SEED || seed % 2 == 1); boolean extended = isUsual || (seed >= FIRST_CRAMPED_SEED ? seed % 2 == 1 : seed >= FIRST_EXTENDED_SEED);
+    this.workload = new Workload(random.split(), sites, spanMs, extended, withLists, seed >= FIRST_JOIN_SEED, seed >= FIRST_LONG_SEED);
     Plan plan =
         random.nextInt(5) > 0 ? Plan.ADAPTIVE : random.nextBoolean() ? Plan.EVEN : Plan.CENTRAL;
     Topology topology =
@@ -150,10 +154,10 @@ public final class Ordeal {
     world.breaches = history::breached;
     world.listener = new ReceivedPushes(world, history, this::nowMs);
     this.fullSites = isFull ? new FullSites(forRange.split(), world, this.diary) : null;
-    if (seed >= FIRST_CRAMPED_COORDINATOR_SEED && !withLists) {
+    if (seed >= FIRST_CRAMPED_COORDINATOR_SEED && !isUsual) {
       world.pieceLimits = smallPieces(forRange);
       world.workLimits = forRange.nextInt(4) == 0 ? smallLimits(forRange) : WorkLimits.USUAL;
-    } else if (seed >= FIRST_CRAMPED_SEED && !isFullRange && !withLists) {
+    } else if (seed >= FIRST_CRAMPED_SEED && !isFullRange && !isUsual) {
       world.workLimits = smallLimits(new SplittableRandom(47 * seed + 31));
     }
     this.laggingRules =
@@ -188,7 +192,7 @@ public final class Ordeal {
                   history.seen(
                       coordinator,
                       offset,
-                      listChanges.answered(record, streamChanges::padded),
+                      listChanges.answered(record, streamChanges),
                       seenMs));
           fingerprint = 31 * fingerprint + record.hashCode();
           if (hasDiary) {
@@ -258,9 +262,11 @@ public final class Ordeal {
 
   private void sendCalls() {
     List<Event> events = workload.batch(nowMs());
-    if (!events.isEmpty()) {
-      send(events);
-    }
+    if (!events.isEmpty() && workload.choosesTwins()) {
+      List<Event> twins = events.stream().map(RandomJoins::twinOf).toList();
+      Batch batch = new Batch(world.script.streams().get(1), new Batch.Identity(0, ++batches, 0), 0, twins);
+      send(batch, nowMs(), new CompletableFuture<>());
+    } else if (!events.isEmpty()) { send(events); }
     if (world.timeline.nowMs() < spanMs) {
       world.timeline.after(random.nextLong(2 * workload.gapMs + 1), this::sendCalls);
     }
@@ -306,10 +312,8 @@ public final class Ordeal {
             .toList();
     long ackedMs = nowMs();
     listChanges.onSaved(batch.events().get(0).site(), receipt);
-    listChanges.tell(
-        () ->
-            history.saved(
-                batch.stream().name(), listChanges.answered(streamChanges.padded(saved)), ackedMs));
+    String stream = batch.stream().name();
+listChanges.tell(() -> history.saved(stream, listChanges.answered(stream, streamChanges.padded(stream, saved)), ackedMs));
     if (hasDiary) {
       saved.forEach(event -> diary.accept("saved " + event));
     }
@@ -386,11 +390,10 @@ public final class Ordeal {
             world, world.coordinators.get(0).coordinator().alertLog().catalog().streams())
         .record(history);
     world.coordinators.forEach(machine -> history.logEnded(machine.name, logEndOf(machine)));
-    String stream = world.script.streams().get(0).name();
+    
     if (world.timeline.nowMs() < Time.LATEST_MS) {
       world.sites.forEach(
-          (site, members) ->
-              readBack(stream, site, members.get(random.nextInt(members.size())).site()));
+          (site, members) -> { Site member = members.get(random.nextInt(members.size())).site(); world.script.streams().forEach(stream -> readBack(stream.name(), site, member)); });
     }
   }
 
@@ -399,7 +402,7 @@ public final class Ordeal {
     do {
       long fromSeq = page.isEmpty() ? 0 : page.get(page.size() - 1).seq() + 1;
       page = site.read(stream, fromSeq, Integer.MAX_VALUE).events();
-      history.served(stream, name, listChanges.answered(streamChanges.padded(page)));
+      history.served(stream, name, listChanges.answered(stream, streamChanges.padded(stream, page)));
     } while (!page.isEmpty());
   }
 }

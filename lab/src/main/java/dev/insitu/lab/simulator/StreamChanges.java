@@ -106,13 +106,13 @@ final class StreamChanges {
   }
 
   /** The checker sees every event with all columns, whichever version it was saved or shown in. */
-  List<SavedEvent> padded(List<SavedEvent> events) {
+  List<SavedEvent> padded(String stream, List<SavedEvent> events) {
     return events.stream()
-        .map(saved -> new SavedEvent(saved.seq(), saved.savedAtMs(), padded(saved.event())))
+        .map(saved -> new SavedEvent(saved.seq(), saved.savedAtMs(), padded(stream, saved.event())))
         .toList();
   }
 
-  Event padded(Event event) {
+  Event padded(String stream, Event event) { if (!stream.equals(first.name())) { return event; }
     List<Value> values = new ArrayList<>(event.values());
     ADDED.stream()
         .skip(values.size() - first.version())

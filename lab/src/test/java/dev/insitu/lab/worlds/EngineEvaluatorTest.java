@@ -46,7 +46,7 @@ class EngineEvaluatorTest extends EvaluatorProperties {
   @Property(tries = 500, shrinking = ShrinkingMode.OFF)
   void aRulesTextParsesToAnEqualRule(@ForAll long seed) {
     Rule rule = Trial.of(seed, 1).rule();
-    assertThat(Script.parseRule(rule.text(), List.of(rule.stream()))).isEqualTo(rule);
+    assertThat(Script.parseRule(rule.text(), rule.stream().sources())).isEqualTo(rule);
   }
 
   private static Event keepOnly(BitSet columns, Event event) {

@@ -1,5 +1,7 @@
 package dev.insitu.lab.worlds;
 
+import dev.insitu.rules.Join;
+import dev.insitu.rules.Schema;
 import dev.insitu.lab.traffic.RandomListRules;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.ListTest;
@@ -66,7 +68,12 @@ final class PossibleWorlds {
     for (int position = 0; position < rule.stream().columns().size(); position++) {
       ListTest test = rule.stream().columns().get(position).test();
       for (Settled way : test == null ? List.<Settled>of() : ways) {
-        Value tested = read(test.operand(), way.event());
+        Join join = rule.stream().join();
+        Schema own = join == null ? rule.stream() : join.sourceOf(event).orElseThrow();
+        if (join != null && !rule.stream().columns().get(position).name().startsWith(own.name())) {
+          continue;
+        }
+        Value tested = read(test.operand(), join == null ? way.event() : join.eventOf(own, way.event()));
         boolean passes = tested instanceof Value.Text text && passes(test, text.text());
         way.event()
             .values()

@@ -1,5 +1,6 @@
 package dev.insitu.lab.worlds;
 
+import dev.insitu.lab.traffic.RandomJoins;
 import dev.insitu.lab.traffic.RandomExtendedRules;
 import dev.insitu.lab.traffic.RandomListRules;
 import dev.insitu.lab.traffic.RandomRules;
@@ -26,16 +27,18 @@ record Trial(Rule rule, List<Event> events, SplittableRandom random) {
           case 1 -> new RandomExtendedRules(random, SITES, 1000, seed % 2 == 0);
           default -> new RandomListRules(random, SITES, 1000, seed % 2 == 0);
         };
-    Rule rule = Script.parse(rules.schemaText() + rules.ruleText("r")).rules().get(0);
+    String text = Math.floorMod(seed, 5) == 4 ? RandomJoins.ruleText(rules, "r") : rules.ruleText("r");
+    Rule rule = Script.parse(RandomJoins.schemaText(rules) + text).rules().get(0);
     List<Event> events = new ArrayList<>();
     long time = 0;
     for (int left = random.nextInt(mostEvents); left >= 0; left--) {
       time += random.nextInt(3);
       Event sent = new Event(time, SITES.get(random.nextInt(SITES.size())), rules.eventValues(7));
-      events.add(
-          random.nextBoolean()
-              ? new Lists(RandomListRules.LISTS).answer(rule.stream(), sent)
-              : answeredAsBySite(rule.stream(), sent));
+      boolean isTwin = rule.stream().join() != null && random.nextBoolean();
+      Schema stream = rule.stream().sources().get(isTwin ? 1 : 0);
+      sent = isTwin ? RandomJoins.twinOf(sent) : sent;
+      Event answered = random.nextBoolean() ? new Lists(RandomListRules.LISTS).answer(stream, sent) : answeredAsBySite(stream, sent);
+      events.add(rule.stream().rowOf(stream.name(), answered));
     }
     return new Trial(rule, events, random);
   }
@@ -56,7 +59,7 @@ record Trial(Rule rule, List<Event> events, SplittableRandom random) {
   List<Event> enumerable() {
     List<Event> window = new ArrayList<>();
     // Expressions and compound bodies take about ten times as long in each world.
-    long worlds = rule.stream().indexOf("price") < 0 ? 1 : 10;
+    long worlds = rule.stream().sources().get(0).indexOf("price") < 0 ? 1 : 10;
     for (Event event : relevant()) {
       if (worlds * PossibleWorlds.count(event) <= MOST_WORLDS) {
         worlds *= PossibleWorlds.count(event);
