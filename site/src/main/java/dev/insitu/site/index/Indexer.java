@@ -179,9 +179,9 @@ public final class Indexer {
   }
 
   private void shelveExcess() {
-    List<LaneIndex> indexes = state.lanes().stream().map(LaneCache::index).toList();
-    while (indexes.stream().mapToLong(LaneIndex::heldBytes).sum() > budgetBytes) {
-      Collections.max(indexes, Comparator.comparingLong(LaneIndex::heldBytes)).shelveOldest();
+    List<EventIndex> indexes = state.lanes().stream().map(LaneCache::index).toList();
+    while (indexes.stream().mapToLong(EventIndex::heldBytes).sum() > budgetBytes) {
+      Collections.max(indexes, Comparator.comparingLong(EventIndex::heldBytes)).shelveOldest();
     }
   }
 

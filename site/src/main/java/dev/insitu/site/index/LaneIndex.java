@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Once all rules of the lane are retired, it takes only the events that are late enough for
  * them. If a rule joins after that, the stretch that its windows reach into is indexed anew.
  */
-public final class LaneIndex {
+public final class LaneIndex implements EventIndex {
   private final EventStore store;
   private final PagedLog tape;
   private final KeyIndex index;
@@ -52,6 +52,7 @@ public final class LaneIndex {
     this.resumeSeq = firstSeq;
   }
 
+  @Override
   public void update(Lane later) {
     for (LaneRule rule : later.members()) {
       if (lane.member(rule.id()) == null) {
@@ -74,33 +75,33 @@ public final class LaneIndex {
     }
   }
 
-  /** Whether the index has ever caught up with the closed events. */
+  @Override
   public boolean isBuilt() {
     return built;
   }
 
-  /** Whether it has every event with a key from {@link #firstSeq} until {@link #resumeSeq}. */
+  @Override
   public boolean hasEveryEvent() {
     return built && !isSparse;
   }
 
-  /** Whether it is built, and reaches back far enough for this rule. */
+  @Override
   public boolean serves(LaneRule rule) {
     return built && !unserved.contains(rule.id());
   }
 
-  /** Earlier events may be indexed anew, without their weights. */
+  @Override
   public long firstSeq() {
     return firstSeq;
   }
 
-  /** The number of the first event that is not indexed. */
+  @Override
   public long resumeSeq() {
     return resumeSeq;
   }
 
-  /** Whether this event must be added. Ask about each event in turn. */
-  boolean wants(SavedEvent saved) {
+  @Override
+  public boolean wants(SavedEvent saved) {
     if (saved.seq() < resumeSeq) {
       return false;
     }
@@ -109,20 +110,19 @@ public final class LaneIndex {
     return !unread;
   }
 
+  @Override
   public void add(String key, SavedEvent saved, double weight) {
     index.add(key, saved, weight);
   }
 
-  void markIndexed(long untilSeq, long closedSeq) {
+  @Override
+  public void markIndexed(long untilSeq, long closedSeq) {
     resumeSeq = Math.max(resumeSeq, untilSeq);
     built |= resumeSeq >= closedSeq;
   }
 
-  /**
-   * Indexes up to so many of the events that a rule needs before the start. Returns whether any
-   * did.
-   */
-  boolean extendBack(int events) {
+  @Override
+  public boolean extendBack(int events) {
     if (earlier == null) {
       if (unserved.isEmpty()) {
         return false;
@@ -159,63 +159,59 @@ public final class LaneIndex {
     return true;
   }
 
-  /** It holds for every rule that the events were weighed for. */
+  @Override
   public KeyIndex.Weight weightAround(String key, long timeMs) {
     return index.weightAround(key, timeMs, lane.withinMs());
   }
 
-  /**
-   * The numbers of so many of the key's events from an instant on, among others, the highest first.
-   * It takes no longer for a key that has more.
-   */
+  @Override
   public LongList newest(String key, long fromMs, int most) {
     return index.newest(key, fromMs, most);
   }
 
-  /** The numbers of all the key's events in a range, among others, the highest first. */
+  @Override
   public LongList numbered(String key, long fromSeq, long untilSeq) {
     return index.numbered(key, fromSeq, untilSeq);
   }
 
-  /** Only so many of the highest of those. */
+  @Override
   public LongList before(String key, long fromSeq, long untilSeq, int most) {
     return index.before(key, fromSeq, untilSeq, most);
   }
 
-  /** Where a range that ends before this number can begin, so that it is quick to search. */
+  @Override
   public long tableStartBefore(long seq) {
     return index.tableStartBefore(seq);
   }
 
-  /** No indexed event of any key is later. */
+  @Override
   public long newestMs() {
     return index.newestMs();
   }
 
-  /** No event from this instant on has a lower number than the one returned. */
+  @Override
   public long firstSeqFrom(long fromMs) {
     return index.firstSeqFrom(fromMs);
   }
 
-  /**
-   * Forgets the expired events, and moves to the tape what only late events and pulls will look at.
-   */
+  @Override
   public void sweep(long nowMs) {
     index.forgetBefore(store.firstSeq());
     index.shelveBefore(nowMs - lane.withinMs() - Time.EARLIEST_MS);
   }
 
-  /** No table that is begun from now on grows much larger. */
-  void limitTables(long bytes) {
+  @Override
+  public void limitTables(long bytes) {
     mostTableBytes = bytes;
     index.limitTables(bytes);
   }
 
-  /** Frees the memory of one table, which is then read from the tape. */
-  void shelveOldest() {
+  @Override
+  public void shelveOldest() {
     (earlier != null && earlier.heldBytes() > 0 ? earlier : index).shelveOldest();
   }
 
+  @Override
   public long heldBytes() {
     return index.heldBytes() + (earlier == null ? 0 : earlier.heldBytes());
   }

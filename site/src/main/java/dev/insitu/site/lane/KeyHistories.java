@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Between two moves of the log they may be moved to a {@link HistoryShelf}, and come back as new
  * objects when they are asked for. So nobody may keep a history from one move to the next.
  */
-public final class KeyHistories {
+public final class KeyHistories implements Histories {
   /** Every history sheds what has expired once in so many beats. */
   private static final int SWEEP_BEATS = 256;
 
@@ -105,7 +105,8 @@ public final class KeyHistories {
     this.tape = tape;
   }
 
-  @Nullable KeyHistory get(String key) {
+  @Override
+  public @Nullable KeyHistory get(String key) {
     KeyHistory history = histories.get(key);
     if (history != null || shelf == null) {
       return history;
@@ -115,11 +116,12 @@ public final class KeyHistories {
     return histories.get(key);
   }
 
+  @Override
   public int size() {
     return histories.size() + shelvedKeys;
   }
 
-  /** Every key that has a history now, and keeps it until its turn. Later ones may come too. */
+  @Override
   public Iterator<String> keys() {
     return shelf == null
         ? sweep.stream().map(history -> history.key).toList().iterator()
@@ -130,15 +132,13 @@ public final class KeyHistories {
             .iterator();
   }
 
-  void forgetLoads() {
+  @Override
+  public void forgetLoads() {
     sweep.forEach(history -> history.load = null);
   }
 
-  /**
-   * The histories in this slot's bucket, by slot and key, if any was mentioned since an instant.
-   * They are only to be read.
-   */
-  List<KeyHistory> bucketOf(int slot, long sinceMs) {
+  @Override
+  public List<KeyHistory> bucketOf(int slot, long sinceMs) {
     int number = slot / SLOTS_PER_BUCKET;
     Bucket bucket = buckets.get(number);
     List<KeyHistory> inHeap =
@@ -151,16 +151,16 @@ public final class KeyHistories {
         .toList();
   }
 
-  /** Notes that a report bears on the key's windows that end from {@code fromMs} on. */
-  void mention(KeyHistory history, long nowMs, long fromMs) {
+  @Override
+  public void mention(KeyHistory history, long nowMs, long fromMs) {
     history.mention(nowMs, fromMs);
     Bucket bucket = bucketOf(history);
     bucket.mentionedMs = Math.max(bucket.mentionedMs, nowMs);
     recount(history);
   }
 
-  /** Must follow any change that makes a history larger. A character may take two bytes. */
-  void recount(KeyHistory history) {
+  @Override
+  public void recount(KeyHistory history) {
     long bytes =
         HISTORY_BYTES
             + (long) Character.BYTES * history.key.length()
@@ -177,21 +177,22 @@ public final class KeyHistories {
     return buckets.computeIfAbsent(history.slot / SLOTS_PER_BUCKET, unused -> new Bucket());
   }
 
+  @Override
   public long heldBytes() {
     return historyBytes + (shelf == null ? 0 : shelf.heldBytes());
   }
 
-  /** What the histories on the shelf would take in the heap. */
+  @Override
   public long shelvedBytes() {
     return shelvedBytes;
   }
 
-  /** What the tape must keep. */
+  @Override
   public long firstShelvedPosition() {
     return shelf == null ? Long.MAX_VALUE : shelf.firstPosition();
   }
 
-  /** Moves all histories out of the heap. */
+  @Override
   public void shelve() {
     if (histories.isEmpty()) {
       return;
@@ -243,7 +244,8 @@ public final class KeyHistories {
     return waysSent.computeIfAbsent(how, Function.identity());
   }
 
-  KeyHistory markPushed(String key, SavedEvent saved, Note.Pushed pushed, long nowMs) {
+  @Override
+  public KeyHistory markPushed(String key, SavedEvent saved, Note.Pushed pushed, long nowMs) {
     KeyHistory.Sent how = new KeyHistory.Sent(pushed.columns(), pushed.exhibit());
     KeyHistory history = open(key, saved.event().time());
     history.markSent(saved.seq(), saved.event().time(), canonical(how));
@@ -263,8 +265,8 @@ public final class KeyHistories {
     return history;
   }
 
-  /** Takes back the pushes of the events from one instant until just before another. */
-  void markUnsent(KeyHistory history, long fromMs, long untilMs) {
+  @Override
+  public void markUnsent(KeyHistory history, long fromMs, long untilMs) {
     history.markUnsent(
         seq -> {
           long timeMs = store.timeOf(seq);
@@ -272,7 +274,8 @@ public final class KeyHistories {
         });
   }
 
-  List<Note> restate(Lane lane, String key, long[] seqs) {
+  @Override
+  public List<Note> restate(Lane lane, String key, long[] seqs) {
     KeyHistory history = get(key);
     List<Note> notes = new ArrayList<>();
     if (history == null) {
@@ -292,7 +295,8 @@ public final class KeyHistories {
     return notes;
   }
 
-  void sweep(Lane lane, long floorMs, long nowMs) {
+  @Override
+  public void sweep(Lane lane, long floorMs, long nowMs) {
     sweepShelf(lane, floorMs, nowMs);
     sweepCredit += sweep.size();
     for (; sweepCredit >= SWEEP_BEATS && !sweep.isEmpty(); sweepCredit -= SWEEP_BEATS) {
@@ -338,8 +342,8 @@ public final class KeyHistories {
     return true;
   }
 
-  /** The key's history, which is begun if it has none. */
-  KeyHistory open(String key, long seenMs) {
+  @Override
+  public KeyHistory open(String key, long seenMs) {
     KeyHistory history = get(key);
     if (history == null) {
       history = new KeyHistory(key, seenMs);

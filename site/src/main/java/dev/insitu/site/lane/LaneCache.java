@@ -1,5 +1,6 @@
 package dev.insitu.site.lane;
 
+import dev.insitu.site.index.EventIndex;
 import dev.insitu.protocol.bounds.Steps;
 import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.catalog.Lane;
@@ -48,9 +49,9 @@ public final class LaneCache {
   private static final int FEW_COLUMNS = 32;
 
   private final LaneEvents store;
-  private final LaneIndex index;
+  private final EventIndex index;
   private final Map<Integer, RuleState> rules = new TreeMap<>();
-  private final KeyHistories histories;
+  private final Histories histories;
   private final FloodingKeys floods;
   private final Map<String, LongList> unchecked = new LinkedHashMap<>();
   private List<RuleState> ruleList = List.of();
@@ -146,7 +147,7 @@ public final class LaneCache {
     return floods;
   }
 
-  public LaneIndex index() {
+  public EventIndex index() {
     return index;
   }
 
@@ -179,7 +180,7 @@ public final class LaneCache {
     return index.heldBytes() + histories.heldBytes();
   }
 
-  public KeyHistories histories() {
+  public Histories histories() {
     return histories;
   }
 

@@ -11,7 +11,7 @@ import dev.insitu.rules.Event;
 import dev.insitu.rules.Join;
 import dev.insitu.rules.PartitionKey;
 import dev.insitu.rules.Schema;
-import dev.insitu.site.index.LaneIndex;
+import dev.insitu.site.index.EventIndex;
 import dev.insitu.site.lane.LaneCache;
 import dev.insitu.site.log.SiteState;
 import dev.insitu.site.store.EventStore;
@@ -40,7 +40,7 @@ public final class KeyLookup {
   private final EventQuestion question;
   private final Schema stream;
   private final PartitionKey key;
-  private final @Nullable LaneIndex index;
+  private final @Nullable EventIndex index;
   private final int mostBytes;
   private final long sinceMs;
   private final long untilMs;
@@ -55,7 +55,7 @@ public final class KeyLookup {
       EventQuestion question,
       Schema stream,
       PartitionKey key,
-      @Nullable LaneIndex index,
+      @Nullable EventIndex index,
       int mostBytes) {
     this.store = store;
     this.question = question;
@@ -81,12 +81,12 @@ public final class KeyLookup {
     if (lane.isEmpty()) {
       return Optional.empty();
     }
-    LaneIndex index =
+    EventIndex index =
         state.lanes().stream()
             .filter(cache -> cache.lane().hasKeyNamed(question.getStream(), question.getColumn()))
             .map(LaneCache::index)
-            .filter(LaneIndex::hasEveryEvent)
-            .min(Comparator.comparingLong(LaneIndex::firstSeq))
+            .filter(EventIndex::hasEveryEvent)
+            .min(Comparator.comparingLong(EventIndex::firstSeq))
             .orElse(null);
     return Optional.of(
         new KeyLookup(
@@ -151,7 +151,7 @@ public final class KeyLookup {
   }
 
   /** Likewise. */
-  private boolean followBackTo(LaneIndex index, long seq) {
+  private boolean followBackTo(EventIndex index, long seq) {
     LongList candidates = index.before(question.getKey(), seq, searchedFrom, MOST_CANDIDATES);
     if (candidates.size() < MOST_CANDIDATES) {
       return take(candidates, seq);

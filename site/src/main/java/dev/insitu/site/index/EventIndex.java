@@ -1,0 +1,72 @@
+package dev.insitu.site.index;
+
+import dev.insitu.protocol.catalog.LaneRule;
+import it.unimi.dsi.fastutil.longs.LongList;
+import dev.insitu.protocol.catalog.Lane;
+import dev.insitu.site.store.SavedEvent;
+/** Finds a lane's events by key, and knows how far it has got with taking them. */
+public interface EventIndex {
+  /** Takes a later form of the same lane. */
+  void update(Lane later);
+
+  /** Whether the index has ever caught up with the closed events. */
+  boolean isBuilt();
+
+  /** Whether it has every event with a key from {@link #firstSeq} until {@link #resumeSeq}. */
+  boolean hasEveryEvent();
+
+  /** Whether it is built, and reaches back far enough for this rule. */
+  boolean serves(LaneRule rule);
+
+  /** Earlier events may be indexed anew, without their weights. */
+  long firstSeq();
+
+  /** The number of the first event that is not indexed. */
+  long resumeSeq();
+
+  /** Whether this event must be added. Ask about each event in turn. */
+  boolean wants(SavedEvent saved);
+
+  void add(String key, SavedEvent saved, double weight);
+
+  void markIndexed(long untilSeq, long closedSeq);
+
+  /** Indexes up to so many of the events that a rule needs before the start. Returns whether any did. */
+  boolean extendBack(int events);
+
+  /** It holds for every rule that the events were weighed for. */
+  KeyIndex.Weight weightAround(String key, long timeMs);
+
+  /**
+   * The numbers of so many of the key's events from an instant on, among others, the highest first.
+   * It takes no longer for a key that has more.
+   */
+  LongList newest(String key, long fromMs, int most);
+
+  /** The numbers of all the key's events in a range, among others, the highest first. */
+  LongList numbered(String key, long fromSeq, long untilSeq);
+
+  /** Only so many of the highest of those. */
+  LongList before(String key, long fromSeq, long untilSeq, int most);
+
+  /** Where a range that ends before this number can begin, so that it is quick to search. */
+  long tableStartBefore(long seq);
+
+  /** No indexed event of any key is later. */
+  long newestMs();
+
+  /** No event from this instant on has a lower number than the one returned. */
+  long firstSeqFrom(long fromMs);
+
+  /** Does one beat's share of forgetting the expired events. */
+  void sweep(long nowMs);
+
+  /** No table that is begun from now on grows much larger. */
+  void limitTables(long bytes);
+
+  /** Frees the memory of one table, which is then read from the tape. */
+  void shelveOldest();
+
+  /** The memory that {@link #shelveOldest} can free. */
+  long heldBytes();
+}

@@ -1,0 +1,55 @@
+package dev.insitu.site.lane;
+
+import org.jspecify.annotations.Nullable;
+import dev.insitu.protocol.catalog.Lane;
+import dev.insitu.site.log.Note;
+import dev.insitu.site.store.SavedEvent;
+import java.util.List;
+import java.util.Iterator;
+/** The histories of one lane's keys. Nobody may keep one from one move of the log to the next. */
+public interface Histories {
+  @Nullable KeyHistory get(String key);
+
+  /** The key's history, which is begun if it has none. */
+  KeyHistory open(String key, long seenMs);
+
+  int size();
+
+  /** Every key that has a history now, and keeps it until its turn. Later ones may come too. */
+  Iterator<String> keys();
+
+  void forgetLoads();
+
+  /**
+   * The histories in this slot's bucket, by slot and key, if any was mentioned since an instant.
+   * They are only to be read.
+   */
+  List<KeyHistory> bucketOf(int slot, long sinceMs);
+
+  /** Notes that a report bears on the key's windows that end from {@code fromMs} on. */
+  void mention(KeyHistory history, long nowMs, long fromMs);
+
+  /** Must follow any change that makes a history larger. */
+  void recount(KeyHistory history);
+
+  KeyHistory markPushed(String key, SavedEvent saved, Note.Pushed pushed, long nowMs);
+
+  /** Takes back the pushes of the events from one instant until just before another. */
+  void markUnsent(KeyHistory history, long fromMs, long untilMs);
+
+  List<Note> restate(Lane lane, String key, long[] seqs);
+
+  /** Does one beat's share of forgetting what has expired. */
+  void sweep(Lane lane, long floorMs, long nowMs);
+
+  long heldBytes();
+
+  /** What the histories on the shelf would take in the heap. */
+  long shelvedBytes();
+
+  /** What the tape must keep. */
+  long firstShelvedPosition();
+
+  /** Moves all histories out of the heap. */
+  void shelve();
+}
