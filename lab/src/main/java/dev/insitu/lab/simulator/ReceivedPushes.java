@@ -48,7 +48,7 @@ final class ReceivedPushes implements World.Listener {
                   history.received(
                       site,
                       readers(held.rule(), push),
-                      doubters(site, push),
+                      doubters(held.rule(), site, push),
                       push,
                       clock.getAsLong()));
     }
@@ -58,8 +58,7 @@ final class ReceivedPushes implements World.Listener {
     return rule -> Lane.canShare(rule, ofLane) && push.columns().covers(columnsOf(rule));
   }
 
-  private Predicate<Rule> doubters(String site, Statement.Push push) {
-    return rule ->
+  private Predicate<Rule> doubters(Rule ofLane, String site, Statement.Push push) { return rule -> rule.stream().name().equals(ofLane.stream().name()) &&
         !push.columns().covers(columnsOf(rule))
             && new PartialTest(rule, Relevance.predicatesOf(rule.body()).toList())
                 .mayPass(

@@ -47,7 +47,8 @@ class JoinMeaningTest {
       values.add(new Value.Text(stream));
       Event flatEvent = LISTS.answer(flat.stream(), new Event(timeMs, sent.site(), values));
       boolean isRelevant = PossibleWorlds.isRelevant(flat, flatEvent);
-      assertThat(Evaluator.of(joined).isRelevant(row)).as(text).isEqualTo(isRelevant);
+      
+assertThat(Evaluator.of(joined).isRelevant(row)).as("%s of %s", sent, text).isEqualTo(isRelevant);
       if (isRelevant && worlds * PossibleWorlds.count(sent) <= 1000) {
         worlds *= PossibleWorlds.count(sent);
         rows.add(row);

@@ -52,7 +52,7 @@ final class World implements Row {
     return outcome == null ? event.values().get(column) : outcome;
   }
 
-  /** The position of the outcome that a column with a choice is settled on, and otherwise 0. */
+  /** The position of the outcome that a column is settled on. True comes before false. */
   int outcome(int column) {
     return state().outcomes[column];
   }
@@ -66,8 +66,8 @@ final class World implements Row {
     Value value = value(column);
     double sum = 0;
     if (value instanceof Value.Chance chance) {
-      sum += visit(column, TRUE, times(weight, chance.probability()), visit);
-      sum += visit(column, FALSE, times(weight, 1 - chance.probability()), visit);
+      settled.outcomes[column] = 0; sum += visit(column, TRUE, times(weight, chance.probability()), visit);
+      settled.outcomes[column] = 1; sum += visit(column, FALSE, times(weight, 1 - chance.probability()), visit);
     } else if (value instanceof Value.Choice choice) {
       double[] chances = chances(column);
       for (int i = 0; i < chances.length; i++) {
