@@ -150,6 +150,25 @@ final class Exchange {
       lease.pin();
     }
     server.readsInProgress += isRead() ? 1 : 0;
+    Router.Match route = match;
+    return GzipBody.isAnnouncedBy(head)
+        ? GzipBody.inflate(bytes, server.limits.bodyBytes())
+            .thenComposeAsync(inflated -> handle(route, charged(inflated), thread), thread)
+        : handle(route, bytes, thread);
+  }
+
+  /** An inflated body must find room like any other. */
+  private byte[] charged(byte[] inflated) {
+    release();
+    lease = server.uploads.open(client, inflated.length, this::onEvicted);
+    if (!lease.grow(inflated.length)) {
+      throw Objects.requireNonNull(refusal);
+    }
+    lease.pin();
+    return inflated;
+  }
+
+  private CompletableFuture<Reply> handle(Router.Match match, byte[] bytes, Executor thread) {
     Request request =
         new Request(
             match.arguments(),

@@ -67,7 +67,7 @@ final class Router {
           require(Right.valueOf(route.access().name()), head);
         }
         route.checkQuery(query);
-        refuseCompressedBody(head);
+        checkEncoding(head, route);
         String token = route.access() == Route.Access.ANYONE ? "" : tokenOf(head);
         return new Match(route, arguments.get(), query, token);
       }
@@ -99,10 +99,13 @@ final class Router {
     return text.toString();
   }
 
-  private static void refuseCompressedBody(HttpRequest head) {
-    if (!head.headers().get("Content-Encoding", "identity").equalsIgnoreCase("identity")) {
-      throw new Problem(415, "send the body uncompressed, without a Content-Encoding")
-          .withHeader("Accept-Encoding", "identity");
+  private static void checkEncoding(HttpRequest head, Route route) {
+    boolean takesGzip = route.access() == Route.Access.INGEST;
+    if (!head.headers().get("Content-Encoding", "identity").equalsIgnoreCase("identity")
+        && !(takesGzip && GzipBody.isAnnouncedBy(head))) {
+      String accepted = takesGzip ? "gzip" : "identity";
+      throw new Problem(415, "this call takes no Content-Encoding but " + accepted)
+          .withHeader("Accept-Encoding", accepted);
     }
   }
 

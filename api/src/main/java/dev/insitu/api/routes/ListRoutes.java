@@ -238,11 +238,6 @@ final class ListRoutes {
       } else if (request.mediaType().contains("json")
           || request.mediaType().startsWith("multipart/")) {
         throw new Problem(415, "send the list as text/plain, with one entry a line");
-      } else if (request
-          .header("Content-Encoding")
-          .filter(coding -> !coding.equalsIgnoreCase("identity"))
-          .isPresent()) {
-        throw new Problem(415, "send the list without compression");
       } else if (request.header("If-None-Match").isEmpty()) {
         return coordinator.lists().replace(name, body).thenApply(ListRoutes::reply);
       } else if (!request.header("If-None-Match").get().equals("*") || body.toFile().length() > 0) {

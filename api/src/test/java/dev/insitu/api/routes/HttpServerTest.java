@@ -1,6 +1,7 @@
 package dev.insitu.api.routes;
 
 import static dev.insitu.api.routes.TestClient.AUTHORIZATION;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,10 +9,13 @@ import dev.insitu.api.http.HttpLimits;
 import dev.insitu.api.http.HttpServer;
 import dev.insitu.api.routes.TestClient.Answer;
 import dev.insitu.host.config.Tokens;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.Socket;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -52,7 +56,7 @@ class HttpServerTest {
   }
 
   @Test
-  void headAndAbsoluteTargetsAreServedAndCompressedBodiesRefused() throws IOException {
+  void headAndAbsoluteTargetsAreServedAndUnknownEncodingsRefused() throws IOException {
     TestClient client = serve(HttpLimits.DEFAULT);
 
     assertThat(client.converse("HEAD /ready HTTP/1.0\r\n\r\n"))
@@ -61,9 +65,39 @@ class HttpServerTest {
     assertThat(client.converse("GET http://localhost/ready HTTP/1.0\r\n\r\n"))
         .startsWith("HTTP/1.1 200");
     Answer compressed =
-        client.call("POST", EVENTS, BATCH, "Content-Type", "text/csv", "Content-Encoding", "gzip");
+        client.call("POST", EVENTS, BATCH, "Content-Type", "text/csv", "Content-Encoding", "br");
     assertThat(compressed.status()).isEqualTo(415);
     assertThat(compressed.body()).contains("Content-Encoding");
+  }
+
+  @Test
+  void aGzipBodyIsSavedIfItIsWholeAndFitsOnceInflated() throws IOException {
+    TestClient client = serve(HttpLimits.DEFAULT);
+    byte[] whole = gzip(BATCH);
+    String largest = BATCH + "\n".repeat(HttpLimits.DEFAULT.bodyBytes() - BATCH.length());
+
+    assertThat(postGzip(client, whole).json().get("count").asLong())
+        .isEqualTo(BATCH.lines().count() - 1);
+    assertThat(postGzip(client, gzip(largest + "\n")).status()).isEqualTo(413);
+    assertThat(postGzip(client, Arrays.copyOf(whole, whole.length - 1)).body())
+        .contains("400", "cut short");
+    for (int moreThanTheBudget = 0; moreThanTheBudget < 10; moreThanTheBudget++) {
+      assertThat(postGzip(client, gzip(largest)).status()).isEqualTo(200);
+    }
+  }
+
+  private static Answer postGzip(TestClient client, byte[] body) {
+    return client
+        .start("POST", EVENTS, body, "Content-Type", "text/csv", "Content-Encoding", "gzip")
+        .join();
+  }
+
+  private static byte[] gzip(String text) throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (GZIPOutputStream out = new GZIPOutputStream(bytes)) {
+      out.write(text.getBytes(UTF_8));
+    }
+    return bytes.toByteArray();
   }
 
   @Test

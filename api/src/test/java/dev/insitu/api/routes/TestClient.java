@@ -74,11 +74,15 @@ final class TestClient {
 
   /** Headers are given as names and values in turn. */
   CompletableFuture<Answer> start(String method, String path, String body, String... headers) {
+    return start(method, path, body.getBytes(UTF_8), headers);
+  }
+
+  CompletableFuture<Answer> start(String method, String path, byte[] body, String... headers) {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(URI.create("http://localhost:" + address.getPort() + path))
             .timeout(PATIENCE)
             .header("Authorization", "Bearer secret")
-            .method(method, HttpRequest.BodyPublishers.ofString(body));
+            .method(method, HttpRequest.BodyPublishers.ofByteArray(body));
     for (int i = 0; i < headers.length; i += 2) {
       request.setHeader(headers[i], headers[i + 1]);
     }
