@@ -75,9 +75,12 @@ record PartitionBatch(
           deadLetters.add(new DeadLetter(record, "the record has over " + MAX_BYTES + " bytes"));
         } else {
           events.addAll(
-              BatchFormat.decodeRecord(value, intake.withUntimedMs(untimedMs), leftOut::add));
+              BatchFormat.decodeRecord(
+                  RecordValue.unwrap(value, intake.stream()),
+                  intake.withUntimedMs(untimedMs),
+                  leftOut::add));
         }
-      } catch (BadBatch bad) {
+      } catch (BadBatch | RecordValue.Unreadable bad) {
         deadLetters.add(new DeadLetter(record, Objects.requireNonNull(bad.getMessage())));
       }
       bytes += Math.max(value.length, sizeOf(events.subList(before, events.size())));

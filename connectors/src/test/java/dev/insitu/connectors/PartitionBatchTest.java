@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.record.TimestampType;
@@ -52,6 +53,42 @@ class PartitionBatchTest {
             reason -> assertThat(reason).startsWith("line 2: unknown column 'N'"),
             reason -> assertThat(reason).contains("no events"),
             reason -> assertThat(reason).contains("too old"));
+  }
+
+  @Test
+  void framesAndEnvelopesGiveTheEventThatTheyHold() {
+    Schema stream = Script.parseStream("CREATE STREAM s (n INT, amount DECIMAL(9, 2))");
+    String plain = "{\"n\":1,\"amount\":12.50}";
+    String frame = "\0\0\0\1{";
+    String typed =
+        """
+        {"schema": {"type": "struct", "fields": [{"field": "amount", "type": "bytes",
+          "name": "org.apache.kafka.connect.data.Decimal", "parameters": {"scale": "2"}}]},
+         "payload": {"n": 1, "amount": "BOI="}}
+        """;
+    PartitionBatch batch =
+        PartitionBatch.of(
+            Stream.of(
+                    plain,
+                    frame + plain,
+                    typed,
+                    frame + typed,
+                    "{\"payload\":" + plain + ",\"schema\":null}",
+                    "{\"schema\":\"v2\",\"payload\":{\"n\":2},\"n\":1,\"amount\":12.5}",
+                    frame + "\2\4ab",
+                    "{\"schema\":null,\"payload\":null}",
+                    typed.replace("BOI=", ""))
+                .map(value -> record(0, NOW_MS, value))
+                .toList(),
+            new Intake("s0", stream, NOW_MS, 0));
+
+    assertThat(batch.events()).hasSize(6).containsOnly(batch.events().get(0));
+    assertThat(batch.deadLetters())
+        .extracting(PartitionBatch.DeadLetter::reason)
+        .satisfiesExactly(
+            reason -> assertThat(reason).contains("Avro"),
+            reason -> assertThat(reason).contains("payload"),
+            reason -> assertThat(reason).contains("decimals"));
   }
 
   @Test

@@ -1,0 +1,97 @@
+package dev.insitu.connectors;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
+import dev.insitu.rules.Schema;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.regex.Pattern;
+
+/** Takes the JSON of a record out of what Schema Registry and Kafka Connect wrap it in. */
+final class RecordValue {
+  /** A zero, and the id of the schema. */
+  private static final int FRAME_BYTES = 5;
+
+  private static final int START_BYTES = 32;
+  private static final int MOST_DECIMAL_BYTES = 64;
+  private static final Pattern OBJECT = Pattern.compile("\\s*\\{");
+  private static final Pattern ENVELOPE = Pattern.compile("\\s*\\{\\s*\"(schema|payload)\"");
+  private static final String DECIMAL = "org.apache.kafka.connect.data.Decimal";
+  private static final JsonMapper JSON =
+      JsonMapper.builder()
+          .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+          .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
+          .build();
+
+  /** The message is the reason for a dead letter. */
+  static final class Unreadable extends Exception {
+    Unreadable(String reason) {
+      super(reason, null, false, false);
+    }
+  }
+
+  private RecordValue() {}
+
+  static byte[] unwrap(byte[] value, Schema stream) throws Unreadable {
+    byte[] json = value;
+    if (value.length >= FRAME_BYTES && value[0] == 0) {
+      json = Arrays.copyOfRange(value, FRAME_BYTES, value.length);
+      if (!begins(json, OBJECT)) {
+        throw new Unreadable(
+            "the record has a Schema Registry frame but no JSON object; Avro and Protobuf are not read");
+      }
+    }
+    boolean hasSuchColumns = stream.indexOf("schema") >= 0 && stream.indexOf("payload") >= 0;
+    return !hasSuchColumns && begins(json, ENVELOPE) ? payloadOf(json) : json;
+  }
+
+  private static boolean begins(byte[] json, Pattern start) {
+    return start
+        .matcher(new String(json, 0, Math.min(START_BYTES, json.length), ISO_8859_1))
+        .lookingAt();
+  }
+
+  private static byte[] payloadOf(byte[] json) throws Unreadable {
+    try {
+      JsonNode envelope =
+          JSON.readTree(UTF_8.newDecoder().decode(ByteBuffer.wrap(json)).toString());
+      if (envelope.size() != 2 || !envelope.has("schema") || !envelope.has("payload")) {
+        return json;
+      }
+      if (!(envelope.get("payload") instanceof ObjectNode payload)) {
+        throw new Unreadable("the payload of the Connect envelope is no JSON object");
+      }
+      for (JsonNode field : envelope.get("schema").path("fields")) {
+        String name = field.path("field").asText();
+        if (field.path("name").asText().equals(DECIMAL) && payload.path(name).isTextual()) {
+          payload.putRawValue(name, new RawValue(decimal(payload.get(name).binaryValue(), field)));
+        }
+      }
+      return JSON.writeValueAsBytes(payload);
+    } catch (IOException | NumberFormatException | ArithmeticException malformed) {
+      throw new Unreadable("the Connect envelope holds malformed JSON, UTF-8 or decimals");
+    }
+  }
+
+  /** Connect writes the unscaled value in Base64. */
+  private static String decimal(byte[] unscaled, JsonNode field) {
+    if (unscaled.length > MOST_DECIMAL_BYTES) {
+      throw new NumberFormatException();
+    }
+    int scale = Byte.parseByte(field.at("/parameters/scale").asText());
+    return new BigDecimal(new BigInteger(unscaled), scale).toPlainString();
+  }
+}
