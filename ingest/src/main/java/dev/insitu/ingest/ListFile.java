@@ -10,6 +10,8 @@ public final class ListFile {
   /** A line is not kept beyond this, since no entry is nearly as long. */
   private static final int MOST_LINE_CHARACTERS = 4096;
 
+  private static final String VERBATIM = "# the next line is an entry as it stands";
+
   /** A line that is no entry. */
   public static final class BadLine extends IOException {
     private final long line;
@@ -37,38 +39,48 @@ public final class ListFile {
 
   private ListFile() {}
 
+  /** The entry as a file must have it, which for one that looks like a slip takes two lines. */
+  public static String format(String entry) {
+    return signOfTable(entry).isPresent() ? VERBATIM + System.lineSeparator() + entry : entry;
+  }
+
   public static void read(Path file, Sink sink) throws IOException {
     long line = 1;
     try (TextFile text = new TextFile(file)) {
       char[] buffer = new char[1 << 16];
       StringBuilder entry = new StringBuilder();
       char last = 0;
+      boolean verbatim = false;
       for (int count = text.read(buffer); count >= 0; count = text.read(buffer)) {
         for (int i = 0; i < count; last = buffer[i++]) {
           if (buffer[i] == '\r' || (buffer[i] == '\n' && last != '\r')) {
-            end(file, line++, entry, sink);
+            verbatim = end(file, line++, entry, verbatim, sink);
           } else if (buffer[i] != '\n' && entry.append(buffer[i]).length() > MOST_LINE_CHARACTERS) {
             throw new BadLine(file, line, "the line is too long: give one entry a line");
           }
         }
       }
-      end(file, line, entry, sink);
+      end(file, line, entry, verbatim, sink);
     } catch (TextFile.Malformed malformed) {
       throw new BadLine(file, line, "the text is not UTF-8: save the file in that encoding");
     }
   }
 
-  private static void end(Path file, long line, StringBuilder text, Sink sink) throws IOException {
+  /** Returns whether the next line is to be taken as it stands. */
+  private static boolean end(Path file, long line, StringBuilder text, boolean verbatim, Sink sink)
+      throws IOException {
     String entry = ListEntries.trim(text.toString());
     text.setLength(0);
-    if (entry.isEmpty()) {
-      return;
+    if (entry.isEmpty() || (!verbatim && entry.equals(VERBATIM))) {
+      return !entry.isEmpty();
     }
-    Optional<String> refusal = ListEntries.refusal(entry).or(() -> signOfTable(entry));
+    Optional<String> refusal =
+        ListEntries.refusal(entry).or(() -> verbatim ? Optional.empty() : signOfTable(entry));
     if (refusal.isPresent()) {
       throw new BadLine(file, line, refusal.get());
     }
     sink.accept(entry);
+    return false;
   }
 
   /** Whether a number is followed by another column. */

@@ -49,6 +49,24 @@ class ListFileTest {
         .hasMessageContainingAll("line 3", reason);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "x,",
+        "\"a\"",
+        "1;2",
+        "3.8E+11",
+        "sep=",
+        "# the next line is an entry as it stands",
+        "a"
+      })
+  void anyEntryIsReadBackAsItWasPrinted(String entry) throws IOException {
+    String printed = ListFile.format(entry) + "\n";
+
+    assertThat(read(printed.repeat(2).getBytes(UTF_8))).containsExactly(entry, entry);
+    assertThatThrownBy(() -> read((printed + "y,").getBytes(UTF_8))).hasMessageContaining("table");
+  }
+
   @Test
   void soAreOtherEncodingsAndLongLines() {
     assertThatThrownBy(() -> read(new byte[] {'a', '\n', (byte) 0xE8, '\n'}))

@@ -175,7 +175,7 @@ public final class ListsCommand {
     for (String after = ""; after != null && !output.isClosed(); ) {
       JsonNode page = nodes.get(pathOf(name) + "?limit=" + PAGE_ENTRIES + after);
       versions.add(page.get("version"));
-      output.results(page.get("entries"), entry -> entry.get("entry").asText());
+      output.results(page.get("entries"), entry -> ListFile.format(entry.get("entry").asText()));
       after = page.has("next") ? "&after=" + Nodes.segment(page.get("next").asText()) : null;
     }
     if (versions.size() > 1) {
