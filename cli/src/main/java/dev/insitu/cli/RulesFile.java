@@ -110,7 +110,8 @@ public final class RulesFile {
         script.rules().stream().map(rule -> rule.stream().declared()).distinct().toList();
     if (streams.size() != 1) {
       throw new IllegalArgumentException(
-          "a trace holds one stream, but the rules are on " + streams.size());
+          "a file holds one stream, but the rules are on %d; give reference or simulate each file as STREAM=FILE"
+              .formatted(streams.size()));
     }
     return streams.get(0);
   }

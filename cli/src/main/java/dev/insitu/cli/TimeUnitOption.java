@@ -1,6 +1,8 @@
 package dev.insitu.cli;
 
 import dev.insitu.reference.trace.TimeColumn;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -18,15 +20,17 @@ public final class TimeUnitOption {
       description = "Of times that are dates but not ISO 8601, such as yyyyMMddHHmmss.")
   private @Nullable String format;
 
-  public boolean isGiven() {
-    return unit != null || format != null;
-  }
+  @Option(
+      names = "--time-zone",
+      paramLabel = "ZONE",
+      description = "Of dates without an offset, such as Europe/Zagreb or +01:00. Default: UTC.")
+  private ZoneId zone = ZoneOffset.UTC;
 
   /** A reader for one pass over one file. */
   public TimeColumn newColumn() {
     if (unit != null && format != null) {
       throw new IllegalArgumentException("give --time-unit or --time-format, but not both");
     }
-    return format == null ? new TimeColumn(unit) : TimeColumn.ofFormat(format);
+    return (format == null ? new TimeColumn(unit) : TimeColumn.ofFormat(format)).in(zone);
   }
 }

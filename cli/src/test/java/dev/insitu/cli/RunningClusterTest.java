@@ -222,6 +222,11 @@ class RunningClusterTest {
     assertThat(savedAtS0("untimed")).isEqualTo(2);
   }
 
+  @Test
+  void aFollowedFolderIsSavedOnceThoughItsSenderAndTheSitesMembersAreKilled() throws Exception {
+    new KilledWatcher(cluster).run();
+  }
+
   private static long savedAtS0(String caller) throws Exception {
     Nodes site =
         new Nodes(

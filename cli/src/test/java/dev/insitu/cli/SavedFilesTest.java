@@ -7,11 +7,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -47,6 +49,15 @@ class SavedFilesTest {
         CLEAN.replace("T09", " 10").replace("Z,", " +0100,"),
         CLEAN.replace("T09", " 09").replace("Z,", " UTC,"),
         CLEAN.replace("T09", "T10").replace("Z,", "+01:00[Europe/Zagreb],"),
+        CLEAN.replace("T09", "T08").replace("Z,", "\u221201:00,"),
+        CLEAN.replace("T09", "T08").replace("Z,", " GMT-0100,"),
+        CLEAN.replace("2027-01-04T09:0", "20270104T143").replace(":00Z", "00+0530"),
+        CLEAN.replace(',', ';').replace("Z;", ",000Z;"),
+        HEADER + SECOND + FIRST,
+        """
+        {"time":1799053260000,"site":"s1","card":"c-1","country":"DE","amount":7.25,"tries":3,"is_online":true}
+        {"time":"2027-01-04T09:00Z","site":"s0","card":"c-1","country":"HR","amount":12.50,"tries":3,"is_online":true,"tip":null}
+        """,
         "Monthly export,,,\n\n" + CLEAN,
         "sep=;\n" + CLEAN.replace(',', ';'),
         CLEAN + ",,,,,,,\n  \n",
@@ -140,6 +151,58 @@ class SavedFilesTest {
 
     assertThat(run("reference", trace, "--time-format", format).out())
         .isEqualTo(run("reference", CLEAN).out());
+  }
+
+  static Stream<Arguments> namedForms() {
+    return Stream.of(
+        Arguments.of(CLEAN.replace("time,", "Start Stamp,"), "--time-column=start_stamp"),
+        Arguments.of(
+            CLEAN.replace("time,", "day,clock,").replace("4T", "4,"), "--time-column=day,clock"),
+        Arguments.of(CLEAN.replace("T09", " 10").replace("Z,", ","), "--time-zone=Europe/Zagreb"),
+        Arguments.of(CLEAN.replace("Z,", " UTC,"), "--time-zone=Europe/Zagreb"),
+        Arguments.of(CLEAN.replace(',', '#').replace("c-1", "\"c-1\""), "--separator=#"),
+        Arguments.of(CLEAN.replace("card,", "pan,"), "--rename=pan=card"),
+        Arguments.of(
+            (FIRST + SECOND).replace(',', ';'), "--columns=" + HEADER.replace("tip\n", "")));
+  }
+
+  @ParameterizedTest
+  @MethodSource("namedForms")
+  void aFormThatIsNamedGivesTheSameAlert(String trace, String option) throws IOException {
+    assertThat(run("reference", trace, option).out()).isEqualTo(run("reference", CLEAN).out());
+  }
+
+  @Test
+  void theHourThatComesTwiceIsReadByTheRowBeforeAndTheOneThatIsSkippedIsRefused()
+      throws IOException {
+    String zone = "--time-zone=Europe/Zagreb";
+    String autumn =
+        CLEAN
+            .replace("01-04T09:00:00Z", "10-31 02:59:00")
+            .replace("01-04T09:01:00Z", "10-31 02:01:00");
+
+    assertThat(run("reference", autumn, zone).err()).contains("clocks went back", "1 alerts");
+    assertThat(run("reference", autumn.replace("10-31", "03-28"), zone).err()).contains("skipped");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"reference", "simulate"})
+  void filesAreMergedByTimeAndEachMayBeCompressedOrOfAnotherStream(String command)
+      throws IOException {
+    Path rules =
+        Files.writeString(folder.resolve("two.sql"), "CREATE STREAM logins (who TEXT);" + RULES);
+    Path logins =
+        Files.writeString(folder.resolve("logins"), "time,site,who\n2027-01-04T08:59Z,s0,c-1\n");
+    Path later = Files.writeString(folder.resolve("later.csv"), HEADER + SECOND);
+    byte[] packed = SendTest.gzip(HEADER + FIRST);
+    Path earlier = Files.write(folder.resolve("earlier.gz"), packed);
+
+    Run run = insitu(command, "--rules", rules, later, "payments=" + earlier, "logins=" + logins);
+    assertThat(run.err()).contains("3 events, 1 alerts");
+    assertThat(run.json().findValuesAsText("seq")).containsExactlyInAnyOrder("1", "0");
+
+    Files.write(earlier, Arrays.copyOf(packed, packed.length - 3));
+    assertThat(insitu(command, "--rules", rules, earlier).err()).contains("gzip data is cut short");
   }
 
   @Test

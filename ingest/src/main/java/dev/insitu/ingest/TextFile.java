@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.PushbackInputStream;
 import java.io.Reader;
 import java.io.StringWriter;
@@ -32,21 +33,34 @@ public final class TextFile extends Reader {
   private static final List<Charset> MARKED =
       List.of(UTF_8, Charset.forName("UTF-32LE"), Charset.forName("UTF-32BE"), UTF_16LE, UTF_16BE);
 
-  /** The message has the file and the line. */
+  /** The message has the file and the line. The text after the bad bytes can still be read. */
   public static final class Malformed extends CharacterCodingException {
-    private final String message;
+    private final String place;
+    private final String reason;
+    private final boolean cutShort;
 
-    private Malformed(String message) {
-      this.message = message;
+    private Malformed(String place, String reason, boolean cutShort) {
+      this.place = place;
+      this.reason = reason;
+      this.cutShort = cutShort;
+    }
+
+    public String reason() {
+      return reason;
+    }
+
+    /** Whether the file just ends within a character, as one that is being written may. */
+    public boolean isCutShort() {
+      return cutShort;
     }
 
     @Override
     public String getMessage() {
-      return message;
+      return place + ": " + reason;
     }
   }
 
-  private final Path file;
+  private final String source;
   private final PushbackInputStream input;
   private final CharsetDecoder decoder;
   private final ByteBuffer bytes = ByteBuffer.allocate(BUFFER_SIZE).flip();
@@ -54,8 +68,12 @@ public final class TextFile extends Reader {
   private long line = 1;
 
   public TextFile(Path file) throws IOException {
-    this.file = file;
-    input = new PushbackInputStream(Files.newInputStream(file), LONGEST_MARK);
+    this(file.toString(), Files.newInputStream(file));
+  }
+
+  public TextFile(String source, InputStream content) throws IOException {
+    this.source = source;
+    input = new PushbackInputStream(content, LONGEST_MARK);
     decoder = skipMark(input).newDecoder();
   }
 
@@ -101,17 +119,22 @@ public final class TextFile extends Reader {
     if (decoded.flip().hasRemaining() || (!result.isError() && readMore())) {
       return true;
     } else if (bytes.hasRemaining()) {
+      bytes.position(bytes.position() + (result.isError() ? result.length() : 0));
       throw new Malformed(
-          "%s, line %d: the text is not %s".formatted(file, line, decoder.charset()));
+          source + ", line " + line, "the text is not " + decoder.charset(), !result.isError());
     }
     return false;
   }
 
   private boolean readMore() throws IOException {
     bytes.compact();
-    int count = input.read(bytes.array(), bytes.position(), bytes.remaining());
-    bytes.position(bytes.position() + Math.max(0, count)).flip();
-    return count >= 0;
+    try {
+      int count = input.read(bytes.array(), bytes.position(), bytes.remaining());
+      bytes.position(bytes.position() + Math.max(0, count));
+      return count >= 0;
+    } finally {
+      bytes.flip();
+    }
   }
 
   @Override

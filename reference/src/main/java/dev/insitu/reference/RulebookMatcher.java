@@ -1,5 +1,6 @@
 package dev.insitu.reference;
 
+import dev.insitu.reference.trace.StreamEvent;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
@@ -18,7 +19,7 @@ import java.util.function.Consumer;
 public final class RulebookMatcher {
   private static final int BATCH_EVENTS = 1 << 16;
 
-  private record Numbered(long seq, Event event) {}
+  private record Numbered(long seq, String stream, Event event) {}
 
   private record Worker(Schema stream, Matcher matcher, List<Match> found) {}
 
@@ -42,8 +43,16 @@ public final class RulebookMatcher {
     return savedBySite.keySet();
   }
 
+  /** For rules that are all on one stream. */
   public void accept(Event event) {
-    batch.add(new Numbered(savedBySite.merge(event.site(), 1L, Long::sum) - 1, event));
+    accept(new StreamEvent(workers.get(0).stream(), event));
+  }
+
+  public void accept(StreamEvent next) {
+    Event event = next.event();
+    batch.add(
+        new Numbered(
+            savedBySite.merge(event.site(), 1L, Long::sum) - 1, next.stream().name(), event));
     if (batch.size() == BATCH_EVENTS) {
       process(false);
     }
@@ -58,11 +67,13 @@ public final class RulebookMatcher {
     workers.parallelStream()
         .forEach(
             worker -> {
-              batch.forEach(
-                  next ->
-                      worker
-                          .matcher()
-                          .accept(next.seq(), lists.answer(worker.stream(), next.event())));
+              batch.stream()
+                  .filter(next -> next.stream().equals(worker.stream().name()))
+                  .forEach(
+                      next ->
+                          worker
+                              .matcher()
+                              .accept(next.seq(), lists.answer(worker.stream(), next.event())));
               if (last) {
                 worker.matcher().finish();
               }

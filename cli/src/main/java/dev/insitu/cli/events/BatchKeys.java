@@ -3,39 +3,42 @@ package dev.insitu.cli.events;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.insitu.host.config.Digests;
+import java.io.ByteArrayOutputStream;
 import java.util.HexFormat;
-import java.util.UUID;
 
 /**
  * Gives the idempotency keys of the batches that one site gets from a file.
  *
- * <p>A key is a digest of all that the site gets up to and including the batch's first row. So it
- * is the same when the file is sent again, even if the file has grown or a later row was mended,
- * and equal rows at different places stay different events.
+ * <p>A key is a digest of all the site's rows up to and including the batch's first, however those
+ * were batched. So it is the same when the file is sent again, even if the file has grown or a
+ * later row was mended, and equal rows at different places stay different events.
  */
 final class BatchKeys {
-  /** Events that are dated by this run are new ones in every run. */
-  private final String run = UUID.randomUUID().toString();
+  private static final int MOST_UNDIGESTED_BYTES = 16 << 10;
 
-  private byte[] sent;
+  private final ByteArrayOutputStream passed = new ByteArrayOutputStream();
 
   /**
    * @param start what all batches have in common, such as the stream and the header
    */
   BatchKeys(String start) {
-    sent = Digests.sha256(start.getBytes(UTF_8));
+    pass(start);
   }
 
   /**
-   * @param repeatable whether the events have times of their own
-   * @param variant counts the other files that began in the same way
+   * @param variant tells it from other files that began in the same way
    */
-  String next(String firstRow, boolean repeatable, int variant) {
-    String rest = (repeatable ? "" : run) + " " + variant + " " + firstRow;
-    return HexFormat.of().formatHex(Digests.sha256(sent, rest.getBytes(UTF_8)));
+  String next(String firstRow, String variant) {
+    byte[] rest = (variant + " " + firstRow).getBytes(UTF_8);
+    return HexFormat.of().formatHex(Digests.sha256(passed.toByteArray(), rest));
   }
 
-  void onSaved(String rows) {
-    sent = Digests.sha256(sent, rows.getBytes(UTF_8));
+  void pass(String row) {
+    passed.writeBytes(row.getBytes(UTF_8));
+    if (passed.size() > MOST_UNDIGESTED_BYTES) {
+      byte[] digest = Digests.sha256(passed.toByteArray());
+      passed.reset();
+      passed.writeBytes(digest);
+    }
   }
 }

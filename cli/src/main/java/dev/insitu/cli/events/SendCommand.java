@@ -1,113 +1,245 @@
 package dev.insitu.cli.events;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.databind.JsonNode;
-import de.siegmar.fastcsv.writer.CsvWriter;
-import de.siegmar.fastcsv.writer.QuoteStrategies;
 import dev.insitu.cli.Failures;
+import dev.insitu.cli.FileFormOptions;
 import dev.insitu.cli.Output;
 import dev.insitu.cli.Progress;
-import dev.insitu.cli.TimeUnitOption;
+import dev.insitu.cli.client.Nodes;
 import dev.insitu.cli.client.Target;
 import dev.insitu.cli.rules.StreamsCommand;
-import dev.insitu.ingest.BatchFormat;
-import dev.insitu.ingest.TextFile;
 import dev.insitu.reference.trace.EventFile;
+import dev.insitu.reference.trace.FileForm;
+import dev.insitu.reference.trace.Lines;
+import dev.insitu.reference.trace.TraceException;
 import dev.insitu.rules.Schema;
-import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.StringWriter;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "send", description = "Saves the events of a file at a cluster's sites.")
+@Command(name = "send", description = "Saves the events of files at a cluster's sites.")
 public final class SendCommand implements Callable<Integer> {
   @Mixin Target target;
 
   @Mixin Output output;
 
-  @Mixin TimeUnitOption timeUnit;
+  @Mixin FileFormOptions formOptions;
 
   @Parameters(
       paramLabel = "FILE",
-      description = "A CSV with a header, or a .ndjson or .jsonl file.")
-  Path file;
+      description = "CSV or lines of JSON, plain or in gzip. - is standard input.")
+  List<Path> files = new ArrayList<>();
+
+  @Option(
+      names = "--watch",
+      paramLabel = "DIR",
+      description = "In place of files: follows this folder until it is stopped. Needs --rejects.")
+  @Nullable Path watched;
+
+  @Option(
+      names = "--rejects",
+      paramLabel = "DIR",
+      description = "Sets bad rows aside here, with their reasons, and goes on.")
+  @Nullable Path rejects;
+
+  @Option(
+      names = "--settle",
+      paramLabel = "SECONDS",
+      description =
+          "How long --watch waits for the end of a file's last line. Default: ${DEFAULT-VALUE}.")
+  int settleSeconds = 60;
 
   @Option(names = "--stream", paramLabel = "NAME", description = "Needed if there are several.")
   @Nullable String streamName;
 
   @Option(
-      names = "--site",
-      description = "The site for all events, in place of a CSV's site column.")
-  @Nullable String site;
-
-  @Option(
       names = "--only-site",
       paramLabel = "SITE",
-      description = "Sends only the rows of a CSV that have this in their site column.")
+      description = "Sends only the rows that have this in their site column.")
   @Nullable String onlySite;
 
   // Lets an old recording be sent, although sites refuse events that are over an hour old. It is
   // off because it changes the events' times. Turn it on to try a rule, and never for live data.
   // The gain was not measured, and the journal has no entry on it.
-  @Option(names = "--end-now", description = "Moves a CSV's times so that the latest is now.")
+  @Option(names = "--end-now", description = "Moves all times so that the latest is now.")
   boolean endNow;
+
+  private @Nullable Nodes nodes;
+  private boolean hasUntimedRow;
+
+  /** What the pipes held, if they have to be read twice. */
+  private final Map<Path, Path> copies = new HashMap<>();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (site != null && onlySite != null) {
+    FileForm form = formOptions.form();
+    if (form.site() != null && onlySite != null) {
       throw new IllegalArgumentException("give --site or --only-site, but not both");
+    } else if (files.isEmpty() == (watched == null)) {
+      throw new IllegalArgumentException("give either files, or a folder with --watch");
+    } else if (watched != null) {
+      watch(watched, form);
+      return 0;
     }
-    Map<String, Long> saved = send(stream());
-    if (saved.isEmpty()) {
+    try (Tally tally =
+        new Tally(rejects == null ? null : Files.createDirectories(rejects), output::note)) {
+      sendAll(stream(form), form, tally);
+      return report(tally);
+    }
+  }
+
+  private int report(Tally tally) {
+    if (tally.saved.isEmpty() && tally.rejected == 0) {
       throw new IllegalArgumentException(
-          file + " holds no events" + (onlySite == null ? "" : " of the site " + onlySite));
+          (files.size() == 1 ? Lines.nameOf(files.get(0)) + " holds" : "the files hold")
+              + " no events"
+              + (onlySite == null ? "" : " of the site " + onlySite));
     }
     List<List<String>> rows = new ArrayList<>(List.of(List.of("SITE", "SAVED")));
-    saved.forEach((name, count) -> rows.add(List.of(name, "%,d".formatted(count))));
-    output.result(Map.of("saved", saved), () -> output.table(rows));
-    return 0;
+    tally.saved.forEach((name, count) -> rows.add(List.of(name, "%,d".formatted(count))));
+    output.result(
+        Map.of("saved", tally.saved, "rejected", tally.rejected), () -> output.table(rows));
+    if (tally.rejected == 0) {
+      return 0;
+    } else if (rejects == null) {
+      throw new IllegalArgumentException(
+          tally.summary() + "; see --time-zone, --end-now and --rejects");
+    }
+    output.note(tally.summary());
+    return Failures.FOUND_WANTING;
   }
 
   /** Whatever stops it, the user learns what is saved already. */
-  private Map<String, Long> send(Schema stream) throws IOException, InterruptedException {
-    boolean isJson = file.toString().matches("(?i).*\\.(ndjson|jsonl)");
-    Shipment shipment =
-        new Shipment(
-            file,
-            target,
-            stream.name(),
-            isJson ? BatchFormat.NDJSON : BatchFormat.CSV,
-            output::note);
+  private void sendAll(Schema stream, FileForm form, Tally tally)
+      throws IOException, InterruptedException {
     try {
-      if (isJson) {
-        sendLines(shipment);
-      } else {
-        sendRows(stream, shipment);
+      long shiftMs = endNow ? shiftToNowMs(stream, form) : 0;
+      RowMaker maker =
+          new RowMaker(new Sites(target, stream.name()), onlySite, shiftMs, rejects != null);
+      for (Path file : files) {
+        tally.begin(Lines.nameOf(file));
+        try (EventFile rows = EventFile.open(open(file), stream, form, output::note);
+            Progress progress = new Progress("send", sizeOf(file, rows) >> 20, " MB")) {
+          send(rows, maker, tally, progress);
+        }
       }
-      return shipment.finish();
     } catch (IOException | RuntimeException thrown) {
       Throwable failure = Failures.unwrap(thrown);
-      String message = Failures.describe(failure) + shipment.savedSoFar();
+      String message = "%s%n  %s".formatted(Failures.describe(failure), tally.summary());
       if (Failures.isBadInput(failure)) {
         throw new IllegalArgumentException(message, thrown);
       }
-      throw new IOException(message, thrown);
+      throw new IOException(message + "; one more batch may be saved", thrown);
     }
   }
 
-  private Schema stream() throws IOException, InterruptedException {
-    List<Schema> streams = StreamsCommand.fetch(target.nodesOf(site));
+  /** Negative if it is not known. */
+  private static long sizeOf(Path file, EventFile rows) throws IOException {
+    return Lines.isRereadable(file) && !rows.lines().isCompressed() ? Files.size(file) : -1;
+  }
+
+  private void send(EventFile rows, RowMaker maker, Tally tally, Progress progress)
+      throws IOException, InterruptedException {
+    maker.checkHeader(rows);
+    Shipment shipment =
+        new Shipment(
+            rows.lines().source(),
+            maker.sites(),
+            RowMaker.headerOf(rows),
+            null,
+            tally,
+            output::note);
+    for (long characters = 0; ; characters += rows.written().length() + 1) {
+      progress.reach(characters >> 20);
+      try {
+        if (!rows.advance()) {
+          break;
+        }
+        Row row = maker.of(rows);
+        if (row != null) {
+          noteIfUntimed(row, rows);
+          shipment.add(row);
+        }
+      } catch (TraceException.BadRow bad) {
+        if (rejects == null) {
+          throw bad;
+        }
+        tally.onRejected(new Reject(rows.line(), bad.reason(), rows.written()));
+      }
+    }
+    shipment.flush();
+  }
+
+  private void noteIfUntimed(Row row, EventFile rows) {
+    if (!row.timed() && !hasUntimedRow) {
+      hasUntimedRow = true;
+      output.note(
+          "%s, line %d: the event has no time, so it is dated by its arrival, like any other without one"
+              .formatted(rows.lines().source(), row.line()));
+    }
+  }
+
+  private void watch(Path folder, FileForm form) throws IOException, InterruptedException {
+    if (rejects == null || endNow || settleSeconds < 1) {
+      throw new IllegalArgumentException(
+          "--watch needs --rejects DIR, no --end-now, and a --settle of at least 1");
+    } else if (!Files.isDirectory(folder)) {
+      throw new IllegalArgumentException(folder + " is no folder");
+    } else if (Files.isSameFile(folder, Files.createDirectories(rejects))) {
+      throw new IllegalArgumentException("--rejects must be another folder than --watch");
+    }
+    try (Ledger ledger = new Ledger(rejects)) {
+      Schema stream = awaitStream(form);
+      streamName = stream.name();
+      Sites sites = new Sites(target, stream.name());
+      RowMaker maker = new RowMaker(sites, onlySite, 0, true);
+      try (FolderWatch watch =
+          new FolderWatch(
+              folder,
+              Duration.ofSeconds(settleSeconds),
+              new OpenFile.Reading(stream, form, maker, output::note),
+              () -> stream(form),
+              ledger,
+              new Courier(sites, ledger, output))) {
+        output.note("following " + folder);
+        watch.run();
+      }
+    }
+  }
+
+  private Schema awaitStream(FileForm form) throws IOException, InterruptedException {
+    nodes(form);
+    while (true) {
+      try {
+        return stream(form);
+      } catch (IOException unreachable) {
+        output.note("warning: " + Failures.describe(unreachable) + "; trying again");
+        Thread.sleep(Courier.RETRY_PAUSE_MS);
+      }
+    }
+  }
+
+  private Nodes nodes(FileForm form) throws IOException {
+    if (nodes == null) {
+      nodes = target.nodesOf(form.site());
+    }
+    return nodes;
+  }
+
+  private Schema stream(FileForm form) throws IOException, InterruptedException {
+    List<Schema> streams = StreamsCommand.fetch(nodes(form));
     List<Schema> meant =
         streams.stream().filter(it -> streamName == null || it.name().equals(streamName)).toList();
     if (meant.size() != 1) {
@@ -117,97 +249,48 @@ public final class SendCommand implements Callable<Integer> {
     return meant.get(0);
   }
 
-  private void sendLines(Shipment shipment) throws IOException, InterruptedException {
-    if (endNow || timeUnit.isGiven() || onlySite != null || (site == null && target.isLocal())) {
-      throw new IllegalArgumentException(
-          "JSON is sent as it is, to one site: give --site, and no --end-now, --time-unit, --time-format or --only-site");
+  private Lines open(Path file) throws IOException {
+    if (!endNow || Lines.isRereadable(file)) {
+      return Lines.open(file);
     }
-    try (BufferedReader lines = new BufferedReader(new TextFile(file))) {
-      long number = 0;
-      for (String line; (line = lines.readLine()) != null; ) {
-        number++;
-        if (!line.isBlank()) {
-          shipment.add(site == null ? "" : site, number, line + "\n", hasTime(line));
-        }
+    Path copy = copies.get(file);
+    if (copy == null) {
+      copy = Files.createTempFile("insitu-send", "");
+      copy.toFile().deleteOnExit();
+      try (InputStream pipe = Lines.bytesOf(file);
+          OutputStream out = Files.newOutputStream(copy)) {
+        pipe.transferTo(out);
       }
+      copies.put(file, copy);
     }
-  }
-
-  /** The site says what is wrong with a line that is not JSON. */
-  private static boolean hasTime(String line) {
-    try {
-      return line.contains("time") && Output.JSON.readTree(line).hasNonNull("time");
-    } catch (JsonProcessingException malformed) {
-      return false;
-    }
-  }
-
-  private void sendRows(Schema stream, Shipment shipment) throws IOException, InterruptedException {
-    long shiftMs = endNow ? shiftToNowMs(stream) : 0;
-    try (EventFile rows = EventFile.open(file, stream, timeUnit.newColumn(), output::note);
-        Progress progress = new Progress("send", Files.size(file) >> 20, " MB")) {
-      if (onlySite != null || (site == null && target.isLocal())) {
-        rows.require("site");
-      }
-      List<Integer> sent = columnsToSend(stream, rows);
-      List<@Nullable String> cells = new ArrayList<>(List.of("time"));
-      sent.forEach(column -> cells.add(stream.columns().get(column).name()));
-      shipment.setHeader(line(cells));
-      while (rows.advance()) {
-        if (onlySite == null || onlySite.equals(rows.site())) {
-          cells.clear();
-          cells.add(rows.hasTime() ? Long.toString(rows.timeMs() + shiftMs) : null);
-          sent.forEach(column -> cells.add(rows.cell(column)));
-          shipment.add(siteOf(rows), rows.line(), line(cells), rows.hasTime());
-          progress.reach(rows.charactersRead() >> 20);
-        }
-      }
-    }
-  }
-
-  /**
-   * A site that is cut off may not know a column yet, so none is named without need. The first is
-   * always sent, or a row without values would be an empty line.
-   */
-  private static List<Integer> columnsToSend(Schema stream, EventFile rows) {
-    return IntStream.range(0, stream.columns().size())
-        .filter(column -> column == 0 || rows.has(stream.columns().get(column).name()))
-        .boxed()
-        .toList();
-  }
-
-  /** Empty stands for whichever site is at the given addresses. */
-  private String siteOf(EventFile row) {
-    return site != null ? site : row.has("site") ? row.site() : "";
-  }
-
-  /** A coordinator tells cluster time, and a site's member does not. */
-  private long shiftToNowMs(Schema stream) throws IOException, InterruptedException {
-    long latestMs = latestMs(stream);
-    JsonNode nowMs = target.nodesOf(site).get("/v1/streams").path("now");
-    return nowMs.asLong(System.currentTimeMillis()) - latestMs;
+    return Lines.open(Lines.nameOf(file), Files.newInputStream(copy));
   }
 
   /** Rows of other sites count, so that all parts of one file keep their distances in time. */
-  private long latestMs(Schema stream) throws IOException {
-    EventFile.requireRereadable(file);
+  private long shiftToNowMs(Schema stream, FileForm form) throws IOException, InterruptedException {
     long latestMs = 0;
-    try (EventFile rows = EventFile.open(file, stream, timeUnit.newColumn(), note -> {})) {
-      rows.require("time");
-      while (rows.advance()) {
-        latestMs = Math.max(latestMs, rows.timeMs());
+    for (Path file : files) {
+      try (EventFile rows = EventFile.open(open(file), stream, form, note -> {})) {
+        form.timeColumns().forEach(rows::require);
+        latestMs = Math.max(latestMs, latestMs(rows));
       }
     }
-    return latestMs;
+    // A coordinator tells cluster time, and a site's member does not.
+    return nodes(form).get("/v1/streams").path("now").asLong(System.currentTimeMillis()) - latestMs;
   }
 
-  /** An empty text is quoted, and a missing value is not. */
-  private static String line(List<? extends @Nullable String> cells) throws IOException {
-    StringWriter text = new StringWriter();
-    try (CsvWriter csv =
-        CsvWriter.builder().quoteStrategy(QuoteStrategies.EMPTY).bufferSize(0).build(text)) {
-      csv.writeRecord(cells.toArray(String[]::new));
+  private long latestMs(EventFile rows) {
+    for (long latestMs = 0; ; ) {
+      try {
+        if (!rows.advance()) {
+          return latestMs;
+        }
+        latestMs = Math.max(latestMs, rows.timeMs());
+      } catch (TraceException.BadRow bad) {
+        if (rejects == null) {
+          throw bad;
+        }
+      }
     }
-    return text.toString();
   }
 }

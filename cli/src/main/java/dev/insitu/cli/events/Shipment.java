@@ -1,143 +1,155 @@
 package dev.insitu.cli.events;
 
-import static java.util.stream.Collectors.joining;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.insitu.cli.client.Nodes;
-import dev.insitu.cli.client.Target;
-import dev.insitu.ingest.BatchFormat;
+import dev.insitu.protocol.clock.Time;
 import java.io.IOException;
-import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of one file on their way to sites. Each batch is saved once however often it is tried,
  * and so is a file with times however often it is sent: see {@link BatchKeys}. All sites' batches
- * leave together, to stay near time order.
+ * leave together, to stay near time order. Rows that are too old are passed over.
  */
 final class Shipment {
   private static final int MOST_ROWS = 5_000;
   private static final int MOST_CHARACTERS = 1 << 20;
+  private static final int BAD_BATCH = 400;
   private static final int KEY_IS_TAKEN = 422;
+  private static final Pattern TOO_OLD =
+      Pattern.compile("time -?\\d+ is too old: over an hour before now, (\\d+) .*");
 
-  /** A site refused a batch. The message has the line of the file. */
-  static final class Rejected extends IllegalArgumentException {
-    Rejected(String message) {
-      super(message);
-    }
+  /** Learns what became of the rows. */
+  interface Listener {
+    default void onSaved(String site, long rows) {}
+
+    void onRejected(Reject reject) throws IOException;
   }
 
-  private final Path file;
-  private final Target target;
-  private final String path;
-  private final BatchFormat format;
+  private final String source;
+  private final Sites sites;
+  private final String header;
+  private final @Nullable String parcel;
+  private final Listener listener;
   private final Consumer<String> notes;
-  private String header = "";
   private final Map<String, Destination> destinations = new LinkedHashMap<>();
-  private final Map<String, Long> saved = new TreeMap<>();
+
+  /** Events that are dated by their arrival are new ones in every run. */
+  private final String run;
+
   private long heldCharacters;
   private int heldRows;
-  private boolean inDoubt;
 
-  private boolean hasUntimedRow;
-
-  private record Row(long fileLine, String text, boolean timed) {}
+  /**
+   * @param index counts the rows that leave together
+   * @param reach a batch that begins with this row ends before that index
+   */
+  private record Held(Row row, int index, int reach) {}
 
   /** One site, and the rows that wait for it. */
   private static final class Destination {
     final String site;
-    final Nodes members;
     final BatchKeys keys;
-    final List<Row> rows = new ArrayList<>();
+    final List<Held> rows = new ArrayList<>();
 
     /** The most rows that the site takes at once. */
     int mostRows = MOST_ROWS;
 
-    /** Names the last receipt, so that a site which has lost that batch notices. */
-    String seen = "";
+    /** The site is known to refuse what is older. */
+    long oldestMs = Long.MIN_VALUE;
 
-    Destination(String site, Nodes members, BatchKeys keys) {
+    Destination(String site, BatchKeys keys) {
       this.site = site;
-      this.members = members;
       this.keys = keys;
     }
-  }
 
-  /** The site has saved another body under the key. It had so many events, or 0 if not known. */
-  private static final class KeyIsTaken extends Exception {
-    final int count;
+    Row row(int position) {
+      return rows.get(position).row();
+    }
 
-    KeyIsTaken(int count) {
-      this.count = count;
+    boolean isTooOld(int position) {
+      return row(position).timeMs() < oldestMs;
+    }
+
+    boolean reaches(int first, int last) {
+      return last < rows.size() && rows.get(last).index() < rows.get(first).reach();
     }
   }
 
-  Shipment(Path file, Target target, String stream, BatchFormat format, Consumer<String> notes) {
-    this.file = file;
-    this.target = target;
-    this.path = "/v1/streams/" + Nodes.segment(stream) + "/events";
-    this.format = format;
-    this.notes = notes;
-  }
-
-  /** For a header that is known only once the file is open. Call it before the first row. */
-  void setHeader(String header) {
+  /**
+   * @param parcel null for a file, which stops at a row that a site refuses for more than its age.
+   *     Otherwise the id of rows in time order, of which that row and the rest are rejected.
+   */
+  Shipment(
+      String source,
+      Sites sites,
+      String header,
+      @Nullable String parcel,
+      Listener listener,
+      Consumer<String> notes) {
+    this.source = source;
+    this.sites = sites;
     this.header = header;
+    this.parcel = parcel;
+    this.listener = listener;
+    this.notes = notes;
+    this.run = parcel == null ? UUID.randomUUID().toString() : parcel;
   }
 
-  void add(String site, long fileLine, String row, boolean timed)
-      throws IOException, InterruptedException {
-    if (!destinations.containsKey(site)) {
-      if (!target.isLocal() && !destinations.isEmpty()) {
-        throw new Rejected(
-            ("%s, line %d: the rows are of %s and of %s, but --url reaches one site;"
-                    + " send each site's rows to it with --only-site")
-                .formatted(file, fileLine, destinations.keySet().iterator().next(), site));
-      }
-      destinations.put(
-          site, new Destination(site, membersOf(site, fileLine), new BatchKeys(path + header)));
+  void add(Row row) throws IOException, InterruptedException {
+    Destination to = destinations.get(row.site());
+    if (to == null) {
+      checkSite(row);
+      to = new Destination(row.site(), new BatchKeys(sites.path() + header));
+      destinations.put(row.site(), to);
     }
-    if (!timed && !hasUntimedRow) {
-      hasUntimedRow = true;
-      notes.accept(
-          "%s, line %d: the event has no time, so it is dated by its arrival, like any other without one"
-              .formatted(file, fileLine));
-    }
-    destinations.get(site).rows.add(new Row(fileLine, row, timed));
-    heldCharacters += row.length();
+    to.rows.add(new Held(row, heldRows, reachAfter(to.rows)));
+    heldCharacters += row.text().length();
     if (++heldRows == MOST_ROWS || heldCharacters >= MOST_CHARACTERS) {
       flush();
     }
   }
 
-  private Nodes membersOf(String site, long fileLine) throws IOException {
-    try {
-      return target.nodesOf(site);
-    } catch (IllegalArgumentException unknown) {
-      throw new Rejected("%s, line %d: %s".formatted(file, fileLine, unknown.getMessage()));
+  /**
+   * Batches are aligned to powers of two. So a later run, for which the first keys have expired,
+   * need try only 13 rows to find the start of the batch that holds a given one.
+   */
+  private int reachAfter(List<Held> before) {
+    if (before.isEmpty()) {
+      return MOST_ROWS;
+    }
+    int length = Integer.highestOneBit(heldRows ^ before.get(before.size() - 1).index());
+    return (heldRows & -length) + length;
+  }
+
+  private void checkSite(Row row) throws IOException {
+    if (parcel == null && sites.reachesOnlyOne() && !destinations.isEmpty()) {
+      throw mistake(
+          row,
+          ("the rows are of %s and of %s, but --url reaches one site;"
+                  + " send each site's rows to it with --only-site")
+              .formatted(destinations.keySet().iterator().next(), row.site()));
     }
   }
 
-  /** Sends the rest, and returns how many events each site has saved. */
-  Map<String, Long> finish() throws IOException, InterruptedException {
-    flush();
-    return saved;
-  }
-
-  private void flush() throws IOException, InterruptedException {
+  /** Sends the rows that wait. */
+  void flush() throws IOException, InterruptedException {
     for (Destination to : destinations.values()) {
       while (!to.rows.isEmpty()) {
-        List<Row> done = to.rows.subList(0, saveFirstRows(to));
-        to.keys.onSaved(textOf(done));
+        List<Held> done = to.rows.subList(0, settleFirstRows(to));
+        done.forEach(held -> to.keys.pass(held.row().text()));
         done.clear();
       }
       to.mostRows = MOST_ROWS;
@@ -146,17 +158,18 @@ final class Shipment {
     heldCharacters = 0;
   }
 
-  /** Returns how many of the waiting rows are saved now. */
-  private int saveFirstRows(Destination to) throws IOException, InterruptedException {
-    boolean repeatable = to.rows.stream().anyMatch(Row::timed);
+  /** Returns how many of the waiting rows are saved or rejected now. */
+  private int settleFirstRows(Destination to) throws IOException, InterruptedException {
+    boolean repeatable = parcel == null && to.rows.stream().anyMatch(held -> held.row().timed());
     for (int variant = 0; ; variant++) {
-      int count = saveUnder(to.keys.next(to.rows.get(0).text, repeatable, variant), to);
+      String key = to.keys.next(to.row(0).text(), (repeatable ? "" : run) + " " + variant);
+      int count = settleUnder(key, to);
       if (count > 0) {
         if (variant > 0) {
           notes.accept(
               ("warning: %s: another file was the same up to line %d and differed later, so"
                       + " rows that both have from there on are saved twice")
-                  .formatted(file, to.rows.get(0).fileLine));
+                  .formatted(source, to.row(0).line()));
         }
         return count;
       }
@@ -167,78 +180,108 @@ final class Shipment {
    * Every batch that starts at this row has this key, so only one of them is ever saved. That may
    * be a try that was not answered, or a batch of another length from an earlier run.
    *
-   * @return its number of rows, or 0 if it is of another file
+   * @return the number of rows that are settled, or 0 if the key is another file's
    */
-  private int saveUnder(String key, Destination to) throws IOException, InterruptedException {
+  private int settleUnder(String key, Destination to) throws IOException, InterruptedException {
     Set<Integer> ruledOut = new HashSet<>();
-    int count = Math.min(to.mostRows, to.rows.size());
-    while (true) {
+    int count = 1;
+    while (count < to.mostRows && !to.isTooOld(0) && to.reaches(0, count) && !to.isTooOld(count)) {
+      count++;
+    }
+    while (count > 0) {
       try {
-        post(to, to.rows.subList(0, count), key);
+        post(to, count, key);
         return count;
       } catch (Nodes.Overloaded tooCostly) {
         if (tooCostly.maxEvents >= count) {
-          throw new Rejected(Objects.requireNonNull(tooCostly.getMessage()));
+          throw new IllegalArgumentException(tooCostly.getMessage(), tooCostly);
         }
         count = tooCostly.maxEvents;
         to.mostRows = count;
-      } catch (KeyIsTaken taken) {
-        ruledOut.add(count);
-        count =
-            IntStream.of(taken.count, to.rows.size())
-                .filter(other -> other > 0 && other <= to.rows.size() && !ruledOut.contains(other))
-                .findFirst()
-                .orElse(0);
-        if (count == 0) {
-          return 0;
+      } catch (Nodes.Refused refused) {
+        JsonNode problem = refused.problem;
+        if (problem.path("status").asInt() == KEY_IS_TAKEN) {
+          ruledOut.add(count);
+          count =
+              IntStream.of(problem.path("count").asInt(), to.rows.size())
+                  .filter(
+                      other -> other > 0 && other <= to.rows.size() && !ruledOut.contains(other))
+                  .findFirst()
+                  .orElse(0);
+        } else if (problem.path("status").asInt() != BAD_BATCH) {
+          throw refused;
+        } else if (!agedWhileItWaited(problem)) {
+          int blamed = blamedRow(problem, to);
+          learnFrom(refused, blamed, to);
+          if (blamed <= 0) {
+            return to.isTooOld(0) ? rejectOldRows(to) : rejectAll(to, problem);
+          }
+          count = blamed;
         }
-      } catch (IOException unconfirmed) {
-        inDoubt = true;
-        throw unconfirmed;
       }
     }
+    return 0;
   }
 
-  private void post(Destination to, List<Row> rows, String key)
-      throws IOException, InterruptedException, KeyIsTaken {
-    List<String> headers =
-        new ArrayList<>(List.of("Content-Type", format.mediaType(), "Idempotency-Key", key));
-    if (!to.seen.isEmpty()) {
-      headers.addAll(List.of("Last-Seen", to.seen));
+  private void post(Destination to, int count, String key)
+      throws IOException, InterruptedException {
+    StringBuilder body = new StringBuilder(header);
+    to.rows.subList(0, count).forEach(held -> body.append(held.row().text()));
+    JsonNode receipt = sites.post(to.site, body.toString(), key);
+    listener.onSaved(receipt.get("site").asText(), receipt.get("count").asLong());
+  }
+
+  /** Such a refusal names no row, but that of the next try does. */
+  private static boolean agedWhileItWaited(JsonNode problem) {
+    return problem.path("detail").asText().startsWith("an event is too old");
+  }
+
+  /** Negative if the problem names no row. */
+  private static int blamedRow(JsonNode problem, Destination to) {
+    int position = -1;
+    for (long line = 2; line <= problem.path("line").asLong() && position + 1 < to.rows.size(); ) {
+      line += to.row(++position).text().lines().count();
     }
-    // If the file names no site, all of it must at least go where its first batch went.
-    String site = to.site.isEmpty() ? saved.keySet().stream().findAny().orElse("") : to.site;
-    String query = site.isEmpty() ? "" : "?site=" + Nodes.segment(site);
-    try {
-      JsonNode receipt =
-          to.members.call(
-              "POST", path + query, header + textOf(rows), headers.toArray(String[]::new));
-      saved.merge(receipt.get("site").asText(), receipt.get("count").asLong(), Long::sum);
-      to.seen = receipt.path("seen").asText(to.seen);
-    } catch (Nodes.Refused refused) {
-      if (refused.problem.path("status").asInt() == KEY_IS_TAKEN) {
-        throw new KeyIsTaken(refused.problem.path("count").asInt());
-      }
-      throw new Rejected(describe(refused.problem, rows));
+    return position;
+  }
+
+  private void learnFrom(Nodes.Refused refused, int blamed, Destination to) {
+    String reason = refused.problem.path("reason").asText();
+    Matcher tooOld = TOO_OLD.matcher(reason);
+    if (blamed >= 0 && tooOld.matches()) {
+      long nowMs = Long.parseLong(tooOld.group(1));
+      to.oldestMs = Math.max(to.row(blamed).timeMs() + 1, nowMs - Time.LATEST_MS);
+    } else if (parcel == null) {
+      throw blamed < 0 ? refused : mistake(to.row(blamed), reason);
     }
   }
 
-  private static String textOf(List<Row> rows) {
-    return rows.stream().map(Row::text).collect(joining());
+  /** Stops at any row with which an earlier run may have begun a batch that is not all too old. */
+  private int rejectOldRows(Destination to) throws IOException {
+    int young = 1;
+    while (young < to.rows.size() && to.isTooOld(young)) {
+      young++;
+    }
+    int count = 0;
+    do {
+      Row row = to.row(count++);
+      listener.onRejected(
+          row.rejected(
+              "time " + Instant.ofEpochMilli(row.timeMs()) + " is too old: over an hour ago"));
+    } while (count < young && !to.reaches(count, young));
+    return count;
   }
 
-  private String describe(JsonNode problem, List<Row> rows) {
-    int index = problem.path("line").asInt() - 1 - (header.isEmpty() ? 0 : 1);
-    List<Long> fileLines =
-        rows.stream().flatMap(row -> row.text.lines().map(line -> row.fileLine)).toList();
-    return index < 0 || index >= fileLines.size()
-        ? problem.path("detail").asText()
-        : "%s, line %d: %s".formatted(file, fileLines.get(index), problem.path("reason").asText());
+  private int rejectAll(Destination to, JsonNode problem) throws IOException {
+    String reason = problem.path("reason").asText(problem.path("detail").asText());
+    String ofAny = reason.replaceFirst("^time \\d+", "time");
+    for (Held held : to.rows) {
+      listener.onRejected(held.row().rejected(ofAny));
+    }
+    return to.rows.size();
   }
 
-  /** A line for whoever must decide what to send again. */
-  String savedSoFar() {
-    return "%n  %,d events were saved".formatted(saved.values().stream().mapToLong(n -> n).sum())
-        + (inDoubt ? ", and one batch may be" : "");
+  private IllegalArgumentException mistake(Row row, String reason) {
+    return new IllegalArgumentException("%s, line %d: %s".formatted(source, row.line(), reason));
   }
 }

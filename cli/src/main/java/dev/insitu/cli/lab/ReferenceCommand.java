@@ -4,20 +4,16 @@ import dev.insitu.api.routes.RecordJson;
 import dev.insitu.cli.ListFiles;
 import dev.insitu.cli.Progress;
 import dev.insitu.cli.RulesFile;
-import dev.insitu.cli.TimeUnitOption;
 import dev.insitu.reference.Match;
 import dev.insitu.reference.RulebookMatcher;
 import dev.insitu.reference.trace.Trace;
 import dev.insitu.rules.Script;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 @Command(
@@ -29,12 +25,7 @@ public final class ReferenceCommand implements Callable<Integer> {
   @Mixin RulesFile rules;
   @Mixin ListFiles lists;
 
-  @Mixin TimeUnitOption timeUnit;
-
-  @Parameters(
-      paramLabel = "TRACE",
-      description = "A CSV in time order, with time and site columns.")
-  Path traceFile;
+  @Mixin TraceFiles files;
 
   private long alerts;
 
@@ -48,17 +39,11 @@ public final class ReferenceCommand implements Callable<Integer> {
         new RulebookMatcher(
             script.rules(), lists.read(script, command.commandLine().getErr()::println), print);
     long events = 0;
-    try (Trace trace =
-            Trace.open(
-                traceFile,
-                RulesFile.onlyStream(script),
-                timeUnit.newColumn(),
-                command.commandLine().getErr()::println);
-        Progress progress = new Progress("reference", Files.size(traceFile) >> 20, " MB")) {
+    try (Trace trace = files.open(script, command.commandLine().getErr()::println);
+        Progress progress = new Progress("reference", trace.size() / 1000, "k events")) {
       while (trace.hasNext()) {
-        matcher.accept(trace.next());
-        progress.reach(trace.charactersRead() >> 20);
-        events++;
+        matcher.accept(trace.nextWithStream());
+        progress.reach(++events / 1000);
       }
       matcher.finish();
     }

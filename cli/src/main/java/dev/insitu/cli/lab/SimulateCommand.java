@@ -6,17 +6,14 @@ import dev.insitu.api.routes.RecordJson;
 import dev.insitu.cli.ListFiles;
 import dev.insitu.cli.Progress;
 import dev.insitu.cli.RulesFile;
-import dev.insitu.cli.TimeUnitOption;
 import dev.insitu.lab.simulator.Replay;
 import dev.insitu.lab.simulator.Usage;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.reference.trace.Trace;
-import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -28,7 +25,6 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 @Command(
@@ -41,7 +37,7 @@ public final class SimulateCommand implements Callable<Integer> {
   @Mixin RulesFile rules;
   @Mixin ListFiles lists;
 
-  @Mixin TimeUnitOption timeUnit;
+  @Mixin TraceFiles files;
 
   @Option(names = "--plan", description = "adaptive (the default), even or central.")
   Plan plan = Plan.ADAPTIVE;
@@ -80,41 +76,41 @@ public final class SimulateCommand implements Callable<Integer> {
       description = "Saves each event late, by a random delay between these two, of up to an hour.")
   int[] lateSeconds = {0, 0};
 
-  @Parameters(
-      paramLabel = "TRACE",
-      description = "A CSV in time order, with time and site columns.")
-  Path traceFile;
-
+  private long events;
   private long records;
 
   @Override
   public Integer call() throws IOException {
     Script script = rules.parse();
-    Schema stream = RulesFile.onlyStream(script);
+    try (Trace trace = files.open(script, command.commandLine().getErr()::println)) {
+      summarize(play(script, trace));
+    }
+    return 0;
+  }
+
+  private Replay.Outcome play(Script script, Trace trace) throws IOException {
     RecordJson json = new RecordJson(script::streams);
-    List<String> sites = Trace.sites(traceFile);
+    List<String> sites = trace.sites();
     RulesFile.warnOfAbsentSites(script, sites, command.commandLine().getErr());
     Replay replay =
         new Replay(
             script,
-            stream,
+            script.streams().get(0),
             sites,
             new Replay.Settings(plan, coordinators, beatMs, seed, Math.max(1, threads)),
             record -> command.commandLine().getOut().println(json.render(records++, record)));
     replay.delay(delaysMs()).fill(lists.read(script, command.commandLine().getErr()::println));
-    Replay.Outcome outcome;
-    try (Trace trace =
-            Trace.open(
-                traceFile, stream, timeUnit.newColumn(), command.commandLine().getErr()::println);
-        Progress progress = new Progress("simulate", Files.size(traceFile) >> 20, " MB")) {
-      outcome =
-          replay.play(
-              Stream.generate(() -> trace)
-                  .takeWhile(Trace::hasNext)
-                  .map(Trace::next)
-                  .peek(event -> progress.reach(trace.charactersRead() >> 20))
-                  .iterator());
+    try (Progress progress = new Progress("simulate", trace.size() / 1000, "k events")) {
+      return replay.playStreams(
+          Stream.generate(() -> trace)
+              .takeWhile(Trace::hasNext)
+              .map(Trace::nextWithStream)
+              .peek(event -> progress.reach(++events / 1000))
+              .iterator());
     }
+  }
+
+  private void summarize(Replay.Outcome outcome) throws IOException {
     if (report != null) {
       new ObjectMapper()
           .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -127,7 +123,6 @@ public final class SimulateCommand implements Callable<Integer> {
         .printf(
             "%,d events, %,d alerts, the slowest in %,d ms; %,d bytes of records and %,d of upkeep%n",
             total.events, records, outcome.slowestAlertMs(), total.recordBytes, total.upkeepBytes);
-    return 0;
   }
 
   private LongSupplier delaysMs() {

@@ -14,6 +14,7 @@ import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,7 +51,12 @@ final class TraceCosts {
     this.file = file;
     this.timeUnit = timeUnit;
     this.stream = RulesFile.onlyStream(script);
-    this.sites = Trace.sites(file);
+    if (Files.exists(file) && !Files.isRegularFile(file)) {
+      throw new IllegalArgumentException(file + " has to be read twice, so it can't be a pipe");
+    }
+    try (Trace trace = Trace.open(file, stream, timeUnit.newColumn(), note -> {})) {
+      this.sites = trace.sites();
+    }
   }
 
   /** The notes are the reader's, about the file. */

@@ -6,11 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.insitu.cli.client.Target;
-import dev.insitu.ingest.BatchFormat;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -32,13 +30,7 @@ class ShipmentTest {
     try {
       String url = "http://localhost:" + site.getAddress().getPort();
       Target target = new Target(Map.of("INSITU_URL", url, "INSITU_TOKEN", "secret"));
-      Shipment shipment =
-          new Shipment(Path.of("file"), target, "calls", BatchFormat.CSV, note -> {});
-      shipment.setHeader("n\n");
-      for (int row = 1; row <= 5; row++) {
-        shipment.add("s0", row + 1, row + "\n", false);
-      }
-      assertThat(shipment.finish()).isEqualTo(Map.of("s0", 5L));
+      assertThat(shipFiveRows(target)).isEqualTo(Map.of("s0", 5L));
       assertThat(saved).containsExactly("n\n1\n2\n", "n\n3\n4\n", "n\n5\n");
     } finally {
       site.stop(0);
@@ -84,18 +76,23 @@ class ShipmentTest {
     try {
       String url = "http://localhost:" + site.getAddress().getPort();
       Target target = new Target(Map.of("INSITU_URL", url, "INSITU_TOKEN", "secret"));
-      Shipment shipment =
-          new Shipment(Path.of("file"), target, "calls", BatchFormat.CSV, note -> {});
-      shipment.setHeader("n\n");
-      for (int row = 1; row <= 5; row++) {
-        shipment.add("s0", row + 1, row + "\n", false);
-      }
-      assertThat(shipment.finish()).isEqualTo(Map.of("s0", 5L));
+      assertThat(shipFiveRows(target)).isEqualTo(Map.of("s0", 5L));
       assertThat(bodies.values().stream().flatMap(body -> body.lines().skip(1)))
           .containsExactly("1", "2", "3", "4", "5");
     } finally {
       site.stop(0);
     }
+  }
+
+  private static Map<String, Long> shipFiveRows(Target target) throws Exception {
+    Tally tally = new Tally(null, note -> {});
+    Shipment shipment =
+        new Shipment("file", new Sites(target, "calls"), "n\n", null, tally, note -> {});
+    for (int row = 1; row <= 5; row++) {
+      shipment.add(new Row("s0", row + 1, Row.UNTIMED, row + "\n", ""));
+    }
+    shipment.flush();
+    return tally.saved;
   }
 
   private void saveAtMostTwo(HttpExchange exchange, int refusal) throws IOException {

@@ -1,6 +1,6 @@
 package dev.insitu.lab.simulator;
 
-import dev.insitu.rules.Event;
+import dev.insitu.reference.trace.StreamEvent;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.NoSuchElementException;
@@ -9,9 +9,9 @@ import java.util.function.LongSupplier;
 
 /** Puts events that are in time order into the order in which they reach their sites. */
 final class ArrivalOrder implements Iterator<ArrivalOrder.Arrival> {
-  record Arrival(long atMs, long number, Event event) {}
+  record Arrival(long atMs, long number, StreamEvent event) {}
 
-  private final Iterator<Event> events;
+  private final Iterator<StreamEvent> events;
   private final LongSupplier delaysMs;
   private final PriorityQueue<Arrival> underway =
       new PriorityQueue<>(
@@ -20,7 +20,7 @@ final class ArrivalOrder implements Iterator<ArrivalOrder.Arrival> {
   private long readUntilMs;
   private long count;
 
-  ArrivalOrder(Iterator<Event> events, LongSupplier delaysMs) {
+  ArrivalOrder(Iterator<StreamEvent> events, LongSupplier delaysMs) {
     this.events = events;
     this.delaysMs = delaysMs;
     if (events.hasNext()) {
@@ -51,8 +51,8 @@ final class ArrivalOrder implements Iterator<ArrivalOrder.Arrival> {
   }
 
   private void readNext() {
-    Event event = events.next();
-    readUntilMs = event.time();
-    underway.add(new Arrival(event.time() + delaysMs.getAsLong(), count++, event));
+    StreamEvent event = events.next();
+    readUntilMs = event.event().time();
+    underway.add(new Arrival(readUntilMs + delaysMs.getAsLong(), count++, event));
   }
 }

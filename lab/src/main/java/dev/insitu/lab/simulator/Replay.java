@@ -5,6 +5,7 @@ import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.codec.link.RuleNames;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.reference.Lists;
+import dev.insitu.reference.trace.StreamEvent;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
@@ -135,6 +136,15 @@ public final class Replay {
 
   /** The events must be in time order. */
   public Outcome play(Iterator<Event> events) {
+    return playStreams(
+        Stream.generate(() -> events)
+            .takeWhile(Iterator::hasNext)
+            .map(rest -> new StreamEvent(stream, rest.next()))
+            .iterator());
+  }
+
+  /** As {@link #play}, for events of any streams. */
+  public Outcome playStreams(Iterator<StreamEvent> events) {
     List<Partition> sites =
         world.sites.values().stream().map(members -> members.get(0).partition).toList();
     ArrivalOrder arrivals = new ArrivalOrder(events, delaysMs);
@@ -146,11 +156,11 @@ public final class Replay {
         ListUploads.fill(world, lists.entries());
       }
       sites.forEach(Partition::flush);
-      Map<String, List<Event>> instant = new LinkedHashMap<>();
+      Map<String, List<StreamEvent>> instant = new LinkedHashMap<>();
       long lastMs = 0;
       for (long read = 0; arrivals.hasNext(); read++) {
         ArrivalOrder.Arrival arrival = arrivals.next();
-        Event event = arrival.event();
+        Event event = arrival.event().event();
         long atMs = arrival.atMs() - originMs;
         if (atMs - lastMs > LONGEST_SILENCE_MS) {
           throw new IllegalArgumentException(
@@ -163,7 +173,7 @@ public final class Replay {
         if (read % EVENTS_READ_AHEAD == 0) {
           advance(scheduler, lastMs);
         }
-        instant.computeIfAbsent(event.site(), site -> new ArrayList<>()).add(event);
+        instant.computeIfAbsent(event.site(), site -> new ArrayList<>()).add(arrival.event());
       }
       offer(instant, lastMs);
       long endMs = lastMs;
@@ -250,17 +260,29 @@ public final class Replay {
     scheduler.start(untilMs);
   }
 
-  private void offer(Map<String, List<Event>> instant, long atMs) {
+  private void offer(Map<String, List<StreamEvent>> instant, long atMs) {
     instant.forEach(
         (site, events) -> {
           SiteMachine machine = Objects.requireNonNull(world.sites.get(site)).get(0);
           Runnable save =
               () -> {
                 machine.partition.meter.now().events += events.size();
-                machine.save(BatchCodec.encode(new Batch(stream, null, 0, events)));
+                save(machine, events);
               };
           readAhead.add(() -> machine.partition.offer(atMs, save));
         });
     instant.clear();
+  }
+
+  /** A batch holds one stream, and the events are numbered in their order. */
+  private static void save(SiteMachine machine, List<StreamEvent> events) {
+    for (int next = 0; next < events.size(); ) {
+      Schema stream = events.get(next).stream();
+      List<Event> batch = new ArrayList<>();
+      while (next < events.size() && events.get(next).stream().name().equals(stream.name())) {
+        batch.add(events.get(next++).event());
+      }
+      machine.save(BatchCodec.encode(new Batch(stream, null, 0, batch)));
+    }
   }
 }

@@ -13,7 +13,9 @@ import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -48,7 +50,28 @@ class TraceTest {
     }
 
     assertThat(read(file)).isEqualTo(events);
-    assertThat(Trace.sites(file)).containsExactly("s2", "s10");
+    try (Trace trace = Trace.open(file, SCHEMA)) {
+      assertThat(trace.sites()).containsExactly("s2", "s10");
+    }
+  }
+
+  @Test
+  void moreRowsThanOneRunHoldsAreSortedAndTiesKeepTheirOrder() throws IOException {
+    Random random = new Random(1);
+    Value name = new Value.Text("n".repeat(1000));
+    List<Event> events = new ArrayList<>();
+    for (int i = 0; i < 40_000; i++) {
+      events.add(
+          new Event(
+              random.nextInt(500), "s0", List.of(name, new Value.Chance(1), new Value.Int(i))));
+    }
+    Path file = folder.resolve("trace.csv");
+    try (Writer out = Files.newBufferedWriter(file)) {
+      Trace.write(out, SCHEMA, events.iterator());
+    }
+    events.sort(Comparator.comparingLong(Event::time));
+
+    assertThat(read(file).equals(events)).isTrue();
   }
 
   @ParameterizedTest
@@ -61,7 +84,7 @@ class TraceTest {
           6,s0,a,true,big             | size must be a whole number
           6,s0,a,1,"{""1"": 0.5}"     | size has probabilities that sum to 0.5
           6,s0,a,1                    | 4 fields, but the header has 5
-          4,s0,a,1,1                  | time falls from 5 to 4
+          4,s0,a,2,1                  | odd needs a probability from 0 to 1, not 2
           6,s0,"a,1,1                 | a quote is never closed
           """)
   void namesTheLineAndTheReasonOfAMistake(String row, String reason) throws IOException {

@@ -17,11 +17,15 @@ record CsvLayout(char separator, long headerLine, boolean padded) {
   private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
   private static final int MOST_ROWS_OF_TITLE = 20;
 
-  /** The layout under which one of the first rows names the most of the expected columns. */
-  static CsvLayout of(String start, List<String> expected) {
-    CsvLayout best = new CsvLayout(',', 1, false);
+  /**
+   * The layout under which one of the first rows names the most of the expected columns, or, with
+   * no header, has as many cells as there are columns.
+   */
+  static CsvLayout of(String start, FileForm form, List<String> expected) {
+    List<Character> separators = form.separator() == null ? SEPARATORS : List.of(form.separator());
+    CsvLayout best = new CsvLayout(separators.get(0), 1, false);
     long mostNamed = 0;
-    for (char separator : SEPARATORS) {
+    for (char separator : separators) {
       Iterator<CsvRow> rows =
           new CsvLayout(separator, 1, true)
               .reader()
@@ -32,8 +36,11 @@ record CsvLayout(char separator, long headerLine, boolean padded) {
         for (int i = 0; i <= MOST_ROWS_OF_TITLE && rows.hasNext(); i++) {
           CsvRow row = rows.next();
           List<String> names = row.names();
-          long named = expected.stream().filter(column -> hasName(names, column)).count();
-          if (named > mostNamed) {
+          List<String> meant = names.stream().map(form::nameOf).toList();
+          long named = expected.stream().filter(column -> hasName(meant, column)).count();
+          if (names.size() == form.columns().size()) {
+            return new CsvLayout(separator, 1, isPadded(names));
+          } else if (form.columns().isEmpty() && named > mostNamed) {
             mostNamed = named;
             best = new CsvLayout(separator, row.line(), isPadded(names));
           }
@@ -46,7 +53,10 @@ record CsvLayout(char separator, long headerLine, boolean padded) {
   }
 
   CsvReader.CsvReaderBuilder reader() {
-    return CsvRow.reader().fieldSeparator(separator).trimWhitespacesAroundQuotes(padded);
+    return CsvRow.reader()
+        .commentCharacter('\0')
+        .fieldSeparator(separator)
+        .trimWhitespacesAroundQuotes(padded);
   }
 
   private static boolean hasName(List<String> names, String column) {

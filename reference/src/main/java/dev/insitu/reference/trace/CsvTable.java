@@ -2,71 +2,47 @@ package dev.insitu.reference.trace;
 
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
-import dev.insitu.ingest.BadValue;
 import dev.insitu.ingest.ColumnNames;
 import dev.insitu.ingest.CsvRow;
-import java.io.BufferedReader;
-import java.io.Closeable;
-import java.io.IOException;
-import java.io.Reader;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The header and the rows of a user's CSV file, in any {@link CsvLayout}. A mistake is a {@link
- * TraceException} with its line.
- */
-final class CsvTable implements Closeable {
-  /** The header is looked for in so many characters. */
-  private static final int START_CHARACTERS = 16_000;
+/** A CSV file in any {@link CsvLayout}. A stray quote spoils only the line that has it. */
+final class CsvTable implements Table {
+  // A quote must be closed within so many characters. In a growing file, later rows wait for that.
+  private static final int LONGEST_ROW = 300_000;
+  private static final int LONGEST_AWAITED_ROW = 4_000;
 
-  private final String source;
+  private final Lines lines;
   private final CsvLayout layout;
-  private final CsvReader<CsvRow> reader;
-  private final Iterator<CsvRow> rows;
+  private final CsvReader.CsvReaderBuilder parser;
+  private final boolean hasHeader;
   private final List<@Nullable String> headerCells;
   private final List<String> header = new ArrayList<>();
-  private CsvRow row = new CsvRow(0, List.of());
-  private long charactersRead;
+  private List<@Nullable String> cells = List.of();
+  private long line;
+  private String written = "";
 
-  /**
-   * @param source names the text in messages
-   * @param expected the columns that it may have, which the header may spell as a person would
-   */
-  CsvTable(String source, Reader text, List<String> expected) throws IOException {
-    this.source = source;
-    BufferedReader buffered = new BufferedReader(text);
-    layout = CsvLayout.of(peek(buffered), expected);
-    for (long line = 1; line < layout.headerLine(); line++) {
-      buffered.readLine();
+  CsvTable(Lines lines, CsvLayout layout, FileForm form, List<String> expected) {
+    this.lines = lines;
+    this.layout = layout;
+    this.parser = layout.reader();
+    this.hasHeader = form.columns().isEmpty();
+    for (long title = 1; title < layout.headerLine(); title++) {
+      lines.next();
     }
-    reader = layout.reader().build(CsvRow.parser(), buffered);
-    rows = reader.iterator();
-    if (!read()) {
-      throw new TraceException(source, 1, "it is empty, and has no header");
+    if (hasHeader && !read()) {
+      throw new TraceException(lines.source(), 1, "it is empty, and has no header");
     }
-    headerCells = row.cells();
-    List<String> written = row.names().stream().map(String::strip).toList();
-    written.forEach(name -> header.add(spelling(name, written, expected)));
+    headerCells = hasHeader ? cells : new ArrayList<>(form.columns());
+    List<String> names = new CsvRow(line, headerCells).names().stream().map(form::nameOf).toList();
+    names.forEach(name -> header.add(spelling(name, names, expected)));
     for (String column : expected) {
       if (header.indexOf(column) != header.lastIndexOf(column)) {
         throw mistake("the header has the column '" + column + "' twice");
       }
     }
-  }
-
-  private static String peek(BufferedReader text) throws IOException {
-    char[] start = new char[START_CHARACTERS];
-    text.mark(START_CHARACTERS + 1);
-    int length = 0;
-    for (int count = 0; count >= 0 && length < start.length; length += Math.max(0, count)) {
-      count = text.read(start, length, start.length - length);
-    }
-    text.reset();
-    return new String(start, 0, length);
   }
 
   private static String spelling(String name, List<String> written, List<String> expected) {
@@ -78,36 +54,28 @@ final class CsvTable implements Closeable {
             .orElse(name);
   }
 
-  CsvLayout layout() {
+  @Override
+  public CsvLayout layout() {
     return layout;
   }
 
-  /** The names of the columns, with the expected ones in their expected spelling. */
-  List<String> header() {
+  @Override
+  public List<String> header() {
     return header;
   }
 
-  int require(String column) {
-    if (!header.contains(column)) {
-      String found = BadValue.quote(String.join(", ", header));
-      throw new TraceException(
-          source,
-          layout.headerLine(),
-          "the header has no column '%s'; it reads %s".formatted(column, found));
-    }
-    return header.indexOf(column);
-  }
-
   /**
-   * Moves to the next row, if there is one. It passes over the empty rows that a spreadsheet
-   * leaves, and over the header where it comes again, as in files that were joined.
+   * Passes over the empty rows that a spreadsheet leaves, and over the header where it comes again,
+   * as in files that were joined.
    */
-  boolean advance() {
+  @Override
+  public boolean advance() {
     while (read()) {
-      if (!isEmptyRow() && (header.size() == 1 || !row.cells().equals(headerCells))) {
-        if (row.cells().size() != header.size()) {
+      if (!isEmptyRow() && (header.size() == 1 || !cells.equals(headerCells))) {
+        if (cells.size() != header.size()) {
           throw mistake(
-              "%d fields, but the header has %d".formatted(row.cells().size(), header.size()));
+              "%d fields, but %s has %d"
+                  .formatted(cells.size(), hasHeader ? "the header" : "--columns", header.size()));
         }
         return true;
       }
@@ -116,7 +84,7 @@ final class CsvTable implements Closeable {
   }
 
   private boolean isEmptyRow() {
-    for (String cell : row.cells()) {
+    for (String cell : cells) {
       if (cell != null && (!cell.isBlank() || (cell.isEmpty() && header.size() == 1))) {
         return false;
       }
@@ -124,46 +92,102 @@ final class CsvTable implements Closeable {
     return true;
   }
 
-  /** Null if the value is missing, or the position is negative. */
-  @Nullable String cell(int position) {
-    String cell = position < 0 ? null : row.cells().get(position);
+  @Override
+  public @Nullable String cell(int position) {
+    String cell = position < 0 ? null : cells.get(position);
     if (cell == null || cell.isEmpty() || !layout.padded()) {
       return cell;
     }
     return cell.isBlank() ? null : cell.strip();
   }
 
-  String field(int position) {
-    return Objects.requireNonNullElse(cell(position), "");
-  }
-
-  long line() {
-    return row.line() + layout.headerLine() - 1;
-  }
-
-  long charactersRead() {
-    return charactersRead;
-  }
-
-  TraceException mistake(String reason) {
-    return new TraceException(source, line(), reason);
-  }
-
-  private boolean read() {
-    try {
-      if (!rows.hasNext()) {
-        return false;
-      }
-    } catch (CsvParseException malformed) {
-      throw new TraceException(source, line() + 1, "a quote is never closed, or is out of place");
-    }
-    row = rows.next();
-    row.cells().forEach(cell -> charactersRead += cell == null ? 1 : cell.length() + 1);
-    return true;
+  @Override
+  public String text(int position, boolean uncertain) {
+    return field(position);
   }
 
   @Override
-  public void close() throws IOException {
-    reader.close();
+  public long line() {
+    return line;
+  }
+
+  @Override
+  public String written() {
+    return written;
+  }
+
+  private TraceException mistake(String reason) {
+    return new TraceException.BadRow(lines.source(), line, reason);
+  }
+
+  private boolean read() {
+    Lines.Line first = lines.next();
+    while (first != null && first.text().isEmpty()) {
+      first = lines.next();
+    }
+    if (first == null) {
+      return false;
+    }
+    line = first.end().lines();
+    written = first.text();
+    if (first.flaw() != null) {
+      throw mistake(first.flaw());
+    }
+    return split(written) || readOnFrom(first);
+  }
+
+  /** Reads a row with line breaks between quotes. False if the rest may yet be written. */
+  private boolean readOnFrom(Lines.Line first) {
+    List<Lines.Line> more = new ArrayList<>();
+    StringBuilder row = new StringBuilder(written);
+    boolean open = hasOddQuotes(written);
+    while (open && row.length() < LONGEST_ROW) {
+      Lines.Line next = lines.next();
+      if (next == null && lines.isGrowing() && row.length() < LONGEST_AWAITED_ROW) {
+        more.add(0, first);
+        lines.giveBack(more);
+        return false;
+      } else if (next == null) {
+        break;
+      }
+      more.add(next);
+      row.append(next.before()).append(next.text());
+      open = !hasOddQuotes(next.text());
+    }
+    if (open || !split(row.toString()) || (!header.isEmpty() && cells.size() != header.size())) {
+      lines.giveBack(more);
+      throw mistake("a quote is never closed, or is out of place");
+    }
+    written = row.toString();
+    for (Lines.Line part : more) {
+      if (part.flaw() != null) {
+        throw mistake(part.flaw());
+      }
+    }
+    return true;
+  }
+
+  private static boolean hasOddQuotes(String text) {
+    return text.chars().filter(next -> next == '"').count() % 2 == 1;
+  }
+
+  /** False if its quotes make no whole row. Most rows have none, and need no parser. */
+  private boolean split(String row) {
+    if (row.indexOf('"') >= 0) {
+      try {
+        List<CsvRow> rows = parser.build(CsvRow.parser(), row).stream().toList();
+        cells = rows.get(0).cells();
+        return rows.size() == 1;
+      } catch (CsvParseException malformed) {
+        return false;
+      }
+    }
+    cells = new ArrayList<>(cells.size());
+    for (int start = 0, end; start <= row.length(); start = end + 1) {
+      end = row.indexOf(layout.separator(), start);
+      end = end < 0 ? row.length() : end;
+      cells.add(end == start ? null : row.substring(start, end));
+    }
+    return true;
   }
 }

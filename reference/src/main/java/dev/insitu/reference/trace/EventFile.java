@@ -3,14 +3,12 @@ package dev.insitu.reference.trace;
 import dev.insitu.ingest.BadValue;
 import dev.insitu.ingest.ColumnNames;
 import dev.insitu.ingest.RowReader;
-import dev.insitu.ingest.TextFile;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Schema;
+import dev.insitu.rules.Value;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.Reader;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -19,32 +17,28 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
-import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A user's CSV of one stream's events, row by row. Every command reads such a file through this
+ * A user's file of one stream's events, row by row. Every command reads such a file through this
  * class. Columns that are NULL or have a DEFAULT may be left out, and other columns are named in a
  * note and ignored. A mistake is a {@link TraceException}.
  */
 public final class EventFile implements Closeable {
-  private static final Pattern NAME_OF_TIME = Pattern.compile("(?i).*(time|date|stamp).*");
-
-  /** A date in digits, with or without separators, or a recent epoch time in any unit. */
-  private static final Pattern VALUE_OF_TIME =
-      Pattern.compile(
-          "(\\d{4}[-/.]\\d\\d?[-/.]\\d\\d?|\\d\\d?[-/.]\\d\\d?[-/.]\\d{4}).*"
-              + "|20\\d\\d[01]\\d[0-3]\\d\\d{4,6}|1[6-9]\\d{8}(\\d{3}){0,3}(\\.\\d+)?");
-
   private final String source;
-  private final CsvTable table;
+  private final Lines lines;
+  private final Table table;
+  private final Schema stream;
+  private final FileForm form;
   private final List<Schema.Column> columns;
   private final TimeColumn times;
   private final Consumer<String> notes;
-  private final RowReader values;
-  private final int timeField;
+  private RowReader values;
+  private final int[] timeFields;
   private final int siteField;
   private final int[] valueFields;
+  private final int[] namedColumns;
   private final List<String> leftOut;
   private final List<TextDoubts> doubts;
   private final Map<String, String> sites = new HashMap<>();
@@ -62,44 +56,51 @@ public final class EventFile implements Closeable {
       Schema stream,
       List<String> others,
       TimeColumn times,
-      Consumer<String> notes)
-      throws IOException {
-    this.source = source;
+      Consumer<String> notes) {
+    this(new Lines(source, text, false), stream, others, FileForm.of(times), notes);
+  }
+
+  private EventFile(
+      Lines lines, Schema stream, List<String> others, FileForm form, Consumer<String> notes) {
+    this.source = lines.source();
+    this.lines = lines;
+    this.stream = stream;
+    this.form = form;
     this.columns = stream.columns();
-    this.times = times;
+    this.times = form.times().forAnotherFile();
     this.notes = notes;
     this.values = new RowReader(stream);
     this.doubts = columns.stream().map(column -> new TextDoubts()).toList();
-    List<String> expected = new ArrayList<>(List.of("time", "site"));
+    List<String> expected = new ArrayList<>(List.of("site"));
     columns.forEach(column -> expected.add(column.name()));
     expected.addAll(others);
-    table = new CsvTable(source, text, expected);
+    expected.addAll(form.timeColumns().stream().filter(it -> !expected.contains(it)).toList());
+    table = Table.of(lines, form, expected, notes);
     List<String> header = table.header();
     leftOut = header.stream().filter(name -> !expected.contains(name)).toList();
     expected.stream().filter(column -> !has(column)).forEach(this::refuseMisspellingOf);
     columns.stream().filter(Schema.Column::isRequired).forEach(it -> require(it.name()));
-    timeField = header.indexOf("time");
+    if (!form.timeColumns().equals(List.of("time"))) {
+      form.timeColumns().forEach(this::require);
+    }
+    timeFields = form.timeColumns().stream().mapToInt(header::indexOf).toArray();
     siteField = header.indexOf("site");
     valueFields = columns.stream().map(Schema.Column::name).mapToInt(header::indexOf).toArray();
+    namedColumns =
+        IntStream.range(0, columns.size())
+            .filter(column -> column == 0 || has(columns.get(column).name()))
+            .toArray();
     noteLayout();
   }
 
-  public static EventFile open(Path file, Schema stream, TimeColumn times, Consumer<String> notes)
+  /** It closes the lines, also if it fails. */
+  public static EventFile open(Lines lines, Schema stream, FileForm form, Consumer<String> notes)
       throws IOException {
-    Reader text = new TextFile(file);
     try {
-      return new EventFile(file.toString(), text, stream, List.of(), times, notes);
-    } catch (IOException | RuntimeException mistake) {
-      text.close();
+      return new EventFile(lines, stream, List.of(), form, notes);
+    } catch (RuntimeException mistake) {
+      lines.close();
       throw mistake;
-    }
-  }
-
-  /** For a caller that reads the file twice, which would find a pipe empty the second time. */
-  public static void requireRereadable(Path file) {
-    if (Files.exists(file) && !Files.isRegularFile(file)) {
-      throw new IllegalArgumentException(
-          file + " has to be read twice, so it must be a regular file and not a pipe");
     }
   }
 
@@ -107,17 +108,20 @@ public final class EventFile implements Closeable {
     for (String name : leftOut) {
       // A file for one site needs no such column, and may well have one named "size".
       if (!column.equals("site") && ColumnNames.isMisspelling(name, column)) {
-        throw misnamed(name, column);
+        throw badHeader(misnamed(name, column));
       }
     }
   }
 
-  private TraceException misnamed(String name, String column) {
-    return new TraceException(
-        source,
-        table.layout().headerLine(),
-        "the header has %s but no '%s'; rename or remove it"
-            .formatted(BadValue.quote(name), column));
+  static String misnamed(String name, String column) {
+    return "%s but no '%s'; remove it, or name it with %s"
+        .formatted(
+            BadValue.quote(name), column, column.equals("time") ? "--time-column" : "--rename");
+  }
+
+  private TraceException badHeader(String complaint) {
+    String header = form.columns().isEmpty() ? "the header" : "--columns";
+    return new TraceException(source, table.layout().headerLine(), header + " has " + complaint);
   }
 
   private void noteLayout() {
@@ -138,14 +142,29 @@ public final class EventFile implements Closeable {
 
   /** Refuses a file without this column. */
   public void require(String column) {
-    table.require(column);
+    if (!has(column)) {
+      String option =
+          column.equals("site")
+              ? "--site"
+              : form.timeColumns().contains(column) ? "--time-column" : "--rename";
+      throw badHeader(
+          "no column '%s'; it reads %s (see %s, --separator and --columns)"
+              .formatted(column, BadValue.quote(String.join(", ", table.header())), option));
+    }
+  }
+
+  void requireTimeAndSite() {
+    form.timeColumns().forEach(this::require);
+    if (form.site() == null) {
+      require("site");
+    }
   }
 
   /** Moves to the next row, if there is one. */
   public boolean advance() {
     edit = cell -> cell;
     boolean found = table.advance();
-    if (found && !hasReadRow && timeField < 0) {
+    if (found && !hasReadRow && timeFields[0] < 0) {
       refuseTimesUnderAnotherName();
     }
     hasReadRow = true;
@@ -156,10 +175,8 @@ public final class EventFile implements Closeable {
   private void refuseTimesUnderAnotherName() {
     List<String> header = table.header();
     for (int i = 0; i < header.size(); i++) {
-      if (leftOut.contains(header.get(i))
-          && (NAME_OF_TIME.matcher(header.get(i)).matches()
-              || VALUE_OF_TIME.matcher(table.field(i).strip()).matches())) {
-        throw misnamed(header.get(i), "time");
+      if (leftOut.contains(header.get(i)) && TimeColumn.seemsTime(header.get(i), table.field(i))) {
+        throw badHeader(misnamed(header.get(i), "time"));
       }
     }
   }
@@ -179,41 +196,67 @@ public final class EventFile implements Closeable {
   }
 
   public boolean hasTime() {
-    return !field(timeField).isBlank();
+    return !timeText().isEmpty();
+  }
+
+  private String timeText() {
+    String text = field(timeFields[0]).strip();
+    for (int i = 1; i < timeFields.length; i++) {
+      text = (text + " " + field(timeFields[i]).strip()).strip();
+    }
+    return text;
   }
 
   public long timeMs() {
     try {
-      return times.read(field(timeField).strip());
+      boolean hadGuessed = times.hasGuessed();
+      long timeMs = times.read(timeText());
+      if (times.hasGuessed() && !hadGuessed) {
+        notes.accept(
+            ("warning: %s, line %d: %s came twice, as the clocks went back; such a time is read as"
+                    + " the one nearer to the row before")
+                .formatted(source, line(), timeText()));
+      }
+      return timeMs;
     } catch (IllegalArgumentException unreadable) {
       throw mistake("time: " + unreadable.getMessage());
     }
   }
 
+  /** Whether the row is meant to name its site. */
+  public boolean hasSite() {
+    return form.site() != null
+        || (table instanceof JsonTable ? table.cell(siteField) != null : siteField >= 0);
+  }
+
   public String site() {
-    return sites.computeIfAbsent(field(siteField), name -> checkedSite(name, table));
+    return form.site() != null
+        ? form.site()
+        : sites.computeIfAbsent(field(siteField), this::checkedSite);
   }
 
   /** A blank or padded name would count as one more site. */
-  static String checkedSite(String site, CsvTable table) {
+  private String checkedSite(String site) {
     if (site.isEmpty() || !site.equals(site.strip())) {
-      throw table.mistake("site: " + BadValue.quote(site) + " is empty or has spaces around it");
+      throw mistake("site: " + BadValue.quote(site) + " is empty or has spaces around it");
     }
     return site.intern();
   }
 
   /** The cell of the stream's column at this position, as a site takes it, or null if missing. */
-  public @Nullable String cell(int column) {
+  private @Nullable String cell(int column) {
     String written = table.cell(valueFields[column]);
     if (written == null) {
       return null;
     }
-    String cell = edit.apply(written);
     Schema.Column declared = columns.get(column);
     if (declared.type() == Schema.Type.TEXT || declared.type() == Schema.Type.UNCERTAIN_TEXT) {
-      noteDoubt(column, cell);
-      return cell;
+      String text =
+          edit.apply(table.text(valueFields[column], declared.type() != Schema.Type.TEXT));
+      noteDoubt(column, text);
+      return text;
     }
+    String cell = edit.apply(written);
     try {
       // A program that quotes every cell writes a missing number as "".
       return cell.isBlank() ? null : NumberCells.plain(declared, cell, table.layout().separator());
@@ -234,34 +277,81 @@ public final class EventFile implements Closeable {
 
   /** The row as an event, for which it needs a time and a site. */
   public Event event() {
-    String site = site();
-    long timeMs = timeMs();
+    return eventAt(timeMs());
+  }
+
+  Event eventAt(long timeMs) {
+    return new Event(timeMs, site(), valuesOf(cells()));
+  }
+
+  private @Nullable String[] cells() {
+    @Nullable String[] cells = new String[valueFields.length];
+    for (int column : namedColumns) {
+      cells[column] = cell(column);
+    }
+    return cells;
+  }
+
+  private List<Value> valuesOf(@Nullable String[] cells) {
     try {
-      for (int column = 0; column < valueFields.length; column++) {
-        values.setCell(column, cell(column));
+      for (int column = 0; column < cells.length; column++) {
+        values.setCell(column, cells[column]);
       }
-      return new Event(timeMs, site, values.endRow());
+      return values.endRow();
     } catch (BadValue bad) {
+      values = new RowReader(stream);
       throw mistake(Objects.requireNonNull(bad.getMessage()));
     }
+  }
+
+  /**
+   * The end of a header for {@link #appendCells}. A site that is cut off may not know a column yet,
+   * so none is named without need. The first always is, or a row might be an empty line.
+   */
+  public String cellNames() {
+    StringBuilder names = new StringBuilder();
+    for (int column : namedColumns) {
+      Cells.append(names.append(','), columns.get(column).name());
+    }
+    return names.append('\n').toString();
+  }
+
+  /** Ends a line of CSV with the row's values as a site takes them, each after a comma. */
+  public void appendCells(StringBuilder line, boolean checked) {
+    @Nullable String[] cells = cells();
+    if (checked) {
+      valuesOf(cells);
+    }
+    for (int column : namedColumns) {
+      String cell = cells[column];
+      line.append(',');
+      if (cell != null) {
+        Cells.append(line, cell);
+      }
+    }
+    line.append('\n');
+  }
+
+  public Lines lines() {
+    return lines;
   }
 
   public long line() {
     return table.line();
   }
 
-  /** Close to the bytes read, for showing progress. */
-  public long charactersRead() {
-    return table.charactersRead();
+  /** The row as the file has it. */
+  public String written() {
+    return table.written();
   }
 
   /** Blames the present row. */
   public TraceException mistake(String reason) {
-    return table.mistake(reason);
+    return new TraceException.BadRow(source, line(), reason);
   }
 
   @Override
   public void close() throws IOException {
-    table.close();
+    lines.close();
   }
 }

@@ -7,11 +7,15 @@ import dev.insitu.protocol.clock.Time;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.ResolverStyle;
 import java.time.temporal.ChronoField;
+import java.time.temporal.TemporalAccessor;
+import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -28,10 +32,21 @@ public final class TimeColumn {
       new DateTimeFormatterBuilder()
           .parseCaseInsensitive()
           .append(ISO_LOCAL_DATE_TIME)
-          .appendPattern("[[ ][XXXXX][XX][X]]['UTC']['['VV']']")
+          .appendPattern("[ ][XXXXX][XXXX][X]['['VV']']")
           .toFormatter(Locale.ROOT)
-          .withResolverStyle(ResolverStyle.STRICT)
-          .withZone(ZoneOffset.UTC);
+          .withResolverStyle(ResolverStyle.STRICT);
+
+  /** The form of ISO 8601 without hyphens and colons. */
+  private static final Pattern BASIC_TIME =
+      Pattern.compile("^(\\d{4})(\\d\\d)(\\d\\d)T(\\d\\d)(\\d\\d)(\\d\\d)?");
+
+  private static final Pattern NAME_OF_TIME = Pattern.compile("(?i).*(time|date|stamp).*");
+
+  /** A date in digits, with or without separators, or a recent epoch time in any unit. */
+  private static final Pattern VALUE_OF_TIME =
+      Pattern.compile(
+          "(\\d{4}[-/.]\\d\\d?[-/.]\\d\\d?|\\d\\d?[-/.]\\d\\d?[-/.]\\d{4}).*"
+              + "|20\\d\\d[01]\\d[0-3]\\d\\d{4,6}|1[6-9]\\d{8}(\\d{3}){0,3}(\\.\\d+)?");
 
   /** Without an exponent, which shows that a spreadsheet has rounded it. */
   private static final Pattern NUMBER = Pattern.compile("-?\\d{1,30}(\\.\\d{1,30})?");
@@ -62,18 +77,40 @@ public final class TimeColumn {
 
   private final @Nullable Unit unit;
   private final @Nullable DateTimeFormatter format;
+  private final ZoneId zone;
   private boolean hasReadNumber;
+  private long lastMs;
+  private boolean hasGuessed;
 
   public TimeColumn(@Nullable Unit unit) {
-    this(unit, null);
+    this(unit, null, ZoneOffset.UTC);
   }
 
-  private TimeColumn(@Nullable Unit unit, @Nullable DateTimeFormatter format) {
+  private TimeColumn(@Nullable Unit unit, @Nullable DateTimeFormatter format, ZoneId zone) {
     this.unit = unit;
     this.format = format;
+    this.zone = zone;
   }
 
-  /** For times in a pattern of {@link DateTimeFormatter}, in UTC unless it has an offset. */
+  /** With this zone, in place of UTC, for the times that have no offset. */
+  public TimeColumn in(ZoneId otherZone) {
+    return new TimeColumn(unit, format, otherZone);
+  }
+
+  TimeColumn forAnotherFile() {
+    return in(zone);
+  }
+
+  static boolean seemsTime(String name, String value) {
+    return NAME_OF_TIME.matcher(name).matches() || VALUE_OF_TIME.matcher(value.strip()).matches();
+  }
+
+  /** Whether it has read a time that came twice, because the clocks went back. */
+  boolean hasGuessed() {
+    return hasGuessed;
+  }
+
+  /** For times in a pattern of {@link DateTimeFormatter}. */
   public static TimeColumn ofFormat(String pattern) {
     try {
       return new TimeColumn(
@@ -83,8 +120,8 @@ public final class TimeColumn {
               .appendPattern(pattern)
               .parseDefaulting(ChronoField.ERA, 1)
               .toFormatter(Locale.US)
-              .withResolverStyle(ResolverStyle.STRICT)
-              .withZone(ZoneOffset.UTC));
+              .withResolverStyle(ResolverStyle.STRICT),
+          ZoneOffset.UTC);
     } catch (IllegalArgumentException malformed) {
       throw new IllegalArgumentException("--time-format: " + malformed.getMessage());
     }
@@ -94,14 +131,44 @@ public final class TimeColumn {
   public long read(String text) {
     try {
       if (format != null) {
-        return Instant.from(format.parse(text)).toEpochMilli();
-      } else if (text.indexOf(':') >= 0) {
-        return Instant.from(ISO_TIME.parse(withT(text))).toEpochMilli();
+        return instantMs(format.parse(text), text);
+      } else if (text.indexOf(':') >= 0 || text.indexOf('T') >= 0) {
+        return instantMs(ISO_TIME.parse(plainIso(text)), text);
       }
       return readNumber(text);
     } catch (DateTimeException | ArithmeticException | NumberFormatException unreadable) {
       throw unreadable(text);
     }
+  }
+
+  private long instantMs(TemporalAccessor parsed, String text) {
+    if (parsed.isSupported(ChronoField.INSTANT_SECONDS)) {
+      return Instant.from(parsed).toEpochMilli();
+    }
+    LocalDateTime local = LocalDateTime.from(parsed);
+    List<ZoneOffset> offsets = zone.getRules().getValidOffsets(local);
+    if (offsets.isEmpty()) {
+      throw new IllegalArgumentException(
+          "the clocks of %s skipped %s; check --time-zone".formatted(zone, BadValue.quote(text)));
+    }
+    long earlierMs = local.toInstant(offsets.get(0)).toEpochMilli();
+    long laterMs = local.toInstant(offsets.get(offsets.size() - 1)).toEpochMilli();
+    hasGuessed |= earlierMs != laterMs;
+    lastMs = lastMs - earlierMs > laterMs - lastMs ? laterMs : earlierMs;
+    return lastMs;
+  }
+
+  /** ISO 8601 also allows a decimal comma and a true minus sign. */
+  private static String plainIso(String text) {
+    String plain = text.replace(',', '.').replace('\u2212', '-');
+    if (plain.contains("UTC") || plain.contains("GMT")) {
+      plain = plain.replaceFirst("(UTC|GMT)(?=[-+])", "").replaceFirst("(UTC|GMT)$", "Z");
+    }
+    return plain.indexOf('T') == "20270104".length()
+        ? BASIC_TIME
+            .matcher(plain)
+            .replaceFirst(time -> time.group(6) == null ? "$1-$2-$3T$4:$5" : "$1-$2-$3T$4:$5:$6")
+        : withT(plain);
   }
 
   /** Most programs write a space between the date and the time. */
@@ -113,7 +180,8 @@ public final class TimeColumn {
   }
 
   private long readNumber(String text) {
-    if (unit != null && !NUMBER.matcher(text).matches()) {
+    boolean plain = unit == null || (unit == Unit.MS && text.indexOf('.') < 0);
+    if (!plain && !NUMBER.matcher(text).matches()) {
       throw unreadable(text);
     }
     // Only the first time is telling: a long trace that counts from 0 passes through these numbers.
@@ -122,7 +190,7 @@ public final class TimeColumn {
     }
     hasReadNumber = true;
     long timeMs =
-        unit == null
+        unit == null || plain
             ? Long.parseLong(text)
             : new BigDecimal(text).movePointRight(unit.digitsToMs).toBigInteger().longValueExact();
     if (timeMs >= FAR_FUTURE.toEpochMilli()) {

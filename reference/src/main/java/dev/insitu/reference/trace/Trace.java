@@ -1,35 +1,51 @@
 package dev.insitu.reference.trace;
 
-import dev.insitu.ingest.TextFile;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Schema;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.Reader;
+import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.nio.file.Path;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
-import java.util.Set;
+import java.util.Objects;
+import java.util.PriorityQueue;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Streams the events of an {@link EventFile} in time order that has a {@code time} and a {@code
- * site} column. A mistake is a {@link TraceException}.
+ * Streams the events of any number of {@link EventFile}s in time order. Events of one instant keep
+ * the order of the files and their rows. A mistake is a {@link TraceException}.
  */
 public final class Trace implements Iterator<Event>, Closeable {
-  private final EventFile rows;
-  private long lastMs = Long.MIN_VALUE;
-  private boolean hasRow;
+  /** A file, and the stream of its events. */
+  public record Part(Path file, Schema stream) {}
 
-  private Trace(EventFile rows) {
-    this.rows = rows;
-    rows.require("time");
-    rows.require("site");
-    this.hasRow = rows.advance();
+  /** A run's next row. Its file is open only from its first event to its last. */
+  private static final class Cursor {
+    final SortedRuns.Run run;
+    final int rank;
+    long timeMs;
+    @Nullable EventFile rows;
+
+    Cursor(SortedRuns.Run run, int rank) {
+      this.run = run;
+      this.rank = rank;
+      this.timeMs = run.firstMs();
+    }
+  }
+
+  private final SortedRuns sorted;
+  private final PriorityQueue<Cursor> cursors =
+      new PriorityQueue<>(
+          Comparator.<Cursor>comparingLong(it -> it.timeMs).thenComparingInt(it -> it.rank));
+
+  private Trace(SortedRuns sorted) {
+    this.sorted = sorted;
+    sorted.runs.forEach(run -> cursors.add(new Cursor(run, cursors.size())));
   }
 
   public static Trace open(Path file, Schema schema) throws IOException {
@@ -38,31 +54,33 @@ public final class Trace implements Iterator<Event>, Closeable {
 
   public static Trace open(Path file, Schema schema, TimeColumn times, Consumer<String> notes)
       throws IOException {
-    EventFile rows = EventFile.open(file, schema, times, notes);
+    return open(List.of(new Part(file, schema)), FileForm.of(times), notes);
+  }
+
+  public static Trace open(List<Part> parts, FileForm form, Consumer<String> notes)
+      throws IOException {
+    SortedRuns sorted = new SortedRuns();
     try {
-      return new Trace(rows);
-    } catch (RuntimeException e) {
-      rows.close();
-      throw e;
+      for (Part part : parts) {
+        sorted.add(part.file(), part.stream(), form, notes);
+      }
+      return new Trace(sorted);
+    } catch (IOException | RuntimeException failure) {
+      sorted.close();
+      throw failure;
     }
   }
 
-  /** The sites that the file names, with s2 before s10. The caller is about to read it again. */
-  public static List<String> sites(Path file) throws IOException {
-    EventFile.requireRereadable(file);
-    try (Reader text = new TextFile(file);
-        CsvTable rows = new CsvTable(file.toString(), text, List.of("time", "site"))) {
-      int field = rows.require("site");
-      Set<String> sites = new HashSet<>();
-      while (rows.advance()) {
-        if (!sites.contains(rows.field(field))) {
-          sites.add(EventFile.checkedSite(rows.field(field), rows));
-        }
-      }
-      return sites.stream()
-          .sorted(Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder()))
-          .toList();
-    }
+  /** The sites that the events name, with s2 before s10. */
+  public List<String> sites() {
+    return sorted.sites.stream()
+        .sorted(Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder()))
+        .toList();
+  }
+
+  /** The number of all its events. */
+  public long size() {
+    return sorted.events;
   }
 
   /** Writes a trace that {@link #open} reads back exactly, and returns the number of events. */
@@ -84,33 +102,54 @@ public final class Trace implements Iterator<Event>, Closeable {
     return count;
   }
 
-  /** Close to the bytes read, for showing progress. */
-  public long charactersRead() {
-    return rows.charactersRead();
-  }
-
   @Override
   public boolean hasNext() {
-    return hasRow;
+    while (!cursors.isEmpty() && cursors.element().rows == null) {
+      advance(cursors.remove());
+    }
+    return !cursors.isEmpty();
   }
 
   @Override
   public Event next() {
-    if (!hasRow) {
+    return nextWithStream().event();
+  }
+
+  public StreamEvent nextWithStream() {
+    if (!hasNext()) {
       throw new NoSuchElementException();
     }
-    Event event = rows.event();
-    if (event.time() < lastMs) {
-      throw rows.mistake(
-          "time falls from %d to %d; sort the trace by time".formatted(lastMs, event.time()));
+    Cursor first = cursors.element();
+    Event event = Objects.requireNonNull(first.rows).eventAt(first.timeMs);
+    advance(cursors.remove());
+    return new StreamEvent(first.run.stream(), event);
+  }
+
+  private void advance(Cursor cursor) {
+    SortedRuns.Run run = cursor.run;
+    try {
+      if (cursor.rows == null) {
+        cursor.rows = EventFile.open(Lines.open(run.file()), run.stream(), run.form(), run.notes());
+      }
+      if (cursor.rows.advance()) {
+        cursor.timeMs = cursor.rows.timeMs();
+        cursors.add(cursor);
+      } else {
+        cursor.rows.close();
+      }
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
     }
-    lastMs = event.time();
-    hasRow = rows.advance();
-    return event;
   }
 
   @Override
   public void close() throws IOException {
-    rows.close();
+    try (sorted) {
+      for (Cursor cursor : cursors) {
+        if (cursor.rows != null) {
+          cursor.rows.close();
+        }
+      }
+    }
   }
 }

@@ -1,8 +1,22 @@
 package dev.insitu.reference.trace;
 
-/** A mistake in a trace file, with its line and the reason. */
-public final class TraceException extends IllegalArgumentException {
+/** A mistake in a file of events, with its line and the reason. */
+public sealed class TraceException extends IllegalArgumentException {
+  private final String reason;
+
+  /** A mistake in one row, after which the next can be read. */
+  public static final class BadRow extends TraceException {
+    BadRow(String source, long line, String reason) {
+      super(source, line, reason);
+    }
+  }
+
   TraceException(String source, long line, String reason) {
-    super("%s, line %d: %s".formatted(source, line, reason));
+    super(source + ", line " + line + ": " + reason);
+    this.reason = reason;
+  }
+
+  public String reason() {
+    return reason;
   }
 }

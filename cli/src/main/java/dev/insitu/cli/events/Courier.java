@@ -1,0 +1,91 @@
+package dev.insitu.cli.events;
+
+import dev.insitu.cli.Failures;
+import dev.insitu.cli.Output;
+import dev.insitu.protocol.clock.Time;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/** Brings parcels to their sites, however long those are away, and enters them in the ledger. */
+final class Courier {
+  static final long RETRY_PAUSE_MS = 200;
+
+  /** By then a site has forgotten the keys, so that it can't be asked. */
+  private static final String IN_DOUBT =
+      "its site did not confirm it within an hour, so it may or may not be saved";
+
+  private record Report(String file, long line, long saved, long rejected) {}
+
+  private final Sites sites;
+  private final Ledger ledger;
+  private final Output output;
+
+  Courier(Sites sites, Ledger ledger, Output output) {
+    this.sites = sites;
+    this.ledger = ledger;
+    this.output = output;
+  }
+
+  /** Finishes what an earlier run had begun. */
+  void resume() throws IOException, InterruptedException {
+    Optional<Ledger.Outgoing> unfinished = ledger.unfinished();
+    if (unfinished.isPresent()) {
+      finish(unfinished.get());
+    }
+  }
+
+  void deliver(Parcel parcel) throws IOException, InterruptedException {
+    finish(ledger.begin(parcel));
+  }
+
+  private void finish(Ledger.Outgoing outgoing) throws IOException, InterruptedException {
+    Parcel parcel = outgoing.parcel();
+    List<Reject> rejected = new ArrayList<>(shipUntilAnswered(parcel));
+    int saved = parcel.rows().size() - rejected.size();
+    rejected.addAll(parcel.rejects());
+    rejected.sort(Comparator.comparingLong(Reject::line));
+    ledger.finish(outgoing, rejected);
+    if (saved > 0 || !rejected.isEmpty()) {
+      Bookmark end = parcel.bookmark();
+      long line = end.place().lines() + end.tail().lines().count();
+      output.result(
+          new Report(end.name(), line, saved, rejected.size()),
+          () ->
+              output.line(
+                  "%s, to line %d: %,d saved, %,d set aside"
+                      .formatted(end.name(), line, saved, rejected.size())));
+    }
+  }
+
+  private List<Reject> shipUntilAnswered(Parcel parcel) throws InterruptedException {
+    while (System.currentTimeMillis() - parcel.readMs() < Time.LATEST_MS) {
+      try {
+        return ship(parcel);
+      } catch (IOException unanswered) {
+        output.note("warning: " + Failures.describe(unanswered) + "; trying again");
+        Thread.sleep(RETRY_PAUSE_MS);
+      }
+    }
+    return parcel.rows().stream().map(row -> row.rejected(IN_DOUBT)).toList();
+  }
+
+  private List<Reject> ship(Parcel parcel) throws IOException, InterruptedException {
+    List<Reject> rejected = new ArrayList<>();
+    Shipment shipment =
+        new Shipment(
+            parcel.bookmark().name(),
+            sites,
+            parcel.header(),
+            parcel.id(),
+            rejected::add,
+            output::note);
+    for (Row row : parcel.rows()) {
+      shipment.add(row);
+    }
+    shipment.flush();
+    return rejected;
+  }
+}

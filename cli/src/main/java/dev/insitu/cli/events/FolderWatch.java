@@ -1,0 +1,219 @@
+package dev.insitu.cli.events;
+
+import dev.insitu.cli.Failures;
+import dev.insitu.rules.Schema;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Follows a folder. Its files take turns, the oldest first, to give a parcel to the courier. */
+final class FolderWatch implements Closeable {
+  private static final long PAUSE_MS = 100;
+
+  /** Longer than sites take a row, so that a copy which comes later saves nothing. */
+  private static final Duration REMEMBER = Duration.ofHours(2);
+
+  /** The names under which programs write a file before they give it its own. */
+  private static final Pattern DRAFT =
+      Pattern.compile("(?is)\\..*|.*(~|\\.(tmp|temp|part|partial|filepart|crdownload))");
+
+  /** Asks the cluster for the stream, which may have gained a column. */
+  interface Streams {
+    Schema fetch() throws IOException, InterruptedException;
+  }
+
+  private record Listed(Path path, BasicFileAttributes attributes) {
+    String identity() {
+      return path.getFileName() + " " + attributes.fileKey();
+    }
+
+    String stamp() {
+      return attributes.lastModifiedTime().toMillis() + " " + attributes.size() + " " + identity();
+    }
+  }
+
+  private final Path folder;
+  private final Duration settle;
+  private final Streams streams;
+  private final Ledger ledger;
+  private final Courier courier;
+  private OpenFile.Reading reading;
+  private Map<String, FollowedFile> files = new LinkedHashMap<>();
+  private final Map<FollowedFile, String> refusals = new HashMap<>();
+  private boolean streamIsFresh;
+  private Set<Bookmark> orphans = Set.of();
+  private long sweptNanos = System.nanoTime();
+
+  FolderWatch(
+      Path folder,
+      Duration settle,
+      OpenFile.Reading reading,
+      Streams streams,
+      Ledger ledger,
+      Courier courier) {
+    this.folder = folder;
+    this.settle = settle;
+    this.reading = reading;
+    this.streams = streams;
+    this.ledger = ledger;
+    this.courier = courier;
+  }
+
+  /** Ends only by an exception. */
+  void run() throws IOException, InterruptedException {
+    courier.resume();
+    while (true) {
+      streamIsFresh = false;
+      for (FollowedFile gone : list()) {
+        for (boolean more = true; more && gone.isOpen(); ) {
+          more = step(gone);
+        }
+        gone.close();
+        refusals.remove(gone);
+      }
+      // Two copies of one file would each have to pass over what the other has just read.
+      Set<Long> started = new HashSet<>();
+      for (FollowedFile file : files.values()) {
+        if (file.isDue() && (file.start() == 0 || !started.contains(file.start())) && step(file)) {
+          started.add(file.start());
+        }
+      }
+      if (started.isEmpty()) {
+        Thread.sleep(PAUSE_MS);
+      }
+      if (System.nanoTime() - sweptNanos > REMEMBER.toNanos()) {
+        sweep();
+      }
+    }
+  }
+
+  /** Brings the files up to date, and returns those that have gone. */
+  private List<FollowedFile> list() throws IOException {
+    List<Listed> listing = new ArrayList<>();
+    try (DirectoryStream<Path> entries = Files.newDirectoryStream(folder)) {
+      for (Path path : entries) {
+        try {
+          listing.add(new Listed(path, Files.readAttributes(path, BasicFileAttributes.class)));
+        } catch (IOException goneOrBrokenLink) {
+          // It is looked at again in the next round.
+        }
+      }
+    }
+    listing.removeIf(
+        it ->
+            !it.attributes().isRegularFile()
+                || it.attributes().size() == 0
+                || DRAFT.matcher(String.valueOf(it.path().getFileName())).matches());
+    listing.sort(
+        Comparator.comparing((Listed it) -> it.attributes().lastModifiedTime())
+            .thenComparing(Listed::path));
+    Map<String, FollowedFile> before = files;
+    files = new LinkedHashMap<>();
+    for (Listed listed : listing) {
+      FollowedFile file = before.remove(listed.identity());
+      if (file == null) {
+        file = new FollowedFile(listed.path(), listed.stamp(), settle, ledger.bookmarks());
+      }
+      file.onSeen(listed.stamp());
+      files.put(listed.identity(), file);
+    }
+    return List.copyOf(before.values());
+  }
+
+  /** Returns whether the file had something new. */
+  private boolean step(FollowedFile file) throws IOException, InterruptedException {
+    Parcel parcel = read(file);
+    if (parcel == null) {
+      return false;
+    }
+    courier.deliver(parcel);
+    refusals.remove(file);
+    for (FollowedFile other : files.values()) {
+      if (!other.equals(file) && other.start() == file.start()) {
+        other.close();
+      }
+    }
+    return true;
+  }
+
+  private @Nullable Parcel read(FollowedFile file) throws IOException, InterruptedException {
+    if (!file.isOpen() && !streamIsFresh) {
+      refreshStream();
+    }
+    try {
+      return file.read(reading, ledger.bookmarks());
+    } catch (NoSuchFileException renamed) {
+      file.close();
+    } catch (IOException | UncheckedIOException unreadable) {
+      file.close();
+      refuse(file, unreadable);
+    } catch (IllegalArgumentException mistake) {
+      file.giveUp();
+      refuse(file, mistake);
+    }
+    return null;
+  }
+
+  private void refreshStream() throws InterruptedException {
+    streamIsFresh = true;
+    try {
+      reading =
+          new OpenFile.Reading(streams.fetch(), reading.form(), reading.maker(), reading.notes());
+    } catch (IOException unreachable) {
+      // The stream is then as it was last seen.
+    }
+  }
+
+  private void refuse(FollowedFile file, Exception failure)
+      throws IOException, InterruptedException {
+    if (Thread.interrupted()) {
+      throw new InterruptedException();
+    }
+    String reason = Failures.describe(Failures.unwrap(failure));
+    if (!reason.equals(refusals.put(file, reason))) {
+      reading.notes().accept("warning: " + reason);
+      ledger.refuse(file.name(), reason);
+    }
+  }
+
+  /** Forgets the bookmarks whose files were gone at the last sweep too. */
+  private void sweep() throws IOException {
+    sweptNanos = System.nanoTime();
+    Map<String, Long> starts = new HashMap<>();
+    files.values().forEach(file -> starts.put(file.name(), file.start()));
+    Set<Bookmark> earlier = orphans;
+    orphans = new HashSet<>();
+    for (Bookmark bookmark : List.copyOf(ledger.bookmarks())) {
+      Long start = starts.get(bookmark.name());
+      if (start == null || (start != 0 && start != bookmark.start())) {
+        orphans.add(bookmark);
+        if (earlier.contains(bookmark)) {
+          ledger.forget(bookmark);
+        }
+      }
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (FollowedFile file : files.values()) {
+      file.close();
+    }
+  }
+}

@@ -1,0 +1,118 @@
+package dev.insitu.cli.events;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collection;
+import org.jspecify.annotations.Nullable;
+
+/** One file of a followed folder. It knows when to look, and is open only while the file grows. */
+final class FollowedFile implements Closeable {
+  private final Path path;
+  private final Duration settle;
+  private String stamp;
+  private long changedNanos = System.nanoTime();
+  private boolean hasGrown;
+  private boolean settled;
+  private long start;
+  private @Nullable OpenFile open;
+
+  /** The stamp under which there was nothing more to read. */
+  private String readStamp = "";
+
+  /** Whether something is left for when the file has settled. */
+  private boolean unfinished;
+
+  /**
+   * @param stamp changes whenever the file does
+   * @param settle after so long without a change, its writer is taken to have finished
+   */
+  FollowedFile(Path path, String stamp, Duration settle, Collection<Bookmark> bookmarks) {
+    this.path = path;
+    this.stamp = stamp;
+    this.settle = settle;
+    for (Bookmark bookmark : bookmarks) {
+      if (bookmark.stamp().equals(stamp)) {
+        readStamp = stamp;
+        start = bookmark.start();
+      }
+    }
+  }
+
+  String name() {
+    return String.valueOf(path.getFileName());
+  }
+
+  /** As in {@link Bookmark}. */
+  long start() {
+    return start;
+  }
+
+  void onSeen(String latestStamp) throws IOException {
+    if (!latestStamp.equals(stamp)) {
+      stamp = latestStamp;
+      changedNanos = System.nanoTime();
+      hasGrown = true;
+      settled = false;
+    } else if (!settled && !isDue() && System.nanoTime() - changedNanos >= settle.toNanos()) {
+      close();
+      settled = true;
+      readStamp = unfinished ? "" : stamp;
+    }
+  }
+
+  boolean isDue() {
+    return !readStamp.equals(stamp);
+  }
+
+  boolean isOpen() {
+    return open != null;
+  }
+
+  /**
+   * Null if there is nothing new. After a failure, {@link #close} or {@link #giveUp} must follow.
+   */
+  @Nullable Parcel read(OpenFile.Reading reading, Collection<Bookmark> bookmarks)
+      throws IOException {
+    if (open != null && open.wasOverwritten()) {
+      close();
+    }
+    if (open == null) {
+      open = OpenFile.open(path, reading, settled, bookmarks);
+    }
+    OpenFile file = open;
+    if (file == null) {
+      readStamp = stamp;
+      unfinished = true;
+      return null;
+    }
+    start = file.start();
+    Parcel parcel = file.read(stamp);
+    if (file.wasOverwritten()) {
+      close();
+    } else if (file.isAtEnd()) {
+      readStamp = stamp;
+      unfinished = file.isUnfinished();
+      if (!hasGrown || !file.canReadOn()) {
+        close();
+      }
+    }
+    return parcel;
+  }
+
+  /** Leaves the file until it changes, or has settled. */
+  void giveUp() throws IOException {
+    readStamp = stamp;
+    unfinished = true;
+    close();
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (open != null) {
+      open.close();
+      open = null;
+    }
+  }
+}

@@ -1,0 +1,67 @@
+package dev.insitu.cli.events;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.insitu.cli.client.Nodes;
+import dev.insitu.cli.client.Target;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Posts one stream's batches to sites. An empty name means whichever is at the given addresses. */
+final class Sites {
+  private final Target target;
+  private final boolean reachesOnlyOne;
+  private final String path;
+  private final Map<String, Nodes> members = new HashMap<>();
+
+  /** Names each site's last receipt, so that a site which has lost that batch notices. */
+  private final Map<Nodes, String> seen = new HashMap<>();
+
+  private String lastToSave = "";
+
+  Sites(Target target, String stream) {
+    this.target = target;
+    this.reachesOnlyOne = !target.isLocal();
+    this.path = "/v1/streams/" + Nodes.segment(stream) + "/events";
+  }
+
+  String path() {
+    return path;
+  }
+
+  boolean reachesOnlyOne() {
+    return reachesOnlyOne;
+  }
+
+  /** An {@link IllegalArgumentException} says that the cluster has no such site. */
+  Nodes membersOf(String site) throws IOException {
+    String name = reachesOnlyOne() ? "" : site;
+    Nodes nodes = members.get(name);
+    if (nodes == null) {
+      nodes = target.nodesOf(name);
+      members.put(name, nodes);
+    }
+    return nodes;
+  }
+
+  /** Returns the receipt. */
+  JsonNode post(String site, String csv, String key) throws IOException, InterruptedException {
+    Nodes nodes = membersOf(site);
+    List<String> headers =
+        new ArrayList<>(List.of("Content-Type", "text/csv", "Idempotency-Key", key));
+    if (seen.containsKey(nodes)) {
+      headers.addAll(List.of("Last-Seen", seen.get(nodes)));
+    }
+    // Rows that name no site must at least go where the first batch went.
+    String meant = site.isEmpty() ? lastToSave : site;
+    String query = meant.isEmpty() ? "" : "?site=" + Nodes.segment(meant);
+    JsonNode receipt = nodes.call("POST", path + query, csv, headers.toArray(String[]::new));
+    lastToSave = receipt.get("site").asText();
+    if (receipt.has("seen")) {
+      seen.put(nodes, receipt.get("seen").asText());
+    }
+    return receipt;
+  }
+}

@@ -1,0 +1,156 @@
+package dev.insitu.reference.trace;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import dev.insitu.ingest.BadValue;
+import dev.insitu.ingest.ColumnNames;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A file with one JSON object on each line. Any row may have any of the expected columns. */
+final class JsonTable implements Table {
+  private static final JsonFactory JSON = new JsonFactory();
+  private static final CsvLayout PLAIN = new CsvLayout(',', 1, false);
+  private static final int MOST_NAMES_NOTED = 100;
+
+  private final Lines lines;
+  private final FileForm form;
+  private final List<String> expected;
+  private final Consumer<String> notes;
+  private final @Nullable String[] cells;
+  private final @Nullable JsonToken[] kinds;
+  private final Map<String, String> others = new LinkedHashMap<>();
+  private final Set<String> noted = new HashSet<>();
+  private String written = "";
+
+  JsonTable(Lines lines, FileForm form, List<String> expected, Consumer<String> notes) {
+    this.lines = lines;
+    this.form = form;
+    this.expected = expected;
+    this.notes = notes;
+    this.cells = new String[expected.size()];
+    this.kinds = new JsonToken[expected.size()];
+  }
+
+  @Override
+  public boolean advance() {
+    for (Lines.Line line; (line = lines.next()) != null; ) {
+      written = line.text();
+      if (line.flaw() != null) {
+        throw mistake(line.flaw());
+      } else if (!line.text().isBlank()) {
+        read(line.text());
+        others.forEach(this::leaveOut);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void read(String text) {
+    Arrays.fill(cells, null);
+    Arrays.fill(kinds, null);
+    others.clear();
+    try (JsonParser json = JSON.createParser(text)) {
+      if (json.nextToken() != JsonToken.START_OBJECT) {
+        throw mistake("each line must be one JSON object");
+      }
+      while (json.nextToken() == JsonToken.FIELD_NAME) {
+        readField(json, text);
+      }
+      if (json.nextToken() != null) {
+        throw mistake("each line must be one JSON object, with nothing after it");
+      }
+    } catch (IOException malformed) {
+      String complaint = String.valueOf(malformed.getMessage()).split(": | \\(|\n", 2)[0];
+      throw mistake("each line must be one JSON object, but this is malformed: " + complaint);
+    }
+  }
+
+  private void readField(JsonParser json, String text) throws IOException {
+    String name = form.nameOf(json.currentName());
+    JsonToken kind = json.nextToken();
+    String value = json.getText();
+    if (kind.isStructStart()) {
+      int start = (int) json.currentTokenLocation().getCharOffset();
+      value = text.substring(start, (int) json.skipChildren().currentLocation().getCharOffset());
+    }
+    int position = expected.indexOf(name);
+    if (position < 0) {
+      others.put(name, value);
+    } else if (kinds[position] != null) {
+      throw mistake(name + " is given twice");
+    } else if (kind == JsonToken.START_ARRAY) {
+      throw mistake(name + " must be one value, not " + BadValue.quote(value));
+    } else {
+      kinds[position] = kind;
+      cells[position] = kind == JsonToken.VALUE_NULL ? null : value;
+    }
+  }
+
+  private void leaveOut(String name, String value) {
+    for (int position = 0; position < kinds.length; position++) {
+      String column = expected.get(position);
+      if (kinds[position] == null
+          && !column.equals("site")
+          && (ColumnNames.isMisspelling(name, column)
+              || (form.timeColumns().contains(column) && TimeColumn.seemsTime(name, value)))) {
+        throw mistake("the row has " + EventFile.misnamed(name, column));
+      }
+    }
+    if (noted.size() < MOST_NAMES_NOTED && noted.add(name)) {
+      notes.accept("left out, as the stream has no such column: " + BadValue.quote(name));
+    }
+  }
+
+  private TraceException mistake(String reason) {
+    return new TraceException.BadRow(lines.source(), line(), reason);
+  }
+
+  @Override
+  public CsvLayout layout() {
+    return PLAIN;
+  }
+
+  @Override
+  public List<String> header() {
+    return expected;
+  }
+
+  @Override
+  public @Nullable String cell(int position) {
+    return position < 0 ? null : cells[position];
+  }
+
+  @Override
+  public String text(int position, boolean uncertain) {
+    String cell = field(position);
+    if (kinds[position] == JsonToken.VALUE_STRING) {
+      return uncertain && cell.startsWith("{")
+          ? JsonNodeFactory.instance.objectNode().put(cell, 1).toString()
+          : cell;
+    } else if (uncertain && kinds[position] == JsonToken.START_OBJECT) {
+      return cell;
+    }
+    throw mistake(expected.get(position) + " must be text in quotes, not " + BadValue.quote(cell));
+  }
+
+  @Override
+  public long line() {
+    return lines.place().lines();
+  }
+
+  @Override
+  public String written() {
+    return written;
+  }
+}
