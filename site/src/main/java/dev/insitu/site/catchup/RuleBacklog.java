@@ -4,7 +4,7 @@ import dev.insitu.protocol.message.Request;
 import dev.insitu.protocol.message.RuleWatermark;
 import dev.insitu.site.filter.RuleFilter;
 import dev.insitu.site.log.SiteState;
-import dev.insitu.site.store.SavedEvent;
+import dev.insitu.site.store.LaneEvents;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -23,6 +23,7 @@ public final class RuleBacklog {
   public final long sinceMs;
 
   private final SiteState site;
+  private final LaneEvents events;
 
   /** A pull, and the beat since which it or one that it repeats has been waiting. */
   record WaitingPull(Request.Pull pull, long sinceBeat) {}
@@ -34,7 +35,8 @@ public final class RuleBacklog {
 
   private long pushes;
 
-  public RuleBacklog(SiteState site, RuleFilter rule, long fromSeq) {
+  public RuleBacklog(SiteState site, LaneEvents events, RuleFilter rule, long fromSeq) {
+    this.events = events;
     this.site = site;
     this.sinceMs = site.closedMs();
     this.rescan =
@@ -71,9 +73,11 @@ public final class RuleBacklog {
    * passed over, which moves the watermark even of a rule that stands still.
    */
   public RuleWatermark watermark() {
-    rescan.advanceTo(site.store().firstSeq());
-    SavedEvent next = rescan.isDone(site.closedSeq()) ? null : site.store().get(rescan.nextSeq());
-    long beat = next == null ? site.closedBeat() : site.topology().beatOf(next.savedAtMs()) - 1;
+    rescan.advanceTo(events.firstSeq());
+    long beat =
+        rescan.isDone(site.closedSeq())
+            ? site.closedBeat()
+            : site.topology().beatOf(events.savedFromMs(rescan.nextSeq())) - 1;
     return new RuleWatermark(
         pulls.isEmpty() ? beat : Math.min(beat, pulls().next().sinceBeat()),
         rescan.percent(site.closedSeq()),

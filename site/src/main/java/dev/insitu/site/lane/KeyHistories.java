@@ -8,7 +8,7 @@ import dev.insitu.protocol.message.Statement;
 import dev.insitu.rules.KeyedHash;
 import dev.insitu.site.index.SeqsByTime;
 import dev.insitu.site.log.Note;
-import dev.insitu.site.store.EventStore;
+import dev.insitu.site.store.LaneEvents;
 import dev.insitu.site.store.PagedLog;
 import dev.insitu.site.store.SavedEvent;
 import it.unimi.dsi.fastutil.Hash;
@@ -86,7 +86,7 @@ public final class KeyHistories {
     long mentionedMs = Time.MIN_TIME;
   }
 
-  private final EventStore store;
+  private final LaneEvents store;
   private final PagedLog tape;
   private final Map<String, KeyHistory> histories = new Object2ObjectOpenCustomHashMap<>(KEYED);
   private final Int2ObjectMap<Bucket> buckets = new Int2ObjectOpenHashMap<>();
@@ -100,7 +100,7 @@ public final class KeyHistories {
   private int shelvedKeys;
   private long shelvedBytes;
 
-  KeyHistories(EventStore store, PagedLog tape) {
+  KeyHistories(LaneEvents store, PagedLog tape) {
     this.store = store;
     this.tape = tape;
   }
