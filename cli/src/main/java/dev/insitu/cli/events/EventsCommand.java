@@ -102,7 +102,16 @@ public final class EventsCommand implements Callable<Integer> {
             .map(key -> key.get("stream").asText())
             .toList();
     // A rule on several streams gives the events of them all.
-    List<String> widest = streams.stream().filter(one -> streams.stream().allMatch(other -> Set.of(one.split(",", -1)).containsAll(Set.of(other.split(",", -1))))).toList();
+    List<String> widest =
+        streams.stream()
+            .filter(
+                one ->
+                    streams.stream()
+                        .allMatch(
+                            other ->
+                                Set.of(one.split(",", -1))
+                                    .containsAll(Set.of(other.split(",", -1)))))
+            .toList();
     if (widest.isEmpty()) {
       throw new IllegalArgumentException(
           streams.isEmpty()

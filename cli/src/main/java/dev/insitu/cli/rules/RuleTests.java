@@ -1,6 +1,5 @@
 package dev.insitu.cli.rules;
 
-import java.util.LinkedHashMap;
 import dev.insitu.cli.RulesFile;
 import dev.insitu.cli.TimeUnitOption;
 import dev.insitu.host.config.ConfigException;
@@ -21,6 +20,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -109,11 +109,19 @@ final class RuleTests {
     if (rows.join() == null && !events.isMapping()) {
       return Map.of(rows, events.text());
     } else if (!events.isMapping() || events.entries().isEmpty()) {
-      throw events.mistake("the rule reads several streams, so give the events of each under its name, as in '%s: |'".formatted(rows.sources().get(0).name()));
+      throw events.mistake(
+          "the rule reads several streams, so give the events of each under its name, as in '%s: |'"
+              .formatted(rows.sources().get(0).name()));
     }
     Map<Schema, String> tables = new LinkedHashMap<>();
-    events.entries().forEach((name, csv) ->
-        tables.put(Schema.named(name, rows.sources()).orElseThrow(() -> csv.mistake("the rule reads no stream named " + name)), csv.text()));
+    events
+        .entries()
+        .forEach(
+            (name, csv) ->
+                tables.put(
+                    Schema.named(name, rows.sources())
+                        .orElseThrow(() -> csv.mistake("the rule reads no stream named " + name)),
+                    csv.text()));
     return tables;
   }
 

@@ -66,7 +66,9 @@ record YamlNode(Path file, String shape, Node node) {
     throw mistake("a single value is expected here");
   }
 
-  boolean isMapping() { return node instanceof MappingNode; }
+  boolean isMapping() {
+    return node instanceof MappingNode;
+  }
 
   List<YamlNode> items() {
     if (node instanceof SequenceNode sequence) {

@@ -71,7 +71,8 @@ final class Evidence {
     this.history = history;
     List<List<Saved>> bySite =
         history.saved.entrySet().stream()
-            .filter(source -> rule.stream().reads(source.getKey().stream())).map(source -> rowsOf(source.getKey().stream(), source.getValue()))
+            .filter(source -> rule.stream().reads(source.getKey().stream()))
+            .map(source -> rowsOf(source.getKey().stream(), source.getValue()))
             .toList();
     bySite.forEach(events -> noteFloods(events.stream(), history.floodEvents));
     noteFloods(bySite.stream().flatMap(List::stream), history.overflowEvents);
@@ -189,6 +190,8 @@ final class Evidence {
   }
 
   private List<Saved> rowsOf(String stream, List<Saved> events) {
-    return rule.stream().join() == null ? events : events.stream().map(saved -> saved.asRow(rule.stream(), stream)).toList();
+    return rule.stream().join() == null
+        ? events
+        : events.stream().map(saved -> saved.asRow(rule.stream(), stream)).toList();
   }
 }

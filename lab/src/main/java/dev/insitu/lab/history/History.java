@@ -1,12 +1,12 @@
 package dev.insitu.lab.history;
 
-import dev.insitu.rules.Schema;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.KeyStatus;
 import dev.insitu.protocol.message.PendingWindow;
 import dev.insitu.protocol.message.Statement;
 import dev.insitu.rules.Rule;
+import dev.insitu.rules.Schema;
 import dev.insitu.site.store.SavedEvent;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -45,7 +45,11 @@ public final class History {
   record Saved(SavedEvent saved, long ackedAtMs) {
     /** The event, which is of the named stream, as a rule with these rows sees it. */
     Saved asRow(Schema rows, String stream) {
-      return rows.join() == null ? this : new Saved(new SavedEvent(saved.seq(), saved.savedAtMs(), rows.rowOf(stream, saved.event())), ackedAtMs);
+      return rows.join() == null
+          ? this
+          : new Saved(
+              new SavedEvent(saved.seq(), saved.savedAtMs(), rows.rowOf(stream, saved.event())),
+              ackedAtMs);
     }
 
     long timeMs() {

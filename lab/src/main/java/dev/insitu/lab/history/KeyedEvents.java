@@ -28,7 +28,8 @@ final class KeyedEvents {
     Map<String, List<Saved>> byKey = new HashMap<>();
     history.saved.forEach(
         (source, events) -> {
-          if (rule.stream().reads(source.stream())) { events.forEach(saved -> add(saved.asRow(rule.stream(), source.stream()), rule, byKey));
+          if (rule.stream().reads(source.stream())) {
+            events.forEach(saved -> add(saved.asRow(rule.stream(), source.stream()), rule, byKey));
           }
         });
     byKey.values().parallelStream()

@@ -50,7 +50,10 @@ final class CommittedRules {
       inForce.put(rule.name(), rule.text());
       lastVersions.put(rule.name(), 1);
       // Hidden columns get their places from the cluster.
-      Rule placed = rule.lists().isEmpty() && rule.stream().join() == null ? rule : Script.parseRule(rule.text(), streams);
+      Rule placed =
+          rule.lists().isEmpty() && rule.stream().join() == null
+              ? rule
+              : Script.parseRule(rule.text(), streams);
       changes.add(new Change(rule.name(), placed, 1, Time.MIN_TIME));
     }
     AlertLogStateMachine replayed = new AlertLogStateMachine(world.topology, new InMemoryStore());

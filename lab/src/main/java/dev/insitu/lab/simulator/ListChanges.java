@@ -1,6 +1,5 @@
 package dev.insitu.lab.simulator;
 
-import dev.insitu.rules.Join;
 import dev.insitu.coordinator.list.ListHandler;
 import dev.insitu.coordinator.list.ListRows;
 import dev.insitu.lab.history.History;
@@ -13,6 +12,7 @@ import dev.insitu.protocol.proto.ListHead;
 import dev.insitu.protocol.proto.ListVersion;
 import dev.insitu.reference.Lists;
 import dev.insitu.rules.Event;
+import dev.insitu.rules.Join;
 import dev.insitu.rules.Schema;
 import dev.insitu.site.Site;
 import dev.insitu.site.list.SiteLists;
@@ -30,9 +30,7 @@ import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * An operator who edits and replaces the lists of an {@link Ordeal} amid its faults. The checker
@@ -55,13 +53,15 @@ final class ListChanges {
   private final Map<Place, Lists> listsOfEvents = new HashMap<>();
   private final List<Runnable> untold = new ArrayList<>();
 
-  /** With their hidden columns only at the end. */ private List<Schema> streams;
+  /** With their hidden columns only at the end. */
+  private List<Schema> streams;
 
   ListChanges(World world, SplittableRandom random, Consumer<String> diary) {
     this.world = world;
     this.random = random;
     this.diary = diary;
-    this.names = world.script.lists(); this.streams = world.script.streams();
+    this.names = world.script.lists();
+    this.streams = world.script.streams();
     if (!names.isEmpty()) {
       world.onEntryApplied = this::noteVersions;
       ListUploads.fill(world, RandomListRules.LISTS);
@@ -177,10 +177,12 @@ final class ListChanges {
   }
 
   /**
-   * Runs what tells the history of events: at once if there are no lists or joins, and otherwise at the end.
+   * Runs what tells the history of events: at once if there are no lists or joins, and otherwise at
+   * the end.
    */
   void tell(Runnable telling) {
-    if (names.isEmpty() && world.script.streams().size() == 1) { telling.run();
+    if (names.isEmpty() && world.script.streams().size() == 1) {
+      telling.run();
     } else {
       untold.add(telling);
     }
@@ -215,12 +217,14 @@ final class ListChanges {
     }
   }
 
-
   /** The events have all declared columns. */
   List<SavedEvent> answered(String stream, List<SavedEvent> events) {
     Schema columns = Schema.named(stream, streams).orElseThrow();
     return events.stream()
-        .map(saved -> new SavedEvent(saved.seq(), saved.savedAtMs(), answered(columns, saved.seq(), saved.event())))
+        .map(
+            saved ->
+                new SavedEvent(
+                    saved.seq(), saved.savedAtMs(), answered(columns, saved.seq(), saved.event())))
         .toList();
   }
 
@@ -235,7 +239,8 @@ final class ListChanges {
     for (Command.Exhibit shown : alert.evidence()) {
       Schema stream = join == null ? rows : join.sourceOf(shown.event()).orElseThrow();
       Event own = join == null ? shown.event() : join.eventOf(stream, shown.event());
-      Event whole = answered(stream, shown.seq(), padding.padded(stream.name(), declared(stream, own)));
+      Event whole =
+          answered(stream, shown.seq(), padding.padded(stream.name(), declared(stream, own)));
       exhibits.add(new Command.Exhibit(shown.seq(), rows.rowOf(stream.name(), whole)));
     }
     return alert.withEvidence(exhibits);
@@ -244,7 +249,9 @@ final class ListChanges {
   private Event declared(Schema stream, Event shown) {
     return names.isEmpty()
         ? shown
-        : new Event(shown.time(), shown.site(),
+        : new Event(
+            shown.time(),
+            shown.site(),
             IntStream.range(0, shown.values().size())
                 .filter(i -> !stream.columns().get(i).isHidden())
                 .mapToObj(shown.values()::get)
@@ -255,7 +262,10 @@ final class ListChanges {
     if (names.isEmpty()) {
       return padded;
     }
-    Event sent = new Event(padded.time(), padded.site(), padded.values().subList(0, stream.version()));
-    return listsOfEvents.getOrDefault(new Place(padded.site(), seq), Lists.NONE).answer(stream, sent);
+    Event sent =
+        new Event(padded.time(), padded.site(), padded.values().subList(0, stream.version()));
+    return listsOfEvents
+        .getOrDefault(new Place(padded.site(), seq), Lists.NONE)
+        .answer(stream, sent);
   }
 }

@@ -1,11 +1,11 @@
 package dev.insitu.lab.simulator;
 
-import dev.insitu.lab.traffic.RandomJoins;
 import dev.insitu.coordinator.catalog.RuleStatus;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.shard.PieceLimits;
 import dev.insitu.lab.history.Checker;
 import dev.insitu.lab.history.History;
+import dev.insitu.lab.traffic.RandomJoins;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Topology;
@@ -116,12 +116,26 @@ public final class Ordeal {
     this.hasDiary = diary != null;
     this.random = new SplittableRandom(seed);
     this.diary = diary == null ? line -> {} : line -> diary.accept(nowMs() + " " + line);
-    this.spanMs = seed >= FIRST_LONG_SEED && random.nextInt(4) > 0 ? random.nextLong(10_000_000, 20_000_000) : random.nextInt(25) == 0
-            ? random.nextLong(5_000_000, 9_000_000)
-            : random.nextLong(40_000, 240_000);
+    this.spanMs =
+        seed >= FIRST_LONG_SEED && random.nextInt(4) > 0
+            ? random.nextLong(10_000_000, 20_000_000)
+            : random.nextInt(25) == 0
+                ? random.nextLong(5_000_000, 9_000_000)
+                : random.nextLong(40_000, 240_000);
     List<String> sites = IntStream.range(0, random.nextInt(2, 9)).mapToObj(i -> "s" + i).toList();
-    boolean isUsual = seed >= FIRST_LIST_SEED; boolean withLists = isUsual && (seed < FIRST_JOIN_SEED || seed % 2 == 1); boolean extended = isUsual || (seed >= FIRST_CRAMPED_SEED ? seed % 2 == 1 : seed >= FIRST_EXTENDED_SEED);
-    this.workload = new Workload(random.split(), sites, spanMs, extended, withLists, seed >= FIRST_JOIN_SEED, seed >= FIRST_LONG_SEED);
+    boolean isUsual = seed >= FIRST_LIST_SEED;
+    boolean withLists = isUsual && (seed < FIRST_JOIN_SEED || seed % 2 == 1);
+    boolean extended =
+        isUsual || (seed >= FIRST_CRAMPED_SEED ? seed % 2 == 1 : seed >= FIRST_EXTENDED_SEED);
+    this.workload =
+        new Workload(
+            random.split(),
+            sites,
+            spanMs,
+            extended,
+            withLists,
+            seed >= FIRST_JOIN_SEED,
+            seed >= FIRST_LONG_SEED);
     Plan plan =
         random.nextInt(5) > 0 ? Plan.ADAPTIVE : random.nextBoolean() ? Plan.EVEN : Plan.CENTRAL;
     Topology topology =
@@ -190,10 +204,7 @@ public final class Ordeal {
           listChanges.tell(
               () ->
                   history.seen(
-                      coordinator,
-                      offset,
-                      listChanges.answered(record, streamChanges),
-                      seenMs));
+                      coordinator, offset, listChanges.answered(record, streamChanges), seenMs));
           fingerprint = 31 * fingerprint + record.hashCode();
           if (hasDiary) {
             diary.accept(coordinator + " serves " + record);
@@ -264,9 +275,12 @@ public final class Ordeal {
     List<Event> events = workload.batch(nowMs());
     if (!events.isEmpty() && workload.choosesTwins()) {
       List<Event> twins = events.stream().map(RandomJoins::twinOf).toList();
-      Batch batch = new Batch(world.script.streams().get(1), new Batch.Identity(0, ++batches, 0), 0, twins);
+      Batch batch =
+          new Batch(world.script.streams().get(1), new Batch.Identity(0, ++batches, 0), 0, twins);
       send(batch, nowMs(), new CompletableFuture<>());
-    } else if (!events.isEmpty()) { send(events); }
+    } else if (!events.isEmpty()) {
+      send(events);
+    }
     if (world.timeline.nowMs() < spanMs) {
       world.timeline.after(random.nextLong(2 * workload.gapMs + 1), this::sendCalls);
     }
@@ -313,7 +327,12 @@ public final class Ordeal {
     long ackedMs = nowMs();
     listChanges.onSaved(batch.events().get(0).site(), receipt);
     String stream = batch.stream().name();
-listChanges.tell(() -> history.saved(stream, listChanges.answered(stream, streamChanges.padded(stream, saved)), ackedMs));
+    listChanges.tell(
+        () ->
+            history.saved(
+                stream,
+                listChanges.answered(stream, streamChanges.padded(stream, saved)),
+                ackedMs));
     if (hasDiary) {
       saved.forEach(event -> diary.accept("saved " + event));
     }
@@ -390,10 +409,13 @@ listChanges.tell(() -> history.saved(stream, listChanges.answered(stream, stream
             world, world.coordinators.get(0).coordinator().alertLog().catalog().streams())
         .record(history);
     world.coordinators.forEach(machine -> history.logEnded(machine.name, logEndOf(machine)));
-    
+
     if (world.timeline.nowMs() < Time.LATEST_MS) {
       world.sites.forEach(
-          (site, members) -> { Site member = members.get(random.nextInt(members.size())).site(); world.script.streams().forEach(stream -> readBack(stream.name(), site, member)); });
+          (site, members) -> {
+            Site member = members.get(random.nextInt(members.size())).site();
+            world.script.streams().forEach(stream -> readBack(stream.name(), site, member));
+          });
     }
   }
 
@@ -402,7 +424,8 @@ listChanges.tell(() -> history.saved(stream, listChanges.answered(stream, stream
     do {
       long fromSeq = page.isEmpty() ? 0 : page.get(page.size() - 1).seq() + 1;
       page = site.read(stream, fromSeq, Integer.MAX_VALUE).events();
-      history.served(stream, name, listChanges.answered(stream, streamChanges.padded(stream, page)));
+      history.served(
+          stream, name, listChanges.answered(stream, streamChanges.padded(stream, page)));
     } while (!page.isEmpty());
   }
 }

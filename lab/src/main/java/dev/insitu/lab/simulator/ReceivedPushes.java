@@ -58,8 +58,10 @@ final class ReceivedPushes implements World.Listener {
     return rule -> Lane.canShare(rule, ofLane) && push.columns().covers(columnsOf(rule));
   }
 
-  private Predicate<Rule> doubters(Rule ofLane, String site, Statement.Push push) { return rule -> rule.stream().name().equals(ofLane.stream().name()) &&
-        !push.columns().covers(columnsOf(rule))
+  private Predicate<Rule> doubters(Rule ofLane, String site, Statement.Push push) {
+    return rule ->
+        rule.stream().name().equals(ofLane.stream().name())
+            && !push.columns().covers(columnsOf(rule))
             && new PartialTest(rule, Relevance.predicatesOf(rule.body()).toList())
                 .mayPass(
                     new Event(push.timeMs(), site, push.values()),

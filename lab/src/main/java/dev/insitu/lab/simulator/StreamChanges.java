@@ -112,7 +112,10 @@ final class StreamChanges {
         .toList();
   }
 
-  Event padded(String stream, Event event) { if (!stream.equals(first.name())) { return event; }
+  Event padded(String stream, Event event) {
+    if (!stream.equals(first.name())) {
+      return event;
+    }
     List<Value> values = new ArrayList<>(event.values());
     ADDED.stream()
         .skip(values.size() - first.version())

@@ -1,7 +1,7 @@
 package dev.insitu.lab.simulator;
 
-import dev.insitu.lab.traffic.RandomJoins;
 import dev.insitu.lab.traffic.RandomExtendedRules;
+import dev.insitu.lab.traffic.RandomJoins;
 import dev.insitu.lab.traffic.RandomListRules;
 import dev.insitu.lab.traffic.RandomRules;
 import dev.insitu.protocol.clock.Time;
@@ -30,7 +30,9 @@ final class Workload {
   /** The share of calls that are nearly harmless. With many, claims and limits do the work. */
   private final double harmlessShare;
 
-  private final boolean hasCrowd; private final boolean withJoins; private final boolean withLongWindows;
+  private final boolean hasCrowd;
+  private final boolean withJoins;
+  private final boolean withLongWindows;
 
   /** The mean time between batches, over all sites. */
   final long gapMs;
@@ -40,7 +42,11 @@ final class Workload {
       List<String> sites,
       long spanMs,
       boolean extended,
-      boolean withLists, boolean withJoins, boolean withLongWindows) { this.withJoins = withJoins; this.withLongWindows = withLongWindows;
+      boolean withLists,
+      boolean withJoins,
+      boolean withLongWindows) {
+    this.withJoins = withJoins;
+    this.withLongWindows = withLongWindows;
     this.random = random;
     this.sites = sites;
     this.gapMs = Math.max(1, spanMs / random.nextInt(200, 1500));
@@ -51,14 +57,16 @@ final class Workload {
             : RandomRules.of(random, sites, withinMs, extended);
     this.harmlessShare = List.of(0.0, 0.7, 0.9, 0.97).get(random.nextInt(4));
     long typicalMs = withLongWindows ? Math.min(spanMs, Time.LATEST_MS) : withinMs;
- this.keys = 1 + (int) (2 * typicalMs / gapMs / random.nextDouble(1, 3 / (1.05 - harmlessShare)));
+    this.keys =
+        1 + (int) (2 * typicalMs / gapMs / random.nextDouble(1, 3 / (1.05 - harmlessShare)));
     this.mobility = List.of(0.02, 0.3, 1.0).get(random.nextInt(3));
     this.lateShare = List.of(0.0, 0.02, 0.3).get(random.nextInt(3));
     this.hasCrowd = !withJoins && random.nextInt(8) == 0;
   }
 
   Script script(String furtherRules) {
-    StringBuilder text = new StringBuilder(withJoins ? RandomJoins.schemaText(source) : source.schemaText());
+    StringBuilder text =
+        new StringBuilder(withJoins ? RandomJoins.schemaText(source) : source.schemaText());
     for (int rules = hasCrowd ? 0 : random.nextInt(1, 4); rules > 0; rules--) {
       text.append(ruleText("rule" + rules));
     }
@@ -76,7 +84,10 @@ final class Workload {
     if (!withLongWindows || random.nextInt(5) == 0) {
       return text;
     }
-    String window = random.nextInt(3) == 0 ? random.nextInt(1, 32) + " DAYS" : random.nextInt(61, 200) + " MINUTES";
+    String window =
+        random.nextInt(3) == 0
+            ? random.nextInt(1, 32) + " DAYS"
+            : random.nextInt(61, 200) + " MINUTES";
     return text.replaceFirst("WITHIN \\d+ MILLISECONDS", "WITHIN " + window);
   }
 
@@ -111,7 +122,8 @@ final class Workload {
     while (values.size() < rule.stream().columns().size()) {
       values.add(Value.ABSENT);
     }
-    Event event = rule.stream().rowOf("things", new Event(0, sites.get(0), values)); return rule.keyColumn() == PartitionKey.COMPUTED || rule.stream().join() != null
+    Event event = rule.stream().rowOf("things", new Event(0, sites.get(0), values));
+    return rule.keyColumn() == PartitionKey.COMPUTED || rule.stream().join() != null
         ? rule.keyOf(event)
         : (rule.keyColumn() == 0 ? "k" : "") + subject;
   }

@@ -1,17 +1,17 @@
 package dev.insitu.lab.traffic;
 
-import dev.insitu.rules.RuleException;
-import dev.insitu.rules.Script;
-import java.util.List;
-import java.util.Collections;
-import dev.insitu.rules.Schema;
-import java.util.ArrayList;
 import dev.insitu.rules.Event;
+import dev.insitu.rules.RuleException;
+import dev.insitu.rules.Schema;
+import dev.insitu.rules.Script;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.regex.Pattern;
 
 /**
- * Makes patterns on two streams out of {@link RandomRules}. The second stream has the columns of the
- * first in the opposite order, so any test fits either.
+ * Makes patterns on two streams out of {@link RandomRules}. The second stream has the columns of
+ * the first in the opposite order, so any test fits either.
  */
 public final class RandomJoins {
   public static final String TWINS = "twins";
@@ -32,19 +32,26 @@ public final class RandomJoins {
 
   /** Declares both streams, and any lists. */
   public static String schemaText(RandomRules source) {
-    return source.schemaText() + twinOf(Script.parse(source.schemaText()).streams().get(0)).text() + "\n";
+    return source.schemaText()
+        + twinOf(Script.parse(source.schemaText()).streams().get(0)).text()
+        + "\n";
   }
 
   public static String ruleText(RandomRules source, String name) {
     while (true) {
       String text = source.ruleText(name);
       if (text.contains("PATTERN") && !text.substring(0, text.indexOf("WITHIN")).contains("LIST")) {
-        String joined = DEFINITION
-            .matcher(text.replace("ON things", source.oneOf("ON things, twins", "ON twins, things")))
-            .replaceAll(step -> "$1 ON " + source.oneOf("things", TWINS) + " AS ");
+        String joined =
+            DEFINITION
+                .matcher(
+                    text.replace("ON things", source.oneOf("ON things, twins", "ON twins, things")))
+                .replaceAll(step -> "$1 ON " + source.oneOf("things", TWINS) + " AS ");
         if (isAffordable(schemaText(source) + joined)) {
           return joined;
-        } } } }
+        }
+      }
+    }
+  }
 
   /** The test of the stream can take a rule just over a limit. */
   private static boolean isAffordable(String script) {

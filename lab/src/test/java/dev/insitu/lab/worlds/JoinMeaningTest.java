@@ -1,21 +1,22 @@
 package dev.insitu.lab.worlds;
 
-import dev.insitu.reference.Reference;
-import dev.insitu.rules.Script;
-import java.util.SplittableRandom;
-import dev.insitu.rules.Event;
-import dev.insitu.rules.Rule;
-import dev.insitu.lab.traffic.RandomListRules;
-import java.util.ArrayList;
-import dev.insitu.rules.WorkBudget;
-import dev.insitu.lab.traffic.RandomJoins;
-import dev.insitu.reference.Lists;
-import dev.insitu.lab.traffic.RandomRules;
-import dev.insitu.rules.Evaluator;
-import java.util.List;
-import dev.insitu.rules.Value;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
+
+import dev.insitu.lab.traffic.RandomJoins;
+import dev.insitu.lab.traffic.RandomListRules;
+import dev.insitu.lab.traffic.RandomRules;
+import dev.insitu.reference.Lists;
+import dev.insitu.reference.Reference;
+import dev.insitu.rules.Evaluator;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Rule;
+import dev.insitu.rules.Script;
+import dev.insitu.rules.Value;
+import dev.insitu.rules.WorkBudget;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
@@ -33,13 +34,19 @@ class JoinMeaningTest {
     RandomRules source = new RandomListRules(random, SITES, 1000, seed % 2 == 0);
     String text = RandomJoins.ruleText(source, "r");
     Rule joined = Script.parse(RandomJoins.schemaText(source) + text).rules().get(0);
-    String flatText = text.replaceAll("ON \\w+, \\w+", "ON things").replaceAll("ON (\\w+) AS ", "AS origin = '$1' AND ");
-    Rule flat = Script.parse(source.schemaText().replace("\n);", ", origin TEXT);") + flatText).rules().get(0);
+    String flatText =
+        text.replaceAll("ON \\w+, \\w+", "ON things")
+            .replaceAll("ON (\\w+) AS ", "AS origin = '$1' AND ");
+    Rule flat =
+        Script.parse(source.schemaText().replace("\n);", ", origin TEXT);") + flatText)
+            .rules()
+            .get(0);
 
     List<Event> rows = new ArrayList<>();
     List<Event> flatEvents = new ArrayList<>();
     for (long timeMs = 0, worlds = 1; timeMs < 12; timeMs += random.nextInt(3)) {
-      Event sent = new Event(timeMs, SITES.get(random.nextInt(SITES.size())), source.eventValues(7));
+      Event sent =
+          new Event(timeMs, SITES.get(random.nextInt(SITES.size())), source.eventValues(7));
       boolean isTwin = random.nextBoolean();
       String stream = isTwin ? RandomJoins.TWINS : "things";
       Event row = LISTS.rowOf(joined.stream(), stream, isTwin ? RandomJoins.twinOf(sent) : sent);
@@ -47,8 +54,10 @@ class JoinMeaningTest {
       values.add(new Value.Text(stream));
       Event flatEvent = LISTS.answer(flat.stream(), new Event(timeMs, sent.site(), values));
       boolean isRelevant = PossibleWorlds.isRelevant(flat, flatEvent);
-      
-assertThat(Evaluator.of(joined).isRelevant(row)).as("%s of %s", sent, text).isEqualTo(isRelevant);
+
+      assertThat(Evaluator.of(joined).isRelevant(row))
+          .as("%s of %s", sent, text)
+          .isEqualTo(isRelevant);
       if (isRelevant && worlds * PossibleWorlds.count(sent) <= 1000) {
         worlds *= PossibleWorlds.count(sent);
         rows.add(row);
@@ -58,6 +67,8 @@ assertThat(Evaluator.of(joined).isRelevant(row)).as("%s of %s", sent, text).isEq
 
     double exact = PossibleWorlds.probability(flat, flatEvents);
     assertThat(new Reference(joined).probability(rows)).as(text).isCloseTo(exact, within(1e-12));
-    assertThat(Evaluator.of(joined).probability(rows, WorkBudget.of(WorkBudget.MOST_UNCANCELLABLE))).as(text).isCloseTo(exact, within(1e-12));
+    assertThat(Evaluator.of(joined).probability(rows, WorkBudget.of(WorkBudget.MOST_UNCANCELLABLE)))
+        .as(text)
+        .isCloseTo(exact, within(1e-12));
   }
 }

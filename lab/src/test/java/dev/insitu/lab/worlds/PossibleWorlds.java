@@ -1,13 +1,13 @@
 package dev.insitu.lab.worlds;
 
-import dev.insitu.rules.Join;
-import dev.insitu.rules.Schema;
 import dev.insitu.lab.traffic.RandomListRules;
 import dev.insitu.rules.Event;
+import dev.insitu.rules.Join;
 import dev.insitu.rules.ListTest;
 import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Row;
 import dev.insitu.rules.Rule;
+import dev.insitu.rules.Schema;
 import dev.insitu.rules.Value;
 import java.util.ArrayList;
 import java.util.List;
@@ -73,7 +73,8 @@ final class PossibleWorlds {
         if (join != null && !rule.stream().columns().get(position).name().startsWith(own.name())) {
           continue;
         }
-        Value tested = read(test.operand(), join == null ? way.event() : join.eventOf(own, way.event()));
+        Value tested =
+            read(test.operand(), join == null ? way.event() : join.eventOf(own, way.event()));
         boolean passes = tested instanceof Value.Text text && passes(test, text.text());
         way.event()
             .values()

@@ -1,7 +1,7 @@
 package dev.insitu.lab.worlds;
 
-import dev.insitu.lab.traffic.RandomJoins;
 import dev.insitu.lab.traffic.RandomExtendedRules;
+import dev.insitu.lab.traffic.RandomJoins;
 import dev.insitu.lab.traffic.RandomListRules;
 import dev.insitu.lab.traffic.RandomRules;
 import dev.insitu.reference.Lists;
@@ -27,7 +27,8 @@ record Trial(Rule rule, List<Event> events, SplittableRandom random) {
           case 1 -> new RandomExtendedRules(random, SITES, 1000, seed % 2 == 0);
           default -> new RandomListRules(random, SITES, 1000, seed % 2 == 0);
         };
-    String text = Math.floorMod(seed, 5) == 4 ? RandomJoins.ruleText(rules, "r") : rules.ruleText("r");
+    String text =
+        Math.floorMod(seed, 5) == 4 ? RandomJoins.ruleText(rules, "r") : rules.ruleText("r");
     Rule rule = Script.parse(RandomJoins.schemaText(rules) + text).rules().get(0);
     List<Event> events = new ArrayList<>();
     long time = 0;
@@ -37,7 +38,10 @@ record Trial(Rule rule, List<Event> events, SplittableRandom random) {
       boolean isTwin = rule.stream().join() != null && random.nextBoolean();
       Schema stream = rule.stream().sources().get(isTwin ? 1 : 0);
       sent = isTwin ? RandomJoins.twinOf(sent) : sent;
-      Event answered = random.nextBoolean() ? new Lists(RandomListRules.LISTS).answer(stream, sent) : answeredAsBySite(stream, sent);
+      Event answered =
+          random.nextBoolean()
+              ? new Lists(RandomListRules.LISTS).answer(stream, sent)
+              : answeredAsBySite(stream, sent);
       events.add(rule.stream().rowOf(stream.name(), answered));
     }
     return new Trial(rule, events, random);

@@ -1,8 +1,8 @@
 package dev.insitu.rules.probability;
 
-import dev.insitu.rules.Join;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Expressions;
+import dev.insitu.rules.Join;
 import dev.insitu.rules.Numbers;
 import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Rule;
@@ -142,13 +142,22 @@ final class Odds {
 
   /** The most work that reading any event with short texts takes. */
   double mostUnits(Schema stream) {
-    IntUnaryOperator outcomes = column -> stream.columns().get(column).type() == Schema.Type.UNCERTAIN_BOOLEAN ? 2 : Value.Choice.MOST_OUTCOMES;
+    IntUnaryOperator outcomes =
+        column ->
+            stream.columns().get(column).type() == Schema.Type.UNCERTAIN_BOOLEAN
+                ? 2
+                : Value.Choice.MOST_OUTCOMES;
     Join join = stream.join();
     return join == null
         ? units(outcomes)
         : join.sources().stream()
-            .mapToDouble(source -> units(column -> join.mayHold(source.name(), column) ? outcomes.applyAsInt(column) : 1))
-            .max().orElseThrow();
+            .mapToDouble(
+                source ->
+                    units(
+                        column ->
+                            join.mayHold(source.name(), column) ? outcomes.applyAsInt(column) : 1))
+            .max()
+            .orElseThrow();
   }
 
   private double units(IntUnaryOperator outcomes) {

@@ -66,8 +66,10 @@ final class World implements Row {
     Value value = value(column);
     double sum = 0;
     if (value instanceof Value.Chance chance) {
-      settled.outcomes[column] = 0; sum += visit(column, TRUE, times(weight, chance.probability()), visit);
-      settled.outcomes[column] = 1; sum += visit(column, FALSE, times(weight, 1 - chance.probability()), visit);
+      settled.outcomes[column] = 0;
+      sum += visit(column, TRUE, times(weight, chance.probability()), visit);
+      settled.outcomes[column] = 1;
+      sum += visit(column, FALSE, times(weight, 1 - chance.probability()), visit);
     } else if (value instanceof Value.Choice choice) {
       double[] chances = chances(column);
       for (int i = 0; i < chances.length; i++) {

@@ -1,26 +1,36 @@
 package dev.insitu.rules.probability;
 
-import dev.insitu.rules.Evaluator;
-import dev.insitu.rules.Script;
-import java.util.List;
-import dev.insitu.rules.WorkBudget;
-import dev.insitu.rules.Value;
-import org.junit.jupiter.api.Test;
-import dev.insitu.rules.Event;
-import dev.insitu.rules.Rule;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
+
+import dev.insitu.rules.Evaluator;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Rule;
+import dev.insitu.rules.Script;
+import dev.insitu.rules.Value;
+import dev.insitu.rules.WorkBudget;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 class CaseOverTwoColumnsTest {
   @Test
   void aChoiceIsTestedAnewForEachOutcomeOfABoolean() {
-    Rule rule = Script.parse("""
+    Rule rule =
+        Script.parse(
+                """
         CREATE STREAM s (risky UNCERTAIN BOOLEAN, size UNCERTAIN INT);
         CREATE RULE r ON s WITHIN 1 MINUTE WHERE CASE WHEN risky THEN size ELSE 0 END > 1
-        HAVING COUNT(*) >= 1 WITH PROBABILITY >= 0.5""").rules().get(0);
-    Value size = new Value.Choice(List.of(new Value.Outcome(new Value.Int(1), 0.25), new Value.Outcome(new Value.Int(2), 0.75)));
+        HAVING COUNT(*) >= 1 WITH PROBABILITY >= 0.5""")
+            .rules()
+            .get(0);
+    Value size =
+        new Value.Choice(
+            List.of(
+                new Value.Outcome(new Value.Int(1), 0.25),
+                new Value.Outcome(new Value.Int(2), 0.75)));
     Event event = new Event(0, "s0", List.of(new Value.Chance(0.4), size));
 
-    assertThat(Evaluator.of(rule).probability(List.of(event), WorkBudget.of(1 << 20))).isCloseTo(0.3, within(1e-12));
+    assertThat(Evaluator.of(rule).probability(List.of(event), WorkBudget.of(1 << 20)))
+        .isCloseTo(0.3, within(1e-12));
   }
 }

@@ -1,9 +1,10 @@
 package dev.insitu.site.index;
 
-import dev.insitu.protocol.catalog.LaneRule;
-import it.unimi.dsi.fastutil.longs.LongList;
 import dev.insitu.protocol.catalog.Lane;
+import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.site.store.SavedEvent;
+import it.unimi.dsi.fastutil.longs.LongList;
+
 /** Finds a lane's events by key, and knows how far it has got with taking them. */
 public interface EventIndex {
   /** Takes a later form of the same lane. */
@@ -31,7 +32,10 @@ public interface EventIndex {
 
   void markIndexed(long untilSeq, long closedSeq);
 
-  /** Indexes up to so many of the events that a rule needs before the start. Returns whether any did. */
+  /**
+   * Indexes up to so many of the events that a rule needs before the start. Returns whether any
+   * did.
+   */
   boolean extendBack(int events);
 
   /** It holds for every rule that the events were weighed for. */

@@ -1,11 +1,12 @@
 package dev.insitu.site.lane;
 
-import org.jspecify.annotations.Nullable;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.site.log.Note;
 import dev.insitu.site.store.SavedEvent;
-import java.util.List;
 import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** The histories of one lane's keys. Nobody may keep one from one move of the log to the next. */
 public interface Histories {
   @Nullable KeyHistory get(String key);

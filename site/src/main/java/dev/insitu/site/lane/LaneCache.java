@@ -1,6 +1,5 @@
 package dev.insitu.site.lane;
 
-import dev.insitu.site.index.EventIndex;
 import dev.insitu.protocol.bounds.Steps;
 import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.catalog.Lane;
@@ -11,6 +10,7 @@ import dev.insitu.protocol.message.Statement;
 import dev.insitu.rules.Event;
 import dev.insitu.site.filter.EventWeigher;
 import dev.insitu.site.filter.KeyLoad;
+import dev.insitu.site.index.EventIndex;
 import dev.insitu.site.index.KeyEvents;
 import dev.insitu.site.index.KeyIndex;
 import dev.insitu.site.index.LaneIndex;
