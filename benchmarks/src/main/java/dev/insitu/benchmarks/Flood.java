@@ -3,110 +3,280 @@ package dev.insitu.benchmarks;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.insitu.lab.client.Sender;
-import dev.insitu.reference.trace.Cells;
 import dev.insitu.lab.traffic.Scenario;
 import dev.insitu.lab.traffic.Traffic;
 import dev.insitu.lab.traffic.TrafficSpec;
 import dev.insitu.rules.Event;
+import dev.insitu.rules.Value;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.util.ArrayList;
+import java.time.Duration;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Locale;
+import java.util.UUID;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.locks.LockSupport;
-import org.HdrHistogram.ConcurrentHistogram;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
+import org.HdrHistogram.Recorder;
+import picocli.CommandLine;
+import picocli.CommandLine.Option;
 
 /**
- * Sends calls to one member, or to several in turn, at a fixed rate, and times each acknowledgement from when its batch was
- * due. Unlike {@code insitu bench} it writes its batches beforehand and checks no alerts, so that
- * it can keep up with more than a site can take.
+ * Sends the calls of one site of a carrier to a member, and times each acknowledgement from when
+ * its batch was due. Unlike {@code insitu bench} it checks no alerts, so that it can keep up with
+ * more than a site can take.
  */
-public final class Flood {
-  private static final int BATCH_EVENTS = 1_000;
+@CommandLine.Command(name = "one-site", mixinStandardHelpOptions = true, showDefaultValues = true)
+public final class Flood implements Callable<Integer> {
+  static final String HEADER = "caller,callee,duration,premium,abroad\n";
+
   private static final int IN_FLIGHT = 64;
-  private static final long WARM_UP_NANOS = 60_000_000_000L;
+  private static final Body END = new Body(Long.MAX_VALUE, new byte[0]);
 
-  private Flood() {}
+  private record Body(long dueMs, byte[] bytes) {}
 
-  /**
-   * Takes the members' addresses with commas between them, the token, the events a second, and how many seconds' worth to
-   * send.
-   */
-  public static void main(String[] arguments) throws InterruptedException {
-    String[] members = arguments[0].split(",");
-    int rate = Integer.parseInt(arguments[2]);
-    List<byte[]> bodies = bodies(rate, Integer.parseInt(arguments[3]));
-    HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
-    Histogram waitsMs = new ConcurrentHistogram(3);
-    AtomicInteger refused = new AtomicInteger();
-    Semaphore slots = new Semaphore(IN_FLIGHT);
-    long startNanos = System.nanoTime();
-    long dueNanos = startNanos;
-    for (int batch = 0; batch < bodies.size(); batch++) {
-      dueNanos += gapNanos(rate, dueNanos - startNanos);
-      long batchDueNanos = dueNanos;
-      LockSupport.parkNanos(dueNanos - System.nanoTime());
-      slots.acquire();
-      HttpRequest request =
-          HttpRequest.newBuilder(URI.create(members[batch % members.length] + Sender.PATH))
-              .header("Authorization", "Bearer " + arguments[1])
-              .header("Content-Type", "text/csv")
-              .header("Idempotency-Key", "flood-" + batch)
-              .POST(HttpRequest.BodyPublishers.ofByteArray(bodies.get(batch)))
-              .build();
-      CompletableFuture<?> unused =
-          client
-              .sendAsync(request, HttpResponse.BodyHandlers.discarding())
-              .whenComplete(
-                  (response, failure) -> {
-                    if (failure != null || response.statusCode() >= 300) {
-                      refused.incrementAndGet();
-                    } else if (batchDueNanos - startNanos >= WARM_UP_NANOS) {
-                      waitsMs.recordValue(
-                          Math.max(0, System.nanoTime() - batchDueNanos) / 1_000_000);
-                    }
-                    slots.release();
-                  });
+  @Option(names = "--url", required = true, hidden = true)
+  private String url = "";
+
+  @Option(names = "--token", required = true, hidden = true)
+  private String token = "";
+
+  @Option(names = "--pids", split = ",", hidden = true)
+  private List<Long> pids = List.of();
+
+  @Option(names = "--rate", description = "Events a second.")
+  private int rate = 5_000;
+
+  @Option(names = "--seconds", description = "For how long to send at that rate.")
+  private int seconds = 60;
+
+  @Option(names = "--fill", description = "First send so many past minutes, at full speed.")
+  private int fillMinutes;
+
+  @Option(names = "--ramp", description = "The seconds in which the rate rises from nothing.")
+  private int rampSeconds;
+
+  @Option(names = "--batch", description = "Events in a batch.")
+  private int batchEvents = 250;
+
+  @Option(names = "--ndjson", description = "Send NDJSON instead of CSV.")
+  private boolean ndjson;
+
+  @Option(names = "--every", description = "The seconds that each line covers.")
+  private int lineSeconds = 10;
+
+  private final HttpClient client =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).executor(Runnable::run).build();
+  private final Semaphore slots = new Semaphore(IN_FLIGHT);
+  private final Recorder waitsMs = new Recorder(3);
+  private final AtomicLong refused = new AtomicLong();
+  private final long[] spentNanos = new long[3];
+
+  /** When the traffic's time was 0. */
+  private long zeroMs;
+
+  private long printedMs;
+
+  public static void main(String[] arguments) {
+    System.exit(
+        new CommandLine(new Flood()).setOverwrittenOptionsAllowed(true).execute(arguments));
+  }
+
+  @Override
+  public Integer call() throws InterruptedException {
+    long fillMs = 60_000L * fillMinutes;
+    BlockingQueue<Body> bodies = new ArrayBlockingQueue<>(10 + 20 * rate / batchEvents);
+    // Without a past, the rows have no time, and so can be written before the start is known.
+    zeroMs = System.currentTimeMillis() - fillMs;
+    Thread writer = new Thread(() -> write(bodies));
+    writer.setDaemon(true);
+    writer.start();
+    while (fillMs == 0 && writer.isAlive() && bodies.remainingCapacity() > 0 || !isReady()) {
+      Thread.sleep(100);
     }
-    slots.acquire(IN_FLIGHT);
-    long saved = (long) (bodies.size() - refused.get()) * BATCH_EVENTS;
+    zeroMs = fillMs == 0 ? System.currentTimeMillis() : zeroMs;
+    printedMs = nowMs();
+    spentSinceLastLine();
+    Body body = bodies.take();
+    if (fillMs > 0) {
+      for (; body.dueMs() < nowMs(); body = bodies.take()) {
+        slots.acquire();
+        send(request(body), nowMs(), true);
+      }
+      print("fill");
+    }
+    long startMs = nowMs();
+    for (int line = lineSeconds; line <= seconds; line += lineSeconds) {
+      for (; body.dueMs() < startMs + 1000L * line; body = bodies.take()) {
+        Thread.sleep(Math.max(0, body.dueMs() - nowMs()));
+        slots.acquire();
+        send(request(body), body.dueMs(), false);
+      }
+      if (line + lineSeconds > seconds) {
+        slots.acquire(IN_FLIGHT);
+      }
+      print(line + " s");
+    }
+    return 0;
+  }
+
+  private long nowMs() {
+    return System.currentTimeMillis() - zeroMs;
+  }
+
+  private boolean isReady() {
+    return status(HttpRequest.newBuilder(URI.create(url + "/ready")).build()).join() == 200;
+  }
+
+  private CompletableFuture<Integer> status(HttpRequest request) {
+    return client
+        .sendAsync(request, HttpResponse.BodyHandlers.discarding())
+        .handle((response, failure) -> failure == null ? response.statusCode() : 0);
+  }
+
+  private HttpRequest request(Body body) {
+    return HttpRequest.newBuilder(URI.create(url + Sender.PATH))
+        .header("Authorization", "Bearer " + token)
+        .header("Content-Type", ndjson ? "application/x-ndjson" : "text/csv")
+        .header("Idempotency-Key", UUID.randomUUID().toString())
+        .POST(HttpRequest.BodyPublishers.ofByteArray(body.bytes()))
+        .build();
+  }
+
+  private void send(HttpRequest request, long dueMs, boolean insists) {
+    var unused =
+        status(request)
+            .thenAccept(
+                status -> {
+                  if (status == 200) {
+                    waitsMs.recordValue(Math.max(0, nowMs() - dueMs));
+                  } else {
+                    refused.incrementAndGet();
+                  }
+                  if (insists && (status == 429 || status == 503)) {
+                    CompletableFuture.delayedExecutor(200, TimeUnit.MILLISECONDS)
+                        .execute(() -> send(request, dueMs, true));
+                  } else {
+                    slots.release();
+                  }
+                });
+  }
+
+  private void print(String label) {
+    Histogram waits = waitsMs.getIntervalHistogram();
+    long events = waits.getTotalCount() * batchEvents;
+    long spanMs = Math.max(1, nowMs() - printedMs);
+    printedMs += spanMs;
+    StringBuilder spent = new StringBuilder();
+    for (long nanos : spentSinceLastLine()) {
+      spent.append(
+          String.format(
+              Locale.ROOT, " %.2f (%.0f%%)", nanos / 1e3 / Math.max(1, events), nanos / 1e4 / spanMs));
+    }
     System.out.printf(
-        "%,d events saved, %d batches refused; after the warm-up, p50 %d ms, p99 %d ms, max %d ms%n",
-        saved,
-        refused.get(),
-        waitsMs.getValueAtPercentile(50),
-        waitsMs.getValueAtPercentile(99),
-        waitsMs.getMaxValue());
+        Locale.ROOT,
+        "%6s: %,d events, %,d a second, %d batches refused; p50 %d, p99 %d, max %d ms; us an event%s%n",
+        label,
+        events,
+        1000 * events / spanMs,
+        refused.getAndSet(0),
+        waits.getValueAtPercentile(50),
+        waits.getValueAtPercentile(99),
+        waits.getMaxValue(),
+        spent);
   }
 
-  /** The rate rises during the warm-up, since the compiler shares the member's one core. */
-  private static long gapNanos(int rate, long elapsedNanos) {
-    double share = Math.min(1, 0.4 + 0.6 * elapsedNanos / WARM_UP_NANOS);
-    return (long) (1e9 * BATCH_EVENTS / (rate * share));
+  /** The processor time of each member, with all its threads. */
+  private long[] spentSinceLastLine() {
+    long[] spent = new long[pids.size()];
+    for (int member = 0; member < spent.length; member++) {
+      long total =
+          ProcessHandle.of(pids.get(member))
+              .flatMap(process -> process.info().totalCpuDuration())
+              .orElse(Duration.ZERO)
+              .toNanos();
+      spent[member] = total - spentNanos[member];
+      spentNanos[member] = total;
+    }
+    return spent;
   }
 
-  /** The rows have no time, so the site gives them that of their arrival. */
-  private static List<byte[]> bodies(int rate, int seconds) {
-    TrafficSpec spec =
-        TrafficSpec.of(Scenario.ORDINARY, 1, 1, TrafficSpec.phonesFor(rate), seconds * 1000L);
-    List<byte[]> bodies = new ArrayList<>();
+  /** The calls of the most average site of 400, or of as many as the traffic has phones for. */
+  static Iterator<Event> calls(int rate) {
+    int sites = Math.min(400, 100_000_000 / TrafficSpec.phonesFor(rate));
+    int phones = sites * TrafficSpec.phonesFor(rate);
+    Traffic traffic = new Traffic(TrafficSpec.of(Scenario.ORDINARY, 1, sites, phones, 86_400_000));
+    return traffic.atSite(
+        IntStream.range(0, sites)
+            .boxed()
+            .min(Comparator.comparingDouble(site -> Math.abs(traffic.relativeSize(site) - 1.01)))
+            .orElseThrow(),
+        0);
+  }
+
+  private void write(BlockingQueue<Body> bodies) {
+    String header = (fillMinutes > 0 ? "time," : "") + HEADER;
     StringBuilder text = new StringBuilder();
-    int rows = 0;
-    for (Iterator<Event> calls = new Traffic(spec).atSite(0, 0); calls.hasNext(); ) {
-      calls.next().values().forEach(value -> Cells.append(text.append(','), value));
-      text.append('\n');
-      if (++rows % BATCH_EVENTS == 0) {
-        String csv = "caller,callee,duration,premium,abroad" + ("\n" + text).replace("\n,", "\n");
-        bodies.add(csv.getBytes(UTF_8));
-        text.setLength(0);
+    try {
+      int rows = 0;
+      double credit = 0;
+      for (Iterator<Event> calls = calls(rate); calls.hasNext(); ) {
+        Event call = calls.next();
+        credit += Math.min(1, (call.time() + 1) / (1e3 * rampSeconds));
+        if (credit >= 1) {
+          credit--;
+          append(text.append(rows == 0 && !ndjson ? header : ""), call);
+          if (++rows == batchEvents) {
+            bodies.put(new Body(call.time(), text.toString().getBytes(UTF_8)));
+            text.setLength(0);
+            rows = 0;
+          }
+        }
+      }
+      bodies.put(END);
+    } catch (InterruptedException stopped) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void append(StringBuilder text, Event call) {
+    text.append(ndjson ? "{" : "");
+    if (fillMinutes > 0) {
+      text.append(ndjson ? "\"time\":" : "").append(zeroMs + call.time()).append(',');
+    }
+    appendValues(text, call, ndjson);
+  }
+
+  /** Writes the rest of a row. */
+  static void appendValues(StringBuilder text, Event call, boolean ndjson) {
+    for (int column = 0; column < call.values().size(); column++) {
+      text.append(column == 0 ? "" : ",");
+      if (ndjson) {
+        text.append('"').append(Traffic.CALLS.columns().get(column).name()).append("\":");
+      }
+      Value value = call.values().get(column);
+      if (value instanceof Value.Text number) {
+        text.append(ndjson ? "\"" : "").append(number.text()).append(ndjson ? "\"" : "");
+      } else if (value instanceof Value.Int whole) {
+        text.append(whole.number());
+      } else {
+        // Scores have four places. Printing them as doubles would take most of the sender's time.
+        long places = Math.round(((Value.Chance) value).probability() * 10_000);
+        int start = text.length();
+        text.append(100_000 + places).setCharAt(start, text.charAt(start + 1));
+        text.setCharAt(start + 1, '.');
       }
     }
-    return bodies;
+    text.append(ndjson ? "}\n" : "\n");
   }
 }

@@ -1,23 +1,29 @@
 package dev.insitu.benchmarks;
 
-import dev.insitu.protocol.catalog.Lane;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.management.ThreadMXBean;
+import dev.insitu.ingest.BatchFormat;
+import dev.insitu.ingest.Intake;
 import dev.insitu.lab.traffic.CarrierRules;
-import dev.insitu.lab.traffic.Scenario;
 import dev.insitu.lab.traffic.Traffic;
-import dev.insitu.lab.traffic.TrafficSpec;
-import dev.insitu.server.site.ScratchPages;
+import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneSpec;
+import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Network;
-import dev.insitu.protocol.catalog.Plan;
-import dev.insitu.protocol.clock.Time;
-import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Script;
+import dev.insitu.server.site.ScratchPages;
+import dev.insitu.site.Site;
 import dev.insitu.site.log.Batch;
 import dev.insitu.site.log.BatchCodec;
-import dev.insitu.site.Site;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -27,117 +33,223 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import picocli.CommandLine;
+import picocli.CommandLine.Option;
 
 /**
- * Plays many minutes of a mean site of 400 into one leader's core, on a simulated clock and with no
- * replication or HTTP, and prints what it holds and what each event costs.
+ * Plays many minutes of one site of 400 into one leader, on a simulated clock and with no
+ * replication or HTTP. It prints what that holds and what each event costs, and then replays its
+ * log.
  */
-public final class Soak implements Network {
-  private static final int SITES = 400;
-  private static final int MEAN_SITE = 121;
-  private static final int BATCH_EVENTS = 250;
-  private static final long PRINT_EVERY_MS = 600_000;
+@CommandLine.Command(name = "soak", mixinStandardHelpOptions = true, showDefaultValues = true)
+public final class Soak implements Network, Callable<Integer> {
+  private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
   /** Until then, the compiler has more to do with the length of a task than the site has. */
   private static final long WARM_MS = 60_000;
 
-  private final Queue<byte[]> log = new ArrayDeque<>();
-  private final Site site;
-  private long index;
-  private long events;
-  private long statements;
-  private long logBytes;
-  private long coreNanos;
-  private long longestNanos;
+  enum Format {
+    CSV,
+    NDJSON,
+    /** One JSON record for each event, as a topic has them. */
+    KAFKA
+  }
 
-  private Soak(Script script, Path scratch) {
+  @Option(names = "--rate", description = "Events a second.")
+  private int rate = 5_000;
+
+  @Option(names = "--minutes")
+  private int minutes = 20;
+
+  @Option(names = "--every", description = "The seconds that each line covers.")
+  private int lineSeconds = 600;
+
+  @Option(names = "--batch", description = "Events in a batch.")
+  private int batchEvents = 250;
+
+  @Option(names = "--format")
+  private Format format = Format.CSV;
+
+  @Option(names = "--rules", description = "So many random rules instead of the examples.")
+  private int randomRules;
+
+  private final Queue<byte[]> log = new ArrayDeque<>();
+  private final Meter parsing = new Meter();
+  private final Meter core = new Meter();
+  private long index;
+  private long statements;
+
+  /** The processor time and the allocation of some tasks. */
+  private static final class Meter {
+    long nanos;
+    long bytes;
+    long longestNanos;
+
+    void time(Runnable task) {
+      long startNanos = THREADS.getCurrentThreadCpuTime();
+      bytes -= THREADS.getCurrentThreadAllocatedBytes();
+      task.run();
+      bytes += THREADS.getCurrentThreadAllocatedBytes();
+      long took = THREADS.getCurrentThreadCpuTime() - startNanos;
+      nanos += took;
+      longestNanos = Math.max(longestNanos, took);
+    }
+
+    String take(long events) {
+      String text = "%d ns and %d B".formatted(nanos / events, bytes / events);
+      nanos = 0;
+      bytes = 0;
+      return text;
+    }
+  }
+
+  public static void main(String[] arguments) {
+    System.exit(
+        new CommandLine(new Soak()).setCaseInsensitiveEnumValuesAllowed(true).execute(arguments));
+  }
+
+  @Override
+  public Integer call() throws IOException {
+    Path folder = Files.createTempDirectory("soak");
+    Path file = Files.createTempFile("soak", ".log");
+    long pageBytes = Runtime.getRuntime().maxMemory() / 16;
+    try (var pages = new ScratchPages(folder, pageBytes);
+        var out = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(file)))) {
+      play(site(pages), out);
+    }
+    try (var pages = new ScratchPages(folder, pageBytes);
+        var in = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
+      replay(site(pages), in);
+    }
+    Files.delete(file);
+    return 0;
+  }
+
+  private Site site(ScratchPages pages) {
     Topology topology =
         new Topology(
-            IntStream.range(0, SITES)
+            IntStream.range(0, 400)
                 .mapToObj(i -> new Topology.Group("s" + i, List.of("s" + i + "a")))
                 .toList(),
             List.of(new Topology.Group("here", List.of("c0"))),
             500);
-    site =
+    Site site =
         new Site(
-            "s0a",
-            topology,
-            new ScratchPages(scratch, Runtime.getRuntime().maxMemory() / 16),
-            this,
-            entry -> CompletableFuture.completedFuture(log.add(entry)));
-    List<Rule> rules = script.rules();
+            "s0a", topology, pages, this, entry -> CompletableFuture.completedFuture(log.add(entry)));
+    site.limitIndexes(Runtime.getRuntime().maxMemory() / 4);
+    return site;
+  }
+
+  private Message.Catalog catalog() throws IOException {
+    Script script =
+        randomRules > 0
+            ? new Script(List.of(Traffic.CALLS), CarrierRules.of(1, randomRules))
+            : Script.parse(Files.readString(Path.of("examples/rules.sql")));
+    List<LaneSpec> lanes = new ArrayList<>();
+    for (List<Rule> group : Lane.group(script.rules())) {
+      lanes.add(LaneSpec.of(lanes.size(), Plan.ADAPTIVE, group));
+    }
+    return new Message.Catalog(1, 0, script.streams(), lanes);
+  }
+
+  private void play(Site site, DataOutputStream out) throws IOException {
     site.onLeadership(true);
-    run(() -> site.poll(1));
-    List<List<Rule>> groups = Lane.group(rules);
- List<LaneSpec> lanes = IntStream.range(0, groups.size()).mapToObj(id -> LaneSpec.of(id, Plan.ADAPTIVE, groups.get(id))).toList();
-    run(() -> site.receive("c0", new Message.Catalog(1, 0, script.streams(), lanes)));
+    site.poll(1);
+    applyAll(site, out);
+    site.receive("c0", catalog());
+    applyAll(site, out);
     site.receive(
         "c0", new Message.Subscribe(Message.Subscribe.Action.TRY, 0, Message.Subscribe.LATEST));
-  }
-
-  /** Takes the events a second, the minutes, a folder for scratch files, and optionally a number of random rules to run instead of the examples. */
-  public static void main(String[] arguments) throws IOException {
-    int phones = TrafficSpec.phonesFor(SITES * Double.parseDouble(arguments[0]));
-    long spanMs = 60_000 * Long.parseLong(arguments[1]);
-    Script script = arguments.length > 3 ? new Script(List.of(Traffic.CALLS), CarrierRules.of(1, Integer.parseInt(arguments[3]))) : Script.parse(Files.readString(Path.of("examples/rules.sql")));
-    Traffic traffic = new Traffic(TrafficSpec.of(Scenario.ORDINARY, 1, SITES, phones, spanMs));
-    new Soak(script, Path.of(arguments[2])).play(traffic.atSite(MEAN_SITE, 0));
-  }
-
-  
-
-  private void play(Iterator<Event> calls) {
-    for (long printMs = PRINT_EVERY_MS; calls.hasNext(); ) {
-      List<Event> batch = new ArrayList<>();
-      while (batch.size() < BATCH_EVENTS && calls.hasNext()) {
-        batch.add(calls.next());
+    Iterator<Event> calls = Flood.calls(rate);
+    StringBuilder text = new StringBuilder();
+    long nowMs = 0;
+    for (long lineMs = 1000L * lineSeconds; nowMs < 60_000L * minutes; lineMs += 1000L * lineSeconds) {
+      long events = 0;
+      for (core.longestNanos = 0; nowMs < lineMs; events += batchEvents) {
+        text.setLength(0);
+        text.append(format == Format.CSV ? Flood.HEADER : "");
+        for (int row = 0; row < batchEvents; row++) {
+          Event call = calls.next();
+          nowMs = call.time() + 1;
+          Flood.appendValues(text.append(format == Format.CSV ? "" : "{"), call, format != Format.CSV);
+        }
+        save(site, text.toString(), nowMs, out);
+        core.longestNanos = nowMs < WARM_MS && lineMs > WARM_MS ? 0 : core.longestNanos;
       }
-      long nowMs = batch.get(batch.size() - 1).time() + 1;
-      byte[] encoded = BatchCodec.encode(new Batch(Traffic.CALLS, new Batch.Identity(index, 0, 0), 0, batch));
-      run(() -> site.poll(nowMs));
-      run(() -> log.add(site.entryFor(List.of(encoded), nowMs)));
-      events += batch.size();
-      longestNanos = nowMs < WARM_MS ? 0 : longestNanos;
-      if (nowMs >= printMs || !calls.hasNext()) {
-        printMs += PRINT_EVERY_MS;
-        print(nowMs);
-      }
+      System.gc();
+      System.out.printf(
+          "second %d: %,d events in %d MB of heap (estimated %d), %,d statements; an event takes"
+              + " %s to parse, and %s in the core; longest task %d ms%n",
+          lineMs / 1000,
+          site.heldEvents(),
+          ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed() >> 20,
+          site.heldBytes() >> 20,
+          statements,
+          parsing.take(events),
+          core.take(events),
+          core.longestNanos / 1_000_000);
     }
   }
 
-  /** Does a task, and applies the entries that follow from it, each as a task of its own. */
-  private void run(Runnable task) {
-    time(task);
+  private void save(Site site, String text, long nowMs, DataOutputStream out) throws IOException {
+    List<byte[]> bodies =
+        format == Format.KAFKA
+            ? text.lines().map(line -> line.getBytes(UTF_8)).toList()
+            : List.of(text.getBytes(UTF_8));
+    Batch[] batch = new Batch[1];
+    byte[][] encoded = new byte[1][];
+    parsing.time(
+        () -> {
+          batch[0] =
+              new Batch(Traffic.CALLS, new Batch.Identity(index, 0, 0), 0, parse(bodies, nowMs));
+          encoded[0] = BatchCodec.encode(batch[0]);
+        });
+    core.time(() -> site.poll(nowMs));
+    applyAll(site, out);
+    core.time(
+        () -> {
+          site.estimate(batch[0], encoded[0].length);
+          log.add(site.entryFor(List.of(encoded[0]), nowMs));
+        });
+    applyAll(site, out);
+  }
+
+  private List<Event> parse(List<byte[]> bodies, long nowMs) {
+    Intake intake = new Intake("s0", Traffic.CALLS, nowMs, 0);
+    if (format != Format.KAFKA) {
+      return BatchFormat.valueOf(format.name()).decode(bodies.get(0), intake);
+    }
+    List<Event> events = new ArrayList<>();
+    bodies.forEach(body -> events.addAll(BatchFormat.decodeRecord(body, intake, name -> {})));
+    return events;
+  }
+
+  /** Each entry is a task of its own. */
+  private void applyAll(Site site, DataOutputStream out) throws IOException {
     while (!log.isEmpty()) {
-      logBytes += log.peek().length;
-      time(() -> site.apply(index++, log.remove()));
+      byte[] entry = log.remove();
+      out.writeInt(entry.length);
+      out.write(entry);
+      core.time(() -> site.apply(index++, entry));
     }
   }
 
-  private void time(Runnable task) {
-    long startNanos = System.nanoTime();
-    task.run();
-    long nanos = System.nanoTime() - startNanos;
-    coreNanos += nanos;
-    longestNanos = Math.max(longestNanos, nanos);
-  }
-
-  private void print(long nowMs) {
-    System.gc();
+  private void replay(Site site, DataInputStream in) throws IOException {
+    for (long next = 0; next < index; next++) {
+      byte[] entry = in.readNBytes(in.readInt());
+      long at = next;
+      core.time(() -> site.apply(at, entry));
+    }
+    String applying = core.take(site.savedEvents());
+    while (!site.isReady()) {
+      core.time(site::catchUp);
+    }
     System.out.printf(
-        "minute %d: %,d events in %d MB of heap (estimated %d), %,d statements, %.1f log bytes"
-            + " and %d ns an event, longest task %d ms%n",
-        (nowMs + 30_000) / 60_000,
-        site.heldEvents(),
-        ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed() >> 20,
-        site.heldBytes() >> 20,
-        statements,
-        (double) logBytes / events,
-        coreNanos / events,
-        longestNanos / 1_000_000);
+        "replay: an event takes %s to apply, and %s to index%n",
+        applying, core.take(site.heldEvents()));
   }
 
   @Override
