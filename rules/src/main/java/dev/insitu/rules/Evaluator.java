@@ -1,5 +1,8 @@
 package dev.insitu.rules;
 
+import static dev.insitu.rules.EventBlock.MOST_ROWS;
+import static dev.insitu.rules.EventBlock.first;
+import static dev.insitu.rules.EventBlock.next;
 import dev.insitu.rules.probability.CompoundEvaluator;
 import dev.insitu.rules.probability.HavingEvaluator;
 import dev.insitu.rules.probability.PatternEvaluator;
@@ -25,6 +28,15 @@ public interface Evaluator {
 
   /** Whether the event is at a covered site, has a key, and may satisfy the WHERE or a step. */
   boolean isRelevant(Event event);
+
+  /** The relevant ones among these rows, which must all have a key. */
+  default long relevant(EventBlock block, long rows) {
+    long relevant = 0;
+    for (int row = first(rows); row < MOST_ROWS; row = next(rows, row)) {
+      relevant |= isRelevant(block.event(row)) ? 1L << row : 0;
+    }
+    return relevant;
+  }
 
   /** The declared columns that evaluation reads. The key is among them only if it is tested. */
   BitSet columns();

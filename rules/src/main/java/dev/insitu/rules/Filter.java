@@ -1,5 +1,8 @@
 package dev.insitu.rules;
 
+import static dev.insitu.rules.EventBlock.MOST_ROWS;
+import static dev.insitu.rules.EventBlock.first;
+import static dev.insitu.rules.EventBlock.next;
 import dev.insitu.rules.filters.Filters;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,6 +33,13 @@ public interface Filter {
 
   /** The weight of a relevant event; it may be 0. */
   double weight(Event event);
+
+  /** The same, but for rounding, for each of these rows. The other rows' weights stay. */
+  default void weigh(EventBlock block, long rows, double[] weights) {
+    for (int row = first(rows); row < MOST_ROWS; row = next(rows, row)) {
+      weights[row] = weight(block.event(row));
+    }
+  }
 
   /** The most that any one event, or any one {@link #group} of a site's events, can weigh. */
   double heaviest();

@@ -1,5 +1,7 @@
 package dev.insitu.rules;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * Hashes what a caller can choose, such as keys and values. Texts with one {@link String#hashCode}
  * are easy to find, and a few thousand of them make a hash table as slow as a list.
@@ -18,17 +20,9 @@ public final class KeyedHash {
     static final Secret OF_PROCESS = fixSecret();
   }
 
-  private long v0;
-  private long v1;
-  private long v2;
-  private long v3;
+  
 
-  private KeyedHash(long low, long high) {
-    v0 = low ^ 0x736f6d6570736575L;
-    v1 = high ^ 0x646f72616e646f6dL;
-    v2 = low ^ 0x6c7967656e657261L;
-    v3 = high ^ 0x7465646279746573L;
-  }
+  private KeyedHash() {}
 
   /** Returns false, and changes nothing, if this process has already hashed something. */
   public static synchronized boolean useSecret(long low, long high) {
@@ -47,19 +41,12 @@ public final class KeyedHash {
   }
 
   public static long of(long number) {
-    KeyedHash hash = withSecret();
-    hash.add(number);
-    return hash.finish(0, Long.BYTES);
+    return hash(null, number, Long.BYTES, Secret.OF_PROCESS.low, Secret.OF_PROCESS.high);
   }
 
   /** Of the array's first bytes. */
   public static long of(byte[] bytes, int count) {
-    KeyedHash hash = withSecret();
-    long word = 0;
-    for (int i = 0; i < count; i++) {
-      word = hash.append(word, bytes[i] & 0xFF, i, Byte.BYTES);
-    }
-    return hash.finish(word, count);
+    return hash(bytes, word(bytes, 0, count), count, Secret.OF_PROCESS.low, Secret.OF_PROCESS.high);
   }
 
   /**
@@ -72,53 +59,62 @@ public final class KeyedHash {
 
   /** Under a secret that the caller has. */
   public static long of(String text, long low, long high) {
-    KeyedHash hash = new KeyedHash(low, high);
-    long word = 0;
-    for (int i = 0; i < text.length(); i++) {
-      word = hash.append(word, text.charAt(i), i * Character.BYTES, Character.BYTES);
+    int bytes = text.length() * Character.BYTES;
+    return hash(text, word(text, 0, bytes), bytes, low, high);
+  }
+
+
+
+  
+
+
+
+
+
+  /** It keeps its state in local variables, so that it allocates nothing under any compiler. */
+  private static long hash(@Nullable Object message, long firstWord, int bytes, long low, long high) {
+    long v0 = low ^ 0x736f6d6570736575L;
+    long v1 = high ^ 0x646f72616e646f6dL;
+    long v2 = low ^ 0x6c7967656e657261L;
+    long v3 = high ^ 0x7465646279746573L;
+    int last = bytes & -Long.BYTES;
+    long word = firstWord;
+    // The four rounds at the end are those of two more words of zeros.
+    for (int at = 0; at <= last + 2 * Long.BYTES; at += Long.BYTES) {
+      word |= at == last ? (long) bytes << 56 : 0;
+      v3 ^= word;
+      for (int round = 0; round < 2; round++) {
+        v0 += v1;
+        v2 += v3;
+        v1 = Long.rotateLeft(v1, 13) ^ v0;
+        v3 = Long.rotateLeft(v3, 16) ^ v2;
+        v0 = Long.rotateLeft(v0, 32) + v3;
+        v2 += v1;
+        v1 = Long.rotateLeft(v1, 17) ^ v2;
+        v3 = Long.rotateLeft(v3, 21) ^ v0;
+        v2 = Long.rotateLeft(v2, 32);
+      }
+      v0 ^= word;
+      v2 ^= at == last ? 0xFF : 0;
+      word = message == null || at >= last ? 0 : word(message, at + Long.BYTES, bytes);
     }
-    return hash.finish(word, text.length() * Character.BYTES);
-  }
-
-  private static KeyedHash withSecret() {
-    return new KeyedHash(Secret.OF_PROCESS.low, Secret.OF_PROCESS.high);
-  }
-
-  /** Puts an item at this byte of the message, and returns the word that is not yet full. */
-  private long append(long word, long item, int at, int bytes) {
-    // A shift counts only its lowest six bits.
-    long longer = word | item << Byte.SIZE * at;
-    if ((at + bytes) % Long.BYTES != 0) {
-      return longer;
-    }
-    add(longer);
-    return 0;
-  }
-
-  private void add(long word) {
-    v3 ^= word;
-    mix(2);
-    v0 ^= word;
-  }
-
-  private long finish(long rest, int bytes) {
-    add(rest | (long) bytes << 56);
-    v2 ^= 0xFF;
-    mix(4);
     return v0 ^ v1 ^ v2 ^ v3;
   }
 
-  private void mix(int times) {
-    for (int i = 0; i < times; i++) {
-      v0 += v1;
-      v2 += v3;
-      v1 = Long.rotateLeft(v1, 13) ^ v0;
-      v3 = Long.rotateLeft(v3, 16) ^ v2;
-      v0 = Long.rotateLeft(v0, 32) + v3;
-      v2 += v1;
-      v1 = Long.rotateLeft(v1, 17) ^ v2;
-      v3 = Long.rotateLeft(v3, 21) ^ v0;
-      v2 = Long.rotateLeft(v2, 32);
+  /** Up to eight bytes of a text or an array, the lowest first. */
+  private static long word(Object message, int from, int bytes) {
+    int until = Math.min(bytes, from + Long.BYTES);
+    long word = 0;
+    // A shift counts only its lowest six bits.
+    if (message instanceof String text) {
+      for (int at = from; at < until; at += Character.BYTES) {
+        word |= (long) text.charAt(at >> 1) << Byte.SIZE * at;
+      }
+    } else {
+      for (int at = from; at < until; at++) {
+        word |= (((byte[]) message)[at] & 0xFFL) << Byte.SIZE * at;
+      }
     }
+    return word;
   }
 }

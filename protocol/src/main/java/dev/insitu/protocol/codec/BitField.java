@@ -7,17 +7,24 @@ import java.nio.ByteOrder;
 /**
  * One number in each of many rows, stored as how many steps it lies above the least of them. A
  * number that is the same in every row takes no bits at all.
- *
- * @param firstBit where the field begins in a row
  */
-record BitField(int firstBit, int bits, long least, long step) {
+final class BitField {
+  /** Fields are read and written in words, so an array of rows needs so many bytes after them. */
+  static final int SLACK_BYTES = Long.BYTES;
+
   private static final VarHandle WORD =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-  /** A field of this width lies within one word, wherever in its first byte it begins. */
-  private static final int WORD_BITS = Long.SIZE - 7;
+  /** Where the field begins in a row. */
+  private int firstBit;
 
-  static BitField fitting(long[] numbers, int firstBit) {
+  private int bits;
+  private long mask;
+  private long least;
+  private long step;
+
+  /** Writes the narrowest field that holds these numbers. */
+  static void writeFitting(ByteWriter out, long[] numbers) {
     long least = numbers.length == 0 ? 0 : numbers[0];
     long most = least;
     for (long number : numbers) {
@@ -29,51 +36,72 @@ record BitField(int firstBit, int bits, long least, long step) {
     for (int row = 0; step != 1 && row < numbers.length; row++) {
       step = commonDivisor(numbers[row] - least, step);
     }
-    return new BitField(
-        firstBit, Long.SIZE - Long.numberOfLeadingZeros((most - least) / step), least, step);
-  }
-
-  static BitField read(ByteReader in, int firstBit) {
-    int bits = in.readByte();
-    return new BitField(firstBit, bits, in.readSignedLong(), bits == 0 ? 1 : in.readVarLong());
-  }
-
-  void write(ByteWriter out) {
-    out.writeByte(bits);
+    out.writeByte(Long.SIZE - Long.numberOfLeadingZeros((most - least) / step));
     out.writeSignedLong(least);
-    if (bits > 0) {
+    if (most != least) {
       out.writeVarLong(step);
     }
   }
 
+  /** Becomes the field that comes next, which begins at this bit, and returns its end. */
+  int load(ByteReader in, int atBit) {
+    firstBit = atBit;
+    bits = in.readByte();
+    mask = bits == 0 ? 0 : -1L >>> -bits;
+    least = in.readSignedLong();
+    step = bits == 0 ? 1 : in.readVarLong();
+    return endBit();
+  }
+
+  boolean isConstant() {
+    return bits == 0;
+  }
+
   /** No row has a higher number. It is meant for lengths, which are far from overflowing. */
   long most() {
-    return least + step * ((1L << bits) - 1);
+    return least + step * mask;
   }
 
   int endBit() {
     return firstBit + bits;
   }
 
-  /** The row begins at this offset, and must be zero where the field lies. */
-  void put(byte[] rows, int offset, long number) {
-    long steps = step == 1 ? number - least : (number - least) / step;
-    for (int bit = firstBit; bit < endBit(); bit = (bit | 7) + 1) {
-      rows[offset + (bit >> 3)] |= (byte) (steps >>> bit - firstBit << (bit & 7));
+  /** The rows must be zero where the field lies. */
+  void putAll(byte[] rows, int rowBytes, long[] numbers) {
+    int shift = firstBit & 7;
+    int start = firstBit >> 3;
+    for (long number : numbers) {
+      long steps = step == 1 ? number - least : (number - least) / step;
+      WORD.set(rows, start, (long) WORD.get(rows, start) | steps << shift);
+      if (shift + bits > Long.SIZE) {
+        rows[start + Long.BYTES] |= (byte) (steps >>> -shift);
+      }
+      start += rowBytes;
     }
   }
 
+  /** The number in the row that begins at this offset. */
   long get(byte[] rows, int offset) {
+    int shift = firstBit & 7;
     int start = offset + (firstBit >> 3);
-    if (bits <= WORD_BITS && start + Long.BYTES <= rows.length) {
-      long word = (long) WORD.get(rows, start);
-      return least + step * (word >>> (firstBit & 7) & ~(-1L << bits));
+    long steps = (long) WORD.get(rows, start) >>> shift;
+    if (shift + bits > Long.SIZE) {
+      steps |= (long) rows[start + Long.BYTES] << -shift;
     }
-    long steps = 0;
-    for (int bit = firstBit; bit < endBit(); bit = (bit | 7) + 1) {
-      steps |= (rows[offset + (bit >> 3)] & 0xFFL) >>> (bit & 7) << bit - firstBit;
+    return least + step * (steps & mask);
+  }
+
+  /** Puts the numbers of so many rows at every {@code stride}th place from {@code first} on. */
+  void getAll(byte[] rows, int rowBytes, int count, long[] target, int first, int stride) {
+    for (int row = 0; row < count; row++) {
+      target[first + row * stride] = bits == 0 ? least : get(rows, row * rowBytes);
     }
-    return least + step * (bits == Long.SIZE ? steps : steps & ~(-1L << bits));
+  }
+
+  void getAll(byte[] rows, int rowBytes, int count, byte[] target, int first, int stride) {
+    for (int row = 0; row < count; row++) {
+      target[first + row * stride] = (byte) (bits == 0 ? least : get(rows, row * rowBytes));
+    }
   }
 
   private static long commonDivisor(long one, long other) {

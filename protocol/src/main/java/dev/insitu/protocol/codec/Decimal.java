@@ -9,11 +9,19 @@ public record Decimal(long digits, int places) {
 
   /** Whether this many places give the very same bits. */
   public static boolean fits(double value, int places) {
-    return value >= 0 && value <= LARGEST && Double.compare(at(value, places).value(), value) == 0;
+    return value >= 0 && value <= LARGEST && Double.compare(value(digitsAt(value, places), places), value) == 0;
   }
 
   public static Decimal at(double value, int places) {
-    return new Decimal(Math.round(value * TENS[places]), places);
+    return new Decimal(digitsAt(value, places), places);
+  }
+
+  static long digitsAt(double value, int places) {
+    return Math.round(value * TENS[places]);
+  }
+
+  static double value(long digits, int places) {
+    return digits / TENS[places];
   }
 
   /** The form without trailing zeros, of a value that fits {@link #MAX_PLACES}. */
@@ -28,6 +36,6 @@ public record Decimal(long digits, int places) {
   }
 
   public double value() {
-    return digits / TENS[places];
+    return value(digits, places);
   }
 }

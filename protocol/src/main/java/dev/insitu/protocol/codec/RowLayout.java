@@ -3,12 +3,16 @@ package dev.insitu.protocol.codec;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Value;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 
 /**
  * How one batch's events are packed into rows of equal size, so that any one of them can be read
  * without the others. Each value is a kind and a number, and each of those is a {@link BitField}
  * that is just wide enough for this batch. Values that are no numbers follow the rows.
+ *
+ * <p>A layout takes several times less room as bytes, so a reader keeps those, and loads them into
+ * one object in turn.
  */
 public final class RowLayout {
   // A row's fields: these three, then a kind and a number for each column.
@@ -17,75 +21,120 @@ public final class RowLayout {
   private static final int REST_LENGTH = 2;
   private static final int COLUMNS = 3;
 
-  // Kinds. Those from NUMERAL up also hold the numeral's shape.
-  private static final int IN_REST = 0;
-  private static final int INT = 1;
-  private static final int CHANCE = 2;
-  private static final int NUMERAL = 3;
-
-  private final int count;
-  private final BitField[] fields;
-  private final int rowBytes;
+  private BitField[] fields = {};
+  private int count;
+  private int columns;
+  private int rowBytes;
 
   /** The bytes that follow a layout. */
   public interface Body {
-    byte[] read(int offset, int length);
-  }
-
-  private RowLayout(int count, BitField[] fields) {
-    this.count = count;
-    this.fields = fields;
-    this.rowBytes = (fields[fields.length - 1].endBit() + 7) / Byte.SIZE;
+    /** Fills the start of the target. */
+    void read(int offset, byte[] target, int length);
   }
 
   /** Writes a layout for these events of one stream, and then its body as counted bytes. */
   public static void write(ByteWriter out, List<Event> events) {
-    int columns = events.isEmpty() ? 0 : events.get(0).values().size();
-    long[][] numbers = new long[COLUMNS + 2 * columns][events.size()];
+    EventTable table = EventTable.of(events);
     ByteWriter rest = new ByteWriter();
-    for (int row = 0; row < events.size(); row++) {
-      split(events.get(row), row, numbers, rest);
+    int[] restOffsets = new int[table.size() + 1];
+    for (int row = 0; row < table.size(); row++) {
+      for (int column = 0; column < table.width; column++) {
+        if (table.kinds[row * table.width + column] == EventTable.OTHER) {
+          rest.writeValue(table.value(row, column));
+        }
+      }
+      restOffsets[row + 1] = rest.size();
     }
-    BitField[] fields = new BitField[numbers.length];
-    out.writeVarLong(events.size());
-    out.writeVarLong(columns);
-    for (int i = 0; i < fields.length; i++) {
-      fields[i] = BitField.fitting(numbers[i], i == 0 ? 0 : fields[i - 1].endBit());
-      fields[i].write(out);
+    int start = out.size();
+    out.writeVarLong(table.size());
+    out.writeVarLong(table.width);
+    long[] numbers = new long[table.size()];
+    for (int field = 0; field < COLUMNS + 2 * table.width; field++) {
+      gather(table, restOffsets, field, numbers);
+      BitField.writeFitting(out, numbers);
     }
-    int rowBytes = new RowLayout(events.size(), fields).rowBytes;
-    byte[] body = new byte[events.size() * rowBytes + rest.size()];
-    for (int i = 0; i < fields.length; i++) {
-      for (int row = 0; fields[i].bits() > 0 && row < events.size(); row++) {
-        fields[i].put(body, row * rowBytes, numbers[i][row]);
+    RowLayout layout = new RowLayout().load(new ByteReader(out.toByteArray(), start));
+    int bytes = table.size() * layout.rowBytes;
+    byte[] rows = new byte[bytes + BitField.SLACK_BYTES];
+    for (int field = 0; field < layout.fields.length; field++) {
+      if (!layout.fields[field].isConstant()) {
+        gather(table, restOffsets, field, numbers);
+        layout.fields[field].putAll(rows, layout.rowBytes, numbers);
       }
     }
-    System.arraycopy(rest.toByteArray(), 0, body, body.length - rest.size(), rest.size());
-    out.writeBytes(body);
+    out.writeVarLong((long) bytes + rest.size());
+    out.writeRaw(rows, 0, bytes);
+    out.writeRaw(rest.toByteArray(), 0, rest.size());
   }
 
-  /** Leaves the reader at the body. */
-  public static RowLayout read(ByteReader in) {
-    int count = in.readVarInt();
-    BitField[] fields = new BitField[COLUMNS + 2 * in.readCount()];
-    for (int i = 0; i < fields.length; i++) {
-      fields[i] = BitField.read(in, i == 0 ? 0 : fields[i - 1].endBit());
+  private static void gather(EventTable table, int[] restOffsets, int field, long[] numbers) {
+    int cell = (field - COLUMNS) / 2;
+    if (field == TIME) {
+      System.arraycopy(table.times, 0, numbers, 0, numbers.length);
+    } else if (field < COLUMNS) {
+      for (int row = 0; row < numbers.length; row++) {
+        numbers[row] = field == REST_OFFSET ? restOffsets[row] : restOffsets[row + 1] - restOffsets[row];
+      }
+    } else if ((field - COLUMNS) % 2 == 0) {
+      for (int row = 0; row < numbers.length; row++, cell += table.width) {
+        numbers[row] = table.kinds[cell];
+      }
+    } else {
+      for (int row = 0; row < numbers.length; row++, cell += table.width) {
+        numbers[row] = table.numbers[cell];
+      }
     }
-    return new RowLayout(count, fields);
   }
 
-  /** The events in a range of rows. */
-  public Event[] events(Body body, int fromRow, int untilRow, String site) {
-    byte[] rows = body.read(fromRow * rowBytes, (untilRow - fromRow) * rowBytes);
-    Event[] events = new Event[untilRow - fromRow];
-    for (int i = 0; i < events.length; i++) {
-      events[i] = event(body, rows, i * rowBytes, site);
+  /** Becomes the layout that comes next, and leaves the reader at the body. */
+  public RowLayout load(ByteReader in) {
+    count = in.readVarInt();
+    columns = in.readCount();
+    if (fields.length < COLUMNS + 2 * columns) {
+      fields = new BitField[COLUMNS + 2 * columns];
+      Arrays.setAll(fields, unused -> new BitField());
     }
-    return events;
+    int bits = 0;
+    for (int field = 0; field < COLUMNS + 2 * columns; field++) {
+      bits = fields[field].load(in, bits);
+    }
+    rowBytes = (bits + 7) / Byte.SIZE;
+    return this;
   }
 
-  public int columns() {
-    return (fields.length - COLUMNS) / 2;
+  /** Adds a range of rows to a table of the same width, with the values of only these columns. */
+  public void unpack(Body body, int fromRow, int untilRow, BitSet wanted, EventTable table) {
+    int size = untilRow - fromRow;
+    byte[] rows = read(body, fromRow * rowBytes, size * rowBytes);
+    int first = table.extend(size);
+    fields[TIME].getAll(rows, rowBytes, size, table.times, first, 1);
+    for (int column = wanted.nextSetBit(0);
+        column >= 0 && column < columns;
+        column = wanted.nextSetBit(column + 1)) {
+      int cell = first * columns + column;
+      fields[COLUMNS + 2 * column + 1].getAll(rows, rowBytes, size, table.numbers, cell, columns);
+      fields[COLUMNS + 2 * column].getAll(rows, rowBytes, size, table.kinds, cell, columns);
+    }
+    if (size > 0 && mostRestBytes() > 0) {
+      unpackRest(body, rows, size, wanted, table);
+    }
+  }
+
+  private void unpackRest(Body body, byte[] rows, int size, BitSet wanted, EventTable table) {
+    int last = (size - 1) * rowBytes;
+    int from = (int) fields[REST_OFFSET].get(rows, 0);
+    int until = (int) (fields[REST_OFFSET].get(rows, last) + fields[REST_LENGTH].get(rows, last));
+    ByteReader rest = new ByteReader(read(body, count * rowBytes + from, until - from));
+    for (int row = 0; row < size; row++) {
+      for (int column = 0; column < columns; column++) {
+        if (fields[COLUMNS + 2 * column].get(rows, row * rowBytes) == EventTable.OTHER) {
+          Value value = rest.readValue();
+          if (wanted.get(column)) {
+            table.setOther((table.size() - size + row) * columns + column, value);
+          }
+        }
+      }
+    }
   }
 
   /** No event's values that are no numbers take more. */
@@ -104,62 +153,12 @@ public final class RowLayout {
 
   /** The fields of a row that come before its columns. */
   private byte[] headOf(Body body, int row) {
-    return body.read(row * rowBytes, (fields[REST_LENGTH].endBit() + 7) / Byte.SIZE);
+    return read(body, row * rowBytes, (fields[REST_LENGTH].endBit() + 7) / Byte.SIZE);
   }
 
-  private static void split(Event event, int row, long[][] numbers, ByteWriter rest) {
-    int restOffset = rest.size();
-    int field = COLUMNS;
-    for (Value value : event.values()) {
-      Numeral numeral = value instanceof Value.Text text ? Numeral.parse(text.text()) : null;
-      if (numeral != null) {
-        numbers[field][row] = NUMERAL + numeral.shape();
-        numbers[field + 1][row] = numeral.number();
-      } else if (value instanceof Value.Int integer) {
-        numbers[field][row] = INT;
-        numbers[field + 1][row] = integer.number();
-      } else if (value instanceof Value.Chance chance
-          && Decimal.fits(chance.probability(), Decimal.MAX_PLACES)) {
-        numbers[field][row] = CHANCE;
-        numbers[field + 1][row] = Decimal.at(chance.probability(), Decimal.MAX_PLACES).digits();
-      } else {
-        numbers[field][row] = IN_REST;
-        rest.writeValue(value);
-      }
-      field += 2;
-    }
-    numbers[TIME][row] = event.time();
-    numbers[REST_OFFSET][row] = restOffset;
-    numbers[REST_LENGTH][row] = rest.size() - restOffset;
-  }
-
-  private Event event(Body body, byte[] rows, int offset, String site) {
-    ByteReader rest = null;
-    Value[] values = new Value[columns()];
-    for (int column = 0; column < values.length; column++) {
-      int kind = (int) fields[COLUMNS + 2 * column].get(rows, offset);
-      if (kind == IN_REST) {
-        rest = rest == null ? restOf(body, rows, offset) : rest;
-        values[column] = rest.readValue();
-      } else {
-        values[column] = value(kind, fields[COLUMNS + 2 * column + 1].get(rows, offset));
-      }
-    }
-    return new Event(fields[TIME].get(rows, offset), site, Arrays.asList(values));
-  }
-
-  private ByteReader restOf(Body body, byte[] rows, int offset) {
-    return new ByteReader(
-        body.read(
-            count * rowBytes + (int) fields[REST_OFFSET].get(rows, offset),
-            (int) fields[REST_LENGTH].get(rows, offset)));
-  }
-
-  private static Value value(int kind, long number) {
-    return switch (kind) {
-      case INT -> new Value.Int(number);
-      case CHANCE -> new Value.Chance(new Decimal(number, Decimal.MAX_PLACES).value());
-      default -> new Value.Text(new Numeral(kind - NUMERAL, number).text());
-    };
+  private static byte[] read(Body body, int offset, int length) {
+    byte[] bytes = new byte[length + BitField.SLACK_BYTES];
+    body.read(offset, bytes, length);
+    return bytes;
   }
 }

@@ -25,17 +25,17 @@ class RowLayoutTest {
     RowLayout.write(out, events);
 
     ByteReader in = new ByteReader(out.toByteArray());
-    RowLayout layout = RowLayout.read(in);
+    RowLayout layout = new RowLayout().load(in);
     byte[] body = in.readBytes();
     int from = random.nextInt(events.size() + 1);
     int until = random.nextInt(from, events.size() + 1);
 
-    assertThat(
-            layout.events(
-                (offset, length) -> Arrays.copyOfRange(body, offset, offset + length),
-                from,
-                until,
-                "s0"))
+    EventTable table = new EventTable("s0", kinds.length, 0);
+    layout.unpack(
+        (offset, target, length) -> System.arraycopy(body, offset, target, 0, length),
+        from, until, BitSet.valueOf(new long[] {-1}), table);
+
+    assertThat(table)
         .containsExactlyElementsOf(events.subList(from, until));
   }
 

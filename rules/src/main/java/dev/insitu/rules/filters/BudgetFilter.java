@@ -1,5 +1,9 @@
 package dev.insitu.rules.filters;
 
+import static dev.insitu.rules.EventBlock.MOST_ROWS;
+import static dev.insitu.rules.EventBlock.first;
+import static dev.insitu.rules.EventBlock.next;
+import dev.insitu.rules.EventBlock;
 import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Filter;
@@ -61,6 +65,15 @@ final class BudgetFilter implements Filter {
   @Override
   public double weight(Event event) {
     return own.expected(event) / budget;
+  }
+
+  @Override
+  public void weigh(EventBlock block, long rows, double[] weights) {
+    own.expected(block, rows, weights);
+    double scale = 1 / budget;
+    for (int row = first(rows); row < MOST_ROWS; row = next(rows, row)) {
+      weights[row] *= scale;
+    }
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.insitu.rules.filters;
 
+import dev.insitu.rules.EventBlock;
 import static java.util.stream.Collectors.joining;
 
 import dev.insitu.rules.Evaluator;
@@ -50,6 +51,15 @@ final class ImpliedFilter implements Filter {
       weight = Math.max(weight, filter.weight(event));
     }
     return weight;
+  }
+
+  @Override
+  public void weigh(EventBlock block, long rows, double[] weights) {
+    if (only == null) {
+      Filter.super.weigh(block, rows, weights);
+    } else {
+      only.weigh(block, rows, weights);
+    }
   }
 
   @Override

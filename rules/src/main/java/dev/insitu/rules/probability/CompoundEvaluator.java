@@ -1,5 +1,6 @@
 package dev.insitu.rules.probability;
 
+import dev.insitu.rules.EventBlock;
 import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Expressions;
@@ -95,6 +96,11 @@ public final class CompoundEvaluator implements Evaluator {
   @Override
   public boolean isRelevant(Event event) {
     return odds.chance(event) > 0 && rule.hasKey(event);
+  }
+
+  @Override
+  public long relevant(EventBlock block, long rows) {
+    return odds.possible(block, rows);
   }
 
   @Override

@@ -1,5 +1,9 @@
 package dev.insitu.rules.probability;
 
+import static dev.insitu.rules.EventBlock.MOST_ROWS;
+import static dev.insitu.rules.EventBlock.first;
+import static dev.insitu.rules.EventBlock.next;
+import dev.insitu.rules.EventBlock;
 import dev.insitu.rules.Expressions;
 import dev.insitu.rules.Numbers;
 import dev.insitu.rules.Predicate;
@@ -10,6 +14,45 @@ import java.util.function.Function;
 /** A predicate compiled for a world in which every column that it reads is settled. */
 public interface Condition {
   boolean holds(Row world);
+
+  /** Those of the rows for which it holds. */
+  default long holding(EventBlock block, long rows) {
+    long holding = 0;
+    for (int row = first(rows); row < MOST_ROWS; row = next(rows, row)) {
+      holding |= holds(block.event(row)) ? 1L << row : 0;
+    }
+    return holding;
+  }
+
+  /** A comparison of a column with a whole number, for which a block needs to make no event. */
+  record WithNumber(
+      int column, Predicate.Operator operator, long number, boolean wanted, Condition general)
+      implements Condition {
+    @Override
+    public boolean holds(Row world) {
+      return world.value(column) instanceof Value.Int own
+          ? admits(operator, Long.compare(own.number(), number)) == wanted
+          : general.holds(world);
+    }
+
+    @Override
+    public long holding(EventBlock block, long rows) {
+      long ifLess = admits(operator, -1) == wanted ? 1 : 0;
+      long ifEqual = admits(operator, 0) == wanted ? 1 : 0;
+      long ifMore = admits(operator, 1) == wanted ? 1 : 0;
+      long holding = 0;
+      long others = 0;
+      for (int row = first(rows); row < MOST_ROWS; row = next(rows, row)) {
+        if (block.hasNumber(row, column)) {
+          long own = block.number(row, column);
+          holding |= (own < number ? ifLess : own == number ? ifEqual : ifMore) << row;
+        } else {
+          others |= 1L << row;
+        }
+      }
+      return holding | general.holding(block, others);
+    }
+  }
 
   /**
    * Holds if the predicate comes out as wanted. A test of a missing value comes out neither way.
@@ -22,13 +65,19 @@ public interface Condition {
     } else if (predicate instanceof Predicate.Compare compare) {
       Function<Row, Value> left = operand(compare.left());
       Function<Row, Value> right = operand(compare.right());
-      return world -> {
+      Condition general = world -> {
         Value one = left.apply(world);
         Value other = right.apply(world);
         return isPresent(one)
             && isPresent(other)
             && admits(compare.operator(), order(one, other)) == wanted;
       };
+      return compare.left() instanceof Predicate.ColumnRef own
+              && own.column() >= 0
+              && compare.right() instanceof Predicate.Literal literal
+              && literal.value() instanceof Value.Int whole
+          ? new WithNumber(own.column(), compare.operator(), whole.number(), wanted, general)
+          : general;
     } else if (predicate instanceof Predicate.In in) {
       return world -> {
         Value value = Expressions.evaluate(in.operand(), world);
@@ -51,13 +100,26 @@ public interface Condition {
   }
 
   static Condition join(boolean needsAll, Condition[] parts) {
-    return world -> {
-      for (Condition part : parts) {
-        if (part.holds(world) != needsAll) {
-          return !needsAll;
+    return new Condition() {
+      @Override
+      public boolean holds(Row world) {
+        for (Condition part : parts) {
+          if (part.holds(world) != needsAll) {
+            return !needsAll;
+          }
         }
+        return needsAll;
       }
-      return needsAll;
+
+      @Override
+      public long holding(EventBlock block, long rows) {
+        long open = rows;
+        for (Condition part : parts) {
+          long holding = part.holding(block, open);
+          open = needsAll ? holding : open & ~holding;
+        }
+        return needsAll ? open : rows & ~open;
+      }
     };
   }
 

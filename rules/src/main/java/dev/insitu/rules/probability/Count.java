@@ -1,5 +1,7 @@
 package dev.insitu.rules.probability;
 
+import dev.insitu.rules.EventBlock;
+import dev.insitu.rules.Predicate.Operand;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Expressions;
 import dev.insitu.rules.Predicate;
@@ -95,6 +97,11 @@ public final class Count implements Measure {
   @Override
   public double expected(Event event) {
     return odds.chance(event);
+  }
+
+  @Override
+  public void expected(EventBlock block, long rows, double[] amounts) {
+    odds.chances(block, rows, amounts);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.insitu.rules.probability;
 
+import dev.insitu.rules.EventBlock;
 import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Expressions;
@@ -41,6 +42,11 @@ public final class HavingEvaluator implements Evaluator {
   @Override
   public boolean isRelevant(Event event) {
     return rule.hasKey(event) && odds.chance(event) > 0;
+  }
+
+  @Override
+  public long relevant(EventBlock block, long rows) {
+    return odds.possible(block, rows);
   }
 
   @Override

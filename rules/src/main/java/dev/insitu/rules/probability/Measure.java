@@ -1,5 +1,6 @@
 package dev.insitu.rules.probability;
 
+import dev.insitu.rules.EventBlock;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Rule;
@@ -38,6 +39,9 @@ public sealed interface Measure permits Count, Sum {
 
   /** No less than what the event adds on average, counting nothing beyond the need. */
   double expected(Event event);
+
+  /** The same for each of these rows. */
+  void expected(EventBlock block, long rows, double[] amounts);
 
   /** The total over these events. */
   Tally tally(List<Event> events, WorkBudget work);

@@ -1,5 +1,10 @@
 package dev.insitu.rules.probability;
 
+import static dev.insitu.rules.EventBlock.MOST_ROWS;
+import static dev.insitu.rules.EventBlock.first;
+import static dev.insitu.rules.EventBlock.next;
+import dev.insitu.rules.EventBlock;
+import org.jspecify.annotations.Nullable;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Expressions;
 import dev.insitu.rules.Numbers;
@@ -30,6 +35,7 @@ final class Odds {
   private final int[] summed;
   private final double wayUnits;
   private final Formula formula;
+  private final @Nullable BlockFormula byColumns;
   private final List<OutcomeMask.Table> tables;
 
   /** The text columns that it reads. */
@@ -82,6 +88,7 @@ final class Odds {
     IntStream.of(this.summed).forEach(settled::set);
     FormulaCompiler compiler = new FormulaCompiler(stream);
     formula = compiler.compile(Clause.of(stream, predicate, true), settled);
+    byColumns = summed.length == 0 ? BlockFormula.of(formula) : null;
     tables = compiler.tables();
     double fewest = units(column -> 2);
     fixedCost = fewest == mostUnits(stream) ? (long) fewest : -1;
@@ -105,6 +112,33 @@ final class Odds {
   double chance(Event event, WorkBudget work) {
     work.charge(cost(event));
     return chance(event);
+  }
+
+  /** Those of the rows whose {@link #chance} is above 0. */
+  long possible(EventBlock block, long rows) {
+    if (byColumns != null) {
+      return covers(block.site()) ? byColumns.possible(block, rows) : 0;
+    }
+    long possible = 0;
+    for (int row = first(rows); row < MOST_ROWS; row = next(rows, row)) {
+      possible |= chance(block.event(row)) > 0 ? 1L << row : 0;
+    }
+    return possible;
+  }
+
+  /** The {@link #chance} of each of these rows, but for rounding. */
+  void chances(EventBlock block, long rows, double[] chances) {
+    BlockFormula whole = covers(block.site()) ? byColumns : null;
+    for (int row = first(rows); row < MOST_ROWS; row = next(rows, row)) {
+      chances[row] = whole == null ? chance(block.event(row)) : 1;
+    }
+    if (whole != null) {
+      whole.multiply(block, rows, chances);
+    }
+  }
+
+  private boolean covers(String site) {
+    return sites.isEmpty() || sites.contains(site);
   }
 
   /** The cost of every event, or -1 if events differ. */
@@ -161,7 +195,7 @@ final class Odds {
 
   /** Returns the total probability of the ways. */
   double forEachWay(Event event, Way way) {
-    if (!sites.isEmpty() && !sites.contains(event.site())) {
+    if (!covers(event.site())) {
       return 0;
     }
     World world = new World(event, tables.size());

@@ -1,5 +1,6 @@
 package dev.insitu.rules.probability;
 
+import dev.insitu.rules.EventBlock;
 import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Predicate;
@@ -42,6 +43,15 @@ public final class PatternEvaluator implements Evaluator {
       }
     }
     return false;
+  }
+
+  @Override
+  public long relevant(EventBlock block, long rows) {
+    long relevant = 0;
+    for (Odds step : odds) {
+      relevant |= step.possible(block, rows & ~relevant);
+    }
+    return relevant;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.insitu.rules.probability;
 
+import dev.insitu.rules.EventBlock;
 import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Rule;
@@ -41,6 +42,11 @@ public final class SequenceEvaluator implements Evaluator {
   @Override
   public boolean isRelevant(Event event) {
     return plain.isRelevant(event);
+  }
+
+  @Override
+  public long relevant(EventBlock block, long rows) {
+    return plain.relevant(block, rows);
   }
 
   @Override

@@ -1,5 +1,9 @@
 package dev.insitu.rules.probability;
 
+import static dev.insitu.rules.EventBlock.MOST_ROWS;
+import static dev.insitu.rules.EventBlock.first;
+import static dev.insitu.rules.EventBlock.next;
+import dev.insitu.rules.EventBlock;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Expressions;
 import dev.insitu.rules.Predicate;
@@ -34,6 +38,24 @@ public final class Sum implements Measure {
     odds.forEachWay(
         event, (chance, world) -> expected[0] += chance * Odds.amount(world, value, need));
     return expected[0] < need ? expected[0] : need;
+  }
+
+  @Override
+  public void expected(EventBlock block, long rows, double[] amounts) {
+    int column = value instanceof Predicate.ColumnRef summed ? summed.column() : -1;
+    long numbers = 0;
+    for (int row = first(rows); row < MOST_ROWS; row = next(rows, row)) {
+      if (column >= 0 && block.hasNumber(row, column)) {
+        numbers |= 1L << row;
+      } else {
+        amounts[row] = expected(block.event(row));
+      }
+    }
+    odds.chances(block, numbers, amounts);
+    for (int row = first(numbers); row < MOST_ROWS; row = next(numbers, row)) {
+      long amount = block.number(row, column);
+      amounts[row] *= amount < 0 ? 0 : amount < need ? (int) amount : need;
+    }
   }
 
   @Override

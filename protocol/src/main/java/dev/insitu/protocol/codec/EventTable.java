@@ -1,0 +1,196 @@
+package dev.insitu.protocol.codec;
+
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Value;
+import java.util.AbstractList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.RandomAccess;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Events of one stream and site, in arrays. Each value is a kind and a number, as in a {@link
+ * RowLayout}, and only one that is no number is an object. So a batch can go from its text to its
+ * rows, and from those to the index, without any {@link Event} being made.
+ *
+ * <p>The setters fill the row after the last, which {@link #endRow} then adds. A value that was
+ * never set is missing.
+ */
+public final class EventTable extends AbstractList<Event> implements RandomAccess {
+  // Kinds. Those from NUMERAL up also hold the numeral's shape.
+  static final int OTHER = 0;
+  private static final int INT = 1;
+  private static final int CHANCE = 2;
+  private static final int NUMERAL = 3;
+
+  final int width;
+  long[] times;
+
+  // By row, and then by column.
+  byte[] kinds;
+  long[] numbers;
+  private @Nullable Value[] others = {};
+
+  private final String site;
+  private int size;
+
+  public EventTable(String site, int columns, int expectedRows) {
+    this.site = site;
+    this.width = columns;
+    this.times = new long[Math.max(1, expectedRows)];
+    this.kinds = new byte[times.length * width];
+    this.numbers = new long[kinds.length];
+  }
+
+  /** The events themselves, if they are in a table already. */
+  static EventTable of(List<Event> events) {
+    if (events instanceof EventTable table) {
+      return table;
+    }
+    EventTable table =
+        events.isEmpty()
+            ? new EventTable("", 0, 0)
+            : new EventTable(events.get(0).site(), events.get(0).values().size(), events.size());
+    for (Event event : events) {
+      for (int column = 0; column < table.width; column++) {
+        table.setValue(column, event.values().get(column));
+      }
+      table.endRow(event.time());
+    }
+    return table;
+  }
+
+  public void setValue(int column, Value value) {
+    if (value instanceof Value.Text text) {
+      setText(column, text.text());
+    } else if (value instanceof Value.Int whole) {
+      setNumber(column, whole.number());
+    } else if (value instanceof Value.Chance chance) {
+      setChance(column, chance.probability());
+    } else {
+      setOther(cell(column), value);
+    }
+  }
+
+  public void setText(int column, CharSequence text) {
+    long code = Numeral.codeOf(text);
+    if (code == Numeral.NO_CODE) {
+      setOther(cell(column), new Value.Text(text.toString()));
+    } else {
+      put(cell(column), NUMERAL + Numeral.shapeOf(code), Numeral.numberOf(code));
+    }
+  }
+
+  public void setNumber(int column, long number) {
+    put(cell(column), INT, number);
+  }
+
+  public void setChance(int column, double probability) {
+    if (Decimal.fits(probability, Decimal.MAX_PLACES)) {
+      put(cell(column), CHANCE, Decimal.digitsAt(probability, Decimal.MAX_PLACES));
+    } else {
+      setOther(cell(column), new Value.Chance(probability));
+    }
+  }
+
+  public void endRow(long timeMs) {
+    reserve(1);
+    times[size++] = timeMs;
+  }
+
+  /** The rows are used again as they are, so the next ones must set the same columns. */
+  @Override
+  public void clear() {
+    size = 0;
+  }
+
+  @Override
+  public int size() {
+    return size;
+  }
+
+  @Override
+  public Event get(int row) {
+    Objects.checkIndex(row, size);
+    Value[] values = new Value[width];
+    for (int column = 0; column < width; column++) {
+      values[column] = value(row, column);
+    }
+    return new Event(times[row], site, Arrays.asList(values));
+  }
+
+  public long timeMs(int row) {
+    return times[row];
+  }
+
+  public Value value(int row, int column) {
+    int cell = row * width + column;
+    return switch (kinds[cell]) {
+      case OTHER ->
+          Objects.requireNonNullElse(cell < others.length ? others[cell] : null, Value.ABSENT);
+      case INT -> new Value.Int(numbers[cell]);
+      case CHANCE -> new Value.Chance(chance(row, column));
+      default -> new Value.Text(new Numeral(kinds[cell] - NUMERAL, numbers[cell]).text());
+    };
+  }
+
+  /** NaN unless the value is a {@link Value.Chance}. */
+  public double chance(int row, int column) {
+    int cell = row * width + column;
+    return kinds[cell] == CHANCE
+        ? Decimal.value(numbers[cell], Decimal.MAX_PLACES)
+        : value(row, column) instanceof Value.Chance chance ? chance.probability() : Double.NaN;
+  }
+
+  public boolean hasNumber(int row, int column) {
+    return kinds[row * width + column] == INT;
+  }
+
+  public long number(int row, int column) {
+    return numbers[row * width + column];
+  }
+
+  /** {@link Numeral#codeOf} a text or a whole number, as it is spelled. */
+  public long code(int row, int column) {
+    int cell = row * width + column;
+    return kinds[cell] >= NUMERAL
+        ? Numeral.codeOf(kinds[cell] - NUMERAL, numbers[cell])
+        : kinds[cell] == INT ? Numeral.codeOf(numbers[cell]) : Numeral.NO_CODE;
+  }
+
+  /** Adds rows that the caller will fill, and returns the first. */
+  int extend(int rows) {
+    reserve(rows);
+    size += rows;
+    return size - rows;
+  }
+
+  void setOther(int cell, Value value) {
+    put(cell, OTHER, 0);
+    others = cell < others.length ? others : Arrays.copyOf(others, kinds.length);
+    others[cell] = value;
+  }
+
+  private void put(int cell, int kind, long number) {
+    kinds[cell] = (byte) kind;
+    numbers[cell] = number;
+  }
+
+  private int cell(int column) {
+    reserve(1);
+    return size * width + column;
+  }
+
+  private void reserve(int rows) {
+    if (size + rows > times.length) {
+      grow(Math.max(size + rows, size + size / 2));
+    }
+  }
+
+  private void grow(int rows) {
+    times = Arrays.copyOf(times, rows);
+    kinds = Arrays.copyOf(kinds, rows * width);
+    numbers = Arrays.copyOf(numbers, rows * width);
+  }
+}
