@@ -13,14 +13,19 @@ import java.util.function.Consumer;
 
 /** The forms in which a batch of events may be sent. */
 public enum BatchFormat {
-  NDJSON("application/x-ndjson"),
-  CSV("text/csv");
+  NDJSON("application/x-ndjson", 18),
+  CSV("text/csv", 8);
 
   private static final char BYTE_ORDER_MARK = 0xfeff;
+  private static final char REPLACEMENT = 0xfffd;
 
   private final String mediaType;
 
-  BatchFormat(String mediaType) {
+  /** About what a value takes, to guess how many a body has. */
+  private final int valueBytes;
+
+  BatchFormat(String mediaType, int valueBytes) {
+    this.valueBytes = valueBytes;
     this.mediaType = mediaType;
   }
 
@@ -34,9 +39,7 @@ public enum BatchFormat {
 
   /** Every event of the body, with times in cluster time, or else a {@link BadBatch}. */
   public List<Event> decode(byte[] body, Intake intake) {
-    return build(
-        intake,
-        events -> {
+    return build(intake, body.length / valueBytes, events -> {
           switch (this) {
             case NDJSON -> new JsonDecoder(events).decodeLines(text(body));
             case CSV -> new CsvDecoder(events).decode(text(body));
@@ -51,11 +54,11 @@ public enum BatchFormat {
    * @param leftOut gets the names of those fields
    */
   public static List<Event> decodeRecord(byte[] value, Intake intake, Consumer<String> leftOut) {
-    return build(intake, events -> new JsonDecoder(events).decodeRecord(text(value), leftOut));
+    return build(intake, 0, events -> new JsonDecoder(events).decodeRecord(text(value), leftOut));
   }
 
-  private static List<Event> build(Intake intake, Consumer<EventBuilder> decoder) {
-    EventBuilder events = new EventBuilder(intake);
+  private static List<Event> build(Intake intake, int expectedValues, Consumer<EventBuilder> decoder) {
+    EventBuilder events = new EventBuilder(intake, expectedValues);
     try {
       decoder.accept(events);
     } catch (BadValue bad) {
@@ -65,13 +68,14 @@ public enum BatchFormat {
   }
 
   /** Strict, because a replacement character would quietly merge different keys. */
-  private static CharBuffer text(byte[] body) {
-    CharBuffer text = CharBuffer.allocate(body.length);
-    boolean malformed = UTF_8.newDecoder().decode(ByteBuffer.wrap(body), text, true).isError();
-    text.flip();
-    if (malformed) {
-      throw new BadBatch(1 + text.chars().filter(c -> c == '\n').count(), "the text is not UTF-8");
+  private static String text(byte[] body) {
+    String text = new String(body, UTF_8);
+    if (text.indexOf(REPLACEMENT) >= 0) {
+      CharBuffer sound = CharBuffer.allocate(body.length);
+      if (UTF_8.newDecoder().decode(ByteBuffer.wrap(body), sound, true).isError()) {
+        throw new BadBatch(1 + sound.flip().chars().filter(c -> c == '\n').count(), "the text is not UTF-8");
+      }
     }
-    return text.hasRemaining() && text.get(0) == BYTE_ORDER_MARK ? text.position(1) : text;
+    return !text.isEmpty() && text.charAt(0) == BYTE_ORDER_MARK ? text.substring(1) : text;
   }
 }

@@ -1,5 +1,6 @@
 package dev.insitu.ingest;
 
+import dev.insitu.rules.Schema;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.io.NumberInput;
 import dev.insitu.rules.Value;
@@ -15,22 +16,27 @@ final class CsvCells {
     this.jsonCells = jsonCells;
   }
 
-  Value read(int column, String cell) {
-    return switch (row.column(column).type()) {
-      case TEXT -> row.text(column, cell);
-      case INT -> row.number(column, cell);
-      case BOOLEAN, DECIMAL -> row.exact(column, cell);
-      case UNCERTAIN_BOOLEAN -> new Value.Chance(chance(column, cell));
-      case UNCERTAIN_TEXT -> cell.startsWith("{") ? choice(column, cell) : row.text(column, cell);
-      case UNCERTAIN_INT -> cell.startsWith("{") ? choice(column, cell) : row.number(column, cell);
-    };
+  void read(int column, CharSequence cell) {
+    Schema.Type type = row.column(column).type();
+    switch (type) {
+      case BOOLEAN, DECIMAL -> row.setExact(column, cell.toString());
+      case UNCERTAIN_BOOLEAN -> {
+        double fraction = shortFraction(cell);
+        row.setChance(column, fraction >= 0 ? fraction : chance(column, cell.toString()));
+      }
+      case TEXT, INT, UNCERTAIN_TEXT, UNCERTAIN_INT -> {
+        if (!type.isCertain() && !cell.isEmpty() && cell.charAt(0) == '{') {
+          readChoice(column, cell.toString());
+        } else if (type == Schema.Type.TEXT || type == Schema.Type.UNCERTAIN_TEXT) {
+          row.setText(column, cell);
+        } else {
+          row.setNumber(column, RowReader.wholeNumber(row.column(column).name(), cell));
+        }
+      }
+    }
   }
 
   private double chance(int column, String cell) {
-    double fraction = shortFraction(cell);
-    if (fraction >= 0) {
-      return fraction;
-    }
     if (cell.equalsIgnoreCase("true") || cell.equalsIgnoreCase("false")) {
       return Boolean.parseBoolean(cell) ? 1 : 0;
     }
@@ -45,8 +51,8 @@ final class CsvCells {
    * The value of a text such as 0.0371, which nearly every score is, or else -1. With at most 15
    * digits both sides of the division are exact, so its result is the correctly rounded one.
    */
-  private static double shortFraction(String cell) {
-    if (cell.length() < 3 || cell.length() > 17 || !cell.startsWith("0.")) {
+  static double shortFraction(CharSequence cell) {
+    if (cell.length() < 3 || cell.length() > 17 || cell.charAt(0) != '0' || cell.charAt(1) != '.') {
       return -1;
     }
     long digits = 0;
@@ -61,14 +67,14 @@ final class CsvCells {
     return (double) digits / scale;
   }
 
-  private Value choice(int column, String cell) {
+  private void readChoice(int column, String cell) {
     try (JsonParser json = JsonCells.FACTORY.createParser(cell)) {
       json.nextToken();
-      Value choice = jsonCells.read(json, column);
+      jsonCells.read(json, column);
       if (json.nextToken() != null) {
         throw row.bad(column, "has something after its outcomes");
       }
-      return choice;
+      
     } catch (IOException malformed) {
       throw row.bad(column, "holds " + JsonCells.explain(malformed));
     }

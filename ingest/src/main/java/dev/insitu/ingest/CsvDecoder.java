@@ -1,5 +1,9 @@
 package dev.insitu.ingest;
 
+import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import java.nio.CharBuffer;
 import java.util.HashSet;
@@ -9,22 +13,29 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Reads RFC 4180 CSV whose first line names the columns, in any order. */
-final class CsvDecoder {
+final class CsvDecoder extends AbstractBaseCsvCallbackHandler<CsvDecoder> {
   /** The reader tells where it failed only in its message. */
   private static final Pattern LINE_IN_MESSAGE = Pattern.compile("line (\\d+)");
 
   private final EventBuilder events;
+  private final Characters cell = new Characters();
+
+  // The row in hand: each cell's array, or null if it is empty and unquoted, and its place there.
+  private char[] @Nullable [] arrays = new char[8][];
+  private int[] places = new int[2 * arrays.length];
+  private int cells;
 
   CsvDecoder(EventBuilder events) {
     this.events = events;
   }
 
-  void decode(CharBuffer text) {
-    Iterator<CsvRow> rows = CsvRow.reader().build(CsvRow.parser(), text.toString()).iterator();
+  /** Given a whole text, the library leaves each cell where it is while it reads on. */
+  void decode(String text) {
+    Iterator<CsvDecoder> rows = CsvRow.reader().build(this, text).iterator();
     try {
       if (rows.hasNext()) {
-        int[] columns = readHeader(rows.next());
-        rows.forEachRemaining(row -> readRow(row, columns));
+        int[] columns = rows.next().readHeader();
+        rows.forEachRemaining(row -> row.readRow(columns));
       }
     } catch (CsvParseException malformed) {
       Matcher line = LINE_IN_MESSAGE.matcher(malformed.getMessage());
@@ -35,9 +46,33 @@ final class CsvDecoder {
     }
   }
 
-  private int[] readHeader(CsvRow header) {
-    events.moveTo(header.line());
-    int[] columns = header.names().stream().mapToInt(events::column).toArray();
+  @Override
+  protected void handleField(int index, char[] text, int offset, int length, boolean quoted) {
+    CsvRow.checkCell(index);
+    if (index == arrays.length) {
+      arrays = Arrays.copyOf(arrays, 2 * index);
+      places = Arrays.copyOf(places, 2 * arrays.length);
+    }
+    arrays[index] = length == 0 && !quoted ? null : text;
+    places[2 * index] = offset;
+    places[2 * index + 1] = length;
+    cells = index + 1;
+  }
+
+  @Override
+  protected CsvDecoder buildRecord() {
+    events.moveTo(getStartingLineNumber());
+    return this;
+  }
+
+  private @Nullable CharSequence cell(int index) {
+    char[] text = arrays[index];
+    return text == null ? null : cell.of(text, places[2 * index], places[2 * index + 1]);
+  }
+
+  private int[] readHeader() {
+    int[] columns = new int[cells];
+    Arrays.setAll(columns, index -> events.column(Objects.toString(cell(index), "")));
     Set<Integer> named = new HashSet<>();
     for (int column : columns) {
       if (!named.add(column)) {
@@ -52,13 +87,12 @@ final class CsvDecoder {
     return columns;
   }
 
-  private void readRow(CsvRow row, int[] columns) {
-    events.moveTo(row.line());
-    if (row.cells().size() != columns.length) {
-      throw events.bad(row.cells().size() + " cells, but the header has " + columns.length);
+  private void readRow(int[] columns) {
+    if (cells != columns.length) {
+      throw events.bad(cells + " cells, but the header has " + columns.length);
     }
     for (int i = 0; i < columns.length; i++) {
-      String cell = row.cells().get(i);
+      CharSequence cell = cell(i);
       if (columns[i] != EventBuilder.TIME) {
         events.row().setCell(columns[i], cell);
       } else if (cell != null && !cell.isEmpty()) {

@@ -37,6 +37,12 @@ public record CsvRow(long line, List<@Nullable String> cells) {
     return cells.stream().map(cell -> Objects.requireNonNullElse(cell, "")).toList();
   }
 
+  static void checkCell(int index) {
+    if (index == MOST_CELLS) {
+      throw new IllegalArgumentException("a row has more than " + MOST_CELLS + " cells");
+    }
+  }
+
   private static final class Parser extends AbstractBaseCsvCallbackHandler<CsvRow> {
     private List<@Nullable String> cells = new ArrayList<>();
 
@@ -47,9 +53,7 @@ public record CsvRow(long line, List<@Nullable String> cells) {
 
     @Override
     protected void handleField(int index, char[] text, int offset, int length, boolean quoted) {
-      if (index == MOST_CELLS) {
-        throw new IllegalArgumentException("a row has more than " + MOST_CELLS + " cells");
-      }
+      checkCell(index);
       cells.add(length == 0 && !quoted ? null : new String(text, offset, length));
     }
 

@@ -1,5 +1,6 @@
 package dev.insitu.ingest;
 
+import dev.insitu.protocol.codec.PackedEvents;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Schema;
@@ -22,16 +23,18 @@ final class EventBuilder {
 
   private final Intake intake;
   private final List<Schema.Column> columns;
-  private final List<Event> events = new ArrayList<>();
+  private final PackedEvents events;
   private final RowReader row;
   private long line = 1;
   private boolean timed;
   private long timeMs;
 
-  EventBuilder(Intake intake) {
+  EventBuilder(Intake intake, int expectedValues) {
     this.intake = intake;
     this.columns = intake.stream().columns();
-    this.row = new RowReader(intake.stream());
+    int rows = Math.min(MAX_EVENTS, expectedValues / Math.max(1, columns.size()));
+    this.events = new PackedEvents(intake.site(), columns.size(), rows);
+    this.row = new RowReader(intake.stream(), events);
   }
 
   /** Names the line that errors are blamed on from now on. */
@@ -98,7 +101,7 @@ final class EventBuilder {
   }
 
   void endEvent() {
-    List<Value> values = row.endRow();
+    row.complete();
     if (row.filledBytes() > MAX_FILLED_BYTES) {
       throw tooLarge("the batch is too large with its NULL and DEFAULT values: send it in parts");
     }
@@ -108,7 +111,7 @@ final class EventBuilder {
     if (!timed) {
       setTime(intake.untimedMs() - intake.shiftMs());
     }
-    events.add(new Event(timeMs, intake.site(), values));
+    events.endRow(timeMs);
     timed = false;
   }
 

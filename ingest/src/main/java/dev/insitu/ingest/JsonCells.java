@@ -22,24 +22,28 @@ final class JsonCells {
           .build();
 
   private final RowReader row;
+  private final Characters token = new Characters();
 
   JsonCells(RowReader row) {
     this.row = row;
   }
 
-  Value read(JsonParser json, int column) throws IOException {
-    if (json.currentToken() == JsonToken.VALUE_NULL) {
-      return Value.ABSENT;
+  /** The token must not be null. */
+  void read(JsonParser json, int column) throws IOException {
+    Schema.Type type = row.column(column).type();
+    switch (type) {
+      case BOOLEAN, DECIMAL -> readExact(json, column);
+      case UNCERTAIN_BOOLEAN -> row.setChance(column, chance(json, column));
+      case TEXT, INT, UNCERTAIN_TEXT, UNCERTAIN_INT -> {
+        if (!type.isCertain() && json.currentToken() == JsonToken.START_OBJECT) {
+          readChoice(json, column);
+        } else if (type == Schema.Type.TEXT || type == Schema.Type.UNCERTAIN_TEXT) {
+          readText(json, column);
+        } else {
+          row.setNumber(column, wholeNumber(json, row.column(column).name()));
+        }
+      }
     }
-    boolean uncertain = json.currentToken() == JsonToken.START_OBJECT;
-    return switch (row.column(column).type()) {
-      case TEXT -> text(json, column);
-      case INT -> number(json, column);
-      case BOOLEAN, DECIMAL -> exact(json, column);
-      case UNCERTAIN_BOOLEAN -> new Value.Chance(chance(json, column));
-      case UNCERTAIN_TEXT -> uncertain ? choice(json, column) : text(json, column);
-      case UNCERTAIN_INT -> uncertain ? choice(json, column) : number(json, column);
-    };
   }
 
   static long wholeNumber(JsonParser json, String name) throws IOException {
@@ -50,23 +54,23 @@ final class JsonCells {
     return json.getLongValue();
   }
 
-  private Value number(JsonParser json, int column) throws IOException {
-    return new Value.Int(wholeNumber(json, row.column(column).name()));
+  private CharSequence token(JsonParser json) throws IOException {
+    return token.of(json.getTextCharacters(), json.getTextOffset(), json.getTextLength());
   }
 
   /** Takes a number's own digits, so that it never passes through a double. */
-  private Value exact(JsonParser json, int column) throws IOException {
+  private void readExact(JsonParser json, int column) throws IOException {
     if (json.currentToken() == JsonToken.VALUE_STRING) {
       throw mismatch(json, row.column(column).name(), row.column(column).expected());
     }
-    return row.exact(column, json.getText());
+    row.setExact(column, json.getText());
   }
 
-  private Value text(JsonParser json, int column) throws IOException {
+  private void readText(JsonParser json, int column) throws IOException {
     if (json.currentToken() != JsonToken.VALUE_STRING) {
       throw mismatch(json, row.column(column).name(), "text in quotes");
     }
-    return row.text(column, json.getText());
+    row.setText(column, token(json));
   }
 
   private double chance(JsonParser json, int column) throws IOException {
@@ -80,22 +84,27 @@ final class JsonCells {
     if (!json.currentToken().isNumeric()) {
       throw mismatch(json, row.column(column).name(), "a probability");
     }
-    return row.probability(column, json.getDoubleValue());
+    double fraction = CsvCells.shortFraction(token(json));
+    return fraction >= 0 ? fraction : row.probability(column, json.getDoubleValue());
   }
 
-  private Value choice(JsonParser json, int column) throws IOException {
+  private void readChoice(JsonParser json, int column) throws IOException {
     boolean numbers = row.column(column).type() == Schema.Type.UNCERTAIN_INT;
     List<Value.Outcome> outcomes = new ArrayList<>();
     while (json.nextToken() == JsonToken.FIELD_NAME) {
       if (outcomes.size() == Value.Choice.MOST_OUTCOMES) {
         throw row.bad(column, "has more than " + Value.Choice.MOST_OUTCOMES + " outcomes");
       }
+      String name = json.currentName();
+      if (!numbers) {
+        row.checkText(column, name);
+      }
       Value value =
-          numbers ? row.number(column, json.currentName()) : row.text(column, json.currentName());
+          numbers ? new Value.Int(RowReader.wholeNumber(row.column(column).name(), name)) : new Value.Text(name);
       json.nextToken();
       outcomes.add(new Value.Outcome(value, probability(json, column)));
     }
-    return row.choice(column, outcomes);
+    row.setChoice(column, outcomes);
   }
 
   private static BadValue mismatch(JsonParser json, String name, String expected)

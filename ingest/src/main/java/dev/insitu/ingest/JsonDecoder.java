@@ -1,5 +1,7 @@
 package dev.insitu.ingest;
 
+import com.fasterxml.jackson.core.base.ParserBase;
+import com.fasterxml.jackson.core.io.SerializedString;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import java.io.IOException;
@@ -12,51 +14,76 @@ import java.util.function.Consumer;
 final class JsonDecoder {
   private final EventBuilder events;
 
+  /** Those of the last line, in its order. The next mostly has the same. */
+  private final List<Field> fields = new ArrayList<>();
+
+  private record Field(SerializedString name, int column) {}
+
   JsonDecoder(EventBuilder events) {
     this.events = events;
   }
 
   /** Reads one object from each line that is not blank. An unknown field is an error. */
-  void decodeLines(CharBuffer text) {
-    char[] characters = text.array();
-    int start = text.position();
-    for (int line = 1; start < text.limit(); line++) {
-      int end = start;
-      while (end < text.limit() && characters[end] != '\n') {
-        end++;
+  void decodeLines(String text) {
+    try (JsonParser json = JsonCells.FACTORY.createParser(text)) {
+      for (int line = 1, start = 0; start < text.length(); line++) {
+        int end = text.indexOf('\n', start);
+        end = end < 0 ? text.length() : end;
+        if (!isBlank(text, start, end)) {
+          events.moveTo(line);
+          decodeLine(json, text, end);
+        }
+        start = end + 1;
       }
-      if (end > start) {
-        events.moveTo(line);
-        decodeLine(characters, start, end);
-      }
-      start = end + 1;
-    }
-  }
-
-  private void decodeLine(char[] characters, int start, int end) {
-    try (JsonParser json = JsonCells.FACTORY.createParser(characters, start, end - start)) {
-      if (json.nextToken() == null) {
-        return;
-      }
-      if (json.currentToken() != JsonToken.START_OBJECT) {
-        throw events.bad("each line must be one JSON object");
-      }
-      while (json.nextToken() == JsonToken.FIELD_NAME) {
-        readField(json, events.column(json.currentName()));
-      }
-      if (json.nextToken() != null) {
-        throw events.bad("each line must be one JSON object, with nothing after it");
-      }
-      events.endEvent();
     } catch (IOException malformed) {
       throw events.bad(JsonCells.explain(malformed));
     }
   }
 
+  private void decodeLine(JsonParser json, String text, int end) throws IOException {
+    if (json.nextToken() != JsonToken.START_OBJECT) {
+      throw events.bad("each line must be one JSON object");
+    }
+    for (int position = 0; nextField(json, position); position++) {
+      readField(json, fields.get(position).column());
+    }
+    int after = (int) json.currentLocation().getCharOffset();
+    if (after > end) {
+      throw events.bad("malformed JSON: the line ends before its object does");
+    } else if (!isBlank(text, after, end)) {
+      throw events.bad("each line must be one JSON object, with nothing after it");
+    }
+    events.endEvent();
+  }
+
+  /** Returns false at the end of the object. */
+  private boolean nextField(JsonParser json, int position) throws IOException {
+    if (position == fields.size()) {
+      json.nextToken();
+    } else if (json.nextFieldName(fields.get(position).name())) {
+      return true;
+    }
+    if (json.currentToken() != JsonToken.FIELD_NAME) {
+      return false;
+    }
+    String name = json.currentName();
+    fields.subList(position, fields.size()).clear();
+    fields.add(new Field(new SerializedString(name), events.column(name)));
+    return true;
+  }
+
+  private static boolean isBlank(String text, int from, int until) {
+    int at = from;
+    while (at < until && " \t\r".indexOf(text.charAt(at)) >= 0) {
+      at++;
+    }
+    return at == until;
+  }
+
   /** Reads objects in any layout, and leaves out the fields that are no misspelt columns. */
-  void decodeRecord(CharBuffer text, Consumer<String> leftOut) {
+  void decodeRecord(String text, Consumer<String> leftOut) {
     try (JsonParser json =
-        JsonCells.FACTORY.createParser(text.array(), text.position(), text.remaining())) {
+        JsonCells.FACTORY.createParser(text)) {
       while (json.nextToken() != null) {
         events.moveTo(json.currentTokenLocation().getLineNr());
         if (json.currentToken() != JsonToken.START_OBJECT) {

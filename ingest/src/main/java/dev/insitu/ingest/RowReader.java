@@ -1,5 +1,7 @@
 package dev.insitu.ingest;
 
+import com.fasterxml.jackson.core.JsonToken;
+import dev.insitu.protocol.codec.PackedEvents;
 import static dev.insitu.ingest.BadValue.quote;
 
 import com.fasterxml.jackson.core.JsonParser;
@@ -29,55 +31,81 @@ public final class RowReader {
   private final List<Schema.Column> columns;
   private final JsonCells jsonCells = new JsonCells(this);
   private final CsvCells csvCells = new CsvCells(this, jsonCells);
-  private final Value[] values;
+  private final PackedEvents table;
+  private final boolean[] given;
+  private final boolean[] present;
   private long filledBytes;
   private long eventBytes;
 
   public RowReader(Schema stream) {
+    this(stream, new PackedEvents("", stream.columns().size(), 1));
+  }
+
+  /** It fills the table's next row. */
+  RowReader(Schema stream, PackedEvents table) {
     this.columns = stream.columns();
-    this.values = new Value[columns.size()];
+    this.table = table;
+    this.given = new boolean[columns.size()];
+    this.present = new boolean[columns.size()];
   }
 
   /** Takes a CSV cell, which is null if the value is missing. */
-  public void setCell(int column, @Nullable String cell) {
-    set(column, cell == null ? Value.ABSENT : csvCells.read(column, cell));
+  public void setCell(int column, @Nullable CharSequence cell) {
+    if (cell != null) {
+      csvCells.read(column, cell);
+    }
+    markGiven(column, cell != null);
   }
 
   /** Takes the value that starts at the parser's current token. */
   void setJson(int column, JsonParser json) throws IOException {
-    set(column, jsonCells.read(json, column));
+    boolean isPresent = json.currentToken() != JsonToken.VALUE_NULL;
+    if (isPresent) {
+      jsonCells.read(json, column);
+    }
+    markGiven(column, isPresent);
   }
 
-  private void set(int column, Value value) {
+  private void markGiven(int column, boolean isPresent) {
     if (isGiven(column)) {
       throw bad(column, "is given twice");
     }
-    values[column] = value;
+    given[column] = true;
+    present[column] = isPresent;
   }
 
   boolean isGiven(int column) {
-    return values[column] != null;
+    return given[column];
   }
 
   /** The event's values, with the defaults of those that it lacks. */
   public List<Value> endRow() {
-    for (int column = 0; column < values.length; column++) {
-      if (values[column] == null || values[column] instanceof Value.Absent) {
+    complete();
+    table.endRow(0);
+    List<Value> values = List.copyOf(table.get(0).values());
+    table.clear();
+    return values;
+  }
+
+  /** Fills in the defaults. The caller then ends the table's row. */
+  void complete() {
+    for (int column = 0; column < given.length; column++) {
+      if (!present[column]) {
         if (columns.get(column).isRequired()) {
           throw bad(column, "is missing, and is not declared NULL or with a DEFAULT");
         }
-        values[column] = columns.get(column).whenMissing();
-        filledBytes += values[column] instanceof Value.Text text ? 1 + text.text().length() : 1;
+        Value filler = columns.get(column).whenMissing();
+        table.setValue(column, filler);
+        filledBytes += filler instanceof Value.Text text ? 1 + text.text().length() : 1;
       }
+      given[column] = false;
+      present[column] = false;
     }
     if (eventBytes > MAX_EVENT_BYTES) {
       throw new BadValue(
           "the event is too large: its texts and outcomes may take 256 KiB together");
     }
-    List<Value> row = List.of(values);
-    Arrays.fill(values, null);
     eventBytes = 0;
-    return row;
   }
 
   /** About the size of all defaults that it has filled in. */
@@ -89,49 +117,59 @@ public final class RowReader {
     return columns.get(column);
   }
 
-  Value number(int column, String text) {
-    return new Value.Int(wholeNumber(columns.get(column).name(), text));
+  void setNumber(int column, long number) {
+    table.setNumber(column, number);
   }
 
-  Value text(int column, String text) {
-    int bytes = 0;
-    for (int i = 0; i < text.length(); ) {
-      int point = text.codePointAt(i);
-      if (point >= Character.MIN_SURROGATE && point <= Character.MAX_SURROGATE) {
-        throw bad(column, "holds half of a surrogate pair");
+  void setChance(int column, double probability) {
+    table.setChance(column, probability);
+  }
+
+  void setText(int column, CharSequence text) {
+    checkText(column, text);
+    table.setText(column, text);
+  }
+
+  void checkText(int column, CharSequence text) {
+    int bytes = text.length();
+    for (int i = 0; i < text.length(); i++) {
+      if (text.charAt(i) >= 0x80) {
+        int point = Character.codePointAt(text, i);
+        if (point >= Character.MIN_SURROGATE && point <= Character.MAX_SURROGATE) {
+          throw bad(column, "holds half of a surrogate pair");
+        }
+        bytes += point < 0x800 ? 1 : 2;
+        i += Character.charCount(point) - 1;
       }
-      bytes += point < 0x80 ? 1 : point < 0x800 ? 2 : point < 0x10000 ? 3 : 4;
-      i += Character.charCount(point);
     }
     if (bytes > MAX_TEXT_BYTES) {
       throw bad(column, "is longer than " + MAX_TEXT_BYTES + " bytes");
     }
     eventBytes += bytes;
-    return new Value.Text(text);
   }
 
   /** Reads ASCII digits after an optional minus, where Java would take those of any script. */
-  public static long wholeNumber(String name, String text) {
+  public static long wholeNumber(String name, CharSequence text) {
     boolean plain = true;
-    for (int i = text.startsWith("-") ? 1 : 0; i < text.length(); i++) {
+    for (int i = !text.isEmpty() && text.charAt(0) == '-' ? 1 : 0; i < text.length(); i++) {
       plain &= text.charAt(i) >= '0' && text.charAt(i) <= '9';
     }
     try {
       if (plain) {
-        return Long.parseLong(text);
+        return Long.parseLong(text, 0, text.length(), 10);
       }
     } catch (NumberFormatException emptyOrTooLong) {
       // Reported below, like any other text that is no number.
     }
-    throw new BadValue(name + " must be a whole number of at most 64 bits, not " + quote(text));
+    throw new BadValue(name + " must be a whole number of at most 64 bits, not " + quote(text.toString()));
   }
 
   /** Reads a BOOLEAN or a DECIMAL. Nothing is rounded. */
-  Value exact(int column, String text) {
+  void setExact(int column, String text) {
     Schema.Column declared = columns.get(column);
-    return declared
+    table.setValue(column, declared
         .parse(text)
-        .orElseThrow(() -> bad(column, "must be " + declared.expected() + ", not " + quote(text)));
+        .orElseThrow(() -> bad(column, "must be " + declared.expected() + ", not " + quote(text))));
   }
 
   double probability(int column, double probability) {
@@ -141,7 +179,7 @@ public final class RowReader {
     return Math.abs(probability); // -0.0 passes the test above
   }
 
-  Value choice(int column, List<Value.Outcome> outcomes) {
+  void setChoice(int column, List<Value.Outcome> outcomes) {
     if (outcomes.stream().map(Value.Outcome::value).distinct().count() < outcomes.size()) {
       throw bad(column, "names an outcome twice");
     }
@@ -150,7 +188,7 @@ public final class RowReader {
       throw bad(column, "has probabilities that sum to " + sum + ", not 1");
     }
     eventBytes += (long) OUTCOME_BYTES * outcomes.size();
-    return new Value.Choice(List.copyOf(outcomes));
+    table.setValue(column, new Value.Choice(List.copyOf(outcomes)));
   }
 
   BadValue bad(int column, String complaint) {

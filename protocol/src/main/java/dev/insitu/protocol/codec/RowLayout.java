@@ -34,12 +34,12 @@ public final class RowLayout {
 
   /** Writes a layout for these events of one stream, and then its body as counted bytes. */
   public static void write(ByteWriter out, List<Event> events) {
-    EventTable table = EventTable.of(events);
+    PackedEvents table = PackedEvents.of(events);
     ByteWriter rest = new ByteWriter();
     int[] restOffsets = new int[table.size() + 1];
     for (int row = 0; row < table.size(); row++) {
       for (int column = 0; column < table.width; column++) {
-        if (table.kinds[row * table.width + column] == EventTable.OTHER) {
+        if (table.kinds[row * table.width + column] == PackedEvents.OTHER) {
           rest.writeValue(table.value(row, column));
         }
       }
@@ -67,7 +67,7 @@ public final class RowLayout {
     out.writeRaw(rest.toByteArray(), 0, rest.size());
   }
 
-  private static void gather(EventTable table, int[] restOffsets, int field, long[] numbers) {
+  private static void gather(PackedEvents table, int[] restOffsets, int field, long[] numbers) {
     int cell = (field - COLUMNS) / 2;
     if (field == TIME) {
       System.arraycopy(table.times, 0, numbers, 0, numbers.length);
@@ -103,7 +103,7 @@ public final class RowLayout {
   }
 
   /** Adds a range of rows to a table of the same width, with the values of only these columns. */
-  public void unpack(Body body, int fromRow, int untilRow, BitSet wanted, EventTable table) {
+  public void unpack(Body body, int fromRow, int untilRow, BitSet wanted, PackedEvents table) {
     int size = untilRow - fromRow;
     byte[] rows = read(body, fromRow * rowBytes, size * rowBytes);
     int first = table.extend(size);
@@ -120,14 +120,14 @@ public final class RowLayout {
     }
   }
 
-  private void unpackRest(Body body, byte[] rows, int size, BitSet wanted, EventTable table) {
+  private void unpackRest(Body body, byte[] rows, int size, BitSet wanted, PackedEvents table) {
     int last = (size - 1) * rowBytes;
     int from = (int) fields[REST_OFFSET].get(rows, 0);
     int until = (int) (fields[REST_OFFSET].get(rows, last) + fields[REST_LENGTH].get(rows, last));
     ByteReader rest = new ByteReader(read(body, count * rowBytes + from, until - from));
     for (int row = 0; row < size; row++) {
       for (int column = 0; column < columns; column++) {
-        if (fields[COLUMNS + 2 * column].get(rows, row * rowBytes) == EventTable.OTHER) {
+        if (fields[COLUMNS + 2 * column].get(rows, row * rowBytes) == PackedEvents.OTHER) {
           Value value = rest.readValue();
           if (wanted.get(column)) {
             table.setOther((table.size() - size + row) * columns + column, value);

@@ -1,5 +1,6 @@
 package dev.insitu.protocol.codec;
 
+import java.util.BitSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.rules.Event;
@@ -30,7 +31,7 @@ class RowLayoutTest {
     int from = random.nextInt(events.size() + 1);
     int until = random.nextInt(from, events.size() + 1);
 
-    EventTable table = new EventTable("s0", kinds.length, 0);
+    PackedEvents table = new PackedEvents("s0", kinds.length, 0);
     layout.unpack(
         (offset, target, length) -> System.arraycopy(body, offset, target, 0, length),
         from, until, BitSet.valueOf(new long[] {-1}), table);

@@ -1,5 +1,7 @@
 package dev.insitu.site.log;
 
+import dev.insitu.lab.client.Sender;
+import dev.insitu.protocol.codec.PackedEvents;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.codec.ByteReader;
 import dev.insitu.protocol.codec.ByteWriter;
@@ -88,12 +90,18 @@ public final class BatchCodec {
       out.writeSignedLong(sender.token());
       out.writeLong(sender.source());
     }
-    long oldestMs = batch.events().stream().mapToLong(Event::time).min().orElse(Time.MAX_TIME);
+    PackedEvents events = PackedEvents.of(batch.events());
+    long oldestMs = Time.MAX_TIME;
+    long newestMs = Time.MIN_TIME;
+    for (int row = 0; row < events.size(); row++) {
+      oldestMs = Math.min(oldestMs, events.timeMs(row));
+      newestMs = Math.max(newestMs, events.timeMs(row));
+    }
     out.writeSignedLong(batch.shiftMs());
     out.writeSignedLong(oldestMs);
-    out.writeSignedLong(batch.events().stream().mapToLong(Event::time).max().orElse(Time.MIN_TIME));
+    out.writeSignedLong(newestMs);
     out.writeVarLong(batch.events().size());
-    RowLayout.write(out, batch.events());
+    RowLayout.write(out, events);
     out.writeBytes(StreamVersions.encode(batch.stream()));
     return out.toByteArray();
   }

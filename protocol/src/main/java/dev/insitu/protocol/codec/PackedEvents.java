@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The setters fill the row after the last, which {@link #endRow} then adds. A value that was
  * never set is missing.
  */
-public final class EventTable extends AbstractList<Event> implements RandomAccess {
+public final class PackedEvents extends AbstractList<Event> implements RandomAccess {
   // Kinds. Those from NUMERAL up also hold the numeral's shape.
   static final int OTHER = 0;
   private static final int INT = 1;
@@ -35,7 +35,7 @@ public final class EventTable extends AbstractList<Event> implements RandomAcces
   private final String site;
   private int size;
 
-  public EventTable(String site, int columns, int expectedRows) {
+  public PackedEvents(String site, int columns, int expectedRows) {
     this.site = site;
     this.width = columns;
     this.times = new long[Math.max(1, expectedRows)];
@@ -44,14 +44,14 @@ public final class EventTable extends AbstractList<Event> implements RandomAcces
   }
 
   /** The events themselves, if they are in a table already. */
-  static EventTable of(List<Event> events) {
-    if (events instanceof EventTable table) {
+  public static PackedEvents of(List<Event> events) {
+    if (events instanceof PackedEvents table) {
       return table;
     }
-    EventTable table =
+    PackedEvents table =
         events.isEmpty()
-            ? new EventTable("", 0, 0)
-            : new EventTable(events.get(0).site(), events.get(0).values().size(), events.size());
+            ? new PackedEvents("", 0, 0)
+            : new PackedEvents(events.get(0).site(), events.get(0).values().size(), events.size());
     for (Event event : events) {
       for (int column = 0; column < table.width; column++) {
         table.setValue(column, event.values().get(column));
