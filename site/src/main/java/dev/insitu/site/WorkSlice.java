@@ -49,6 +49,10 @@ public final class WorkSlice {
     return spent >= units;
   }
 
+  public void charge(long work) {
+    spent += work;
+  }
+
   /** Pays for reading an event and testing it against these rules. */
   public void charge(Event event, Iterable<RuleState> rules) {
     spent += READ_UNITS + widthUnits(event);

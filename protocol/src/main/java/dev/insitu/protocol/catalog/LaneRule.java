@@ -194,7 +194,15 @@ public final class LaneRule {
    * sites need keep no ceiling for the others.
    */
   public boolean reads(long timeMs) {
-    return timeMs > fromMs() - withinMs() && timeMs < untilMs() + 2 * Time.EARLIEST_MS;
+    return timeMs >= readsFromMs() && timeMs < readsUntilMs();
+  }
+
+  public long readsFromMs() {
+    return fromMs() - withinMs() + 1;
+  }
+
+  public long readsUntilMs() {
+    return untilMs() + 2 * Time.EARLIEST_MS;
   }
 
   /** What the weights of the filter at this position are multiplied by. */
@@ -229,8 +237,8 @@ public final class LaneRule {
    * they fit: one that turned up in the answer to a pull would take a second round, for all events.
    */
   public boolean isNearHit(Terms terms) {
-    return !isTight()
-        && !terms.own().isEmpty()
+    return !terms.own().isEmpty()
+        && !isTight()
         && terms.of(id()).limit().size() > 1
         && terms.of(id()).claimed().highest(Time.MIN_TIME, Time.MAX_TIME) < WeightLevel.UNLIMITED;
   }

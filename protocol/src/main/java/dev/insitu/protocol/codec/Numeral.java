@@ -22,7 +22,11 @@ public record Numeral(int shape, long number) {
 
   public static @Nullable Numeral parse(String text) {
     long code = codeOf(text);
-    return code == NO_CODE ? null : new Numeral(shapeOf(code), numberOf(code));
+    return code == NO_CODE ? null : ofCode(code);
+  }
+
+  public static Numeral ofCode(long code) {
+    return new Numeral(shapeOf(code), numberOf(code));
   }
 
   /**

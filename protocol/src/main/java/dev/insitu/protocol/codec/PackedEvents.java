@@ -1,5 +1,6 @@
 package dev.insitu.protocol.codec;
 
+import dev.insitu.rules.Expressions;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Value;
 import java.util.AbstractList;
@@ -110,6 +111,10 @@ public final class PackedEvents extends AbstractList<Event> implements RandomAcc
     return size;
   }
 
+  public int columns() {
+    return width;
+  }
+
   @Override
   public Event get(int row) {
     Objects.checkIndex(row, size);
@@ -157,6 +162,18 @@ public final class PackedEvents extends AbstractList<Event> implements RandomAcc
     return kinds[cell] >= NUMERAL
         ? Numeral.codeOf(kinds[cell] - NUMERAL, numbers[cell])
         : kinds[cell] == INT ? Numeral.codeOf(numbers[cell]) : Numeral.NO_CODE;
+  }
+
+  /** Whether no value of the row is a choice or a long text, which cost more to test. */
+  public boolean isOrdinary(int row) {
+    for (int cell = row * width; cell < Math.min(others.length, (row + 1) * width); cell++) {
+      if (kinds[cell] == OTHER
+          && (others[cell] instanceof Value.Choice
+              || (others[cell] instanceof Value.Text text && text.text().length() >= Expressions.PRICED_CHARACTERS))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Adds rows that the caller will fill, and returns the first. */

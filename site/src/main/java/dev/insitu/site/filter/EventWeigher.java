@@ -1,5 +1,9 @@
 package dev.insitu.site.filter;
 
+import static dev.insitu.rules.EventBlock.MOST_ROWS;
+import static dev.insitu.rules.EventBlock.first;
+import static dev.insitu.rules.EventBlock.next;
+import dev.insitu.site.store.SavedBlock;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Filter;
@@ -37,11 +41,13 @@ public final class EventWeigher {
   private final Map<Object, Integer> names = new HashMap<>();
   private int nextName;
 
-  // Of the event in hand. An amount is negative until it is needed.
-  private final boolean[] tested;
-  private final boolean[] holds;
-  private final double[] amounts;
-  private Event event = new Event(0, "", List.of());
+  // Of the block in hand. By condition, the rows that were tested and those that passed. By subject,
+  // the rows that were weighed and their weights under its filter.
+  private final long[] tested;
+  private final long[] passed;
+  private final long[] weighed;
+  private final double[][] weights;
+  private SavedBlock block = new SavedBlock("");
 
   /** The subjects that an earlier weigher of the lane had keep their {@link #nameOf names}. */
   public EventWeigher(List<RuleState> rules, int slots, @Nullable EventWeigher earlier) {
@@ -80,9 +86,15 @@ public final class EventWeigher {
         scaleOf[state.firstSlot + i] = state.rule.share(i) / filter.budget();
       }
     }
-    tested = new boolean[conditions.size()];
-    holds = new boolean[conditions.size()];
-    amounts = new double[subjects.size()];
+    tested = new long[conditions.size()];
+    passed = new long[conditions.size()];
+    weighed = new long[subjects.size()];
+    weights = new double[subjects.size()][MOST_ROWS];
+    for (RuleState state : rules) {
+      for (int slot = state.firstSlot; slot < state.endSlot(); slot++) {
+        scaleOf[slot] *= subjects.get(subjectOf[slot]).budget() * (1 + 1e-12);
+      }
+    }
   }
 
   private static <T> int numberOf(
@@ -97,35 +109,65 @@ public final class EventWeigher {
     return filter.heaviest() * filter.budget();
   }
 
-  public void take(Event next) {
-    event = next;
-    Arrays.fill(tested, false);
-    Arrays.fill(amounts, -1);
+  /** Only rows that have a key may be asked about. */
+  public void take(SavedBlock next) {
+    block = next;
+    Arrays.fill(tested, 0);
+    Arrays.fill(passed, 0);
+    Arrays.fill(weighed, 0);
   }
 
-  /** A retired rule's condition is tested only on the events that it reads. */
-  public boolean isRelevant(int position, LaneRule rule) {
-    return rule.reads(event.time()) && holds(conditionOf[position]);
+  /** The relevant ones among these rows. A retired rule is tested only on those that it reads. */
+  public long relevant(int position, LaneRule rule, long rows) {
+    long read = block.datedBefore(rule.readsUntilMs()) & ~block.datedBefore(rule.readsFromMs());
+    return passing(conditionOf[position], rows & read);
   }
 
-  private boolean holds(int condition) {
-    if (!tested[condition]) {
-      tested[condition] = true;
-      holds[condition] = conditions.get(condition).evaluator().isRelevant(event);
+  private long passing(int condition, long rows) {
+    long open = rows & ~tested[condition];
+    if (open != 0) {
+      tested[condition] |= open;
+      passed[condition] |= conditions.get(condition).evaluator().relevant(block, open);
     }
-    return holds[condition];
+    return passed[condition] & rows;
   }
 
-  /** No less than the event weighs under the filter in this slot, if it is relevant. */
-  public double weight(int slot) {
-    return amount(subjectOf[slot]) * scaleOf[slot] * (1 + 1e-12);
-  }
-
-  private double amount(int subject) {
-    if (amounts[subject] < 0) {
-      amounts[subject] = subjects.get(subject).weight(event) * subjects.get(subject).budget();
+  /** Works out the {@link #weight} of these relevant rows under each filter of a rule. */
+  public void weigh(RuleState rule, long rows) {
+    for (int slot = rule.firstSlot; slot < rule.endSlot(); slot++) {
+      weigh(subjectOf[slot], rows);
     }
-    return amounts[subject];
+  }
+
+  private void weigh(int subject, long rows) {
+    long open = rows & ~weighed[subject];
+    if (open != 0) {
+      weighed[subject] |= open;
+      subjects.get(subject).weigh(block, open, weights[subject]);
+    }
+  }
+
+  /** No less than a row that has been weighed does under the filter in this slot. */
+  double weight(int slot, int row) {
+    return weights[subjectOf[slot]][row] * scaleOf[slot];
+  }
+
+  /** Raises the number of each of these rows to the most that it weighs to the rule. */
+  public void raise(RuleState rule, long rows, double[] heaviest) {
+    for (int slot = rule.firstSlot; slot < rule.endSlot(); slot++) {
+      double[] own = weights[subjectOf[slot]];
+      double scale = scaleOf[slot];
+      for (int row = first(rows); row < MOST_ROWS; row = next(rows, row)) {
+        // Weights are never negative, so their bits are in their order, and need no branch.
+        long bits = Double.doubleToRawLongBits(heaviest[row]);
+        long more = Double.doubleToRawLongBits(Math.abs(own[row] * scale)) - bits;
+        heaviest[row] = Double.longBitsToDouble(bits + (more & ~(more >> 63)));
+      }
+    }
+  }
+
+  Event event(int row) {
+    return block.event(row);
   }
 
   /** The events of one rule that are to be summed: those from an instant on. */
@@ -141,9 +183,9 @@ public final class EventWeigher {
     spans.sort(Comparator.comparingLong(span -> -span.fromMs()));
     // The subjects that are needed longest come first, so that those which are done fall off the
     // end.
-    int[] needed = new int[amounts.length];
+    int[] needed = new int[weights.length];
     int[] neededFor = new int[spans.size()];
-    boolean[] listed = new boolean[amounts.length];
+    boolean[] listed = new boolean[weights.length];
     for (int i = spans.size() - 1, count = 0; i >= 0; i--) {
       RuleState rule = spans.get(i).rule();
       for (int slot = rule.firstSlot; slot < rule.endSlot(); slot++) {
@@ -154,15 +196,21 @@ public final class EventWeigher {
       }
       neededFor[i] = count;
     }
-    double[] totals = new double[amounts.length];
+    double[] totals = new double[weights.length];
     double[] sums = new double[subjectOf.length];
+    Boolean[] holds = new Boolean[tested.length];
     int next = events.size() - 1;
     for (int i = 0; i < spans.size(); i++) {
       Span span = spans.get(i);
       for (; next >= 0 && events.get(next).event().time() >= span.fromMs(); next--) {
-        take(events.get(next).event());
+        Event event = events.get(next).event();
+        Arrays.fill(holds, null);
         for (int j = 0; j < neededFor[i]; j++) {
-          totals[needed[j]] += holds(conditionOfSubject.getInt(needed[j])) ? amount(needed[j]) : 0;
+          int condition = conditionOfSubject.getInt(needed[j]);
+          if (holds[condition] == null) {
+            holds[condition] = conditions.get(condition).evaluator().isRelevant(event);
+          }
+          totals[needed[j]] += holds[condition] ? subjects.get(needed[j]).weight(event) : 0;
         }
       }
       for (int slot = span.rule().firstSlot; slot < span.rule().endSlot(); slot++) {

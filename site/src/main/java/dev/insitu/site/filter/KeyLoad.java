@@ -130,23 +130,22 @@ public final class KeyLoad {
     recurringBytes = 0;
   }
 
-  /** Adds a new event under each filter of a rule that it is relevant to. */
-  public void add(RuleState state, Event event, EventWeigher weigher) {
+  /** Adds a row that has been weighed under each filter of a rule that it is relevant to. */
+  public void add(RuleState state, int row, EventWeigher weigher) {
     for (int slot = state.firstSlot; slot < Math.min(bounds.length, state.endSlot()); slot++) {
-      if (unions == null || !unions.get(slot) || !isCounted(state, slot, event, weigher)) {
-        bounds[slot] = Math.nextUp((float) (bounds[slot] + weigher.weight(slot)));
+      if (unions == null || !unions.get(slot) || !isCounted(state, slot, row, weigher)) {
+        bounds[slot] = Math.nextUp((float) (bounds[slot] + weigher.weight(slot, row)));
       }
     }
   }
 
-  private boolean isCounted(RuleState state, int slot, Event event, EventWeigher weigher) {
+  private boolean isCounted(RuleState state, int slot, int row, EventWeigher weigher) {
     Object2LongMap<Object> values = recurring == null ? null : recurring.get(weigher.nameOf(slot));
     LaneRule rule = state.rule;
     long sinceMs =
-        values == null
-            ? Time.MIN_TIME
+        values == null || values.isEmpty() ? Time.MIN_TIME
             : values.getOrDefault(
-                rule.filters().get(slot - state.firstSlot).group(event), Time.MIN_TIME);
+                rule.filters().get(slot - state.firstSlot).group(weigher.event(row)), Time.MIN_TIME);
     return sinceMs > Math.max(fromMs, rule.fromMs()) - rule.withinMs()
         && rule.untilMs() == Time.MAX_TIME;
   }

@@ -1,5 +1,8 @@
 package dev.insitu.site.index;
 
+import dev.insitu.site.lane.RuleState;
+import dev.insitu.site.store.SavedBlock;
+import java.util.BitSet;
 import dev.insitu.rules.Schema;
 import dev.insitu.site.WorkSlice;
 import dev.insitu.site.lane.LaneCache;
@@ -184,26 +187,38 @@ public final class Indexer {
     WorkSlice slice = state.limits().slice(WorkSlice.UNITS);
     long[] reachedSeq = {untilSeq};
     if (resumeSeq(readers) < untilSeq) {
-      state
-          .store()
-          .scan(
-              stream,
-              resumeSeq(readers),
-              untilSeq,
-              saved -> {
-                if (sliced && slice.isOver()) {
-                  reachedSeq[0] = saved.seq();
-                  return false;
-                }
-                for (LaneCache cache : readers) {
-                  if (cache.index().wants(saved)) {
-                    slice.charge(saved.event(), cache.rules());
-                    cache.index(saved, state.reportedSeq());
-                  }
-                }
-                return true;
+      BitSet columns = new BitSet();
+      readers.forEach(cache -> columns.or(cache.readColumns().columns()));
+      state.store().scanBlocks(stream, columns, resumeSeq(readers), untilSeq,
+              block -> {
+                int rows = sliced ? affordable(block, readers, slice) : block.size();
+                readers.forEach(cache -> cache.index(block, SavedBlock.before(rows), state.reportedSeq()));
+                reachedSeq[0] = rows < block.size() ? block.seq(rows) : untilSeq;
+                return rows == block.size();
               });
     }
     return reachedSeq[0];
+  }
+
+  /** Charges the slice for the block's first rows, and returns how many it has paid for. */
+  private static int affordable(SavedBlock block, List<LaneCache> readers, WorkSlice slice) {
+    long ordinaryUnits = 0;
+    for (LaneCache cache : readers) {
+      ordinaryUnits += WorkSlice.READ_UNITS / 4;
+      for (RuleState rule : cache.rules()) {
+        ordinaryUnits += block.oldestMs() < rule.rule.untilMs() ? rule.ordinaryUnits : 0;
+      }
+    }
+    int row = 0;
+    for (; row < block.size() && !slice.isOver(); row++) {
+      if ((block.ordinary() >>> row & 1) != 0) {
+        slice.charge(ordinaryUnits);
+      } else {
+        for (LaneCache cache : readers) {
+          slice.charge(block.event(row), cache.rules());
+        }
+      }
+    }
+    return row;
   }
 }

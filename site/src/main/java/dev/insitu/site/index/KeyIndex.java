@@ -1,5 +1,10 @@
 package dev.insitu.site.index;
 
+import static dev.insitu.rules.EventBlock.MOST_ROWS;
+import static dev.insitu.rules.EventBlock.first;
+import static dev.insitu.rules.EventBlock.next;
+import dev.insitu.site.store.SavedBlock;
+import java.util.Arrays;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.rules.KeyedHash;
 import dev.insitu.site.store.PagedLog;
@@ -21,7 +26,7 @@ import java.util.List;
 public final class KeyIndex {
   private static final int FEWEST_EVENTS = 64;
   private static final int MOST_GROWTH = 16;
-  private static final int MOST_UNLINKED = 64;
+  
 
   private final List<KeyTable> tables = new ArrayList<>();
   private final PagedLog tape;
@@ -29,12 +34,8 @@ public final class KeyIndex {
   private long mostTableBytes = Long.MAX_VALUE;
   private boolean tableEnded;
 
-  // The last table's newest events wait here until it is read. Nearly every bucket is a cache miss,
-  // and only in a short loop can the processor wait for many of them at once.
-  private final long[] hashes = new long[MOST_UNLINKED];
-  private final long[] seqs = new long[MOST_UNLINKED];
-  private final double[] weights = new double[MOST_UNLINKED];
-  private int unlinked;
+  /** Nobody reads these weights. Adding them up brings their buckets into the cache together. */
+  private final double[] fetched = new double[MOST_ROWS];
 
   /** Each table is sized to fill in about {@code spanMs}, going by the one before. */
   KeyIndex(PagedLog tape, long spanMs) {
@@ -67,8 +68,6 @@ public final class KeyIndex {
 
   /** Takes another index's tables for a range of numbers. No table may reach across its bounds. */
   void replace(long fromSeq, long untilSeq, KeyIndex stretch) {
-    link();
-    stretch.link();
     tables.removeIf(table -> table.firstSeq >= fromSeq && table.firstSeq < untilSeq);
     tables.addAll(stretch.tables);
     tables.sort(Comparator.comparingLong(table -> table.firstSeq));
@@ -84,13 +83,37 @@ public final class KeyIndex {
   }
 
   /** Events must come in the order of their numbers. */
-  void add(String key, SavedEvent saved, double weight) {
-    tableFor(saved).cover(saved.seq(), saved.event().time());
-    hashes[unlinked] = KeyedHash.of(key);
-    seqs[unlinked] = saved.seq();
-    weights[unlinked] = weight;
-    if (++unlinked == MOST_UNLINKED) {
-      link();
+  void add(SavedBlock block, BlockKeys keys, long rows, double[] weights) {
+    KeyTable table = tables.isEmpty() || tableEnded ? null : tables.get(tables.size() - 1);
+    if (table != null) {
+      table.addWeights(keys, rows, fetched);
+    }
+    for (int row = first(rows); row < MOST_ROWS; row = next(rows, row)) {
+      long seq = block.seq(row);
+      if (table == null
+          || seq - table.firstSeq >= table.capacity
+          || block.savedAtMs(row) - table.openedMs >= 2 * spanMs) {
+        table = open(seq, block.savedAtMs(row));
+      }
+      table.add(keys.hash(row), seq, block.timeMs(row), weights[row]);
+    }
+  }
+
+    /** Gives each row the two parts of its {@link Weight}. */
+  void weighAround(SavedBlock block, BlockKeys keys, long rows, long withinMs, double[] totals, long[] firstSeqs) {
+    Arrays.fill(totals, 0);
+    long firstSeq = Long.MAX_VALUE;
+    long open = rows;
+    for (int i = tables.size() - 1; open != 0; i--) {
+      long done = i < 0 ? open : open & ~block.datedBefore(tables.get(i).newestMs + withinMs + 1);
+      for (int row = first(done); row < MOST_ROWS; row = next(done, row)) {
+        firstSeqs[row] = firstSeq;
+      }
+      open &= ~done;
+      if (open != 0) {
+        tables.get(i).addWeights(keys, open, totals);
+        firstSeq = tables.get(i).firstSeq;
+      }
     }
   }
 
@@ -106,8 +129,7 @@ public final class KeyIndex {
   }
 
   Weight weightAround(String key, long timeMs, long withinMs) {
-    link();
-    long hash = KeyedHash.of(key);
+    long hash = BlockKeys.hashOf(key);
     double total = 0;
     long firstSeq = Long.MAX_VALUE;
     for (int i = tables.size() - 1; i >= 0 && tables.get(i).newestMs >= timeMs - withinMs; i--) {
@@ -119,8 +141,7 @@ public final class KeyIndex {
 
   /** The numbers of the key's events from an instant on, among others: so many of the highest. */
   LongList newest(String key, long fromMs, int most) {
-    link();
-    long hash = KeyedHash.of(key);
+    long hash = BlockKeys.hashOf(key);
     LongList found = new LongArrayList();
     for (int i = tables.size() - 1; i >= 0 && tables.get(i).newestMs >= fromMs; i--) {
       tables.get(i).collect(hash, 0, most, found);
@@ -130,8 +151,7 @@ public final class KeyIndex {
 
   /** The numbers of all the key's events in a range, among others, the highest first. */
   LongList numbered(String key, long fromSeq, long untilSeq) {
-    link();
-    long hash = KeyedHash.of(key);
+    long hash = BlockKeys.hashOf(key);
     LongList found = new LongArrayList();
     for (int i = tables.size() - 1; i >= 0 && tables.get(i).lastSeq >= fromSeq; i--) {
       if (tables.get(i).firstSeq < untilSeq) {
@@ -144,8 +164,7 @@ public final class KeyIndex {
 
   /** Only so many of the highest of those. */
   LongList before(String key, long fromSeq, long untilSeq, int most) {
-    link();
-    long hash = KeyedHash.of(key);
+    long hash = BlockKeys.hashOf(key);
     LongList found = new LongArrayList();
     for (int i = tables.size() - 1; i >= 0 && tables.get(i).lastSeq >= fromSeq; i--) {
       if (tables.get(i).firstSeq < untilSeq) {
@@ -181,7 +200,6 @@ public final class KeyIndex {
 
   /** Forgets the events before this number. Must follow any discarding of the tape. */
   void forgetBefore(long seq) {
-    link();
     while (!tables.isEmpty() && tables.get(0).lastSeq < seq) {
       tables.remove(0);
     }
@@ -199,7 +217,6 @@ public final class KeyIndex {
 
   /** Moves the oldest table that is in memory to the tape, even if it is not full. */
   void shelveOldest() {
-    link();
     for (int i = 0; i < tables.size(); i++) {
       if (!tables.get(i).isShelved()) {
         tables.get(i).shelve();
@@ -209,34 +226,19 @@ public final class KeyIndex {
     }
   }
 
-  private void link() {
-    if (unlinked > 0) {
-      KeyTable last = tables.get(tables.size() - 1);
-      for (int i = 0; i < unlinked; i++) {
-        last.link(hashes[i], seqs[i], weights[i]);
-      }
-      unlinked = 0;
-    }
-  }
 
-  private KeyTable tableFor(SavedEvent saved) {
-    if (tables.isEmpty()) {
-      return open(saved, FEWEST_EVENTS, Time.MIN_TIME);
-    }
-    KeyTable last = tables.get(tables.size() - 1);
-    long events = saved.seq() - last.firstSeq;
-    long ageMs = saved.savedAtMs() - last.openedMs;
-    if (!tableEnded && events < last.capacity && ageMs < 2 * spanMs) {
-      return last;
-    }
+
+  private int capacityAfter(KeyTable last, long seq, long savedAtMs) {
+    long events = seq - last.firstSeq;
+    long ageMs = savedAtMs - last.openedMs;
     long expected = Math.min(events * spanMs / Math.max(1, ageMs), MOST_GROWTH * events);
     long most = Math.min(KeyTable.MOST_EVENTS, mostTableBytes / KeyTable.BYTES_PER_EVENT);
-    return open(saved, (int) Math.max(FEWEST_EVENTS, Math.min(expected, most)), last.newestMs);
+    return (int) Math.max(FEWEST_EVENTS, Math.min(expected, most));
   }
 
-  private KeyTable open(SavedEvent first, int events, long newestMs) {
-    link();
-    KeyTable table = new KeyTable(tape, first, events, newestMs);
+  private KeyTable open(long seq, long savedAtMs) {
+    int events = tables.isEmpty() ? FEWEST_EVENTS : capacityAfter(tables.get(tables.size() - 1), seq, savedAtMs);
+    KeyTable table = new KeyTable(tape, seq, savedAtMs, events, newestMs());
     tables.add(table);
     tableEnded = false;
     return table;

@@ -1,9 +1,14 @@
 package dev.insitu.site.index;
 
+import static dev.insitu.rules.EventBlock.MOST_ROWS;
+import static dev.insitu.rules.EventBlock.first;
+import static dev.insitu.rules.EventBlock.next;
+import java.nio.ByteOrder;
 import dev.insitu.site.store.PagedLog;
 import dev.insitu.site.store.SavedEvent;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.nio.ByteBuffer;
+import java.nio.IntBuffer;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +28,8 @@ final class KeyTable {
   private static final int FINGERPRINT_MASK = (1 << FINGERPRINT_BITS) - 1;
   private static final int EVENTS_PER_BUCKET = 8;
 
-  private static final int WORDS_PER_PAGE = 4096;
+  private static final int PAGE_BITS = 12;
+  private static final int WORDS_PER_PAGE = 1 << PAGE_BITS;
 
   /** What each place takes once all pages are made. */
   static final int BYTES_PER_EVENT = Integer.BYTES + 2 * Integer.BYTES / EVENTS_PER_BUCKET;
@@ -44,21 +50,21 @@ final class KeyTable {
   private final int buckets;
 
   /** A page is null while it is blank, and once it lies on the tape. */
-  private final @Nullable ByteBuffer[] pages;
+  private final int[] @Nullable [] pages;
 
   /** Where the pages lie on the tape, once they do. */
   private long @Nullable [] positions;
 
   private long heldBytes;
 
-  KeyTable(PagedLog tape, SavedEvent first, int capacity, long newestMs) {
+  KeyTable(PagedLog tape, long firstSeq, long openedMs, int capacity, long newestMs) {
     this.tape = tape;
-    this.firstSeq = first.seq();
-    this.openedMs = first.savedAtMs();
+    this.firstSeq = firstSeq;
+    this.openedMs = openedMs;
     this.capacity = capacity;
     this.newestMs = newestMs;
     this.buckets = capacity / EVENTS_PER_BUCKET;
-    this.pages = new ByteBuffer[(capacity + 2 * buckets) / WORDS_PER_PAGE + 1];
+    this.pages = new int[(capacity + 2 * buckets) / WORDS_PER_PAGE + 1][];
   }
 
   long heldBytes() {
@@ -69,14 +75,11 @@ final class KeyTable {
     return positions != null;
   }
 
-  /** Makes an event part of this stretch. It can be found once it has been linked. */
-  void cover(long seq, long timeMs) {
+  
+
+  void add(long hash, long seq, long timeMs, double weight) {
     lastSeq = seq;
-
     newestMs = Math.max(newestMs, timeMs);
-  }
-
-  void link(long hash, long seq, double weight) {
     int bucket = bucketOf(hash);
     int place = (int) (seq - firstSeq) + 1;
     set(place - 1, word(bucket) << FINGERPRINT_BITS | ((int) hash & FINGERPRINT_MASK));
@@ -86,6 +89,16 @@ final class KeyTable {
 
   double weightOf(long hash) {
     return Float.intBitsToFloat(word(bucketOf(hash) + 1));
+  }
+
+  /**
+   * Adds to the total of each row the weight of its key's bucket. Nearly every bucket is a cache
+   * miss, and only in a short loop can the processor wait for many of them at once.
+   */
+  void addWeights(BlockKeys keys, long rows, double[] totals) {
+    for (int row = first(rows); row < MOST_ROWS; row = next(rows, row)) {
+      totals[row] += weightOf(keys.hash(row));
+    }
   }
 
   /** Adds the numbers from {@code fromSeq} on, the highest first, until the list has so many. */
@@ -105,7 +118,7 @@ final class KeyTable {
    * so it fetches each page only once.
    */
   void collectBefore(long hash, long fromSeq, long untilSeq, int most, LongList found) {
-    ByteBuffer page = null;
+    int[] page = null;
     int number = -1;
     for (int place = word(bucketOf(hash));
         place != 0 && firstSeq + place > fromSeq && found.size() < most; ) {
@@ -113,7 +126,7 @@ final class KeyTable {
         number = (place - 1) / WORDS_PER_PAGE;
         page = writtenPage(number);
       }
-      int link = page.getInt(Integer.BYTES * ((place - 1) % WORDS_PER_PAGE));
+      int link = page[(place - 1) % WORDS_PER_PAGE];
       if (((link ^ (int) hash) & FINGERPRINT_MASK) == 0 && firstSeq + place <= untilSeq) {
         found.add(firstSeq + place - 1);
       }
@@ -121,12 +134,23 @@ final class KeyTable {
     }
   }
 
-  private ByteBuffer writtenPage(int number) {
-    ByteBuffer page = pages[number];
-    return page != null
-        ? page
-        : ByteBuffer.wrap(
-            tape.read(Objects.requireNonNull(positions)[number], Integer.BYTES * wordsOn(number)));
+  private int[] writtenPage(int number) {
+    int[] page = pages[number];
+    if (page == null) {
+      page = new int[wordsOn(number)];
+      wordsOf(tape.read(Objects.requireNonNull(positions)[number], Integer.BYTES * page.length)).get(page);
+    }
+    return page;
+  }
+
+  private long write(int[] page) {
+    byte[] bytes = new byte[Integer.BYTES * page.length];
+    wordsOf(bytes).put(page);
+    return tape.append(bytes);
+  }
+
+  private static IntBuffer wordsOf(byte[] bytes) {
+    return ByteBuffer.wrap(bytes).order(ByteOrder.nativeOrder()).asIntBuffer();
   }
 
   private int wordsOn(int number) {
@@ -137,7 +161,7 @@ final class KeyTable {
   void shelve() {
     positions =
         Arrays.stream(pages)
-            .mapToLong(page -> page == null ? BLANK : tape.append(page.array()))
+            .mapToLong(page -> page == null ? BLANK : write(page))
             .toArray();
     Arrays.fill(pages, null);
     heldBytes = 0;
@@ -148,25 +172,25 @@ final class KeyTable {
   }
 
   private int word(int index) {
-    int offset = Integer.BYTES * (index % WORDS_PER_PAGE);
-    ByteBuffer page = pages[index / WORDS_PER_PAGE];
-    if (page != null) {
-      return page.getInt(offset);
-    }
-    long position = positions == null ? BLANK : positions[index / WORDS_PER_PAGE];
-    return position == BLANK
-        ? 0
-        : ByteBuffer.wrap(tape.read(position + offset, Integer.BYTES)).getInt();
+    int[] page = pages[index >> PAGE_BITS];
+    return page != null ? page[index & (WORDS_PER_PAGE - 1)] : absentWord(index);
+  }
+
+  private int absentWord(int index) {
+    long position = positions == null ? BLANK : positions[index >> PAGE_BITS];
+    long offset = (long) Integer.BYTES * (index % WORDS_PER_PAGE);
+    return position == BLANK ? 0 : wordsOf(tape.read(position + offset, Integer.BYTES)).get();
   }
 
   private void set(int index, int word) {
-    int number = index / WORDS_PER_PAGE;
-    ByteBuffer page = pages[number];
-    if (page == null) {
-      page = ByteBuffer.allocate(Integer.BYTES * wordsOn(number));
-      pages[number] = page;
-      heldBytes += page.capacity();
-    }
-    page.putInt(Integer.BYTES * (index % WORDS_PER_PAGE), word);
+    int[] page = pages[index >> PAGE_BITS];
+    (page != null ? page : makePage(index >> PAGE_BITS))[index & (WORDS_PER_PAGE - 1)] = word;
+  }
+
+  private int[] makePage(int number) {
+    int[] page = new int[wordsOn(number)];
+    pages[number] = page;
+    heldBytes += (long) Integer.BYTES * page.length;
+    return page;
   }
 }

@@ -1,5 +1,6 @@
 package dev.insitu.site.index;
 
+import dev.insitu.site.store.SavedBlock;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
@@ -99,18 +100,16 @@ public final class LaneIndex {
     return resumeSeq;
   }
 
-  /** Whether this event must be added. Ask about each event in turn. */
-  boolean wants(SavedEvent saved) {
-    if (saved.seq() < resumeSeq) {
-      return false;
-    }
-    boolean unread = !saved.precedes(lane.untilMs()) && unserved.isEmpty() && earlier == null;
-    isSparse |= unread;
-    return !unread;
+    /** Those of the rows that must be added. Ask about each event in turn. */
+  public long wanted(SavedBlock block, long rows) {
+    long later = rows & block.from(resumeSeq);
+    long wanted = unserved.isEmpty() && earlier == null ? later & block.preceding(lane.untilMs()) : later;
+    isSparse |= wanted != later;
+    return wanted;
   }
 
-  public void add(String key, SavedEvent saved, double weight) {
-    index.add(key, saved, weight);
+  public void add(SavedBlock block, BlockKeys keys, long rows, double[] weights) {
+    index.add(block, keys, rows, weights);
   }
 
   void markIndexed(long untilSeq, long closedSeq) {
@@ -136,14 +135,11 @@ public final class LaneIndex {
     KeyIndex stretch = earlier;
     stretch.limitTables(mostTableBytes);
     long untilSeq = Math.min(firstSeq, earlierResumeSeq + events);
-    store.scan(
-        lane.stream(),
-        earlierResumeSeq,
-        untilSeq,
-        saved -> {
-          if (lane.hasKey(saved.event())) {
-            stretch.add(lane.keyOf(saved.event()), saved, 0);
-          }
+    BlockKeys keys = new BlockKeys();
+    double[] none = new double[SavedBlock.MOST_ROWS];
+    store.scanBlocks(lane.stream(), lane.key().columns(), earlierResumeSeq, untilSeq,
+        block -> {
+          stretch.add(block, keys, keys.take(lane, block, block.rows()), none);
           return true;
         });
     earlierResumeSeq = untilSeq;
@@ -162,6 +158,11 @@ public final class LaneIndex {
   /** It holds for every rule that the events were weighed for. */
   public KeyIndex.Weight weightAround(String key, long timeMs) {
     return index.weightAround(key, timeMs, lane.withinMs());
+  }
+
+  /** The same for each of these rows. */
+  public void weighAround(SavedBlock block, BlockKeys keys, long rows, double[] totals, long[] firstSeqs) {
+    index.weighAround(block, keys, rows, lane.withinMs(), totals, firstSeqs);
   }
 
   /**

@@ -58,10 +58,9 @@ public final class FloodingKeys {
     }
   }
 
-  /** A key goes on flooding for as long as its events come, unless no rule wants them for now. */
+  /** A key that floods goes on for as long as its events come, unless no rule wants them for now. */
   void onNewEvent(KeyHistory history, Event event, List<RuleState> rules) {
-    if (isFlooding(history.key)
-        && rules.stream()
+    if (rules.stream()
             .anyMatch(
                 state ->
                     state.rule.isRelevant(event)

@@ -1,5 +1,11 @@
 package dev.insitu.site.lane;
 
+import static dev.insitu.rules.EventBlock.MOST_ROWS;
+import static dev.insitu.rules.EventBlock.first;
+import static dev.insitu.rules.EventBlock.next;
+import dev.insitu.site.index.BlockKeys;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 import dev.insitu.protocol.bounds.Terms;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.clock.Time;
@@ -67,28 +73,39 @@ public final class KeyHistories {
   /** The histories are also kept in buckets of so many neighbouring {@link Slots}, for scans. */
   public static final int SLOTS_PER_BUCKET = 4096;
 
-  private static final Hash.Strategy<String> KEYED =
-      new Hash.Strategy<>() {
-        @Override
-        public int hashCode(String key) {
-          return (int) KeyedHash.of(key);
-        }
-
-        @Override
-        public boolean equals(@Nullable String one, @Nullable String other) {
-          return Objects.equals(one, other);
-        }
-      };
+  private static final int COMMON_TERMS = 1024;
 
   /** Knowing when its keys were last mentioned lets a scan for mentions pass over most buckets. */
   private static final class Bucket {
     final List<KeyHistory> histories = new ArrayList<>(2);
     long mentionedMs = Time.MIN_TIME;
+
+    /** Those of the histories. A search of these would miss the cache at each step. */
+    private final IntArrayList slots = new IntArrayList(2);
+
+    void add(KeyHistory history) {
+      int place = placeOf(history);
+      histories.add(place, history);
+      slots.add(place, history.slot);
+    }
+
+    void remove(KeyHistory history) {
+      int place = placeOf(history);
+      histories.remove(place);
+      slots.removeInt(place);
+    }
+
+    private int placeOf(KeyHistory history) {
+      int found = Arrays.binarySearch(slots.elements(), 0, slots.size(), history.slot);
+      found = found < 0 ? found : Collections.binarySearch(histories, history, BY_SLOT);
+      return found < 0 ? -found - 1 : found;
+    }
   }
 
   private final EventStore store;
   private final PagedLog tape;
-  private final Map<String, KeyHistory> histories = new Object2ObjectOpenCustomHashMap<>(KEYED);
+  private final HistoryTable histories = new HistoryTable();
+  private final Map<Terms, Terms> commonTerms = new HashMap<>();
   private final Int2ObjectMap<Bucket> buckets = new Int2ObjectOpenHashMap<>();
   private final ArrayDeque<KeyHistory> sweep = new ArrayDeque<>();
   private final Map<KeyHistory.Sent, KeyHistory.Sent> waysSent = new HashMap<>();
@@ -113,6 +130,23 @@ public final class KeyHistories {
     int slot = Slots.of(key);
     shelved(slot / SLOTS_PER_BUCKET, other -> other == slot).forEach(this::takeBack);
     return histories.get(key);
+  }
+
+  /** Puts the history of each row's key, or null, at the row's place. */
+  void getAll(BlockKeys keys, long rows, @Nullable KeyHistory[] found) {
+    histories.getAll(keys, rows, found);
+    long shelved = shelf == null ? 0 : rows;
+    for (int row = first(shelved); row < MOST_ROWS; row = next(shelved, row)) {
+      found[row] = found[row] != null ? found[row] : get(keys.text(row));
+    }
+  }
+
+  /** The keys that were first claimed at about one time share their terms, which so stay cached. */
+  void setTerms(KeyHistory history, Terms terms) {
+    if (commonTerms.size() == COMMON_TERMS) {
+      commonTerms.clear();
+    }
+    history.terms = terms.isOneClaim() ? commonTerms.computeIfAbsent(terms, Function.identity()) : terms;
   }
 
   public int size() {
@@ -193,7 +227,7 @@ public final class KeyHistories {
 
   /** Moves all histories out of the heap. */
   public void shelve() {
-    if (histories.isEmpty()) {
+    if (histories.size() == 0) {
       return;
     }
     HistoryShelf target = shelf != null ? shelf : new HistoryShelf(tape, this::canonical);
@@ -209,7 +243,7 @@ public final class KeyHistories {
         historyBytes -= history.countedBytes;
         shelvedBytes += history.countedBytes;
         shelvedKeys++;
-        histories.remove(history.key);
+        histories.remove(history);
       }
       if (!all.isEmpty()) {
         target.add(number, all);
@@ -222,7 +256,7 @@ public final class KeyHistories {
   private List<KeyHistory> shelved(int bucket, IntPredicate slots) {
     return shelf == null
         ? List.of()
-        : shelf.read(bucket, slots).stream().filter(it -> !histories.containsKey(it.key)).toList();
+        : shelf.read(bucket, slots).stream().filter(it -> histories.get(it.key) == null).toList();
   }
 
   private void unshelve(int bucket) {
@@ -318,22 +352,24 @@ public final class KeyHistories {
       }
     }
     if (anyGone) {
-      sweep.removeIf(history -> history.isBlank() && !histories.containsKey(history.key));
+      sweep.removeIf(history -> history.isBlank() && histories.get(history.key) == null);
     }
     shelf = shelf.firstPosition() == Long.MAX_VALUE ? null : shelf;
   }
 
   /** Returns whether the history is gone. A blank one stays while it may hide an older copy. */
   private boolean shed(KeyHistory history, Lane lane, long floorMs, long nowMs) {
-    history.forgetBefore(store.firstSeq(), floorMs, lane);
+    history.forgetBefore(store.firstSeq());
+    if (!history.terms.own().isEmpty() || history.terms.shared().end(0) <= floorMs) {
+      setTerms(history, history.terms.forgetBefore(floorMs, lane));
+    }
     history.load = history.lastSeenMs < nowMs - lane.withinMs() ? null : history.load;
     if (!history.isBlank() || shelf != null && shelf.has(history.slot / SLOTS_PER_BUCKET)) {
       recount(history);
       return false;
     }
-    histories.remove(history.key);
-    List<KeyHistory> sorted = bucketOf(history).histories;
-    sorted.remove(Collections.binarySearch(sorted, history, BY_SLOT));
+    histories.remove(history);
+    bucketOf(history).remove(history);
     historyBytes -= history.countedBytes;
     return true;
   }
@@ -349,9 +385,8 @@ public final class KeyHistories {
   }
 
   private void add(KeyHistory history) {
-    histories.put(history.key, history);
-    List<KeyHistory> sorted = bucketOf(history).histories;
-    sorted.add(-Collections.binarySearch(sorted, history, BY_SLOT) - 1, history);
+    histories.add(history);
+    bucketOf(history).add(history);
     recount(history);
     sweep.add(history);
   }

@@ -1,5 +1,6 @@
 package dev.insitu.site.lane;
 
+import dev.insitu.protocol.codec.Numeral;
 import dev.insitu.protocol.bounds.Terms;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
@@ -45,6 +46,9 @@ public final class KeyHistory {
 
   public final String key;
   public final int slot;
+
+  /** See {@link Numeral#codeOf}. */
+  final long code;
   public Terms terms = Terms.SILENT;
 
   /** The time of the newest event, even one that has expired. */
@@ -73,6 +77,7 @@ public final class KeyHistory {
 
   public KeyHistory(String key, long seenMs) {
     this.key = key;
+    this.code = Numeral.codeOf(key);
     this.slot = Slots.of(key);
     this.lastSeenMs = seenMs;
   }
@@ -188,9 +193,9 @@ public final class KeyHistory {
     load = null;
   }
 
-  /** Forgets the events with lower numbers, and the terms before an instant. */
-  void forgetBefore(long seq, long timeMs, Lane lane) {
-    terms = terms.forgetBefore(timeMs, lane);
+  /** Forgets the events with lower numbers. */
+  void forgetBefore(long seq) {
+    
     if (sent != null) {
       sent.keySet().removeIf((long pushed) -> pushed < seq);
       sent = sent.isEmpty() ? null : sent;

@@ -1,5 +1,7 @@
 package dev.insitu.site.lane;
 
+import dev.insitu.protocol.bounds.Terms;
+import dev.insitu.site.store.SavedBlock;
 import dev.insitu.protocol.bounds.Steps;
 import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.catalog.Lane;
@@ -53,7 +55,7 @@ public final class LaneCache {
   private final Map<String, LongList> unchecked = new LinkedHashMap<>();
   private List<RuleState> ruleList = List.of();
   private EventWeigher weigher = new EventWeigher(List.of(), 0, null);
-  private final List<RuleState> doubted = new ArrayList<>();
+  private final BlockScreen screen = new BlockScreen(this);
   private Lane lane;
   private Projection readColumns = new Projection(new BitSet());
   private boolean filtered;
@@ -127,6 +129,11 @@ public final class LaneCache {
     return weigher;
   }
 
+  /** The columns that the rules and their key read. */
+  public Projection readColumns() {
+    return readColumns;
+  }
+
   public List<RuleState> rules() {
     return ruleList;
   }
@@ -194,74 +201,9 @@ public final class LaneCache {
     return histories.get(key);
   }
 
-  /** Takes the next event. The filter has seen those before {@code reportedSeq}. */
-  public void index(SavedEvent saved, long reportedSeq) {
-    Event event = saved.event();
-    if (!lane.hasKey(event)) {
-      return;
-    }
-    String key = lane.keyOf(event);
-    boolean isNew = saved.seq() >= reportedSeq;
-    KeyHistory history = index.isBuilt() || isNew ? histories.get(key) : null;
-    KeyLoad load = history == null ? null : history.load;
-    doubted.clear();
-    weigher.take(event);
-    double heaviest = -1;
-    boolean needsFilter = false;
-    for (int position = 0; position < ruleList.size(); position++) {
-      RuleState state = ruleList.get(position);
-      LaneRule rule = state.rule;
-      if (!saved.precedes(rule.untilMs())) {
-        continue;
-      }
-      if (state.postpones(event)) {
-        state.markUnweighed(event.time());
-        heaviest = Math.max(heaviest, 0);
-        if (load != null) {
-          load.forget(state);
-        }
-      } else if (weigher.isRelevant(position, rule)) {
-        state.indexed++;
-        heaviest = heaviest < 0 ? 0 : heaviest;
-        for (int slot = state.firstSlot;
-            slot < state.endSlot() && saved.seq() >= state.weighedFromSeq;
-            slot++) {
-          double weight = weigher.weight(slot);
-          heaviest = weight > heaviest ? weight : heaviest;
-        }
-        if (load != null) {
-          load.add(state, event, weigher);
-        }
-        if (isNew && !needsFilter && state.keepsUp()) {
-          needsFilter = history != null && rule.isNearHit(history.terms) && rule.isHeavy(event);
-          if (!isUnderClaim(state, state.allowance(), history, event.time())) {
-            doubted.add(state);
-          }
-        }
-      }
-    }
-    index.add(key, saved, Math.max(0, heaviest));
-    indexed += heaviest < 0 ? 0 : 1;
-    if (history != null && heaviest >= 0) {
-      history.lastSeenMs = Math.max(history.lastSeenMs, event.time());
-      if (load != null) {
-        load.countEvent();
-      }
-      if (isNew) {
-        floods.onNewEvent(history, event, ruleList);
-      }
-    }
-    // A key that has a load is too busy for its bucket to show more.
-    needsFilter |= load != null && !doubted.isEmpty();
-    if (!needsFilter && !doubted.isEmpty()) {
-      KeyIndex.Weight around = index.weightAround(key, event.time());
-      for (int i = 0; i < doubted.size() && !needsFilter; i++) {
-        needsFilter = !isUnder(doubted.get(i), doubted.get(i).allowance(), history, around);
-      }
-    }
-    if (needsFilter) {
-      markUnchecked(key, saved.seq());
-    }
+    /** Takes the next events. The filter has seen those before {@code reportedSeq}. */
+  public void index(SavedBlock block, long rows, long reportedSeq) {
+    indexed += Long.bitCount(screen.take(block, index.wanted(block, rows), reportedSeq));
   }
 
   /**
@@ -294,18 +236,15 @@ public final class LaneCache {
   public static boolean isUnder(
       RuleState state, Steps allowance, @Nullable KeyHistory history, KeyIndex.Weight around) {
     int ceiling = lowestCeiling(state, allowance, history, around.timeMs());
-    return ceiling == WeightLevel.UNLIMITED
-        || ceiling > WeightLevel.NONE
-            && around.firstSeq() >= state.weighedFromSeq
-            && state.isWeighedAround(around.timeMs())
-            && around.total() <= WeightLevel.weight(ceiling);
+    return state.fits(ceiling, around.timeMs(), around.total(), around.firstSeq());
   }
 
   public static int lowestCeiling(
       RuleState state, Steps allowance, @Nullable KeyHistory history, long timeMs) {
-    return history == null
-        ? allowance.lowestFrom(timeMs)
-        : history.terms.of(state.id()).lowestCeiling(allowance, timeMs);
+    Terms terms = history == null ? Terms.SILENT : history.terms;
+    return terms.own().isEmpty()
+        ? Math.max(terms.shared().lowestFrom(timeMs), allowance.lowestFrom(timeMs))
+        : terms.of(state.id()).lowestCeiling(allowance, timeMs);
   }
 
   /** No event from this instant on has a lower number. */
@@ -392,7 +331,7 @@ public final class LaneCache {
   public void apply(Statement statement, long nowMs) {
     if (statement instanceof Statement.OfKey ofKey) {
       KeyHistory history = histories.open(ofKey.key(), nowMs);
-      history.terms = history.terms.after(ofKey);
+      histories.setTerms(history, history.terms.after(ofKey));
       if (ofKey instanceof Statement.Resend takenBack) {
         histories.markUnsent(history, takenBack.fromMs(), takenBack.untilMs());
       }
@@ -412,7 +351,7 @@ public final class LaneCache {
    */
   public void carry(Statement.Restate carried, long startMs, long nowMs) {
     KeyHistory history = histories.open(carried.key(), nowMs);
-    history.terms = carried.terms();
+    histories.setTerms(history, carried.terms());
     histories.mention(history, startMs, Time.MAX_TIME);
   }
 

@@ -1,5 +1,12 @@
 package dev.insitu.site.lane;
 
+import static dev.insitu.rules.EventBlock.MOST_ROWS;
+import static dev.insitu.rules.EventBlock.first;
+import static dev.insitu.rules.EventBlock.next;
+import dev.insitu.protocol.bounds.WeightLevel;
+import dev.insitu.rules.Value;
+import dev.insitu.site.store.SavedBlock;
+import java.util.Collections;
 import dev.insitu.protocol.bounds.Steps;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
@@ -30,6 +37,9 @@ public final class RuleState {
   public final double mostOfAnyFilter;
   public final long withinMs;
 
+  /** What testing an event takes that has no choices and no long texts. */
+  public final long ordinaryUnits;
+
   /**
    * From this number on, the weights in the lane's index hold for the rule. It is left out of them
    * until it first keeps up. By then the keys that it would make look heavy have loads.
@@ -46,6 +56,8 @@ public final class RuleState {
   RuleState(LaneRule rule) {
     this.rule = rule;
     this.withinMs = rule.withinMs();
+    int columns = rule.rule().stream().columns().size();
+    this.ordinaryUnits = rule.units(new Event(0, "", Collections.nCopies(columns, Value.ABSENT)));
     this.mostWeight =
         IntStream.range(0, rule.filters().size())
             .mapToDouble(filter -> rule.filters().get(filter).mostAtOneSite() * rule.share(filter))
@@ -90,13 +102,28 @@ public final class RuleState {
     return !keepsUp() && rule.units(event) > COSTLY_UNITS;
   }
 
+  /** The same for some rows. */
+  long postponed(SavedBlock block, long rows) {
+    long open = keepsUp() ? 0 : rows;
+    long postponed = ordinaryUnits > COSTLY_UNITS ? open & block.ordinary() : 0;
+    long others = open & ~block.ordinary();
+    for (int row = first(others); row < MOST_ROWS; row = next(others, row)) {
+      postponed |= postpones(block.event(row)) ? 1L << row : 0;
+    }
+    return postponed;
+  }
+
   void markUnweighed(long timeMs) {
     newestUnweighedMs = Math.max(newestUnweighedMs, timeMs);
   }
 
-  /** Whether the index has this rule's weights for all windows that hold this instant. */
-  boolean isWeighedAround(long timeMs) {
-    return newestUnweighedMs <= timeMs - withinMs;
+    /** Whether a {@code KeyIndex.Weight} holds for this rule, and is under a ceiling. */
+  boolean fits(int ceiling, long timeMs, double total, long firstSeq) {
+    return ceiling == WeightLevel.UNLIMITED
+        || (ceiling > WeightLevel.NONE
+            && firstSeq >= weighedFromSeq
+            && newestUnweighedMs <= timeMs - withinMs
+            && total <= WeightLevel.weight(ceiling));
   }
 
   public RuleWatermark watermark() {

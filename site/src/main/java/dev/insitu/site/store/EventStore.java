@@ -1,5 +1,8 @@
 package dev.insitu.site.store;
 
+import dev.insitu.protocol.codec.PackedEvents;
+import java.util.BitSet;
+import java.util.Objects;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.codec.ByteReader;
 import dev.insitu.protocol.codec.RowLayout;
@@ -45,13 +48,6 @@ public final class EventStore {
   /** A batch's record, array headers and idempotency key. */
   private static final int BATCH_OVERHEAD_BYTES = 176;
 
-  /** A batch with so many rows keeps its layout parsed, which halves what reading one row costs. */
-  private static final int MANY_ROWS = 128;
-
-  // What a parsed layout takes.
-  private static final int LAYOUT_BYTES = 240;
-  private static final int LAYOUT_BYTES_PER_COLUMN = 72;
-
   private final String site;
   private final PagedLog tape;
   private final StreamVersions versions = new StreamVersions();
@@ -77,6 +73,15 @@ public final class EventStore {
   private long expiredThroughMs;
   private long heldBytes;
 
+  /** No event has more by {@link #bytesOf}. */
+  private int mostEventBytes;
+
+  // The last batch that was read, its layout, and room to unpack its rows in.
+  private @Nullable Stored loaded;
+  private final RowLayout layout = new RowLayout();
+  private final RowLayout.Body body = this::readLoaded;
+  private PackedEvents unpacked;
+
   private record IdempotencyKey(long high, long low) {
     IdempotencyKey(Batch.Identity identity) {
       this(identity.keyHigh(), identity.keyLow());
@@ -101,7 +106,7 @@ public final class EventStore {
       StreamVersions.Version version,
       byte[] head,
       int layoutOffset,
-      @Nullable RowLayout parsed,
+      
       int mostRestBytes,
       long position) {
     boolean isOf(String stream) {
@@ -111,7 +116,7 @@ public final class EventStore {
     long heldBytes() {
       return BATCH_OVERHEAD_BYTES
           + head.length
-          + (parsed == null ? 0 : LAYOUT_BYTES + (long) LAYOUT_BYTES_PER_COLUMN * parsed.columns());
+          ;
     }
 
     /** No event of the batch has more by {@link EventStore#bytesOf}. */
@@ -128,9 +133,7 @@ public final class EventStore {
       return BatchCodec.Header.read(new ByteReader(head));
     }
 
-    RowLayout layout() {
-      return parsed != null ? parsed : RowLayout.read(new ByteReader(head, layoutOffset));
-    }
+
   }
 
   /**
@@ -141,6 +144,7 @@ public final class EventStore {
       String site, PagedLog tape, long nextSeq, long savedAtMs, List<Schema> streams) {
     this.tape = tape;
     this.site = site;
+    this.unpacked = new PackedEvents(site, 0, 0);
 
     this.nextSeq = nextSeq;
     this.expiredThroughMs = savedAtMs;
@@ -156,6 +160,11 @@ public final class EventStore {
   /** From now on, events are given with the columns of these streams. */
   public void adopt(List<Schema> streams) {
     versions.adopt(streams);
+    findLargest();
+  }
+
+  private void findLargest() {
+    mostEventBytes = batches.stream().mapToInt(Stored::mostEventBytes).max().orElse(0);
   }
 
   public long firstSeq() {
@@ -193,7 +202,7 @@ public final class EventStore {
     BatchCodec.Header header = BatchCodec.Header.read(in);
 
     int layoutOffset = in.position();
-    RowLayout layout = RowLayout.read(in);
+    layout.load(in);
     byte[] head = Arrays.copyOf(batch, in.position());
     long position = tape.append(in.readBytes());
     Stored stored =
@@ -207,9 +216,11 @@ public final class EventStore {
             versions.of(in.readBytes()),
             head,
             layoutOffset,
-            header.count() >= MANY_ROWS ? layout : null,
+            
             layout.mostRestBytes(),
             position);
+    loaded = stored;
+    mostEventBytes = Math.max(mostEventBytes, stored.mostEventBytes());
     batches.add(stored);
     firstSeqs.add(nextSeq);
     agedFromMs.add(savedAtMs);
@@ -276,7 +287,7 @@ public final class EventStore {
       return Time.MAX_TIME;
     }
     Stored stored = batches.get(batchOf(seq));
-    return stored.layout().timeMs(bodyOf(stored), (int) (seq - stored.firstSeq()));
+    return load(stored).timeMs(body, (int) (seq - stored.firstSeq()));
   }
 
   /**
@@ -291,7 +302,7 @@ public final class EventStore {
     return stored.mostRestBytes() <= SHORT_REST_BYTES
         ? stored.mostEventBytes()
         : stored.version().fixedBytes()
-            + stored.layout().restBytes(bodyOf(stored), (int) (seq - stored.firstSeq()));
+            + load(stored).restBytes(body, (int) (seq - stored.firstSeq()));
   }
 
   /** How much more than a call record the event takes. */
@@ -301,6 +312,9 @@ public final class EventStore {
 
   /** Whether these events together take more than so many bytes, by {@link #bytesOf}. */
   public boolean exceed(LongList seqs, long bytes) {
+    if ((long) seqs.size() * mostEventBytes <= bytes) {
+      return false;
+    }
     long most = 0;
     for (int i = 0; i < seqs.size() && !batches.isEmpty(); i++) {
       most += batches.get(batchOf(seqs.getLong(i))).mostEventBytes();
@@ -345,6 +359,46 @@ public final class EventStore {
           }
         }
       }
+    }
+  }
+
+  /**
+   * Visits a stream's events in a range of numbers a block at a time, for as long as the visitor
+   * returns true. The values of other columns than these may be missing.
+   */
+  public void scanBlocks(
+      Schema stream, BitSet columns, long fromSeq, long untilSeq, Predicate<SavedBlock> visitor) {
+    SavedBlock block = new SavedBlock(site);
+    PackedEvents rows = new PackedEvents(site, stream.columns().size(), 0);
+    for (int i = batchOf(fromSeq); i < batches.size() && firstSeqs.getLong(i) < untilSeq; i++) {
+      Stored stored = batches.get(i);
+      boolean asSaved = stored.version().isCurrent()
+          && stored.version().schema.columns().size() == rows.columns();
+      int row = (int) Math.max(0, fromSeq - stored.firstSeq());
+      int endRow = stored.isOf(stream.name()) ? (int) Math.min(stored.count(), untilSeq - stored.firstSeq()) : 0;
+      while (row < endRow) {
+        if (!block.hasRoom(asSaved) || block.size() >= stored.rowsIn(BYTES_PER_READ)) {
+          if (!visitor.test(block)) {
+            return;
+          }
+          block.clear();
+        }
+        long room = Math.min(SavedBlock.MOST_ROWS, stored.rowsIn(BYTES_PER_READ)) - block.size();
+        int untilRow = (int) Math.min(endRow, row + room);
+        long seq = stored.firstSeq() + row;
+        if (asSaved) {
+          load(stored).unpack(body, row, untilRow, columns, rows);
+          block.addNew(rows, seq, stored.savedAtMs());
+        } else {
+          for (Event event : read(stored, row, untilRow)) {
+            block.add(new SavedEvent(seq++, stored.savedAtMs(), event));
+          }
+        }
+        row = untilRow;
+      }
+    }
+    if (block.size() > 0) {
+      var unused = visitor.test(block);
     }
   }
 
@@ -495,11 +549,31 @@ public final class EventStore {
   }
 
   private Event[] readAsSaved(Stored stored, int fromRow, int untilRow) {
-    return stored.layout().events(bodyOf(stored), fromRow, untilRow, site);
+    BitSet columns = stored.version().allColumns;
+    if (unpacked.columns() != columns.length()) {
+      unpacked = new PackedEvents(site, columns.length(), 0);
+    }
+    unpacked.clear();
+    load(stored).unpack(body, fromRow, untilRow, columns, unpacked);
+    Event[] events = new Event[unpacked.size()];
+    for (int row = 0; row < events.length; row++) {
+      events[row] = unpacked.get(row);
+    }
+    return events;
   }
 
-  private RowLayout.Body bodyOf(Stored stored) {
-    return (offset, length) -> tape.read(stored.position() + offset, length);
+  /** The batch's layout. It and {@link #body} hold until another is loaded. */
+  @SuppressWarnings("ReferenceEquality")
+  private RowLayout load(Stored stored) {
+    if (loaded != stored) {
+      layout.load(new ByteReader(stored.head(), stored.layoutOffset()));
+      loaded = stored;
+    }
+    return layout;
+  }
+
+  private void readLoaded(int offset, byte[] target, int length) {
+    tape.read(Objects.requireNonNull(loaded).position() + offset, target, length);
   }
 
   private int batchOf(long seq) {

@@ -47,6 +47,12 @@ public final class PagedLog {
 
   public byte[] read(long position, int count) {
     byte[] bytes = new byte[count];
+    read(position, bytes, count);
+    return bytes;
+  }
+
+  /** Fills the start of an array. */
+  void read(long position, byte[] bytes, int count) {
     for (int done = 0; done < count; ) {
       long page = (position + done) / PAGE_BYTES;
       int offset = (int) ((position + done) % PAGE_BYTES);
@@ -58,7 +64,6 @@ public final class PagedLog {
       }
       done += length;
     }
-    return bytes;
   }
 
   /** Nothing from this position on is discarded, until another is given. */

@@ -1,5 +1,7 @@
 package dev.insitu.site.store;
 
+import java.util.Arrays;
+import java.util.BitSet;
 import dev.insitu.protocol.codec.ByteReader;
 import dev.insitu.protocol.codec.ByteWriter;
 import dev.insitu.rules.Event;
@@ -27,12 +29,20 @@ public final class StreamVersions {
   /** One version, which all of its batches share. */
   static final class Version {
     final Schema schema;
+    final BitSet allColumns = new BitSet();
     private UnaryOperator<Event> toCurrent = UnaryOperator.identity();
     private int fixedBytes;
     private @Nullable Schema withTests;
+    private boolean isCurrent;
 
     private Version(Schema schema) {
       this.schema = schema;
+      allColumns.set(0, schema.columns().size());
+    }
+
+    /** Whether rules see its events as they were saved. */
+    boolean isCurrent() {
+      return isCurrent;
     }
 
     /** The current stream, if that has hidden columns. */
@@ -54,6 +64,7 @@ public final class StreamVersions {
       Schema wanted = Schema.named(schema.name(), streams).orElse(schema);
       toCurrent = SchemaEvolution.projection(schema, wanted);
       withTests = wanted.version() < wanted.columns().size() ? wanted : null;
+      isCurrent = withTests == null && Arrays.equals(encode(schema), encode(wanted));
       fixedBytes = VALUE_BYTES * Math.max(schema.columns().size(), wanted.columns().size());
       for (Schema.Column column : wanted.columns()) {
         if (column.whenMissing() instanceof Value.Text text && schema.indexOf(column.name()) < 0) {

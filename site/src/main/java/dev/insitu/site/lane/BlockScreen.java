@@ -1,0 +1,143 @@
+package dev.insitu.site.lane;
+
+import static dev.insitu.rules.EventBlock.MOST_ROWS;
+import static dev.insitu.rules.EventBlock.first;
+import static dev.insitu.rules.EventBlock.next;
+import dev.insitu.site.filter.EventWeigher;
+import dev.insitu.site.filter.KeyLoad;
+import dev.insitu.site.index.BlockKeys;
+import dev.insitu.site.store.SavedBlock;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Weighs a lane's events, adds them to its index and to their keys' loads, and marks the new ones
+ * that are not plainly under their ceilings for the filter.
+ *
+ * <p>This is all that most events ever cost. Each step is taken for a whole block, so that its cache
+ * misses overlap, and none makes an object.
+ */
+final class BlockScreen {
+  private final LaneCache cache;
+
+  // By row.
+  private final BlockKeys keys = new BlockKeys();
+  private final double[] heaviest = new double[MOST_ROWS];
+  private final double[] totals = new double[MOST_ROWS];
+  private final long[] firstSeqs = new long[MOST_ROWS];
+
+  /** It is made anew for each block, since the collector need not track a young array. */
+  private @Nullable KeyHistory[] histories = {};
+
+  /** By rule, the new rows that it must check. */
+  private long[] due = {};
+
+  BlockScreen(LaneCache cache) {
+    this.cache = cache;
+  }
+
+  /** Returns the rows that count for some rule. */
+  long take(SavedBlock block, long offered, long reportedSeq) {
+    long rows = keys.take(cache.lane(), block, offered);
+    long fresh = rows & block.from(reportedSeq);
+    long sought = cache.index().isBuilt() ? rows : fresh;
+    histories = new KeyHistory[block.size()];
+    cache.histories().getAll(keys, sought, histories);
+    long loaded = 0;
+    for (int row = first(sought); row < MOST_ROWS; row = next(sought, row)) {
+      loaded |= loadOf(row) == null ? 0 : 1L << row;
+    }
+
+    long counted = weigh(block, rows, loaded, fresh);
+    cache.index().add(block, keys, rows, heaviest);
+    note(block, counted & sought, fresh);
+
+    long doubted = doubt(block, loaded, counted & fresh);
+    for (int row = first(doubted); row < MOST_ROWS; row = next(doubted, row)) {
+      cache.markUnchecked(keys.text(row), block.seq(row));
+    }
+    return counted;
+  }
+
+  private long weigh(SavedBlock block, long rows, long loaded, long fresh) {
+    List<RuleState> rules = cache.rules();
+    EventWeigher weigher = cache.weigher();
+    weigher.take(block);
+    Arrays.fill(heaviest, 0);
+    due = due.length == rules.size() ? due : new long[rules.size()];
+    long counted = 0;
+    for (int position = 0; position < due.length; position++) {
+      RuleState state = rules.get(position);
+      long read = rows & block.preceding(state.rule.untilMs());
+      long postponed = state.postponed(block, read);
+      for (int row = first(postponed); row < MOST_ROWS; row = next(postponed, row)) {
+        state.markUnweighed(block.timeMs(row));
+        KeyLoad load = loadOf(row);
+        if (load != null) {
+          load.forget(state);
+        }
+      }
+
+      long relevant = weigher.relevant(position, state.rule, read & ~postponed);
+      long forIndex = relevant & block.from(state.weighedFromSeq);
+      long forLoads = relevant & loaded;
+      weigher.weigh(state, forIndex | forLoads);
+      weigher.raise(state, forIndex, heaviest);
+      for (int row = first(forLoads); row < MOST_ROWS; row = next(forLoads, row)) {
+        Objects.requireNonNull(loadOf(row)).add(state, row, weigher);
+      }
+      state.indexed += Long.bitCount(relevant);
+      due[position] = state.keepsUp() ? relevant & fresh : 0;
+      counted |= relevant | postponed;
+    }
+    return counted;
+  }
+
+  private void note(SavedBlock block, long rows, long fresh) {
+    for (int row = first(rows); row < MOST_ROWS; row = next(rows, row)) {
+      KeyHistory history = histories[row];
+      if (history != null) {
+        history.lastSeenMs = Math.max(history.lastSeenMs, block.timeMs(row));
+        if (history.load != null) {
+          history.load.countEvent();
+        }
+        if ((fresh >>> row & 1) != 0 && cache.floods().isFlooding(history.key)) {
+          cache.floods().onNewEvent(history, block.event(row), cache.rules());
+        }
+      }
+    }
+  }
+
+  /** A key that has a load is too busy for its bucket to show more. */
+  private long doubt(SavedBlock block, long loaded, long rows) {
+    cache.index().weighAround(block, keys, rows & ~loaded, totals, firstSeqs);
+    long doubted = 0;
+    for (int position = 0; position < due.length; position++) {
+      RuleState state = cache.rules().get(position);
+      long open = due[position] & ~doubted;
+      for (int row = first(open); row < MOST_ROWS; row = next(open, row)) {
+        doubted |= passes(state, block, row) ? 0 : 1L << row;
+      }
+    }
+    return doubted;
+  }
+
+  private boolean passes(RuleState state, SavedBlock block, int row) {
+    KeyHistory history = histories[row];
+    long timeMs = block.timeMs(row);
+    if (history != null && state.rule.isNearHit(history.terms) && state.rule.isHeavy(block.event(row))) {
+      return false;
+    } else if (history != null && history.load != null) {
+      return LaneCache.isUnderClaim(state, state.allowance(), history, timeMs);
+    }
+    int ceiling = LaneCache.lowestCeiling(state, state.allowance(), history, timeMs);
+    return state.fits(ceiling, timeMs, totals[row], firstSeqs[row]);
+  }
+
+  private @Nullable KeyLoad loadOf(int row) {
+    KeyHistory history = histories[row];
+    return history == null ? null : history.load;
+  }
+}
