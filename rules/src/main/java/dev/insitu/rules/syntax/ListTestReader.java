@@ -6,10 +6,13 @@ import dev.insitu.rules.Predicate;
 import dev.insitu.rules.ScalarFunction;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Value;
+import dev.insitu.rules.syntax.grammar.RulesParser.NameContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.PrimaryContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.TestContext;
 import java.util.List;
 import org.antlr.v4.runtime.tree.ParseTree;
+import org.antlr.v4.runtime.tree.Trees;
+import org.jspecify.annotations.Nullable;
 
 /** Turns IN LIST and STARTS WITH LIST into tests of a hidden column. */
 final class ListTestReader {
@@ -22,8 +25,7 @@ final class ListTestReader {
 
   /** The test without its NOT. {@code left} is its left side, which may be of an earlier step. */
   static Predicate read(TestContext test, Typed left, Scope scope) {
-    Schema.Column column = column(test, scope);
-    int position = scope.hiddenColumn(test, column);
+
     List<Predicate.Operand> leaves = Expressions.leaves(left.operand()).toList();
     boolean ofEarlier = leaves.stream().anyMatch(Predicate.EarlierRef.class::isInstance);
     if (ofEarlier && leaves.stream().anyMatch(Predicate.ColumnRef.class::isInstance)) {
@@ -32,6 +34,9 @@ final class ListTestReader {
           "a list can be tested only against the columns of one event",
           "test each step by itself");
     }
+    Scope one = scope.ofOneEvent(stepOf(test.left), test);
+    Schema.Column column = column(test, one);
+    int position = scope.adopt(one, one.hiddenColumn(test, column));
     Predicate.Operand answer =
         ofEarlier ? new Predicate.EarlierRef(position) : new Predicate.ColumnRef(position);
     return new Predicate.Compare(
@@ -40,6 +45,16 @@ final class ListTestReader {
             : Expressions.call(ScalarFunction.AMONG, left.operand(), answer),
         Predicate.Operator.EQUAL,
         ONE);
+  }
+
+  /** The step that an expression names, if it names one. */
+  private static @Nullable NameContext stepOf(ParseTree expression) {
+    for (ParseTree part : Trees.getDescendants(expression)) {
+      if (part instanceof PrimaryContext term && term.field != null) {
+        return term.first;
+      }
+    }
+    return null;
   }
 
   /** The hidden column of the test. */

@@ -7,6 +7,7 @@ import dev.insitu.site.lane.KeyHistory;
 import dev.insitu.site.lane.LaneCache;
 import dev.insitu.site.lane.RuleState;
 import dev.insitu.site.store.EventStore;
+import dev.insitu.site.store.LaneEvents;
 import dev.insitu.site.store.SavedEvent;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -53,7 +54,7 @@ public final class LongValues {
    * slices can part those events. One of them is taken to stand for all.
    */
   public static boolean crowdAnInstant(LaneCache cache, RuleState rule, String key, long fromMs) {
-    EventStore store = cache.store();
+    LaneEvents store = cache.store();
     LongList seqs = cache.index().newest(key, fromMs - 1, GiantKey.TOO_MANY_EVENTS);
     if (!store.exceed(seqs, MOST_EXCESS_BYTES)) {
       return false;

@@ -14,7 +14,7 @@ import dev.insitu.protocol.message.Statement;
 import dev.insitu.rules.KeyedHash;
 import dev.insitu.site.index.SeqsByTime;
 import dev.insitu.site.log.Note;
-import dev.insitu.site.store.EventStore;
+import dev.insitu.site.store.LaneEvents;
 import dev.insitu.site.store.PagedLog;
 import dev.insitu.site.store.SavedEvent;
 import it.unimi.dsi.fastutil.Hash;
@@ -102,7 +102,7 @@ public final class KeyHistories {
     }
   }
 
-  private final EventStore store;
+  private final LaneEvents store;
   private final PagedLog tape;
   private final HistoryTable histories = new HistoryTable();
   private final Map<Terms, Terms> commonTerms = new HashMap<>();
@@ -117,7 +117,7 @@ public final class KeyHistories {
   private int shelvedKeys;
   private long shelvedBytes;
 
-  KeyHistories(EventStore store, PagedLog tape) {
+  KeyHistories(LaneEvents store, PagedLog tape) {
     this.store = store;
     this.tape = tape;
   }
