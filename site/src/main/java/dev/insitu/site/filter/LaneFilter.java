@@ -1,5 +1,7 @@
 package dev.insitu.site.filter;
 
+import java.util.HashSet;
+import java.util.Set;
 import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
@@ -51,6 +53,9 @@ public final class LaneFilter {
 
   private static final int SAMPLED_EVENTS = 256;
 
+  /** Filtering a key takes as long as reading so many events, besides its own. */
+  private static final int READS_PER_KEY = 6;
+
   /** A report holds at most so many keys of a withdrawal, as each may have events to push. */
   private static final int WITHDRAWN_KEYS = 512;
 
@@ -76,6 +81,12 @@ public final class LaneFilter {
   private long accounted;
   private boolean oldestsTurn;
 
+  // Of the new events from this number on: the rules for which all have been looked at again, and
+  // how many of the keys in doubt have been filtered.
+  private long newFromSeq = -1;
+  private List<RuleFilter> doubtedFor = List.of();
+  private int filtered;
+
   public LaneFilter(
       SiteState state, LaneCache cache, AdmissionControl admission, RuleThrottle throttle) {
     this.throttle = throttle;
@@ -95,13 +106,18 @@ public final class LaneFilter {
    * What the site must say of this lane now.
    *
    * @param visited keys whose turn it is to be looked at for idle claims
+   * @param checks the work that keys with new events may take
    */
   public List<Note> report(
-      List<Request> requests, boolean urgent, List<KeyHistory> visited, WorkSlice rescans) {
+      List<Request> requests, boolean urgent, List<KeyHistory> visited, WorkSlice checks, WorkSlice rescans) {
     long nowMs = state.closedMs();
     prepare();
+    if (newFromSeq != state.reportedSeq()) {
+      newFromSeq = state.reportedSeq();
+      doubtedFor = List.of();
+      filtered = 0;
+    }
     doubtNewEvents();
-    cache.unchecked().keySet().forEach(this::filterOf);
     serve(requests, urgent);
     for (PacedAnswers.Slice slice : slices) {
       RuleFilter rule = Objects.requireNonNull(rules.get(slice.pull().rule()));
@@ -112,24 +128,25 @@ public final class LaneFilter {
         responder(history.key).release();
       }
     }
-    int notRescanned = keys.size();
+    Set<String> notRescanned = new HashSet<>(keys.keySet());
     withdraw(rescans);
+
     List<Note> notes = new ArrayList<>();
+    filterNewEvents(checks, notes);
     // Each key is let go at once, as it holds all the events that were read for it.
     for (Iterator<KeyFilter> each = keys.values().iterator(); each.hasNext(); each.remove()) {
       KeyFilter key = each.next();
       int before = notes.size();
-      key.finish(notes);
-      admission.noteReportingStep();
-      if (notRescanned-- <= 0) {
+      finish(key, notes);
+      if (!notRescanned.contains(key.history().key)) {
         admission.chargeRescan(notes.size() - before);
-      }
-      if (key.claimedLightly()) {
-        together.recordLightClaim();
       }
     }
     cache.markFiltered();
     account(requests.size(), notes);
+    if (hasKeysLeft()) {
+      return notes;
+    }
 
     Lane lane = cache.lane();
     for (RuleFilter rule : enforced) {
@@ -141,6 +158,32 @@ public final class LaneFilter {
       }
     }
     return notes;
+  }
+
+  /** Whether it takes a further report to account for all closed events. */
+  public boolean hasKeysLeft() {
+    return filtered < cache.unchecked().size();
+  }
+
+  private void filterNewEvents(WorkSlice checks, List<Note> notes) {
+    Iterator<String> doubted = cache.unchecked().keySet().iterator();
+    for (int done = 0; done < filtered; done++) {
+      doubted.next();
+    }
+    for (; doubted.hasNext() && !checks.isOver(); filtered++) {
+      KeyFilter key = filterOf(doubted.next());
+      keys.remove(key.history().key);
+      finish(key, notes);
+      checks.charge((long) WorkSlice.READ_UNITS * (READS_PER_KEY + key.events().size()));
+    }
+  }
+
+  private void finish(KeyFilter key, List<Note> notes) {
+    key.finish(notes);
+    admission.noteReportingStep();
+    if (key.claimedLightly()) {
+      together.recordLightClaim();
+    }
   }
 
   public boolean lags() {
@@ -261,9 +304,11 @@ public final class LaneFilter {
     }
     List<RuleFilter> doubting = new ArrayList<>(enforced);
     doubting.removeIf(rule -> !rule.doubtsCache());
-    if (doubting.isEmpty()) {
+    if (doubtedFor.containsAll(doubting)) {
       return;
     }
+    doubtedFor = doubting;
+    filtered = 0;
 
     LongSet marked = new LongOpenHashSet();
     cache.unchecked().values().forEach(marked::addAll);

@@ -319,7 +319,7 @@ public final class LaneCache {
           int ceiling = lowestCeiling(state, state.allowance(), history, nowMs);
           if (state.keepsUp()
               && ceiling > WeightLevel.NONE
-              && !isUnderClaim(state, state.allowance(), history, nowMs)
+              && !isSurelyUnder(state, state.allowance(), key, nowMs)
               && !events.isGiant(state, nowMs)) {
             events.bound(state, nowMs, WeightLevel.weight(ceiling));
           }

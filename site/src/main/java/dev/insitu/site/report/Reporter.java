@@ -1,5 +1,7 @@
 package dev.insitu.site.report;
 
+import dev.insitu.protocol.message.Message.Catalog;
+import dev.insitu.protocol.message.Message.CatalogConfirmation;
 import dev.insitu.protocol.bounds.Terms;
 import dev.insitu.protocol.catalog.CatalogDelta;
 import dev.insitu.protocol.clock.Time;
@@ -206,7 +208,7 @@ public final class Reporter {
       catchUpTurn = (catchUpTurn + 1) % lanes.size();
       List<Note> notes = lanes.get(catchUpTurn).catchUp();
       if (!notes.isEmpty()) {
-        split(notes, List.of());
+        split(notes, List.of(), true);
       }
     }
   }
@@ -222,6 +224,8 @@ public final class Reporter {
     List<Note> notes = new ArrayList<>();
     List<Statement> carried = new ArrayList<>();
     carriedBytes = 0;
+    // A beat with many keys in doubt takes several reports, so that saves go on between.
+    WorkSlice checks = state.limits().slice(WorkSlice.UNITS);
     WorkSlice rescans = state.limits().slice(WorkSlice.UNITS);
     if (!admission.admitsRescan()) {
       rescans.end();
@@ -255,7 +259,8 @@ public final class Reporter {
       slices.stream()
           .filter(slice -> slice.pull().lane() == cache.lane().id())
           .forEach(filter::answer);
-      notes.addAll(filter.report(own, urgent, carry(cache, carried), rescans));
+      notes.addAll(filter.report(own, urgent, carry(cache, carried), checks, rescans));
+      reportDue |= filter.hasKeysLeft();
       for (Request request : own) {
         if (request instanceof Request.Fetch takenBack) {
           paced.onTakenBack(cache, takenBack.key());
@@ -263,7 +268,7 @@ public final class Reporter {
       }
     }
 
-    split(notes, carried);
+    split(notes, carried, !reportDue);
     requests.removeIf(request -> !isUnbuilt(state.lane(request.lane())));
     urgent = closesBeat && (paced.hasWaiting() || costlyPulls.isOverdue());
   }
@@ -316,7 +321,7 @@ public final class Reporter {
   }
 
   /** Never splits the statements on one key: only together do they keep the invariant. */
-  private void split(List<Note> notes, List<Statement> carried) {
+  private void split(List<Note> notes, List<Statement> carried, boolean complete) {
     int from = 0;
     do {
       int until = from;
@@ -335,7 +340,7 @@ public final class Reporter {
       planned.add(
           new Entry.Report(
               state.step() + planned.size(),
-              until == notes.size(),
+              complete && until == notes.size(),
               urgent,
               notes.subList(from, until),
               from == 0 ? carried : List.of(),

@@ -373,10 +373,10 @@ public final class EventStore {
     PackedEvents rows = new PackedEvents(site, stream.columns().size(), 0);
     for (int i = batchOf(fromSeq); i < batches.size() && firstSeqs.getLong(i) < untilSeq; i++) {
       Stored stored = batches.get(i);
-      boolean asSaved = stored.version().isCurrent()
+      boolean asSaved = stream.join() == null && stored.version().isCurrent()
           && stored.version().schema.columns().size() == rows.columns();
       int row = (int) Math.max(0, fromSeq - stored.firstSeq());
-      int endRow = stored.isOf(stream.name()) ? (int) Math.min(stored.count(), untilSeq - stored.firstSeq()) : 0;
+      int endRow = stream.reads(stored.stream()) ? (int) Math.min(stored.count(), untilSeq - stored.firstSeq()) : 0;
       while (row < endRow) {
         if (!block.hasRoom(asSaved) || block.size() >= stored.rowsIn(BYTES_PER_READ)) {
           if (!visitor.test(block)) {
@@ -392,7 +392,7 @@ public final class EventStore {
           block.addNew(rows, seq, stored.savedAtMs());
         } else {
           for (Event event : read(stored, row, untilRow)) {
-            block.add(new SavedEvent(seq++, stored.savedAtMs(), event));
+            block.add(new SavedEvent(seq++, stored.savedAtMs(), stream.rowOf(stored.stream(), event)));
           }
         }
         row = untilRow;
