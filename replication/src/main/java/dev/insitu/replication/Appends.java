@@ -132,6 +132,10 @@ final class Appends {
     takeWaiting().forEach(this::route);
   }
 
+  synchronized boolean hasWaiting() {
+    return !waiting.isEmpty();
+  }
+
   private void route(Append append) {
     Optional<String> leader = monitor.leader().filter(peers::isConnected);
     if (clock.nowMs() - append.sinceMs() > 2 * LogSettings.ELECTION_TIMEOUT_MS) {

@@ -39,7 +39,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Member {
   private static final Logger LOG = LoggerFactory.getLogger(Member.class);
-  private static final long TICKS_A_SECOND = 1000 / ElectionMonitor.TICK_MS;
+  private static final long MAINTAIN_EVERY_MS = 1000;
 
   final Appends appends;
   final Barriers barriers;
@@ -60,7 +60,7 @@ final class Member {
   private CompletableFuture<Void> scrub = CompletableFuture.completedFuture(null);
   private OptionalLong restoredAt = OptionalLong.empty();
   private boolean givesWay;
-  private long ticks;
+  private long unmaintainedMs;
 
   Member(
       LogSettings settings,
@@ -133,13 +133,13 @@ final class Member {
   }
 
   /** Throws once this member cannot go on. */
-  void tick(long trimBefore) throws IOException {
+  void tick(long trimBefore, long pausedMs) throws IOException {
     if (fault.get() != null) {
       throw new IOException(fault.get());
     }
     updateIdentity();
     monitor
-        .tick(raft.map(RaftNode::role).orElse(Role.NOT_STARTED))
+        .tick(raft.map(RaftNode::role).orElse(Role.NOT_STARTED), pausedMs)
         .ifPresent(term -> raft.orElseThrow().stand(term));
     givesWay =
         monitor.identities.mustGiveWay(raft.isPresent())
@@ -182,9 +182,18 @@ final class Member {
       // restorable group records a loss by an entry instead, which may not be committed yet.
       store.markAsIntact();
     }
-    if (++ticks % TICKS_A_SECOND == 0 && gate.isOpen() && scrub.isDone()) {
+    unmaintainedMs += pausedMs;
+    if (unmaintainedMs >= MAINTAIN_EVERY_MS && gate.isOpen() && scrub.isDone()) {
+      unmaintainedMs = 0;
       scrub = CompletableFuture.runAsync(() -> maintain(trimBefore), workers);
     }
+  }
+
+  /** How long the next tick can wait. */
+  long pauseMs() {
+    return gate.isOpen() && monitor.isCalm() && !appends.hasWaiting()
+        ? ElectionMonitor.CALM_TICK_MS
+        : ElectionMonitor.TICK_MS;
   }
 
   private void updateIdentity() throws IOException {

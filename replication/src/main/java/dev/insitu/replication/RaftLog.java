@@ -1,5 +1,6 @@
 package dev.insitu.replication;
 
+import dev.insitu.replication.ReplicatedLog.Replica;
 import dev.insitu.replication.disk.LogFolder;
 import dev.insitu.replication.election.ElectionMonitor;
 import dev.insitu.replication.election.VoteGate;
@@ -290,10 +291,8 @@ public final class RaftLog implements ReplicatedLog {
 
   private void keep() {
     try (lock) {
-      while (!stopping.await(
-          member == null ? LogSettings.ELECTION_TIMEOUT_MS : ElectionMonitor.TICK_MS,
-          TimeUnit.MILLISECONDS)) {
-        step();
+      for (long pauseMs = pauseMs(); !stopping.await(pauseMs, TimeUnit.MILLISECONDS); pauseMs = pauseMs()) {
+        step(pauseMs);
       }
       stopMember();
     } catch (IOException | InterruptedException e) {
@@ -303,11 +302,16 @@ public final class RaftLog implements ReplicatedLog {
     }
   }
 
-  private void step() throws IOException, InterruptedException {
+  private long pauseMs() {
+    Member running = member;
+    return running == null ? LogSettings.ELECTION_TIMEOUT_MS : running.pauseMs();
+  }
+
+  private void step(long pausedMs) throws IOException, InterruptedException {
     Member running = member;
     try {
       if (running != null) {
-        running.tick(trimBefore.get());
+        running.tick(trimBefore.get(), pausedMs);
         if (running.givesWay()) {
           giveWay();
         }

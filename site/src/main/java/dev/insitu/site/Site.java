@@ -1,5 +1,6 @@
 package dev.insitu.site;
 
+import dev.insitu.protocol.message.Message.Incarnation;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.ClusterClock;
 import dev.insitu.protocol.clock.Time;
@@ -599,6 +600,16 @@ public final class Site {
     boolean behind = state != null && state.indexer().catchUp();
     caughtUp |= state != null && !behind;
     return behind;
+  }
+
+  /** Whether a report would have to wait for {@link #catchUp}. */
+  public boolean owesIndex() {
+    return state != null && state.indexer().isOwed();
+  }
+
+  /** Whether it has work that goes on only as it is polled: for a rule that lags, or for its line. */
+  public boolean awaitsPoll() {
+    return lagging().findAny().isPresent() || (leading && !feeds.areUpToDate());
   }
 
   /** Lets cluster time pass. Call it at least once just after each beat. */

@@ -27,6 +27,9 @@ public final class ElectionMonitor {
   /** How often {@link #tick} is to be called. */
   public static final long TICK_MS = 20;
 
+  /** So seldom will do while {@link #isCalm}. */
+  public static final long CALM_TICK_MS = 100;
+
   private static final Logger LOG = LoggerFactory.getLogger(ElectionMonitor.class);
 
   /** What this member is in Raft. */
@@ -79,9 +82,9 @@ public final class ElectionMonitor {
   }
 
   /** Returns the term to leave behind, if this member should call an election now. */
-  public OptionalLong tick(Role current) {
+  public OptionalLong tick(Role current, long pausedMs) {
     role = current;
-    watchForStalls();
+    watchForStalls(pausedMs);
     long nowMs = clock.nowMs();
     if (current == Role.LEADER) {
       heardLeader(settings.self(), store.term());
@@ -121,6 +124,14 @@ public final class ElectionMonitor {
     return OptionalLong.of(Math.max(term, store.term()));
   }
 
+  /** Whether a site's leader is known, and can't come under suspicion before a calm tick. */
+  public boolean isCalm() {
+    return settings.profile() == LogSettings.Profile.LOCAL
+        && !stalled
+        && leader().isPresent()
+        && clock.nowMs() + CALM_TICK_MS - quietSinceMs < settings.profile().suspectAfterMs;
+  }
+
   private Map<String, MemberStatus> answersSince(long sinceMs) {
     Map<String, MemberStatus> answers = poll.answersSince(sinceMs);
     answers.replaceAll((name, answer) -> answer.seenFrom(store.identity()));
@@ -131,9 +142,9 @@ public final class ElectionMonitor {
     return Math.max(quietSinceMs, clock.nowMs() - ELECTION_TIMEOUT_MS);
   }
 
-  private void watchForStalls() {
-    diskStalled = disk.look(store.progress());
-    boolean replicaStalled = replica.look(replicaProgress.get());
+  private void watchForStalls(long pausedMs) {
+    diskStalled = disk.look(store.progress(), pausedMs);
+    boolean replicaStalled = replica.look(replicaProgress.get(), pausedMs);
     if ((diskStalled || replicaStalled) && !stalled) {
       LOG.warn(
           "{}: the {} has stalled, and this member is out of service meanwhile",

@@ -3,22 +3,22 @@ package dev.insitu.replication.election;
 import java.util.OptionalLong;
 
 /**
- * Notices that work which is waiting has got no further for some time. It counts looks instead of
+ * Notices that work which is waiting has got no further for some time. It adds up its planned pauses instead of
  * reading a clock, so a pause of the whole process is not taken for the work's fault.
  */
 final class StallDetector {
-  private final long limit;
+  private final long limitMs;
   private OptionalLong place = OptionalLong.empty();
-  private long stillLooks;
+  private long stillMs;
 
   StallDetector(long afterMs) {
-    this.limit = afterMs / ElectionMonitor.TICK_MS;
+    this.limitMs = afterMs;
   }
 
   /** Takes the place that the work has reached, or nothing if none is waiting. */
-  boolean look(OptionalLong reached) {
-    stillLooks = reached.isPresent() && reached.equals(place) ? stillLooks + 1 : 0;
+  boolean look(OptionalLong reached, long pausedMs) {
+    stillMs = reached.isPresent() && reached.equals(place) ? stillMs + pausedMs : 0;
     place = reached;
-    return stillLooks > limit;
+    return stillMs > limitMs;
   }
 }

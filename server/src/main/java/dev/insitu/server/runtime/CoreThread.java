@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -51,6 +52,10 @@ public final class CoreThread implements Executor, AutoCloseable {
 
   public void repeat(long periodMs, Runnable task) {
     thread.scheduleWithFixedDelay(() -> run(task), 0, periodMs, MILLISECONDS);
+  }
+
+  ScheduledFuture<?> schedule(long delayMs, Runnable task) {
+    return thread.schedule(() -> run(task), delayMs, MILLISECONDS);
   }
 
   /** Asks on a client's behalf. The question may throw a {@link Problem} without harm. */

@@ -1,5 +1,6 @@
 package dev.insitu.server.runtime;
 
+import org.jspecify.annotations.Nullable;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.stream.Collectors.toMap;
 
@@ -34,6 +35,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ScheduledFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -73,6 +75,7 @@ public final class NodeRuntime implements AutoCloseable {
   private volatile ReplicatedLog log;
   private volatile HttpServer http;
   private volatile ConnectorRunner connectorRunner;
+  private @Nullable ScheduledFuture<?> nextPoll;
 
   public NodeRuntime(NodeConfig config, Clock wall) throws IOException {
     this.config = config;
@@ -143,7 +146,7 @@ public final class NodeRuntime implements AutoCloseable {
       LOG.warn("HTTP is plain, so tokens and events cross the network in the clear");
     }
     links.open();
-    core.repeat(POLL_MS, this::poll);
+    core.execute(this::poll);
     core.repeat(METRICS_MS, metrics::copyFromCore);
     core.repeat(METRICS_MS, health::logChange);
     configThread.repeat(METRICS_MS, membership::poll);
@@ -237,6 +240,15 @@ public final class NodeRuntime implements AutoCloseable {
     clock.compare(monotonicMs());
     healthCollector.poll(monotonicMs());
     role.poll();
+    nextPoll = core.schedule(role.pauseMs(), this::poll);
+  }
+
+  /** Brings the next poll forward. Call it on the core thread. */
+  public void pollWithin(long delayMs) {
+    if (nextPoll != null && nextPoll.getDelay(MILLISECONDS) > delayMs) {
+      nextPoll.cancel(false);
+      nextPoll = core.schedule(delayMs, this::poll);
+    }
   }
 
   /** Why the log or the core can't serve now, if it can't. */

@@ -32,6 +32,11 @@ public interface Role {
 
   void poll();
 
+  /** How long the next poll can wait, unless {@link NodeRuntime#pollWithin} is called. */
+  default long pauseMs() {
+    return NodeRuntime.POLL_MS;
+  }
+
   /** Follows a change of the coordinators. */
   void reconfigure(Topology topology);
 

@@ -86,6 +86,11 @@ final class SaveQueue {
     return heldBytes;
   }
 
+  /** Whether some batch waits for a poll. */
+  boolean hasWaiting() {
+    return !queue.isEmpty();
+  }
+
   private void sendEntry() {
     if (queue.isEmpty()) {
       return;

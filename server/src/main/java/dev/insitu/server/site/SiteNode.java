@@ -47,7 +47,13 @@ import org.slf4j.LoggerFactory;
 @SuppressWarnings("NullAway.Init") // No client is served before the first poll.
 public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   private static final Logger LOG = LoggerFactory.getLogger(SiteNode.class);
-  private static final long WITNESS_SAVE_MS = 100;
+  private static final long WITNESS_RETRY_MS = 1_000;
+
+  /** Waking a thread costs more than most polls do, so a member that awaits nothing polls seldom. */
+  private static final long RESTING_POLL_MS = 100;
+
+  /** A message may start timers, which are attended to for so long. */
+  private static final long ATTENTIVE_MS = 1_000;
 
   /** Leaves room in an entry for its header. */
   private static final int MAX_BATCH_BYTES = RaftLog.MAX_ENTRY_BYTES - 1024;
@@ -97,6 +103,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   private final IngestGate gate;
   private final LookupServer lookups = new LookupServer(System::nanoTime);
   private boolean leading;
+  private long attentiveUntilMs = Long.MIN_VALUE;
 
   // What the HTTP thread needs to know of the core, as of its last poll.
   private volatile boolean begun;
@@ -111,7 +118,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
     this.runtime = runtime;
     witness = new WitnessFile(runtime.config().data().resolve("witness"));
     witnessThread = runtime.newThread("witness");
-    witnessThread.repeat(WITNESS_SAVE_MS, witness::save);
+    witnessThread.repeat(WITNESS_RETRY_MS, witness::save);
     NodeConfig config = runtime.config();
     statsReporter = new SiteStatsReporter(runtime.links(), runtime.links().distant());
     pages = new ScratchPages(config.data().resolve("scratch"), NEWEST_PAGES_BYTES);
@@ -165,7 +172,11 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
 
   @Override
   public byte[] apply(long index, byte[] entry) {
-    return site.apply(index, entry);
+    byte[] result = site.apply(index, entry);
+    if (begun) {
+      runtime.pollWithin(pauseMs());
+    }
+    return result;
   }
 
   @Override
@@ -202,6 +213,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
     this.leading = leading;
 
     site.onLeadership(leading);
+    attend();
   }
 
   @Override
@@ -214,6 +226,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
 
   @Override
   public void receive(String from, Message message) {
+    attend();
     if (message instanceof Message.Envelope envelope && envelope.body().hasEventQuestions()) {
       lookUp(from, envelope.body().getEventQuestions());
     } else if (!(message instanceof Message.KeepMark keep)) {
@@ -221,6 +234,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
       site.takeSuccessor().ifPresent(this::handOver);
     } else if (runtime.topology().coordinators().contains(from)) {
       runtime.links().send(from, witness.receive(keep));
+      witnessThread.execute(witness::save);
     }
   }
 
@@ -267,6 +281,24 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
       gate.poll();
     }
     saves.poll();
+  }
+
+  @Override
+  public long pauseMs() {
+    if (!begun || !runtime.log().isCaughtUp()) {
+      return NodeRuntime.POLL_MS;
+    } else if (site.owesIndex()) {
+      return 1;
+    }
+    boolean waits = saves.hasWaiting() || site.awaitsPoll() || monotonicMs() < attentiveUntilMs;
+    long pauseMs = waits ? NodeRuntime.POLL_MS : RESTING_POLL_MS;
+    int beatMs = runtime.topology().beatMs();
+    return leading ? Math.min(pauseMs, beatMs - Math.floorMod(runtime.savingMs() - 1, beatMs)) : pauseMs;
+  }
+
+  private void attend() {
+    attentiveUntilMs = monotonicMs() + ATTENTIVE_MS;
+    runtime.pollWithin(NodeRuntime.POLL_MS);
   }
 
   @Override
@@ -379,7 +411,9 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
       }
       gate.admit(batch, encoded.length, source);
     }
-    return saves.save(encoded, batch.identity() != null);
+    CompletableFuture<Receipt> receipt = saves.save(encoded, batch.identity() != null);
+    runtime.pollWithin(pauseMs());
+    return receipt;
   }
 
   @Override
