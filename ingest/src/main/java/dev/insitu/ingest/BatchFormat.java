@@ -39,7 +39,10 @@ public enum BatchFormat {
 
   /** Every event of the body, with times in cluster time, or else a {@link BadBatch}. */
   public List<Event> decode(byte[] body, Intake intake) {
-    return build(intake, body.length / valueBytes, events -> {
+    return build(
+        intake,
+        body.length / valueBytes,
+        events -> {
           switch (this) {
             case NDJSON -> new JsonDecoder(events).decodeLines(text(body));
             case CSV -> new CsvDecoder(events).decode(text(body));
@@ -57,7 +60,8 @@ public enum BatchFormat {
     return build(intake, 0, events -> new JsonDecoder(events).decodeRecord(text(value), leftOut));
   }
 
-  private static List<Event> build(Intake intake, int expectedValues, Consumer<EventBuilder> decoder) {
+  private static List<Event> build(
+      Intake intake, int expectedValues, Consumer<EventBuilder> decoder) {
     EventBuilder events = new EventBuilder(intake, expectedValues);
     try {
       decoder.accept(events);
@@ -73,7 +77,8 @@ public enum BatchFormat {
     if (text.indexOf(REPLACEMENT) >= 0) {
       CharBuffer sound = CharBuffer.allocate(body.length);
       if (UTF_8.newDecoder().decode(ByteBuffer.wrap(body), sound, true).isError()) {
-        throw new BadBatch(1 + sound.flip().chars().filter(c -> c == '\n').count(), "the text is not UTF-8");
+        throw new BadBatch(
+            1 + sound.flip().chars().filter(c -> c == '\n').count(), "the text is not UTF-8");
       }
     }
     return !text.isEmpty() && text.charAt(0) == BYTE_ORDER_MARK ? text.substring(1) : text;

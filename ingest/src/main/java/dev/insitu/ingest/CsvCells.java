@@ -1,9 +1,8 @@
 package dev.insitu.ingest;
 
-import dev.insitu.rules.Schema;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.io.NumberInput;
-import dev.insitu.rules.Value;
+import dev.insitu.rules.Schema;
 import java.io.IOException;
 
 /** Reads the value of one column from the text of a CSV cell. */
@@ -74,7 +73,7 @@ final class CsvCells {
       if (json.nextToken() != null) {
         throw row.bad(column, "has something after its outcomes");
       }
-      
+
     } catch (IOException malformed) {
       throw row.bad(column, "holds " + JsonCells.explain(malformed));
     }

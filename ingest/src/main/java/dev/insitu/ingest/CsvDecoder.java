@@ -1,16 +1,15 @@
 package dev.insitu.ingest;
 
 import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
-import java.util.Arrays;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import de.siegmar.fastcsv.reader.CsvParseException;
-import java.nio.CharBuffer;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Iterator;
+import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Reads RFC 4180 CSV whose first line names the columns, in any order. */
 final class CsvDecoder extends AbstractBaseCsvCallbackHandler<CsvDecoder> {

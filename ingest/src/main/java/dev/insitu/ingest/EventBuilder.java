@@ -1,11 +1,9 @@
 package dev.insitu.ingest;
 
-import dev.insitu.protocol.codec.PackedEvents;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.codec.PackedEvents;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Schema;
-import dev.insitu.rules.Value;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 

@@ -100,7 +100,9 @@ final class JsonCells {
         row.checkText(column, name);
       }
       Value value =
-          numbers ? new Value.Int(RowReader.wholeNumber(row.column(column).name(), name)) : new Value.Text(name);
+          numbers
+              ? new Value.Int(RowReader.wholeNumber(row.column(column).name(), name))
+              : new Value.Text(name);
       json.nextToken();
       outcomes.add(new Value.Outcome(value, probability(json, column)));
     }

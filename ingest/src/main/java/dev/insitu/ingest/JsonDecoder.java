@@ -1,11 +1,9 @@
 package dev.insitu.ingest;
 
-import com.fasterxml.jackson.core.base.ParserBase;
-import com.fasterxml.jackson.core.io.SerializedString;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.io.SerializedString;
 import java.io.IOException;
-import java.nio.CharBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -82,8 +80,7 @@ final class JsonDecoder {
 
   /** Reads objects in any layout, and leaves out the fields that are no misspelt columns. */
   void decodeRecord(String text, Consumer<String> leftOut) {
-    try (JsonParser json =
-        JsonCells.FACTORY.createParser(text)) {
+    try (JsonParser json = JsonCells.FACTORY.createParser(text)) {
       while (json.nextToken() != null) {
         events.moveTo(json.currentTokenLocation().getLineNr());
         if (json.currentToken() != JsonToken.START_OBJECT) {

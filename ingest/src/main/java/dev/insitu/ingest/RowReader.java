@@ -1,14 +1,13 @@
 package dev.insitu.ingest;
 
-import com.fasterxml.jackson.core.JsonToken;
-import dev.insitu.protocol.codec.PackedEvents;
 import static dev.insitu.ingest.BadValue.quote;
 
 import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import dev.insitu.protocol.codec.PackedEvents;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Value;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -161,15 +160,19 @@ public final class RowReader {
     } catch (NumberFormatException emptyOrTooLong) {
       // Reported below, like any other text that is no number.
     }
-    throw new BadValue(name + " must be a whole number of at most 64 bits, not " + quote(text.toString()));
+    throw new BadValue(
+        name + " must be a whole number of at most 64 bits, not " + quote(text.toString()));
   }
 
   /** Reads a BOOLEAN or a DECIMAL. Nothing is rounded. */
   void setExact(int column, String text) {
     Schema.Column declared = columns.get(column);
-    table.setValue(column, declared
-        .parse(text)
-        .orElseThrow(() -> bad(column, "must be " + declared.expected() + ", not " + quote(text))));
+    table.setValue(
+        column,
+        declared
+            .parse(text)
+            .orElseThrow(
+                () -> bad(column, "must be " + declared.expected() + ", not " + quote(text))));
   }
 
   double probability(int column, double probability) {

@@ -2,7 +2,6 @@ package dev.insitu.replication;
 
 import dev.insitu.replication.ReplicatedLog.Replica;
 import dev.insitu.replication.disk.LogFolder;
-import dev.insitu.replication.election.ElectionMonitor;
 import dev.insitu.replication.election.VoteGate;
 import dev.insitu.replication.jraft.SnapshotMender;
 import dev.insitu.replication.peers.Peers;
@@ -291,7 +290,9 @@ public final class RaftLog implements ReplicatedLog {
 
   private void keep() {
     try (lock) {
-      for (long pauseMs = pauseMs(); !stopping.await(pauseMs, TimeUnit.MILLISECONDS); pauseMs = pauseMs()) {
+      for (long pauseMs = pauseMs();
+          !stopping.await(pauseMs, TimeUnit.MILLISECONDS);
+          pauseMs = pauseMs()) {
         step(pauseMs);
       }
       stopMember();

@@ -3,6 +3,7 @@ package dev.insitu.rules;
 import static dev.insitu.rules.EventBlock.MOST_ROWS;
 import static dev.insitu.rules.EventBlock.first;
 import static dev.insitu.rules.EventBlock.next;
+
 import dev.insitu.rules.probability.CompoundEvaluator;
 import dev.insitu.rules.probability.HavingEvaluator;
 import dev.insitu.rules.probability.PatternEvaluator;

@@ -20,8 +20,6 @@ public final class KeyedHash {
     static final Secret OF_PROCESS = fixSecret();
   }
 
-  
-
   private KeyedHash() {}
 
   /** Returns false, and changes nothing, if this process has already hashed something. */
@@ -63,16 +61,9 @@ public final class KeyedHash {
     return hash(text, word(text, 0, bytes), bytes, low, high);
   }
 
-
-
-  
-
-
-
-
-
   /** It keeps its state in local variables, so that it allocates nothing under any compiler. */
-  private static long hash(@Nullable Object message, long firstWord, int bytes, long low, long high) {
+  private static long hash(
+      @Nullable Object message, long firstWord, int bytes, long low, long high) {
     long v0 = low ^ 0x736f6d6570736575L;
     long v1 = high ^ 0x646f72616e646f6dL;
     long v2 = low ^ 0x6c7967656e657261L;

@@ -1,6 +1,5 @@
 package dev.insitu.site;
 
-import dev.insitu.protocol.message.Message.Incarnation;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.ClusterClock;
 import dev.insitu.protocol.clock.Time;
@@ -607,7 +606,9 @@ public final class Site {
     return state != null && state.indexer().isOwed();
   }
 
-  /** Whether it has work that goes on only as it is polled: for a rule that lags, or for its line. */
+  /**
+   * Whether it has work that goes on only as it is polled: for a rule that lags, or for its line.
+   */
   public boolean awaitsPoll() {
     return lagging().findAny().isPresent() || (leading && !feeds.areUpToDate());
   }

@@ -9,7 +9,9 @@ public record Decimal(long digits, int places) {
 
   /** Whether this many places give the very same bits. */
   public static boolean fits(double value, int places) {
-    return value >= 0 && value <= LARGEST && Double.compare(value(digitsAt(value, places), places), value) == 0;
+    return value >= 0
+        && value <= LARGEST
+        && Double.compare(value(digitsAt(value, places), places), value) == 0;
   }
 
   public static Decimal at(double value, int places) {

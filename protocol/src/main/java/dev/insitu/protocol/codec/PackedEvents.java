@@ -1,7 +1,7 @@
 package dev.insitu.protocol.codec;
 
-import dev.insitu.rules.Expressions;
 import dev.insitu.rules.Event;
+import dev.insitu.rules.Expressions;
 import dev.insitu.rules.Value;
 import java.util.AbstractList;
 import java.util.Arrays;
@@ -169,7 +169,8 @@ public final class PackedEvents extends AbstractList<Event> implements RandomAcc
     for (int cell = row * width; cell < Math.min(others.length, (row + 1) * width); cell++) {
       if (kinds[cell] == OTHER
           && (others[cell] instanceof Value.Choice
-              || (others[cell] instanceof Value.Text text && text.text().length() >= Expressions.PRICED_CHARACTERS))) {
+              || (others[cell] instanceof Value.Text text
+                  && text.text().length() >= Expressions.PRICED_CHARACTERS))) {
         return false;
       }
     }

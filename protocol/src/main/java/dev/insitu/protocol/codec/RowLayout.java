@@ -73,7 +73,8 @@ public final class RowLayout {
       System.arraycopy(table.times, 0, numbers, 0, numbers.length);
     } else if (field < COLUMNS) {
       for (int row = 0; row < numbers.length; row++) {
-        numbers[row] = field == REST_OFFSET ? restOffsets[row] : restOffsets[row + 1] - restOffsets[row];
+        numbers[row] =
+            field == REST_OFFSET ? restOffsets[row] : restOffsets[row + 1] - restOffsets[row];
       }
     } else if ((field - COLUMNS) % 2 == 0) {
       for (int row = 0; row < numbers.length; row++, cell += table.width) {

@@ -1,11 +1,10 @@
 package dev.insitu.protocol.codec;
 
-import java.util.BitSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Value;
-import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -34,10 +33,12 @@ class RowLayoutTest {
     PackedEvents table = new PackedEvents("s0", kinds.length, 0);
     layout.unpack(
         (offset, target, length) -> System.arraycopy(body, offset, target, 0, length),
-        from, until, BitSet.valueOf(new long[] {-1}), table);
+        from,
+        until,
+        BitSet.valueOf(new long[] {-1}),
+        table);
 
-    assertThat(table)
-        .containsExactlyElementsOf(events.subList(from, until));
+    assertThat(table).containsExactlyElementsOf(events.subList(from, until));
   }
 
   /** A column whose kind is out of range mixes all kinds. */

@@ -3,8 +3,9 @@ package dev.insitu.replication.election;
 import java.util.OptionalLong;
 
 /**
- * Notices that work which is waiting has got no further for some time. It adds up its planned pauses instead of
- * reading a clock, so a pause of the whole process is not taken for the work's fault.
+ * Notices that work which is waiting has got no further for some time. It adds up its planned
+ * pauses instead of reading a clock, so a pause of the whole process is not taken for the work's
+ * fault.
  */
 final class StallDetector {
   private final long limitMs;

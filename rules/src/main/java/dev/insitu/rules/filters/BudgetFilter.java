@@ -3,9 +3,10 @@ package dev.insitu.rules.filters;
 import static dev.insitu.rules.EventBlock.MOST_ROWS;
 import static dev.insitu.rules.EventBlock.first;
 import static dev.insitu.rules.EventBlock.next;
-import dev.insitu.rules.EventBlock;
+
 import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Event;
+import dev.insitu.rules.EventBlock;
 import dev.insitu.rules.Filter;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Unseen;

@@ -1,10 +1,10 @@
 package dev.insitu.rules.filters;
 
-import dev.insitu.rules.EventBlock;
 import static java.util.stream.Collectors.joining;
 
 import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Event;
+import dev.insitu.rules.EventBlock;
 import dev.insitu.rules.Filter;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Unseen;

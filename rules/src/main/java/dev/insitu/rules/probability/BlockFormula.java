@@ -3,6 +3,7 @@ package dev.insitu.rules.probability;
 import static dev.insitu.rules.EventBlock.MOST_ROWS;
 import static dev.insitu.rules.EventBlock.first;
 import static dev.insitu.rules.EventBlock.next;
+
 import dev.insitu.rules.EventBlock;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;

@@ -3,6 +3,7 @@ package dev.insitu.rules.probability;
 import static dev.insitu.rules.EventBlock.MOST_ROWS;
 import static dev.insitu.rules.EventBlock.first;
 import static dev.insitu.rules.EventBlock.next;
+
 import dev.insitu.rules.EventBlock;
 import dev.insitu.rules.Expressions;
 import dev.insitu.rules.Numbers;
@@ -65,13 +66,14 @@ public interface Condition {
     } else if (predicate instanceof Predicate.Compare compare) {
       Function<Row, Value> left = operand(compare.left());
       Function<Row, Value> right = operand(compare.right());
-      Condition general = world -> {
-        Value one = left.apply(world);
-        Value other = right.apply(world);
-        return isPresent(one)
-            && isPresent(other)
-            && admits(compare.operator(), order(one, other)) == wanted;
-      };
+      Condition general =
+          world -> {
+            Value one = left.apply(world);
+            Value other = right.apply(world);
+            return isPresent(one)
+                && isPresent(other)
+                && admits(compare.operator(), order(one, other)) == wanted;
+          };
       return compare.left() instanceof Predicate.ColumnRef own
               && own.column() >= 0
               && compare.right() instanceof Predicate.Literal literal

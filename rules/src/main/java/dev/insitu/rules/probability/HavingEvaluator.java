@@ -1,8 +1,8 @@
 package dev.insitu.rules.probability;
 
-import dev.insitu.rules.EventBlock;
 import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Event;
+import dev.insitu.rules.EventBlock;
 import dev.insitu.rules.Expressions;
 import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Rule;

@@ -1,7 +1,7 @@
 package dev.insitu.rules.probability;
 
-import dev.insitu.rules.EventBlock;
 import dev.insitu.rules.Event;
+import dev.insitu.rules.EventBlock;
 import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Rule.Aggregate;

@@ -3,9 +3,9 @@ package dev.insitu.rules.probability;
 import static dev.insitu.rules.EventBlock.MOST_ROWS;
 import static dev.insitu.rules.EventBlock.first;
 import static dev.insitu.rules.EventBlock.next;
-import dev.insitu.rules.EventBlock;
-import org.jspecify.annotations.Nullable;
+
 import dev.insitu.rules.Event;
+import dev.insitu.rules.EventBlock;
 import dev.insitu.rules.Expressions;
 import dev.insitu.rules.Numbers;
 import dev.insitu.rules.Predicate;
@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The probability that one event satisfies a predicate, jointly with the values of its sums. */
 final class Odds {

@@ -3,8 +3,9 @@ package dev.insitu.rules.probability;
 import static dev.insitu.rules.EventBlock.MOST_ROWS;
 import static dev.insitu.rules.EventBlock.first;
 import static dev.insitu.rules.EventBlock.next;
-import dev.insitu.rules.EventBlock;
+
 import dev.insitu.rules.Event;
+import dev.insitu.rules.EventBlock;
 import dev.insitu.rules.Expressions;
 import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Rule;

@@ -49,7 +49,9 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   private static final Logger LOG = LoggerFactory.getLogger(SiteNode.class);
   private static final long WITNESS_RETRY_MS = 1_000;
 
-  /** Waking a thread costs more than most polls do, so a member that awaits nothing polls seldom. */
+  /**
+   * Waking a thread costs more than most polls do, so a member that awaits nothing polls seldom.
+   */
   private static final long RESTING_POLL_MS = 100;
 
   /** A message may start timers, which are attended to for so long. */
@@ -103,6 +105,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   private final IngestGate gate;
   private final LookupServer lookups = new LookupServer(System::nanoTime);
   private boolean leading;
+  private long polledMs;
   private long attentiveUntilMs = Long.MIN_VALUE;
 
   // What the HTTP thread needs to know of the core, as of its last poll.
@@ -263,6 +266,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   @Override
   public void poll() {
     if (runtime.clock().isSet() && runtime.log().isCaughtUp()) {
+      polledMs = runtime.savingMs();
       site.poll(runtime.clock(), monotonicMs());
       if (!site.isReady()) {
         catchUp();
@@ -292,8 +296,9 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
     }
     boolean waits = saves.hasWaiting() || site.awaitsPoll() || monotonicMs() < attentiveUntilMs;
     long pauseMs = waits ? NodeRuntime.POLL_MS : RESTING_POLL_MS;
-    int beatMs = runtime.topology().beatMs();
-    return leading ? Math.min(pauseMs, beatMs - Math.floorMod(runtime.savingMs() - 1, beatMs)) : pauseMs;
+    Topology topology = runtime.topology();
+    long toBeatMs = topology.timeOf(topology.beatOf(polledMs)) + 1 - runtime.savingMs();
+    return leading ? Math.max(1, Math.min(pauseMs, toBeatMs)) : pauseMs;
   }
 
   private void attend() {

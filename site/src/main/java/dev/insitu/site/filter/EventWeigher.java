@@ -3,12 +3,13 @@ package dev.insitu.site.filter;
 import static dev.insitu.rules.EventBlock.MOST_ROWS;
 import static dev.insitu.rules.EventBlock.first;
 import static dev.insitu.rules.EventBlock.next;
-import dev.insitu.site.store.SavedBlock;
+
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Filter;
 import dev.insitu.rules.Rule;
 import dev.insitu.site.lane.RuleState;
+import dev.insitu.site.store.SavedBlock;
 import dev.insitu.site.store.SavedEvent;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -41,7 +42,8 @@ public final class EventWeigher {
   private final Map<Object, Integer> names = new HashMap<>();
   private int nextName;
 
-  // Of the block in hand. By condition, the rows that were tested and those that passed. By subject,
+  // Of the block in hand. By condition, the rows that were tested and those that passed. By
+  // subject,
   // the rows that were weighed and their weights under its filter.
   private final long[] tested;
   private final long[] passed;

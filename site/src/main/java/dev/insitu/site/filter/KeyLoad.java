@@ -2,7 +2,6 @@ package dev.insitu.site.filter;
 
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
-import dev.insitu.rules.Event;
 import dev.insitu.rules.Value;
 import dev.insitu.site.lane.RuleState;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
@@ -143,9 +142,11 @@ public final class KeyLoad {
     Object2LongMap<Object> values = recurring == null ? null : recurring.get(weigher.nameOf(slot));
     LaneRule rule = state.rule;
     long sinceMs =
-        values == null || values.isEmpty() ? Time.MIN_TIME
+        values == null || values.isEmpty()
+            ? Time.MIN_TIME
             : values.getOrDefault(
-                rule.filters().get(slot - state.firstSlot).group(weigher.event(row)), Time.MIN_TIME);
+                rule.filters().get(slot - state.firstSlot).group(weigher.event(row)),
+                Time.MIN_TIME);
     return sinceMs > Math.max(fromMs, rule.fromMs()) - rule.withinMs()
         && rule.untilMs() == Time.MAX_TIME;
   }

@@ -1,7 +1,5 @@
 package dev.insitu.site.filter;
 
-import java.util.HashSet;
-import java.util.Set;
 import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
@@ -30,11 +28,13 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -109,7 +109,11 @@ public final class LaneFilter {
    * @param checks the work that keys with new events may take
    */
   public List<Note> report(
-      List<Request> requests, boolean urgent, List<KeyHistory> visited, WorkSlice checks, WorkSlice rescans) {
+      List<Request> requests,
+      boolean urgent,
+      List<KeyHistory> visited,
+      WorkSlice checks,
+      WorkSlice rescans) {
     long nowMs = state.closedMs();
     prepare();
     if (newFromSeq != state.reportedSeq()) {

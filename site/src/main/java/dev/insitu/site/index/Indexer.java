@@ -1,13 +1,13 @@
 package dev.insitu.site.index;
 
-import dev.insitu.site.lane.RuleState;
-import dev.insitu.site.store.SavedBlock;
-import java.util.BitSet;
 import dev.insitu.rules.Schema;
 import dev.insitu.site.WorkSlice;
 import dev.insitu.site.lane.LaneCache;
+import dev.insitu.site.lane.RuleState;
 import dev.insitu.site.log.SiteState;
+import dev.insitu.site.store.SavedBlock;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -195,10 +195,17 @@ public final class Indexer {
     if (resumeSeq(readers) < untilSeq) {
       BitSet columns = new BitSet();
       readers.forEach(cache -> columns.or(cache.readColumns().columns()));
-      state.store().scanBlocks(stream, columns, resumeSeq(readers), untilSeq,
+      state
+          .store()
+          .scanBlocks(
+              stream,
+              columns,
+              resumeSeq(readers),
+              untilSeq,
               block -> {
                 int rows = sliced ? affordable(block, readers, slice) : block.size();
-                readers.forEach(cache -> cache.index(block, SavedBlock.before(rows), state.reportedSeq()));
+                readers.forEach(
+                    cache -> cache.index(block, SavedBlock.before(rows), state.reportedSeq()));
                 reachedSeq[0] = rows < block.size() ? block.seq(rows) : untilSeq;
                 return rows == block.size();
               });

@@ -3,15 +3,14 @@ package dev.insitu.site.index;
 import static dev.insitu.rules.EventBlock.MOST_ROWS;
 import static dev.insitu.rules.EventBlock.first;
 import static dev.insitu.rules.EventBlock.next;
-import dev.insitu.site.store.SavedBlock;
-import java.util.Arrays;
+
 import dev.insitu.protocol.clock.Time;
-import dev.insitu.rules.KeyedHash;
 import dev.insitu.site.store.PagedLog;
-import dev.insitu.site.store.SavedEvent;
+import dev.insitu.site.store.SavedBlock;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 
@@ -26,7 +25,6 @@ import java.util.List;
 public final class KeyIndex {
   private static final int FEWEST_EVENTS = 64;
   private static final int MOST_GROWTH = 16;
-  
 
   private final List<KeyTable> tables = new ArrayList<>();
   private final PagedLog tape;
@@ -99,8 +97,14 @@ public final class KeyIndex {
     }
   }
 
-    /** Gives each row the two parts of its {@link Weight}. */
-  void weighAround(SavedBlock block, BlockKeys keys, long rows, long withinMs, double[] totals, long[] firstSeqs) {
+  /** Gives each row the two parts of its {@link Weight}. */
+  void weighAround(
+      SavedBlock block,
+      BlockKeys keys,
+      long rows,
+      long withinMs,
+      double[] totals,
+      long[] firstSeqs) {
     Arrays.fill(totals, 0);
     long firstSeq = Long.MAX_VALUE;
     long open = rows;
@@ -226,8 +230,6 @@ public final class KeyIndex {
     }
   }
 
-
-
   private int capacityAfter(KeyTable last, long seq, long savedAtMs) {
     long events = seq - last.firstSeq;
     long ageMs = savedAtMs - last.openedMs;
@@ -237,7 +239,10 @@ public final class KeyIndex {
   }
 
   private KeyTable open(long seq, long savedAtMs) {
-    int events = tables.isEmpty() ? FEWEST_EVENTS : capacityAfter(tables.get(tables.size() - 1), seq, savedAtMs);
+    int events =
+        tables.isEmpty()
+            ? FEWEST_EVENTS
+            : capacityAfter(tables.get(tables.size() - 1), seq, savedAtMs);
     KeyTable table = new KeyTable(tape, seq, savedAtMs, events, newestMs());
     tables.add(table);
     tableEnded = false;

@@ -3,11 +3,11 @@ package dev.insitu.site.index;
 import static dev.insitu.rules.EventBlock.MOST_ROWS;
 import static dev.insitu.rules.EventBlock.first;
 import static dev.insitu.rules.EventBlock.next;
-import java.nio.ByteOrder;
+
 import dev.insitu.site.store.PagedLog;
-import dev.insitu.site.store.SavedEvent;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.IntBuffer;
 import java.util.Arrays;
 import java.util.Objects;
@@ -75,8 +75,6 @@ final class KeyTable {
     return positions != null;
   }
 
-  
-
   void add(long hash, long seq, long timeMs, double weight) {
     lastSeq = seq;
     newestMs = Math.max(newestMs, timeMs);
@@ -138,7 +136,8 @@ final class KeyTable {
     int[] page = pages[number];
     if (page == null) {
       page = new int[wordsOn(number)];
-      wordsOf(tape.read(Objects.requireNonNull(positions)[number], Integer.BYTES * page.length)).get(page);
+      wordsOf(tape.read(Objects.requireNonNull(positions)[number], Integer.BYTES * page.length))
+          .get(page);
     }
     return page;
   }
@@ -160,9 +159,7 @@ final class KeyTable {
   /** Nothing can be added afterward. */
   void shelve() {
     positions =
-        Arrays.stream(pages)
-            .mapToLong(page -> page == null ? BLANK : write(page))
-            .toArray();
+        Arrays.stream(pages).mapToLong(page -> page == null ? BLANK : write(page)).toArray();
     Arrays.fill(pages, null);
     heldBytes = 0;
   }

@@ -1,12 +1,11 @@
 package dev.insitu.site.index;
 
-import dev.insitu.site.store.SavedBlock;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.site.store.EventStore;
 import dev.insitu.site.store.PagedLog;
-import dev.insitu.site.store.SavedEvent;
+import dev.insitu.site.store.SavedBlock;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.HashSet;
 import java.util.Set;
@@ -100,10 +99,11 @@ public final class LaneIndex {
     return resumeSeq;
   }
 
-    /** Those of the rows that must be added. Ask about each event in turn. */
+  /** Those of the rows that must be added. Ask about each event in turn. */
   public long wanted(SavedBlock block, long rows) {
     long later = rows & block.from(resumeSeq);
-    long wanted = unserved.isEmpty() && earlier == null ? later & block.preceding(lane.untilMs()) : later;
+    long wanted =
+        unserved.isEmpty() && earlier == null ? later & block.preceding(lane.untilMs()) : later;
     isSparse |= wanted != later;
     return wanted;
   }
@@ -137,7 +137,11 @@ public final class LaneIndex {
     long untilSeq = Math.min(firstSeq, earlierResumeSeq + events);
     BlockKeys keys = new BlockKeys();
     double[] none = new double[SavedBlock.MOST_ROWS];
-    store.scanBlocks(lane.stream(), lane.key().columns(), earlierResumeSeq, untilSeq,
+    store.scanBlocks(
+        lane.stream(),
+        lane.key().columns(),
+        earlierResumeSeq,
+        untilSeq,
         block -> {
           stretch.add(block, keys, keys.take(lane, block, block.rows()), none);
           return true;
@@ -161,7 +165,8 @@ public final class LaneIndex {
   }
 
   /** The same for each of these rows. */
-  public void weighAround(SavedBlock block, BlockKeys keys, long rows, double[] totals, long[] firstSeqs) {
+  public void weighAround(
+      SavedBlock block, BlockKeys keys, long rows, double[] totals, long[] firstSeqs) {
     index.weighAround(block, keys, rows, lane.withinMs(), totals, firstSeqs);
   }
 

@@ -3,6 +3,7 @@ package dev.insitu.site.lane;
 import static dev.insitu.rules.EventBlock.MOST_ROWS;
 import static dev.insitu.rules.EventBlock.first;
 import static dev.insitu.rules.EventBlock.next;
+
 import dev.insitu.site.filter.EventWeigher;
 import dev.insitu.site.filter.KeyLoad;
 import dev.insitu.site.index.BlockKeys;
@@ -16,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * Weighs a lane's events, adds them to its index and to their keys' loads, and marks the new ones
  * that are not plainly under their ceilings for the filter.
  *
- * <p>This is all that most events ever cost. Each step is taken for a whole block, so that its cache
- * misses overlap, and none makes an object.
+ * <p>This is all that most events ever cost. Each step is taken for a whole block, so that its
+ * cache misses overlap, and none makes an object.
  */
 final class BlockScreen {
   private final LaneCache cache;
@@ -127,7 +128,9 @@ final class BlockScreen {
   private boolean passes(RuleState state, SavedBlock block, int row) {
     KeyHistory history = histories[row];
     long timeMs = block.timeMs(row);
-    if (history != null && state.rule.isNearHit(history.terms) && state.rule.isHeavy(block.event(row))) {
+    if (history != null
+        && state.rule.isNearHit(history.terms)
+        && state.rule.isHeavy(block.event(row))) {
       return false;
     } else if (history != null && history.load != null) {
       return LaneCache.isUnderClaim(state, state.allowance(), history, timeMs);

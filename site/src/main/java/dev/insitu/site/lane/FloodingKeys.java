@@ -58,14 +58,15 @@ public final class FloodingKeys {
     }
   }
 
-  /** A key that floods goes on for as long as its events come, unless no rule wants them for now. */
+  /**
+   * A key that floods goes on for as long as its events come, unless no rule wants them for now.
+   */
   void onNewEvent(KeyHistory history, Event event, List<RuleState> rules) {
     if (rules.stream()
-            .anyMatch(
-                state ->
-                    state.rule.isRelevant(event)
-                        && !isFree(
-                            history.terms, state.rule, event.time() + 2 * Time.EARLIEST_MS))) {
+        .anyMatch(
+            state ->
+                state.rule.isRelevant(event)
+                    && !isFree(history.terms, state.rule, event.time() + 2 * Time.EARLIEST_MS))) {
       add(history.key);
     }
   }

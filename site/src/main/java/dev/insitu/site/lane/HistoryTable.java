@@ -3,6 +3,7 @@ package dev.insitu.site.lane;
 import static dev.insitu.rules.EventBlock.MOST_ROWS;
 import static dev.insitu.rules.EventBlock.first;
 import static dev.insitu.rules.EventBlock.next;
+
 import dev.insitu.protocol.codec.Numeral;
 import dev.insitu.site.index.BlockKeys;
 import java.util.Objects;

@@ -3,26 +3,24 @@ package dev.insitu.site.lane;
 import static dev.insitu.rules.EventBlock.MOST_ROWS;
 import static dev.insitu.rules.EventBlock.first;
 import static dev.insitu.rules.EventBlock.next;
-import dev.insitu.site.index.BlockKeys;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.Arrays;
+
 import dev.insitu.protocol.bounds.Terms;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Slots;
 import dev.insitu.protocol.message.Statement;
-import dev.insitu.rules.KeyedHash;
+import dev.insitu.site.index.BlockKeys;
 import dev.insitu.site.index.SeqsByTime;
 import dev.insitu.site.log.Note;
 import dev.insitu.site.store.LaneEvents;
 import dev.insitu.site.store.PagedLog;
 import dev.insitu.site.store.SavedEvent;
-import it.unimi.dsi.fastutil.Hash;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.objects.Object2ObjectOpenCustomHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -146,7 +144,8 @@ public final class KeyHistories {
     if (commonTerms.size() == COMMON_TERMS) {
       commonTerms.clear();
     }
-    history.terms = terms.isOneClaim() ? commonTerms.computeIfAbsent(terms, Function.identity()) : terms;
+    history.terms =
+        terms.isOneClaim() ? commonTerms.computeIfAbsent(terms, Function.identity()) : terms;
   }
 
   public int size() {

@@ -1,13 +1,12 @@
 package dev.insitu.site.lane;
 
-import dev.insitu.protocol.codec.Numeral;
 import dev.insitu.protocol.bounds.Terms;
-import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Slots;
 import dev.insitu.protocol.codec.ByteReader;
 import dev.insitu.protocol.codec.ByteWriter;
+import dev.insitu.protocol.codec.Numeral;
 import dev.insitu.protocol.codec.Plain;
 import dev.insitu.protocol.message.Projection;
 import dev.insitu.rules.KeyedHash;
@@ -49,6 +48,7 @@ public final class KeyHistory {
 
   /** See {@link Numeral#codeOf}. */
   final long code;
+
   public Terms terms = Terms.SILENT;
 
   /** The time of the newest event, even one that has expired. */
@@ -195,7 +195,7 @@ public final class KeyHistory {
 
   /** Forgets the events with lower numbers. */
   void forgetBefore(long seq) {
-    
+
     if (sent != null) {
       sent.keySet().removeIf((long pushed) -> pushed < seq);
       sent = sent.isEmpty() ? null : sent;

@@ -1,8 +1,7 @@
 package dev.insitu.site.lane;
 
-import dev.insitu.protocol.bounds.Terms;
-import dev.insitu.site.store.SavedBlock;
 import dev.insitu.protocol.bounds.Steps;
+import dev.insitu.protocol.bounds.Terms;
 import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
@@ -20,6 +19,7 @@ import dev.insitu.site.store.EventStore;
 import dev.insitu.site.store.LaneEvents;
 import dev.insitu.site.store.PagedLog;
 import dev.insitu.site.store.RecentEvents;
+import dev.insitu.site.store.SavedBlock;
 import dev.insitu.site.store.SavedEvent;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -204,7 +204,7 @@ public final class LaneCache {
     return histories.get(key);
   }
 
-    /** Takes the next events. The filter has seen those before {@code reportedSeq}. */
+  /** Takes the next events. The filter has seen those before {@code reportedSeq}. */
   public void index(SavedBlock block, long rows, long reportedSeq) {
     indexed += Long.bitCount(screen.take(block, index.wanted(block, rows), reportedSeq));
   }

@@ -3,17 +3,18 @@ package dev.insitu.site.lane;
 import static dev.insitu.rules.EventBlock.MOST_ROWS;
 import static dev.insitu.rules.EventBlock.first;
 import static dev.insitu.rules.EventBlock.next;
-import dev.insitu.protocol.bounds.WeightLevel;
-import dev.insitu.rules.Value;
-import dev.insitu.site.store.SavedBlock;
-import java.util.Collections;
+
 import dev.insitu.protocol.bounds.Steps;
+import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.RuleWatermark;
 import dev.insitu.protocol.message.Statement;
 import dev.insitu.rules.Event;
+import dev.insitu.rules.Value;
+import dev.insitu.site.store.SavedBlock;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -117,7 +118,7 @@ public final class RuleState {
     newestUnweighedMs = Math.max(newestUnweighedMs, timeMs);
   }
 
-    /** Whether a {@code KeyIndex.Weight} holds for this rule, and is under a ceiling. */
+  /** Whether a {@code KeyIndex.Weight} holds for this rule, and is under a ceiling. */
   boolean fits(int ceiling, long timeMs, double total, long firstSeq) {
     return ceiling == WeightLevel.UNLIMITED
         || (ceiling > WeightLevel.NONE

@@ -1,12 +1,10 @@
 package dev.insitu.site.log;
 
-import dev.insitu.lab.client.Sender;
-import dev.insitu.protocol.codec.PackedEvents;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.codec.ByteReader;
 import dev.insitu.protocol.codec.ByteWriter;
+import dev.insitu.protocol.codec.PackedEvents;
 import dev.insitu.protocol.codec.RowLayout;
-import dev.insitu.rules.Event;
 import dev.insitu.site.store.StreamVersions;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,7 +1,5 @@
 package dev.insitu.site.report;
 
-import dev.insitu.protocol.message.Message.Catalog;
-import dev.insitu.protocol.message.Message.CatalogConfirmation;
 import dev.insitu.protocol.bounds.Terms;
 import dev.insitu.protocol.catalog.CatalogDelta;
 import dev.insitu.protocol.clock.Time;

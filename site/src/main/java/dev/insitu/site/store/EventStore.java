@@ -1,10 +1,8 @@
 package dev.insitu.site.store;
 
-import dev.insitu.protocol.codec.PackedEvents;
-import java.util.BitSet;
-import java.util.Objects;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.codec.ByteReader;
+import dev.insitu.protocol.codec.PackedEvents;
 import dev.insitu.protocol.codec.RowLayout;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.KeyedHash;
@@ -18,9 +16,11 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -106,7 +106,6 @@ public final class EventStore {
       StreamVersions.Version version,
       byte[] head,
       int layoutOffset,
-      
       int mostRestBytes,
       long position) {
     String stream() {
@@ -114,9 +113,7 @@ public final class EventStore {
     }
 
     long heldBytes() {
-      return BATCH_OVERHEAD_BYTES
-          + head.length
-          ;
+      return BATCH_OVERHEAD_BYTES + head.length;
     }
 
     /** No event of the batch has more by {@link EventStore#bytesOf}. */
@@ -132,8 +129,6 @@ public final class EventStore {
     BatchCodec.Header header() {
       return BatchCodec.Header.read(new ByteReader(head));
     }
-
-
   }
 
   /**
@@ -216,7 +211,6 @@ public final class EventStore {
             versions.of(in.readBytes()),
             head,
             layoutOffset,
-            
             layout.mostRestBytes(),
             position);
     loaded = stored;
@@ -373,10 +367,15 @@ public final class EventStore {
     PackedEvents rows = new PackedEvents(site, stream.columns().size(), 0);
     for (int i = batchOf(fromSeq); i < batches.size() && firstSeqs.getLong(i) < untilSeq; i++) {
       Stored stored = batches.get(i);
-      boolean asSaved = stream.join() == null && stored.version().isCurrent()
-          && stored.version().schema.columns().size() == rows.columns();
+      boolean asSaved =
+          stream.join() == null
+              && stored.version().isCurrent()
+              && stored.version().schema.columns().size() == rows.columns();
       int row = (int) Math.max(0, fromSeq - stored.firstSeq());
-      int endRow = stream.reads(stored.stream()) ? (int) Math.min(stored.count(), untilSeq - stored.firstSeq()) : 0;
+      int endRow =
+          stream.reads(stored.stream())
+              ? (int) Math.min(stored.count(), untilSeq - stored.firstSeq())
+              : 0;
       while (row < endRow) {
         if (!block.hasRoom(asSaved) || block.size() >= stored.rowsIn(BYTES_PER_READ)) {
           if (!visitor.test(block)) {
@@ -392,7 +391,8 @@ public final class EventStore {
           block.addNew(rows, seq, stored.savedAtMs());
         } else {
           for (Event event : read(stored, row, untilRow)) {
-            block.add(new SavedEvent(seq++, stored.savedAtMs(), stream.rowOf(stored.stream(), event)));
+            block.add(
+                new SavedEvent(seq++, stored.savedAtMs(), stream.rowOf(stored.stream(), event)));
           }
         }
         row = untilRow;

@@ -1,7 +1,5 @@
 package dev.insitu.site.store;
 
-import java.util.Arrays;
-import java.util.BitSet;
 import dev.insitu.protocol.codec.ByteReader;
 import dev.insitu.protocol.codec.ByteWriter;
 import dev.insitu.rules.Event;
@@ -9,6 +7,8 @@ import dev.insitu.rules.Schema;
 import dev.insitu.rules.SchemaEvolution;
 import dev.insitu.rules.Value;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
