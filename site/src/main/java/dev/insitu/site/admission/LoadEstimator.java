@@ -130,8 +130,12 @@ public final class LoadEstimator {
       return false;
     }
     KeyHistory history = cache.find(cache.lane().keyOf(event));
-    return cache.rules().stream()
-        .anyMatch(rule -> isLikelyPushed(cache.lane(), rule, history, event, nowMs));
+    for (RuleState rule : cache.rules()) {
+      if (isLikelyPushed(cache.lane(), rule, history, event, nowMs)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**

@@ -47,15 +47,20 @@ final class BlockScreen {
     histories = new KeyHistory[block.size()];
     cache.histories().getAll(keys, sought, histories);
     long loaded = 0;
+    long withOwnTerms = 0;
     for (int row = first(sought); row < MOST_ROWS; row = next(sought, row)) {
-      loaded |= loadOf(row) == null ? 0 : 1L << row;
+      KeyHistory history = histories[row];
+      if (history != null) {
+        loaded |= history.load == null ? 0 : 1L << row;
+        withOwnTerms |= history.terms.own().isEmpty() ? 0 : 1L << row;
+      }
     }
 
     long counted = weigh(block, rows, loaded, fresh);
     cache.index().add(block, keys, rows, heaviest);
     note(block, counted & sought, fresh);
 
-    long doubted = doubt(block, loaded, counted & fresh);
+    long doubted = doubt(block, loaded | withOwnTerms);
     for (int row = first(doubted); row < MOST_ROWS; row = next(doubted, row)) {
       cache.markUnchecked(keys.text(row), block.seq(row));
     }
@@ -111,33 +116,41 @@ final class BlockScreen {
     }
   }
 
-  /** A key that has a load is too busy for its bucket to show more. */
-  private long doubt(SavedBlock block, long loaded, long rows) {
-    cache.index().weighAround(block, keys, rows & ~loaded, totals, firstSeqs);
+    /**
+   * The rows that some rule finds neither under their key's load nor under its bucket's weight. A
+   * load never falls, and a bucket also holds other keys and pushed events, so either may be lower.
+   */
+  private long doubt(SavedBlock block, long known) {
     long doubted = 0;
+    long unsure = 0;
+    for (int position = 0; position < due.length; position++) {
+      RuleState state = cache.rules().get(position);
+      long open = due[position] & known & ~doubted;
+      for (int row = first(open); row < MOST_ROWS; row = next(open, row)) {
+        KeyHistory history = Objects.requireNonNull(histories[row]);
+        if (state.rule.isNearHit(history.terms) && state.rule.isHeavy(block.event(row))) {
+          doubted |= 1L << row;
+        } else if (LaneCache.isUnderClaim(state, state.allowance(), history, block.timeMs(row))) {
+          due[position] &= ~(1L << row);
+        }
+      }
+      unsure |= due[position];
+    }
+
+    cache.index().weighAround(block, keys, unsure & ~doubted, totals, firstSeqs);
     for (int position = 0; position < due.length; position++) {
       RuleState state = cache.rules().get(position);
       long open = due[position] & ~doubted;
       for (int row = first(open); row < MOST_ROWS; row = next(open, row)) {
-        doubted |= passes(state, block, row) ? 0 : 1L << row;
+        long timeMs = block.timeMs(row);
+        int ceiling = LaneCache.lowestCeiling(state, state.allowance(), histories[row], timeMs);
+        doubted |= state.fits(ceiling, timeMs, totals[row], firstSeqs[row]) ? 0 : 1L << row;
       }
     }
     return doubted;
   }
 
-  private boolean passes(RuleState state, SavedBlock block, int row) {
-    KeyHistory history = histories[row];
-    long timeMs = block.timeMs(row);
-    if (history != null
-        && state.rule.isNearHit(history.terms)
-        && state.rule.isHeavy(block.event(row))) {
-      return false;
-    } else if (history != null && history.load != null) {
-      return LaneCache.isUnderClaim(state, state.allowance(), history, timeMs);
-    }
-    int ceiling = LaneCache.lowestCeiling(state, state.allowance(), history, timeMs);
-    return state.fits(ceiling, timeMs, totals[row], firstSeqs[row]);
-  }
+
 
   private @Nullable KeyLoad loadOf(int row) {
     KeyHistory history = histories[row];
