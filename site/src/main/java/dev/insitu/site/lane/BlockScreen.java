@@ -116,7 +116,7 @@ final class BlockScreen {
     }
   }
 
-    /**
+  /**
    * The rows that some rule finds neither under their key's load nor under its bucket's weight. A
    * load never falls, and a bucket also holds other keys and pushed events, so either may be lower.
    */
@@ -149,8 +149,6 @@ final class BlockScreen {
     }
     return doubted;
   }
-
-
 
   private @Nullable KeyLoad loadOf(int row) {
     KeyHistory history = histories[row];
