@@ -1,5 +1,6 @@
 package dev.insitu.site.index;
 
+import dev.insitu.site.store.SavedBlock;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.site.store.SavedEvent;
@@ -25,10 +26,10 @@ public interface EventIndex {
   /** The number of the first event that is not indexed. */
   long resumeSeq();
 
-  /** Whether this event must be added. Ask about each event in turn. */
-  boolean wants(SavedEvent saved);
+  /** Those of the rows that must be added. Ask about each event in turn. */
+  long wanted(SavedBlock block, long rows);
 
-  void add(String key, SavedEvent saved, double weight);
+  void add(SavedBlock block, BlockKeys keys, long rows, double[] weights);
 
   void markIndexed(long untilSeq, long closedSeq);
 
@@ -40,6 +41,9 @@ public interface EventIndex {
 
   /** It holds for every rule that the events were weighed for. */
   KeyIndex.Weight weightAround(String key, long timeMs);
+
+  /** The same for each of these rows. */
+  void weighAround(SavedBlock block, BlockKeys keys, long rows, double[] totals, long[] firstSeqs);
 
   /**
    * The numbers of so many of the key's events from an instant on, among others, the highest first.

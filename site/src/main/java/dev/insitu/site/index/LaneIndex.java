@@ -5,7 +5,7 @@ import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.site.store.EventStore;
 import dev.insitu.site.store.PagedLog;
-import dev.insitu.site.store.SavedEvent;
+import dev.insitu.site.store.SavedBlock;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.HashSet;
 import java.util.Set;
@@ -101,18 +101,17 @@ public final class LaneIndex implements EventIndex {
   }
 
   @Override
-  public boolean wants(SavedEvent saved) {
-    if (saved.seq() < resumeSeq) {
-      return false;
-    }
-    boolean unread = !saved.precedes(lane.untilMs()) && unserved.isEmpty() && earlier == null;
-    isSparse |= unread;
-    return !unread;
+  public long wanted(SavedBlock block, long rows) {
+    long later = rows & block.from(resumeSeq);
+    long wanted =
+        unserved.isEmpty() && earlier == null ? later & block.preceding(lane.untilMs()) : later;
+    isSparse |= wanted != later;
+    return wanted;
   }
 
   @Override
-  public void add(String key, SavedEvent saved, double weight) {
-    index.add(key, saved, weight);
+  public void add(SavedBlock block, BlockKeys keys, long rows, double[] weights) {
+    index.add(block, keys, rows, weights);
   }
 
   @Override
@@ -136,14 +135,15 @@ public final class LaneIndex implements EventIndex {
     KeyIndex stretch = earlier;
     stretch.limitTables(mostTableBytes);
     long untilSeq = Math.min(firstSeq, earlierResumeSeq + events);
-    store.scan(
+    BlockKeys keys = new BlockKeys();
+    double[] none = new double[SavedBlock.MOST_ROWS];
+    store.scanBlocks(
         lane.stream(),
+        lane.key().columns(),
         earlierResumeSeq,
         untilSeq,
-        saved -> {
-          if (lane.hasKey(saved.event())) {
-            stretch.add(lane.keyOf(saved.event()), saved, 0);
-          }
+        block -> {
+          stretch.add(block, keys, keys.take(lane, block, block.rows()), none);
           return true;
         });
     earlierResumeSeq = untilSeq;
@@ -162,6 +162,12 @@ public final class LaneIndex implements EventIndex {
   @Override
   public KeyIndex.Weight weightAround(String key, long timeMs) {
     return index.weightAround(key, timeMs, lane.withinMs());
+  }
+
+  @Override
+  public void weighAround(
+      SavedBlock block, BlockKeys keys, long rows, double[] totals, long[] firstSeqs) {
+    index.weighAround(block, keys, rows, lane.withinMs(), totals, firstSeqs);
   }
 
   @Override

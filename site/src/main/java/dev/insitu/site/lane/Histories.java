@@ -1,5 +1,7 @@
 package dev.insitu.site.lane;
 
+import dev.insitu.protocol.bounds.Terms;
+import dev.insitu.site.index.BlockKeys;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.site.log.Note;
 import dev.insitu.site.store.SavedEvent;
@@ -13,6 +15,11 @@ public interface Histories {
 
   /** The key's history, which is begun if it has none. */
   KeyHistory open(String key, long seenMs);
+
+  /** Puts the history of each row's key, or null, at the row's place. */
+  void getAll(BlockKeys keys, long rows, @Nullable KeyHistory[] found);
+
+  void setTerms(KeyHistory history, Terms terms);
 
   int size();
 
