@@ -1,9 +1,8 @@
 package dev.insitu.site.index;
 
-import dev.insitu.site.store.SavedBlock;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
-import dev.insitu.site.store.SavedEvent;
+import dev.insitu.site.store.SavedBlock;
 import it.unimi.dsi.fastutil.longs.LongList;
 
 /** Finds a lane's events by key, and knows how far it has got with taking them. */

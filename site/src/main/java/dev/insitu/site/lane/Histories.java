@@ -1,8 +1,8 @@
 package dev.insitu.site.lane;
 
 import dev.insitu.protocol.bounds.Terms;
-import dev.insitu.site.index.BlockKeys;
 import dev.insitu.protocol.catalog.Lane;
+import dev.insitu.site.index.BlockKeys;
 import dev.insitu.site.log.Note;
 import dev.insitu.site.store.SavedEvent;
 import java.util.Iterator;
