@@ -68,12 +68,12 @@ public final class RulebookMatcher {
         .forEach(
             worker -> {
               batch.stream()
-                  .filter(next -> next.stream().equals(worker.stream().name()))
+                  .filter(next -> worker.stream().reads(next.stream()))
                   .forEach(
                       next ->
                           worker
                               .matcher()
-                              .accept(next.seq(), lists.answer(worker.stream(), next.event())));
+                              .accept(next.seq(), lists.rowOf(worker.stream(), next.stream(), next.event())));
               if (last) {
                 worker.matcher().finish();
               }

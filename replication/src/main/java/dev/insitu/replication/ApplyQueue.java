@@ -201,6 +201,27 @@ public final class ApplyQueue {
     }
   }
 
+  /** The same for a marker with files. The replica takes those, unless it is already that far. */
+  public CompletableFuture<Boolean> resumeAfter(long markerIndex, Path carried) {
+    CompletableFuture<Boolean> loaded = new CompletableFuture<>();
+    synchronized (this) {
+      if (closed || markerIndex <= handedIndex) {
+        return CompletableFuture.completedFuture(false);
+      }
+      unanswered.add(loaded);
+    }
+    resumeAfter(markerIndex);
+    call(() -> {
+          replica.loadCarried(carried);
+          loaded.complete(true);
+        });
+    return loaded;
+  }
+
+  public void saveCarried(Path folder) throws IOException {
+    replica.saveCarried(folder);
+  }
+
   /** Has the replica save its state as of this entry, unless it is already further on. */
   public CompletableFuture<Long> saveSnapshot(long index, Path folder) {
     CompletableFuture<Long> saved = new CompletableFuture<>();

@@ -28,6 +28,7 @@ import java.util.stream.Stream;
  *     for how held matches are listed.
  * @param text the CREATE RULE statement, which parses to an equal rule
  * @param totals the aggregates of its HAVING, as alerts show them
+ * @param fromNow whether it counts only the events that were saved since it was put
  */
 public record Rule(
     String name,
@@ -40,7 +41,7 @@ public record Rule(
     long quietMs,
     boolean waitsForAllSites,
     String text,
-    List<Total> totals) {
+    List<Total> totals, boolean fromNow) {
 
   /** A rule that is only evaluated, and never shown. */
   public Rule(
@@ -64,8 +65,7 @@ public record Rule(
         threshold,
         quietMs,
         waitsForAllSites,
-        text,
-        List.of());
+        text, List.of(), false);
   }
 
   /** A window is a hit if its probability falls short of the threshold by no more than this. */
@@ -186,7 +186,7 @@ public record Rule(
                     quietMs,
                     waitsForAllSites,
                     text,
-                    totals));
+                    totals, fromNow));
   }
 
   private static boolean hasOnlyGrown(Schema old, List<Schema> streams) {
@@ -206,8 +206,7 @@ public record Rule(
         threshold,
         quietMs,
         waitsForAllSites,
-        otherText,
-        totals);
+        otherText, totals, fromNow);
   }
 
   /** A short name for the text, for the parts of a rule that would each keep a copy of it. */

@@ -46,10 +46,10 @@ class MistakesTest {
           one ON s      | one ON s, ^z              | no stream z              | use s
           BY k          | BY ^within                | unexpected within        | a name
           10 MINUTES    | 10 ^WEEKS                 | unexpected WEEKS         | HOURS, MILLISECONDS
-          10 MINUTES    | ^2 DAYS                   | too long                 | 24 HOURS
+          10 MINUTES    | ^32 DAYS                  | too long                 | 31 DAYS
           QUIET         | ^SETTLE 1 SECOND QUIET    | SETTLE is not available  | remove
           b WITH PROBABILITY >= 0.5 | ^b            | reads the uncertain b    | WITH PROBABILITY
-          10 MINUTES    | ^25 HOURS                 | too long                 | 24 HOURS
+          10 MINUTES    | ^745 HOURS                | too long                 | 31 DAYS
           10 MINUTES    | ^9223372036854775807 HOURS | too long                | 24 HOURS
           10 MINUTES    | ^0 SECONDS                | no length                | longer
           10 MINUTES    | ^1.5 MINUTES              | not a whole number       | digits

@@ -57,7 +57,7 @@ class ScriptTest {
                         PREMIUM,
                         site,
                         ">",
-                        -5))));
+                        -5)), false));
   }
 
   @Test

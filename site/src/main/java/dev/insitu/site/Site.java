@@ -1,5 +1,7 @@
 package dev.insitu.site;
 
+import dev.insitu.site.archive.SortedStore;
+import dev.insitu.site.archive.HeapStore;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.ClusterClock;
 import dev.insitu.protocol.clock.Time;
@@ -88,7 +90,7 @@ public final class Site {
   /** Null until the first checkpoint: a trimmed log starts with entries that no longer matter. */
   private @Nullable SiteState state;
 
-  private SiteLists lists;
+  private SiteLists lists; private SortedStore archived = new HeapStore();
   private @Nullable ListKeeper listKeeper;
 
   private WorkLimits limits = WorkLimits.USUAL;
@@ -290,6 +292,11 @@ public final class Site {
     lists = new SiteLists(new PagedLog(pages));
   }
 
+  /** Gives long lanes a store in place of the heap. Call it before the first entry. */
+  public void keepArchivesIn(SortedStore store) {
+    archived = store;
+  }
+
   public SiteLists lists() {
     return lists;
   }
@@ -363,7 +370,7 @@ public final class Site {
       forgetState();
       state =
           new SiteState(
-              topology.sites().get(position).name(), topology, floodLimits, tape, lists, start);
+              topology.sites().get(position).name(), topology, floodLimits, tape, lists, archived, start);
       state.indexer().setBudget(indexBudgetBytes);
       state.setLimits(limits);
       inTurn = true;
@@ -483,7 +490,7 @@ public final class Site {
   /** Forgets everything, because the log will be replayed from a later place. */
   public void reset() {
     forgetState();
-    lists = lists.cleared();
+    lists = lists.cleared(); archived.clear();
   }
 
   private void forgetState() {
@@ -501,7 +508,7 @@ public final class Site {
     standDown();
   }
 
-  /** The entries before this index are no longer needed. */
+  /** The entries before this index are no longer needed, given a copy of the archives from now on. */
   public long trimIndex() {
     return state == null ? 0 : trimPoints.latest(state.store().firstSeq());
   }

@@ -134,7 +134,7 @@ final class RuleRoutes {
 
   private static void write(JsonGenerator json, RuleStatus.Version version) throws IOException {
     json.writeNumberField("version", version.number());
-    json.writeStringField("text", version.rule().text());
+    json.writeStringField("text", version.rule().text()); if (version.countsFromMs() >= 0) { json.writeNumberField("counts_from", version.countsFromMs()); }
   }
 
   /**
@@ -210,7 +210,7 @@ final class RuleRoutes {
                     statement, StreamRoutes.known(coordinator), coordinator.listNames()));
     if (Script.needsLevel9(rule)) {
       coordinator.requireLevel(
-          FeatureLevel.V9, "lists, several streams, CASE, COALESCE and LENGTH");
+          FeatureLevel.V9, "lists, several streams, windows over a day, FROM NOW, CASE, COALESCE and LENGTH");
     }
     return rule;
   }

@@ -138,6 +138,10 @@ public final class FilterPlanner {
         || nowMs - rule.fromMs() < LEAST_LIFE_MS && isSuccessor(rule)) {
       return;
     }
+    // The notice is too short for sites to go through the events of days, and the rule would lag.
+    if (context.lane().selection() != null && nowMs - Math.max(rule.fromMs(), alertLog.catalog().beganMs()) > Time.LATEST_MS) {
+      return;
+    }
     IntToDoubleFunction weight =
         filter ->
             levels.stream()

@@ -1,5 +1,10 @@
 package dev.insitu.coordinator.catalog;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Map;
+import java.util.HashMap;
+import java.util.Comparator;
+import dev.insitu.protocol.catalog.LaneSpec;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.insitu.protocol.catalog.Lane;
@@ -21,8 +26,14 @@ import java.util.stream.Stream;
  * The rule versions that the lanes hold, and the limits on them. A version that was replaced or
  * deleted is <em>retired</em>: it is held for late events, and counts until it expires. The
  * versions of one rule may take only half of each limit, so that its edits leave room for others.
+ *
+ * @param hasLongLanes whether the feature level allows those
  */
-public record HeldRules(List<Held> all) {
+public record HeldRules(List<Held> all, boolean hasLongLanes) {
+  public HeldRules(List<Held> all) {
+    this(all, true);
+  }
+
   public static final int MAX_IN_FORCE = 1_000;
   public static final int MAX_VERSIONS = 1_250;
   public static final int MAX_LANES_PER_STREAM = 32;
@@ -56,21 +67,32 @@ public record HeldRules(List<Held> all) {
       if (refusal.isPresent()) {
         return refusal.map(reason -> rule.name() + " can't be put: " + reason);
       }
-      int lane = held.laneFor(rule, 0).orElse(held.all().size());
-      held.all().add(new Held(lane, rule, Time.MAX_TIME, false));
+      LaneChoice choice = LaneChoice.of(held, rule, 0); held.all().add(new Held(choice.lane().orElse(held.all().size()), rule, Time.MAX_TIME, false, choice.kept()));
     }
     return Optional.empty();
   }
 
   /** A member of a lane. */
-  public record Held(int lane, Rule rule, long untilMs, boolean preparing) {}
+  public record Held(int lane, Rule rule, long untilMs, boolean preparing, @Nullable Kept kept) {}
+
+  /** The {@link LaneSpec.Keep} of a long lane, parsed. */
+  public record Kept(Rule selection, long countsFromMs) {}
+
+  /** The {@link LaneSpec#countsFromMs} of the version with this text that ends last. */
+  long countsFromMs(Rule rule) {
+    return all.stream()
+        .filter(held -> held.rule().text().equals(rule.text()))
+        .max(Comparator.comparingLong(Held::untilMs))
+        .map(Held::kept)
+        .map(Kept::countsFromMs)
+        .orElse(Time.MIN_TIME);
+  }
 
   /** What is left once a put of this rule has ended the preparation of an earlier one. */
   public HeldRules overtaking(String name) {
     return new HeldRules(
         all.stream()
-            .filter(held -> !(held.preparing() && held.rule().name().equals(name)))
-            .toList());
+            .filter(held -> !(held.preparing() && held.rule().name().equals(name))).toList(), hasLongLanes);
   }
 
   public Set<String> names() {
@@ -85,20 +107,6 @@ public record HeldRules(List<Held> all) {
         .toList();
   }
 
-  /** The lane that has the sites' indexes and claims ready for this rule, if there is one. */
-  OptionalInt laneFor(Rule rule, long fromMs) {
-    // A lane forgets its claims an hour after its longest window. A rule that looks back further
-    // than that when it starts can't rely on them.
-    return all.stream()
-        .filter(held -> Lane.canShare(rule, held.rule()))
-        .filter(
-            held ->
-                fromMs == Time.MIN_TIME
-                    || rule.withinMs() <= held.rule().withinMs() + Time.LATEST_MS)
-        .mapToInt(Held::lane)
-        .findFirst();
-  }
-
   /** Why there is no room for a further version, if there is none. */
   public Optional<String> refusal(Rule rule, long fromMs) {
     long othersInForce =
@@ -110,7 +118,7 @@ public record HeldRules(List<Held> all) {
     if (othersInForce >= MAX_IN_FORCE) {
       return Optional.of("a cluster has at most " + MAX_IN_FORCE + " rules: delete one first");
     }
-    Held added = new Held(laneFor(rule, fromMs).orElse(-1), rule, Time.MAX_TIME, true);
+    LaneChoice choice = LaneChoice.of(this, rule, fromMs); Held added = new Held(choice.lane().orElse(-1), rule, Time.MAX_TIME, true, choice.kept());
     List<Held> ofStream =
         all.stream()
             .filter(
@@ -126,7 +134,7 @@ public record HeldRules(List<Held> all) {
                     added,
                     "bytes of rule text",
                     MAX_TEXT_BYTES,
-                    some -> textBytes(some.map(Held::rule))))
+                    some -> catalogBytes(some.toList())))
         .or(
             () ->
                 excess(
@@ -140,9 +148,20 @@ public record HeldRules(List<Held> all) {
                 excess(
                     ofStream,
                     added,
-                    "indexes of a stream (one for each PARTITION BY and AT SITES)",
+                    "indexes of a stream (one for each PARTITION BY and AT SITES, and each WHERE with a window of over an hour)",
                     MAX_LANES_PER_STREAM,
                     some -> some.map(Held::lane).distinct().count()));
+  }
+
+  /** A long lane has the text of its selection besides those of its members. */
+  private static long catalogBytes(List<Held> members) {
+    Map<Integer, Rule> selections = new HashMap<>();
+    for (Held held : members) {
+      if (held.kept() != null) {
+        selections.put(held.lane(), held.kept().selection());
+      }
+    }
+    return textBytes(Stream.concat(members.stream().map(Held::rule), selections.values().stream()));
   }
 
   public static long textBytes(Stream<Rule> rules) {

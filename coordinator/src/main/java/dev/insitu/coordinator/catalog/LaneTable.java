@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.catalog;
 
+import org.jspecify.annotations.Nullable;
 import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.clock.Time;
@@ -61,8 +62,7 @@ final class LaneTable {
   }
 
   /** Returns the id of a new lane, which must be given a member at once. */
-  int open(Plan plan) {
-    lanes.put(nextLane, new LaneSpec(nextLane, plan, List.of()));
+  int open(Plan plan, LaneSpec.@Nullable Keep keep) { lanes.put(nextLane, new LaneSpec(nextLane, plan, List.of(), keep));
     return nextLane++;
   }
 
@@ -115,7 +115,7 @@ final class LaneTable {
 
   private void addAnew(List<LaneSpec> specs) {
     for (LaneSpec lane : specs) {
-      lanes.put(nextLane, new LaneSpec(nextLane, lane.plan(), lane.members()));
+      lanes.put(nextLane, new LaneSpec(nextLane, lane.plan(), lane.members(), lane.keep()));
       nextMembers.put(
           nextLane, lane.members().stream().mapToInt(LaneSpec.Member::id).max().orElseThrow() + 1);
       nextLane++;

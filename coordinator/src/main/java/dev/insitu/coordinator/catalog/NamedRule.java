@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.catalog;
 
+import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.Command;
 import java.util.List;
 import java.util.Objects;
@@ -41,11 +42,11 @@ public record NamedRule(
     return newest().map(it -> RuleVersion.tag(it.version(), it.rule().text()));
   }
 
-  /** The window of a candidate that was refused for want of events, or else 0. */
+  /** The window of a candidate that was refused for want of events that sites can keep, or else 0. */
   long wantedWindowMs() {
     return candidate != null
             && refusal != null
-            && refusal.startsWith(Command.RefuseRule.LACKS_EVENTS)
+            && refusal.startsWith(Command.RefuseRule.LACKS_EVENTS) && candidate.rule().withinMs() <= Time.LONGEST_WHOLE_WINDOW_MS
         ? candidate.rule().withinMs()
         : 0;
   }

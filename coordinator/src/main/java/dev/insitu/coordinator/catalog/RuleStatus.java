@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.catalog;
 
+import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.rules.Rule;
@@ -34,8 +35,16 @@ public record RuleStatus(
     LIVE
   }
 
-  /** A version, and what the {@link RuleSupervisor} has last logged of it. */
-  public record Version(Rule rule, int number, long fromMs, Command.RuleProgress progress) {}
+  /**
+   * A version, and what the {@link RuleSupervisor} has last logged of it.
+   *
+   * @param countsFromMs negative unless it says FROM NOW and has a lane
+   */
+  public record Version(Rule rule, int number, long fromMs, Command.RuleProgress progress, long countsFromMs) {
+    public Version(Rule rule, int number, long fromMs, Command.RuleProgress progress) {
+      this(rule, number, fromMs, progress, -1);
+    }
+  }
 
   /** Of every rule that is in force, preparing or refused. */
   public static List<RuleStatus> ofAll(
@@ -83,7 +92,7 @@ public record RuleStatus(
     return version == null
         ? null
         : new Version(
-            version.rule(), version.version(), version.fromMs(), alertLog.progressOf(version));
+            version.rule(), version.version(), version.fromMs(), alertLog.progressOf(version), version.rule().fromNow() ? LaneSpec.shown(alertLog.ruleSet().held().countsFromMs(version.rule())) : -1);
   }
 
   /** See {@link NamedRule#tag}. */

@@ -1,5 +1,7 @@
 package dev.insitu.coordinator.catalog;
 
+import java.util.stream.Stream;
+import java.util.function.BooleanSupplier;
 import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.clock.Time;
@@ -39,7 +41,7 @@ final class RuleTable {
   private final RuleHistory history;
   private final LaneTable lanes;
   private final Function<String, Optional<Rule>> parser;
-  private final Supplier<Plan> plan;
+  private final Supplier<Plan> plan; private final BooleanSupplier hasLongLanes;
 
   /**
    * Spares parsing a lane's rules for each one that joins. Only their keys and windows are read.
@@ -50,7 +52,7 @@ final class RuleTable {
       RuleHistory history,
       LaneTable lanes,
       Function<String, Optional<Rule>> parser,
-      Supplier<Plan> plan) {
+      Supplier<Plan> plan, BooleanSupplier hasLongLanes) { this.hasLongLanes = hasLongLanes;
     this.history = history;
     this.lanes = lanes;
     this.parser = parser;
@@ -69,16 +71,18 @@ final class RuleTable {
   HeldRules held() {
     List<HeldRules.Held> all = new ArrayList<>();
     for (LaneSpec lane : lanes.all()) {
-      for (LaneSpec.Member member : lane.members()) {
-        all.add(
-            new HeldRules.Held(lane.id(), ruleOf(member), member.untilMs(), member.preparing()));
+      LaneSpec.Keep keep = lane.keep();
+      HeldRules.Kept kept = keep == null ? null : new HeldRules.Kept(ruleOf(keep.text()), keep.countsFromMs());
+for (LaneSpec.Member member : lane.members()) { all.add(new HeldRules.Held(lane.id(), ruleOf(member), member.untilMs(), member.preparing(), kept));
       }
     }
-    return new HeldRules(all);
+    return new HeldRules(all, hasLongLanes.getAsBoolean());
   }
 
   Rule ruleOf(LaneSpec.Member member) {
-    return parsed.computeIfAbsent(member.text(), text -> parser.apply(text).orElseThrow());
+    return ruleOf(member.text()); }
+
+ private Rule ruleOf(String statement) { return parsed.computeIfAbsent(statement, text -> parser.apply(text).orElseThrow());
   }
 
   /** Gives a rule the next version of its name. */
@@ -138,7 +142,7 @@ final class RuleTable {
   void trimParsed() {
     parsed
         .keySet()
-        .retainAll(lanes.members().map(LaneSpec.Member::text).collect(Collectors.toSet()));
+        .retainAll(Stream.concat(lanes.members().map(LaneSpec.Member::text), lanes.all().stream().map(LaneSpec::keep).filter(Objects::nonNull).map(LaneSpec.Keep::text)).collect(Collectors.toSet()));
   }
 
   /** Call it before the streams are replaced. */
@@ -321,8 +325,7 @@ final class RuleTable {
 
   /** Puts a rule into the lane of its key, so that it finds the sites' indexes and claims ready. */
   private void join(RuleVersion version, boolean preparing) {
-    int lane =
-        held().laneFor(version.rule(), version.fromMs()).orElseGet(() -> lanes.open(plan.get()));
+    LaneChoice choice = LaneChoice.of(held(), version.rule(), version.fromMs()); int lane = choice.lane().orElseGet(() -> lanes.open(plan.get(), choice.keep()));
     parsed.put(version.rule().text(), version.rule());
     lanes.add(lane, version, 0, preparing);
   }

@@ -60,7 +60,7 @@ public final class Rulebook {
   /** Starts from what the store holds. */
   public Rulebook(KeyValueStore store) {
     history = new RuleHistory(store);
-    rules = new RuleTable(history, lanes, this::parse, () -> plan);
+    rules = new RuleTable(history, lanes, this::parse, () -> plan, () -> extras.getLevel() >= FeatureLevel.V9.number());
     StoredRulebook.read(store, history).ifPresent(this::restore);
   }
 

@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.evaluation;
 
+import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.coordinator.alerts.Evidence;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
@@ -248,7 +249,7 @@ public record EvaluationContext(
         unheardNames(),
         shown.exhibits(),
         Command.Alert.ANY_SEATS,
-        member.summarizer().of(PushedEvent.events(counted), complete, shown.steps(), work));
+        member.summarizer().of(PushedEvent.events(counted), complete, shown.steps(), work).countingFrom(LaneSpec.shown(lane.spec().countsFromMs())));
   }
 
   private EvaluationContext asOf(long beat, Set<SiteId> without) {

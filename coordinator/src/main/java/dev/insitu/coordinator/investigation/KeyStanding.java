@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.investigation;
 
+import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.AlertSummary;
@@ -36,19 +37,18 @@ public record KeyStanding(
   private static final AlertSummary NOTHING = new AlertSummary(0, false, List.of(), List.of());
 
   /** The findings must be the first page of the search, and reach up to the window's end. */
-  public static KeyStanding of(
-      LaneRule member, EventSearch search, Findings findings, long endMs, WorkBudget work) {
+  public static KeyStanding of(Lane lane, LaneRule member, EventSearch search, Findings findings, long endMs, WorkBudget work) {
     Rule rule = member.rule();
     long firstMs = endMs - rule.withinMs() + 1;
     List<String> unheard = findings.unheard().stream().filter(rule::covers).toList();
-    boolean complete = unheard.isEmpty() && reachesBackTo(firstMs, rule, search, findings);
+    boolean complete = unheard.isEmpty() && reachesBackTo(firstMs, lane, search, findings);
     // A very large event, or one from a site that lacks a new column, comes without its last ones.
     int width = Math.max(member.evaluator().columns().length(), rule.key().columns().length());
     try {
       List<Event> window = new ArrayList<>();
       for (FoundEvent found : findings.events()) {
         Event event = found.event();
-        if (event.time() < firstMs || event.time() > endMs) {
+        if (event.time() < firstMs || event.time() > endMs || found.savedAtMs() < lane.spec().countsFromMs()) {
           continue;
         } else if (event.values().size() < width) {
           complete = false;
@@ -75,11 +75,12 @@ public record KeyStanding(
   }
 
   private static boolean reachesBackTo(
-      long firstMs, Rule rule, EventSearch search, Findings findings) {
+      long firstMs, Lane lane, EventSearch search, Findings findings) {
     EventCursor next = findings.next();
     return search.sinceMs() <= firstMs
         && (next == null || next.savedAtMs() < firstMs - 2 * Time.EARLIEST_MS)
-        && findings.keptFromMs().entrySet().stream()
-            .noneMatch(site -> rule.covers(site.getKey()) && site.getValue() > firstMs);
+        
+// Sites also give the earlier events that a long lane needs.
+&& (lane.selection() != null || findings.keptFromMs().entrySet().stream().noneMatch(site -> lane.covers(site.getKey()) && site.getValue() > firstMs));
   }
 }

@@ -1,5 +1,7 @@
 package dev.insitu.lab.history;
 
+import dev.insitu.protocol.catalog.Selection;
+import dev.insitu.protocol.message.Projection;
 import dev.insitu.lab.history.Evidence.Seen;
 import dev.insitu.lab.history.History.Saved;
 import dev.insitu.lab.history.Violation.Kind;
@@ -91,11 +93,21 @@ final class TruthCheck {
     Set<Exhibit> real = new HashSet<>();
     window(alert).forEach(it -> real.add(new Exhibit(it.saved().seq(), it.saved().event())));
     for (Exhibit exhibit : alert.evidence()) {
-      if (!real.remove(exhibit)) {
+      if (!real.remove(exhibit) && window(alert).stream().filter(it -> isArchivedFormOf(exhibit, it, alert)).noneMatch(it -> real.remove(new Exhibit(it.saved().seq(), it.saved().event())))) {
         report(Kind.FALSE_ALERT, alert, "shows twice, or from outside its window, " + exhibit);
         return;
       }
     }
+  }
+
+  /** Of an event that its site's log has dropped, a long rule may show only the columns that it reads. */
+  private boolean isArchivedFormOf(Exhibit exhibit, Saved real, Alert alert) {
+    Projection shown = Projection.of(exhibit.event().values()).and(new Projection(rule.columns()));
+    return Selection.isNeededBy(rule)
+        && real.saved().savedAtMs() < alert.raisedAtMs() - Time.KEPT_MS
+        && real.saved().seq() == exhibit.seq()
+        && real.site().equals(exhibit.event().site())
+        && shown.matches(exhibit.event(), real.saved().event());
   }
 
   private void checkUnheard(Seen seen) {

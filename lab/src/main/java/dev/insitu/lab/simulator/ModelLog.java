@@ -1,5 +1,6 @@
 package dev.insitu.lab.simulator;
 
+import dev.insitu.site.archive.HeapStore;
 import dev.insitu.protocol.clock.Time;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -47,7 +48,11 @@ public final class ModelLog {
   private final Map<Machine, Member> members = new LinkedHashMap<>();
   private final Map<Machine, Mirror> mirrors = new LinkedHashMap<>();
   private final List<byte[]> entries = new ArrayList<>();
-  private int size;
+  
+/** The leader's archives as they were when the log was last trimmed. */
+ private final HeapStore carried = new HeapStore();
+
+ private int size;
   private long firstIndex;
   private @Nullable Machine leader;
   private long term;
@@ -278,7 +283,7 @@ public final class ModelLog {
       return null;
     }
     if (member.applied < firstIndex) {
-      ((SiteMachine) machine).site().reset();
+      ((SiteMachine) machine).site().reset(); ((SiteMachine) machine).archives.copyFrom(carried);
       member.applied = firstIndex;
     }
     if (member.applied < firstIndex + entries.size()) {
@@ -324,7 +329,7 @@ public final class ModelLog {
       long index =
           world.replays.test(site.location) ? site.site().trimIndex() : firstIndex + entries.size();
       entries.subList(0, (int) Math.max(0, index - firstIndex)).clear();
-      firstIndex = Math.max(firstIndex, index);
+      if (index > firstIndex && world.replays.test(site.location)) { carried.copyFrom(site.archives); } firstIndex = Math.max(firstIndex, index);
     }
   }
 

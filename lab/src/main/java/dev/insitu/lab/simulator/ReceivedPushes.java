@@ -55,7 +55,7 @@ final class ReceivedPushes implements World.Listener {
   }
 
   private Predicate<Rule> readers(Rule ofLane, Statement.Push push) {
-    return rule -> Lane.canShare(rule, ofLane) && push.columns().covers(columnsOf(rule));
+    return rule -> Lane.haveSameKeys(rule, ofLane) && push.columns().covers(columnsOf(rule));
   }
 
   private Predicate<Rule> doubters(Rule ofLane, String site, Statement.Push push) {

@@ -1,5 +1,6 @@
 package dev.insitu.lab.simulator;
 
+import dev.insitu.site.archive.HeapStore;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.rules.WorkBudget;
 import dev.insitu.server.runtime.NodeRuntime;
@@ -19,7 +20,8 @@ public final class SiteMachine extends Machine {
   /** A leader counts the silence after a probe only while it is polled often. */
   private static final long PROBING_MS = 1_000;
 
-  private Site site;
+  public final HeapStore archives = new HeapStore();
+ private Site site;
   private long probingUntilMs = Long.MIN_VALUE;
   private boolean retrying;
   private long chargedUnits;
@@ -171,8 +173,7 @@ public final class SiteMachine extends Machine {
 
   private Site newSite() {
     chargedUnits = 0;
-    return new Site(
-        name, topology, world.floodLimits, new HeapPages(), this, this::proposeAfterWork);
+    Site fresh = new Site(name, topology, world.floodLimits, new HeapPages(), this, this::proposeAfterWork); archives.clear(); fresh.keepArchivesIn(archives); return fresh;
   }
 
   private CompletableFuture<byte[]> proposeAfterWork(byte[] entry) {

@@ -1,5 +1,6 @@
 package dev.insitu.protocol.catalog;
 
+import dev.insitu.rules.Evaluator;
 import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.cluster.Roster;
 import dev.insitu.protocol.message.Projection;
@@ -38,7 +39,7 @@ public final class Lane {
   private final long withinMs;
   private final long untilMs;
   private final Set<String> lists;
-  private final Projection allColumns;
+  private final Projection allColumns; private final @Nullable Selection selection;
 
   public Lane(LaneSpec spec, List<Schema> streams) {
     this(spec, streams, null);
@@ -80,6 +81,16 @@ public final class Lane {
       columns.set(position, test == null ? !column.isVacant() : lists.contains(test.list()));
     }
     this.allColumns = new Projection(anyRule().key().toSend(columns));
+    this.selection = spec.keep() == null ? null : select(spec.keep().text(), streams, earlier);
+  }
+
+  private static Selection select(String text, List<Schema> streams, @Nullable Lane earlier) {
+    Selection known = earlier == null ? null : earlier.selection;
+    if (known != null && known.rule().text().equals(text) && streams.containsAll(known.rule().stream().sources())) {
+      return known;
+    }
+    Rule rule = Script.parseRule(text, streams);
+    return new Selection(rule, Evaluator.of(rule));
   }
 
   private void findRuns() {
@@ -140,11 +151,18 @@ public final class Lane {
     return groups;
   }
 
+  /** Whether two rules that a cluster starts with belong in the same lane. */
+  public static boolean canShare(Rule one, Rule other) {
+    return Selection.isNeededBy(one)
+        ? Selection.isNeededBy(other) && one.fromNow() == other.fromNow() && Selection.covers(one, other) && Selection.covers(other, one)
+        : !Selection.isNeededBy(other) && haveSameKeys(one, other);
+  }
+
   /**
-   * Whether two rules belong in the same lane. They must test the same lists, because a lane begins
+   * What all rules of a lane have in common. They must test the same lists, because a lane begins
    * anew when one of its lists is first filled.
    */
-  public static boolean canShare(Rule one, Rule other) {
+  public static boolean haveSameKeys(Rule one, Rule other) {
     return one.stream().name().equals(other.stream().name())
         && one.key().equals(other.key())
         && Set.copyOf(one.sites()).equals(Set.copyOf(other.sites()))
@@ -218,6 +236,11 @@ public final class Lane {
   /** Only for an event that {@link #hasKey}, as every relevant one does. */
   public String keyOf(Event event) {
     return anyRule().keyOf(event);
+  }
+
+  /** What sites archive, if it is a long lane. */
+  public @Nullable Selection selection() {
+    return selection;
   }
 
   /** The longest window among the rules. */

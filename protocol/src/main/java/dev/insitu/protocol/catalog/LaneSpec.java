@@ -1,5 +1,6 @@
 package dev.insitu.protocol.catalog;
 
+import org.jspecify.annotations.Nullable;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.rules.Rule;
 import java.util.List;
@@ -8,8 +9,23 @@ import java.util.stream.IntStream;
 /**
  * All rules with the same stream, key and sites. They share a site's index, its claims and its
  * pushed events. Rules join and leave while the lane runs.
+ *
+ * @param keep what sites archive for it, if it is a long lane
  */
-public record LaneSpec(int id, Plan plan, List<Member> members) {
+public record LaneSpec(int id, Plan plan, List<Member> members, @Nullable Keep keep) {
+  public LaneSpec(int id, Plan plan, List<Member> members) {
+    this(id, plan, members, null);
+  }
+
+  /**
+   * The events of a long lane. It never changes.
+   *
+   * @param text the rule that gives the lane's {@link Selection}. It need not be a member any more.
+   * @param countsFromMs events that were saved earlier do not count. It is {@link Time#MIN_TIME}
+   *     unless the lane's rules say FROM NOW.
+   */
+  public record Keep(String text, long countsFromMs) {}
+
   /**
    * A rule under one filter. It answers for the windows that end in its span; to change the filter,
    * one member ends and another begins.
@@ -41,7 +57,15 @@ public record LaneSpec(int id, Plan plan, List<Member> members) {
   }
 
   public LaneSpec with(List<Member> others) {
-    return new LaneSpec(id, plan, others);
+    return new LaneSpec(id, plan, others, keep); }
+
+  public LaneSpec keeping(@Nullable Keep other) {
+    return new LaneSpec(id, plan, members, other);
+  }
+
+  /** See {@link Keep}. */
+  public long countsFromMs() {
+    return keep == null ? Time.MIN_TIME : keep.countsFromMs();
   }
 
   /** A lane in which these rules have always run. */
@@ -53,5 +77,10 @@ public record LaneSpec(int id, Plan plan, List<Member> members) {
             .mapToObj(
                 i -> new Member(i, rules.get(i).text(), 1, 0, Time.MIN_TIME, Time.MAX_TIME, false))
             .toList());
+  }
+
+  /** A {@link #countsFromMs} as users see it: -1 for none, and 0 for a rule that the cluster started with. */
+  public static long shown(long countsFromMs) {
+    return countsFromMs == Time.MIN_TIME ? -1 : Math.max(0, countsFromMs);
   }
 }

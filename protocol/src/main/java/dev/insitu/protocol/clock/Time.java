@@ -29,6 +29,9 @@ public final class Time {
    */
   public static final long SURE_WINDOW_MS = 3_600_000;
 
+  /** Sites keep all of their events for no longer window. Beyond it they have only archives. */
+  public static final long LONGEST_WHOLE_WINDOW_MS = 86_400_000;
+
   /**
    * The bounds of claims, pulls and limits are multiples of this where they can be: it is cheaper.
    */

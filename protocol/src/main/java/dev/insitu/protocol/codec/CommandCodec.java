@@ -294,7 +294,7 @@ public final class CommandCodec {
 
     private void summary(AlertSummary summary) {
       out.writeVarLong(summary.eventCount());
-      out.writeBoolean(summary.complete());
+      out.writeVarLong(2 * (summary.countsFromMs() + 1) + (summary.complete() ? 1 : 0));
       out.writeList(
           summary.totals(),
           total -> {
@@ -508,12 +508,9 @@ public final class CommandCodec {
     }
 
     private AlertSummary summary() {
-      return new AlertSummary(
-          in.readVarLong(),
-          in.readBoolean(),
+      long events = in.readVarLong(); long countsFromAndComplete = in.readVarLong(); return new AlertSummary(events, countsFromAndComplete % 2 == 1,
           in.readList(
-              () -> new AlertSummary.Total(name(), in.readDouble(), name(), in.readDouble())),
-          in.readList(this::name));
+              () -> new AlertSummary.Total(name(), in.readDouble(), name(), in.readDouble())), in.readList(this::name), countsFromAndComplete / 2 - 1);
     }
 
     private Command.Counted counted() {

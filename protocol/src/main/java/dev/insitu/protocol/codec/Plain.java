@@ -38,6 +38,9 @@ public final class Plain {
   /** Stands where a catalog of level 8 has its version, and says that the extras come first. */
   private static final long WITH_EXTRAS = -1;
 
+  /** Since level 9, it stands before the plan of a long lane. */
+  private static final int LONG_LANE = 64;
+
   private Plain() {}
 
   public static void writeStatement(ByteWriter out, Statement statement) {
@@ -327,14 +330,24 @@ public final class Plain {
 
   private static void writeLane(ByteWriter out, LaneSpec lane) {
     out.writeVarLong(lane.id());
+    LaneSpec.Keep keep = lane.keep();
+    if (keep != null) {
+      out.writeByte(LONG_LANE);
+      out.writeString(keep.text());
+      out.writeSignedLong(keep.countsFromMs());
+    }
     out.writeByte(lane.plan().ordinal());
 
     out.writeList(lane.members(), member -> writeMember(out, member));
   }
 
   private static LaneSpec readLane(ByteReader in) {
-    return new LaneSpec(
-        in.readVarInt(), in.readOneOf(Plan.values()), in.readList(() -> readMember(in)));
+    int id = in.readVarInt();
+    int first = in.readByte();
+    LaneSpec.Keep keep = first == LONG_LANE ? new LaneSpec.Keep(in.readString(), in.readSignedLong()) : null;
+    int plan = keep == null ? first : in.readByte();
+    require(plan >= 0 && plan < Plan.values().length, "there is no such plan");
+    return new LaneSpec(id, Plan.values()[plan], in.readList(() -> readMember(in)), keep);
   }
 
   private static void writeMember(ByteWriter out, LaneSpec.Member member) {

@@ -148,11 +148,11 @@ public final class RaftNode {
     return incoming.hasDiverged();
   }
 
-  /** Moves the marker towards this index, if that entry is applied and on the disk. */
+  /** Moves the marker towards this index, if that entry is applied and on the disk, and no member is fetching the last one. */
   public void trimBefore(long index) {
     long last = Math.min(index - 1, Math.min(appliedIndex() - 1, store.log.last().index()));
     long marker = store.snapshot().index();
-    if (last == index - 1 && last > marker) {
+    if (last == index - 1 && last > marker && !incoming.takeServedSnapshot()) {
       // The library trims only up to the snapshot before the latest, so it takes two in a row.
       snapshot(marker < last - 1 ? last - 1 : last);
     }

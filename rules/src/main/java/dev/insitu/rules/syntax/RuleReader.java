@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks the clauses that every rule has. */
 final class RuleReader {
-  private static final Duration LONGEST_WINDOW = Duration.ofHours(24);
+  private static final Duration LONGEST_WINDOW = Duration.ofDays(31);
 
   /** A thousand times the tolerance, and the precision that an alert's probability is given to. */
   private static final double LOWEST_THRESHOLD = 1e-9;
@@ -54,7 +54,7 @@ final class RuleReader {
             rule.quiet == null ? 1 : quietMs(rule.quiet),
             rule.WAIT() != null,
             "CREATE " + Mistakes.source(rule) + ";",
-            List.copyOf(totals));
+            List.copyOf(totals), rule.FROM() != null);
     if (rule.SETTLE() != null) {
       throw Mistakes.at(
           rule.SETTLE().getSymbol(),
@@ -124,7 +124,7 @@ final class RuleReader {
       throw Mistakes.at(
           duration,
           "the window is too long for sites to keep its events",
-          "use at most " + LONGEST_WINDOW.toHours() + " HOURS");
+          "use at most " + LONGEST_WINDOW.toDays() + " DAYS");
     }
     return withinMs;
   }

@@ -1,5 +1,6 @@
 package dev.insitu.rules.syntax;
 
+import java.time.Duration;
 import dev.insitu.rules.ListEntries;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.RuleException;
@@ -98,10 +99,14 @@ public final class ScriptReader {
             part ->
                 (part instanceof TestContext test && test.LIST() != null)
                     || part instanceof ChoiceContext
-                    || (part instanceof CreateRuleContext whole && !whole.joined.isEmpty())
+                    || (part instanceof CreateRuleContext whole && needsLevel9(whole))
                     || (part instanceof PrimaryContext term
                         && List.of("COALESCE", "LENGTH")
                             .contains(ExpressionReader.function(term))));
+  }
+
+  private static boolean needsLevel9(CreateRuleContext rule) {
+    return !rule.joined.isEmpty() || rule.FROM() != null || Literals.milliseconds(rule.within) > Duration.ofDays(1).toMillis();
   }
 
   public static boolean isListName(String name) {

@@ -1,5 +1,7 @@
 package dev.insitu.server.alertlog;
 
+import dev.insitu.server.runtime.RocksDbFiles;
+import dev.insitu.site.log.Batch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.insitu.coordinator.log.KeyValueStore;
@@ -84,9 +86,7 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
   public RocksDbStore(Path folder, boolean keepContents) throws IOException {
     this.folder = Files.createDirectories(folder);
     this.live = folder.resolve("live");
-    // By default each start would leave a copy of the library in the system's temporary folder.
-    NativeLibraryLoader.getInstance().loadLibrary(folder.toString());
-    RocksDB.loadLibrary();
+    RocksDbFiles.loadLibrary(folder);
     options =
         own(new DBOptions())
             .setCreateIfMissing(true)
@@ -165,19 +165,7 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
 
   @Override
   public void scan(Table table, byte[] from, byte[] until, BiPredicate<byte[], byte[]> visitor) {
-    use(
-        db -> {
-          try (Slice bound = new Slice(until);
-              ReadOptions bounded = new ReadOptions().setIterateUpperBound(bound);
-              RocksIterator rows = db.newIterator(handle(table), bounded)) {
-            rows.seek(from);
-            while (rows.isValid() && visitor.test(rows.key(), rows.value())) {
-              rows.next();
-            }
-            rows.status();
-            return true;
-          }
-        });
+ use(db -> RocksDbFiles.scan(db, handle(table), from, until, visitor));
   }
 
   @Override
@@ -260,18 +248,8 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
     }
   }
 
-  /** Checks a table file by its blocks' checksums. The other files are checked by opening them. */
   void checkFile(Path file) throws IOException {
-    if (!isTable(file)) {
-      return;
-    }
-    try (Options defaults = new Options();
-        SstFileReader reader = new SstFileReader(defaults)) {
-      reader.open(file.toString());
-      reader.verifyChecksum();
-    } catch (RocksDBException damage) {
-      throw new DamagedFileException(file, String.valueOf(damage.getMessage()));
-    }
+ RocksDbFiles.check(file);
   }
 
   /** Rereads the next few table files. Call it once a second, always on the same thread. */
@@ -303,9 +281,6 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
     }
   }
 
-  private static boolean isTable(Path file) {
-    return file.toString().endsWith(".sst");
-  }
 
   /** Completes once the store is damaged or its disk has failed, and it must be made anew. */
   CompletableFuture<IOException> failure() {
@@ -323,10 +298,7 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
       closeDatabase();
       Path incoming = folder.resolve("incoming");
       Folders.delete(incoming);
-      Files.createDirectory(incoming);
-      for (Path file : Folders.list(source)) {
-        linkOrCopy(file, incoming.resolve(file.getFileName()));
-      }
+      RocksDbFiles.copy(source, Files.createDirectory(incoming));
       Folders.delete(live);
       Files.move(incoming, live);
       open();
@@ -337,16 +309,6 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
     }
   }
 
-  /** RocksDB never changes a table file, so it can share those with the snapshot. */
-  private static void linkOrCopy(Path file, Path target) throws IOException {
-    if (isTable(file)
-        && Files.getAttribute(file, "unix:dev")
-            .equals(Files.getAttribute(target.resolveSibling("."), "unix:dev"))) {
-      Files.createLink(target, file);
-    } else {
-      Files.copy(file, target);
-    }
-  }
 
   private ColumnFamilyHandle handle(Table table) {
     return handles.get(table.ordinal());

@@ -1,5 +1,6 @@
 package dev.insitu.server.coordinator;
 
+import dev.insitu.server.runtime.RocksDbFiles;
 import dev.insitu.coordinator.state.KeyDisk;
 import dev.insitu.host.Folders;
 import java.io.IOException;
@@ -104,9 +105,7 @@ final class RocksDbKeyDisk implements KeyDisk, AutoCloseable {
     Folders.delete(folder);
     this.folder = Files.createDirectories(folder);
     this.reserveBytes = reserveBytes;
-    // By default each start would leave a copy of the library in the system's temporary folder.
-    NativeLibraryLoader.getInstance().loadLibrary(folder.toString());
-    RocksDB.loadLibrary();
+    RocksDbFiles.loadLibrary(folder);
   }
 
   @Override

@@ -57,7 +57,12 @@ record GuardedReplica(ReplicatedLog.Replica replica, CoreThread core)
   }
 
   @Override
-  public void checkSnapshotFile(Path file) throws IOException {
+  public void saveCarried(Path folder) throws IOException { replica.saveCarried(folder); }
+
+  @Override
+  public void loadCarried(Path folder) { run(() -> replica.loadCarried(folder)); }
+
+  @Override public void checkSnapshotFile(Path file) throws IOException {
     replica.checkSnapshotFile(file);
   }
 

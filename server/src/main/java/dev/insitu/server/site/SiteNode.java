@@ -1,5 +1,8 @@
 package dev.insitu.server.site;
 
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import dev.insitu.server.runtime.RocksDbFiles;
 import dev.insitu.api.console.SiteStatsReporter;
 import dev.insitu.api.http.HttpServer;
 import dev.insitu.api.http.Problem;
@@ -96,7 +99,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   private final WitnessFile witness;
   private final CoreThread witnessThread;
   private final ScratchPages pages;
-  private final ScratchPages listPages;
+  private final ScratchPages listPages; private final ArchiveStore archives;
 
   private final SiteStatsReporter statsReporter;
   private final Site site;
@@ -134,7 +137,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
             entry -> runtime.appends().watch(runtime.log().appendAsLeader(entry)));
     site.limitIndexes(INDEX_BYTES);
     listPages = new ScratchPages(config.data().resolve("scratch-lists"), LIST_PAGES_BYTES);
-    site.keepListsOn(listPages);
+    site.keepListsOn(listPages); archives = new ArchiveStore(config.data().resolve("archive")); site.keepArchivesIn(archives);
     senders = new SenderWitnesses(runtime, site);
     saves = new SaveQueue(this::append, runtime::monotonicMs);
     NodeMetrics metrics = runtime.metrics();
@@ -145,7 +148,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
         "insitu_site_list_bytes",
         "The part of that which lists take",
         () -> site.lists().heldBytes());
-    gate = new IngestGate(site, CACHE_BUDGET_BYTES, metrics);
+    metrics.coreGauge("insitu_site_archive_bytes", "What the events of long rules take on the disk", archives::bytes); gate = new IngestGate(site, CACHE_BUDGET_BYTES, metrics);
     metrics.coreGauge(
         "insitu_site_unsaved_bytes", "Batches on their way to the log", saves::heldBytes);
   }
@@ -191,7 +194,25 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   }
 
   @Override
-  public long steps() {
+  public void saveCarried(Path folder) throws IOException { archives.saveCopy(folder); }
+
+  @Override
+  public void loadCarried(Path folder) { archives.loadCopy(folder); }
+
+  /** A snapshot's table files are the archive's own, so the node starts anew from the last sound one. */
+  @Override
+  public void checkSnapshotFile(Path file) throws IOException {
+    try {
+      RocksDbFiles.check(file);
+    } catch (IOException damage) {
+      runtime.core().fail(new UncheckedIOException(damage));
+      throw damage;
+    }
+  }
+
+  
+
+  @Override public long steps() {
     return site.admission().reportingSteps();
   }
 
@@ -310,7 +331,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   public void close() {
     witnessThread.close();
     pages.close();
-    listPages.close();
+    listPages.close(); archives.close();
   }
 
   private void catchUp() {

@@ -1,5 +1,7 @@
 package dev.insitu.site.catchup;
 
+import java.util.Map;
+import java.util.HashMap;
 import dev.insitu.site.filter.RuleFilter;
 import dev.insitu.site.store.SavedEvent;
 import java.util.BitSet;
@@ -16,6 +18,17 @@ public final class Rescan {
    */
   private static final int SHIFT = 1 << 16;
 
+  /** No bit stands for an event so far ahead. The numbers of a long lane span billions. */
+  private static final long HORIZON = 1 << 27;
+
+  /** A key with fewer events beyond the horizon is read again for each. */
+  private static final int FEWEST_FAR_EVENTS = 8;
+
+  private static final int MOST_FAR_KEYS = 1 << 18;
+
+  /** A key's events are checked from this instant on, up to this number. */
+  private record Checked(long fromMs, long lastSeq) {}
+
   final RuleFilter rule;
 
   /** Earlier events need no check. */
@@ -29,6 +42,9 @@ public final class Rescan {
   private BitSet checked = new BitSet();
 
   private long baseSeq;
+
+ /** Stands in for the bits beyond the horizon. */
+ private final Map<String, Checked> farKeys = new HashMap<>();
 
   /** How many events after the cursor are checked. */
   private long checkedAhead;
@@ -56,21 +72,30 @@ public final class Rescan {
     return saved.seq() >= nextSeq
         && saved.seq() < untilSeq
         && saved.event().time() >= fromMs
-        && !checked.get((int) (saved.seq() - baseSeq));
+        && (saved.seq() - baseSeq >= HORIZON || !checked.get((int) (saved.seq() - baseSeq))); }
+
+  /** Whether an event that it seems to need has been checked with its key. */
+  boolean hasChecked(String key, SavedEvent saved) {
+    Checked far = farKeys.isEmpty() ? null : farKeys.get(key);
+    return far != null && saved.seq() <= far.lastSeq() && saved.event().time() >= far.fromMs();
   }
 
   /** The event must be one that it {@link #needs}. */
   void markChecked(long seq) {
-    checked.set((int) (seq - baseSeq));
-    checkedAhead++;
+    if (seq - baseSeq < HORIZON) { checked.set((int) (seq - baseSeq)); checkedAhead++; }
   }
 
-  /** Marks these events from a position on. None of them may be older than {@link #fromMs}. */
-  void markChecked(long[] seqs, int first) {
-    for (int i = first; i < seqs.length; i++) {
-      if (seqs[i] >= nextSeq && seqs[i] < untilSeq && !checked.get((int) (seqs[i] - baseSeq))) {
-        markChecked(seqs[i]);
-      }
+  /**
+   * Marks a key's events from a position on. They are all that it has from an instant on, which is no
+   * earlier than {@link #fromMs}.
+   */
+  void markChecked(String key, long firstMs, long[] seqs, int first) {
+    int far = 0;
+    long lastSeq = 0;
+    for (int i = first; i < seqs.length; i++) { if (seqs[i] - baseSeq >= HORIZON) { far++; lastSeq = Math.max(lastSeq, seqs[i]); } else if (seqs[i] >= nextSeq && seqs[i] < untilSeq && !checked.get((int) (seqs[i] - baseSeq))) {
+        markChecked(seqs[i]); } }
+    if (far >= FEWEST_FAR_EVENTS && farKeys.size() < MOST_FAR_KEYS) {
+      farKeys.put(key, new Checked(firstMs, lastSeq));
     }
   }
 

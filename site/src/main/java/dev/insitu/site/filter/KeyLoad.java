@@ -1,5 +1,7 @@
 package dev.insitu.site.filter;
 
+import dev.insitu.protocol.codec.ByteReader;
+import dev.insitu.protocol.codec.ByteWriter;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.rules.Value;
@@ -49,6 +51,30 @@ public final class KeyLoad {
 
   public KeyLoad(long fromMs) {
     this.fromMs = fromMs;
+  }
+
+  /** It leaves out the recurring values, without which the bounds only rise sooner. */
+  public void write(ByteWriter out) {
+    out.writeSignedLong(fromMs);
+    out.writeSignedLong(summedMs);
+    out.writeVarLong(read);
+    out.writeVarLong(added);
+    out.writeVarLong(bounds.length);
+    for (float bound : bounds) {
+      out.writeDouble(bound);
+    }
+  }
+
+  public static KeyLoad read(ByteReader in) {
+    KeyLoad load = new KeyLoad(in.readSignedLong());
+    load.summedMs = in.readSignedLong();
+    load.read = in.readVarInt();
+    load.added = in.readVarInt();
+    load.bounds = new float[in.readCount()];
+    for (int slot = 0; slot < load.bounds.length; slot++) {
+      load.bounds[slot] = (float) in.readDouble();
+    }
+    return load;
   }
 
   /** The first window end that the bounds hold for. */

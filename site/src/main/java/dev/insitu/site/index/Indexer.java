@@ -22,7 +22,10 @@ public final class Indexer {
   /** In budgets. A member refuses batches before its indexes and histories take so much. */
   private static final double MOST_WITH_HISTORIES = 2.5;
 
-  private final SiteState state;
+  /** The histories that long lanes keep in the heap take one part in so many of the budget. */
+ private static final int BUDGETS_PER_STORED_SHARE = 16;
+
+ private final SiteState state;
   private long budgetBytes = Long.MAX_VALUE;
   private boolean mayExtend;
   private boolean hasRoom = true;
@@ -172,7 +175,12 @@ public final class Indexer {
   public void shelveHistories() {
     long inHeap = 0;
     long rest = 0;
+    int longLanes = 0;
     for (LaneCache cache : state.lanes()) {
+      longLanes += cache.archive() == null ? 0 : 1;
+    }
+    for (LaneCache cache : state.lanes()) {
+      cache.histories().endMove(budgetBytes / BUDGETS_PER_STORED_SHARE / Math.max(1, longLanes));
       inHeap += cache.histories().heldBytes();
       rest += cache.histories().shelvedBytes() + cache.index().heldBytes();
     }

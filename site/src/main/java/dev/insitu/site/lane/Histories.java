@@ -1,5 +1,6 @@
 package dev.insitu.site.lane;
 
+import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.bounds.Terms;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.site.index.BlockKeys;
@@ -21,9 +22,10 @@ public interface Histories {
 
   void setTerms(KeyHistory history, Terms terms);
 
-  int size();
+  /** About how many {@link #keys} there are. */
+ int size();
 
-  /** Every key that has a history now, and keeps it until its turn. Later ones may come too. */
+  /** The keys whose terms must be carried past a checkpoint, or be looked at for idle claims. */
   Iterator<String> keys();
 
   void forgetLoads();
@@ -33,6 +35,11 @@ public interface Histories {
    * They are only to be read.
    */
   List<KeyHistory> bucketOf(int slot, long sinceMs);
+
+  /** The same, but perhaps only those with these slots, which are of one bucket and rising. */
+  default List<KeyHistory> ofSlots(int[] slots) {
+    return bucketOf(slots[0], Time.MIN_TIME);
+  }
 
   /** Notes that a report bears on the key's windows that end from {@code fromMs} on. */
   void mention(KeyHistory history, long nowMs, long fromMs);
@@ -45,7 +52,8 @@ public interface Histories {
   /** Takes back the pushes of the events from one instant until just before another. */
   void markUnsent(KeyHistory history, long fromMs, long untilMs);
 
-  List<Note> restate(Lane lane, String key, long[] seqs);
+  /** Call it after each move. Histories that lie on disk keep no more than this in the heap. */
+  default void endMove(long budgetBytes) {}
 
   /** Does one beat's share of forgetting what has expired. */
   void sweep(Lane lane, long floorMs, long nowMs);

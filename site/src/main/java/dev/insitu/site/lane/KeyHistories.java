@@ -61,12 +61,11 @@ public final class KeyHistories implements Histories {
   private static final int TYPICAL_RULES = 2;
 
   /** The order within a bucket. */
-  private static final Comparator<KeyHistory> BY_SLOT =
+  static final Comparator<KeyHistory> BY_SLOT =
       Comparator.<KeyHistory>comparingInt(history -> history.slot)
           .thenComparing(history -> history.key);
 
-  /** A key with more pushed events than this has them sorted by time too. */
-  private static final int MOST_UNSORTED = 4096;
+  
 
   /** The histories are also kept in buckets of so many neighbouring {@link Slots}, for scans. */
   public static final int SLOTS_PER_BUCKET = 4096;
@@ -195,6 +194,13 @@ public final class KeyHistories implements Histories {
 
   @Override
   public void recount(KeyHistory history) {
+    historyBytes -= history.countedBytes;
+    history.countedBytes = bytesOf(history);
+    historyBytes += history.countedBytes;
+  }
+
+  /** A character may take two bytes. */
+  static int bytesOf(KeyHistory history) {
     long bytes =
         HISTORY_BYTES
             + (long) Character.BYTES * history.key.length()
@@ -202,10 +208,8 @@ public final class KeyHistories implements Histories {
             + (long) SENT_BYTES * history.sentCount()
             + (long) RULE_TERMS_BYTES * Math.max(0, history.terms.own().size() - TYPICAL_RULES)
             + (history.load == null ? 0 : history.load.heldBytes());
-    historyBytes -= history.countedBytes;
-    history.countedBytes = (int) Math.min(Integer.MAX_VALUE, bytes);
-    historyBytes += history.countedBytes;
-  }
+return (int) Math.min(Integer.MAX_VALUE, bytes);
+}
 
   private Bucket bucketOf(KeyHistory history) {
     return buckets.computeIfAbsent(history.slot / SLOTS_PER_BUCKET, unused -> new Bucket());
@@ -282,52 +286,16 @@ public final class KeyHistories implements Histories {
   public KeyHistory markPushed(String key, SavedEvent saved, Note.Pushed pushed, long nowMs) {
     KeyHistory.Sent how = new KeyHistory.Sent(pushed.columns(), pushed.exhibit());
     KeyHistory history = open(key, saved.event().time());
-    history.markSent(saved.seq(), saved.event().time(), canonical(how));
-    if (history.sentByTime == null && history.sentCount() > MOST_UNSORTED) {
-      SeqsByTime byTime = new SeqsByTime();
-      for (long seq : history.sentSeqs()) {
-        if (seq >= store.firstSeq()) {
-          byTime.add(seq, store.timeOf(seq));
-        }
-      }
-      history.sentByTime = byTime;
-    }
-    if (history.load != null) {
-      history.load.forgetRecurring();
-    }
+    history.markPushed(saved, canonical(how), store);
     mention(history, nowMs, saved.event().time());
     return history;
   }
 
   @Override
   public void markUnsent(KeyHistory history, long fromMs, long untilMs) {
-    history.markUnsent(
-        seq -> {
-          long timeMs = store.timeOf(seq);
-          return timeMs >= fromMs && timeMs < untilMs;
-        });
+    history.markUnsent(fromMs, untilMs, store);
   }
 
-  @Override
-  public List<Note> restate(Lane lane, String key, long[] seqs) {
-    KeyHistory history = get(key);
-    List<Note> notes = new ArrayList<>();
-    if (history == null) {
-      return notes;
-    }
-    for (long seq : seqs) {
-      KeyHistory.Sent how = Objects.requireNonNull(history.sent(seq));
-      notes.add(
-          new Note.Pushed(lane.id(), seq, how.exhibit(), how.columns(), null, Statement.ALL_RULES));
-    }
-    if (!history.terms.equals(Terms.SILENT)) {
-      Statement claim = history.terms.asClaim(lane.id(), key);
-      notes.add(
-          new Note.Said(
-              claim != null ? claim : new Statement.Restate(lane.id(), key, history.terms)));
-    }
-    return notes;
-  }
 
   @Override
   public void sweep(Lane lane, long floorMs, long nowMs) {

@@ -1,5 +1,7 @@
 package dev.insitu.site.lane;
 
+import dev.insitu.site.store.SavedEvent;
+import dev.insitu.site.store.LaneEvents;
 import dev.insitu.protocol.bounds.Terms;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
@@ -24,12 +26,23 @@ import org.jspecify.annotations.Nullable;
 /** One key in one lane at this site: its terms, and which of its events have been pushed. */
 public final class KeyHistory {
   /** How an event was last pushed. The lane keeps one object for each different way. */
-  public record Sent(Projection columns, boolean exhibit) {}
+  public record Sent(Projection columns, boolean exhibit) {
+    void write(ByteWriter out) {
+      Plain.writeProjection(out, columns);
+      out.writeBoolean(exhibit);
+    }
+
+    static Sent read(ByteReader in) {
+      return new Sent(Plain.readProjection(in), in.readBoolean());
+    }
+  }
 
   /** A mention that bears on no window end older than this counts as prompt. */
   public static final long PROMPT_MS = 4 * Time.GRAIN_MS;
 
-  /** A sender chooses which numbers a key's events get, by the order of its rows. */
+  /** A key with more pushed events than this has them sorted by time too. */ private static final int MOST_UNSORTED = 4096;
+
+/** A sender chooses which numbers a key's events get, by the order of its rows. */
   private static final LongHash.Strategy KEYED =
       new LongHash.Strategy() {
         @Override
@@ -84,39 +97,44 @@ public final class KeyHistory {
 
   /** It leaves out what is only a cache. */
   void write(ByteWriter out) {
+    writeHead(out);
+    out.writeVarLong(countedBytes);
+    out.writeVarLong(sentCount());
+    for (long seq : sentSeqs()) {
+      out.writeVarLong(seq);
+      Objects.requireNonNull(sent(seq)).write(out);
+    }
+  }
+
+  static KeyHistory read(ByteReader in, UnaryOperator<Sent> canonical) {
+    KeyHistory history = readHead(in);
+    history.countedBytes = in.readVarInt();
+    for (int left = in.readCount(); left > 0; left--) {
+      history.markSent(in.readVarLong(), history.oldestSentMs, canonical.apply(Sent.read(in)));
+    }
+    return history;
+  }
+
+  /** All but the pushed events. Long lanes store this, so later builds must read it. */
+  void writeHead(ByteWriter out) {
     out.writeString(key);
     out.writeSignedLong(lastSeenMs);
-    out.writeVarLong(countedBytes);
     Plain.writeTerms(out, terms);
     out.writeSignedLong(oldestSentMs);
     out.writeSignedLong(newestSentMs);
     out.writeSignedLong(mentionedMs);
     out.writeSignedLong(mentionedLateMs);
     out.writeSignedLong(latenessMs);
-    out.writeVarLong(sentCount());
-    for (long seq : sentSeqs()) {
-      Sent how = Objects.requireNonNull(sent(seq));
-      out.writeVarLong(seq);
-      Plain.writeProjection(out, how.columns());
-      out.writeBoolean(how.exhibit());
-    }
   }
 
-  static KeyHistory read(ByteReader in, UnaryOperator<Sent> canonical) {
+  static KeyHistory readHead(ByteReader in) {
     KeyHistory history = new KeyHistory(in.readString(), in.readSignedLong());
-    history.countedBytes = in.readVarInt();
     history.terms = Plain.readTerms(in);
     history.oldestSentMs = in.readSignedLong();
     history.newestSentMs = in.readSignedLong();
     history.mentionedMs = in.readSignedLong();
     history.mentionedLateMs = in.readSignedLong();
     history.latenessMs = in.readSignedLong();
-    for (int left = in.readCount(); left > 0; left--) {
-      history.markSent(
-          in.readVarLong(),
-          history.oldestSentMs,
-          canonical.apply(new Sent(Plain.readProjection(in), in.readBoolean())));
-    }
     return history;
   }
 
@@ -183,10 +201,24 @@ public final class KeyHistory {
     }
   }
 
-  /** These events no longer count as pushed, so the bounds on the unsent ones no longer hold. */
-  void markUnsent(LongPredicate isTakenBack) {
-    if (sent != null) {
-      sent.keySet().removeIf(isTakenBack);
+  void markPushed(SavedEvent saved, Sent how, LaneEvents store) {
+    markSent(saved.seq(), saved.event().time(), how);
+    if (sentByTime == null && sentCount() > MOST_UNSORTED) {
+      SeqsByTime byTime = new SeqsByTime();
+      for (long seq : sentSeqs()) {
+        if (seq >= store.firstSeq()) {
+          byTime.add(seq, store.timeOf(seq));
+        }
+      }
+      sentByTime = byTime;
+    }
+    if (load != null) {
+      load.forgetRecurring();
+    }
+  }
+
+  /** The events of a span no longer count as pushed, so the bounds on the unsent ones no longer hold. */
+  void markUnsent(long fromMs, long untilMs, LaneEvents store) { if (sent != null) { sent.keySet().removeIf((long seq) -> { long timeMs = store.timeOf(seq); return timeMs >= fromMs && timeMs < untilMs; });
       sent = sent.isEmpty() ? null : sent;
     }
     sentByTime = null;

@@ -1,5 +1,10 @@
 package dev.insitu.site.lane;
 
+import dev.insitu.site.archive.Archives;
+import dev.insitu.site.archive.Archive;
+import dev.insitu.site.archive.ArchiveIndex;
+import dev.insitu.site.archive.ArchivedEvents;
+import dev.insitu.site.log.SiteState;
 import dev.insitu.protocol.bounds.Steps;
 import dev.insitu.protocol.bounds.Terms;
 import dev.insitu.protocol.bounds.WeightLevel;
@@ -39,8 +44,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>While a rule is in force, every event of the stream is in the {@link KeyIndex}, so a rule that
  * joins needs no index of its own. Most keys need no more, since the index shows that they are
- * under the allowances. A key gets a {@link KeyHistory} once anything is said of it, or once it is
- * dear to read.
+ * under the allowances. A key gets a {@link KeyHistory} once anything is said of it, or once it is dear to read. A long lane has its events and histories in the {@link Archives} instead.
  */
 public final class LaneCache {
 
@@ -70,12 +74,19 @@ public final class LaneCache {
 
   private long reservedFromMs = Time.MAX_TIME;
 
-  public LaneCache(Lane lane, EventStore store, PagedLog tape, long closedSeq, FloodLimits limits) {
+  public LaneCache(Lane lane, SiteState site, PagedLog tape, Archives archives) {
     this.lane = lane;
-    this.store = new RecentEvents(store, lane);
-    this.index = new LaneIndex(store, tape, lane, closedSeq);
-    this.histories = new KeyHistories(this.store, tape);
-    this.floods = new FloodingKeys(limits, lane.plan());
+    if (lane.selection() == null) {
+      this.store = new RecentEvents(site.store(), lane);
+      this.index = new LaneIndex(site.store(), tape, lane, site.closedSeq());
+      this.histories = new KeyHistories(store, tape);
+    } else {
+      ArchivedEvents events = new ArchivedEvents(archives, lane, site.catalog().extras().getFilledListsList());
+      this.store = events;
+      this.index = new ArchiveIndex(events, site::reportedSeq);
+      this.histories = new StoredHistories(archives, lane.id(), store, index, site.closedMs());
+    }
+    this.floods = new FloodingKeys(site.floodLimits(), lane.plan());
     update(lane);
     // After a replay, this is the only way for the rules to have any bound from the index.
     ruleList.forEach(state -> state.weighedFromSeq = index.resumeSeq());
@@ -102,7 +113,7 @@ public final class LaneCache {
       state.rule = rule;
     }
     ruleList = List.copyOf(rules.values());
-    BitSet read = new BitSet();
+    BitSet read = later.selection() == null ? new BitSet() : later.selection().rule().columns();
     for (LaneRule rule : later.members()) {
       read.or(rule.columns().columns());
       read.or(rule.rule().key().columns());
@@ -148,6 +159,11 @@ public final class LaneCache {
 
   public LaneEvents store() {
     return store;
+  }
+
+  /** Where its events lie, if it is a long lane. */
+  public @Nullable Archive archive() {
+    return store instanceof ArchivedEvents events ? events.archive() : null;
   }
 
   public FloodingKeys floods() {
@@ -369,7 +385,23 @@ public final class LaneCache {
 
   /** All that the site has said of a key: its pushed events from an instant on, then its terms. */
   public List<Note> restate(String key, long[] seqs) {
-    return histories.restate(lane, key, seqs);
+        KeyHistory history = histories.get(key);
+    List<Note> notes = new ArrayList<>();
+    if (history == null) {
+      return notes;
+    }
+    for (long seq : seqs) {
+      KeyHistory.Sent how = Objects.requireNonNull(history.sent(seq));
+      notes.add(
+          new Note.Pushed(lane.id(), seq, how.exhibit(), how.columns(), null, Statement.ALL_RULES));
+    }
+    if (!history.terms.equals(Terms.SILENT)) {
+      Statement claim = history.terms.asClaim(lane.id(), key);
+      notes.add(
+          new Note.Said(
+              claim != null ? claim : new Statement.Restate(lane.id(), key, history.terms)));
+    }
+    return notes;
   }
 
   /** Does one beat's share of forgetting what has expired. */

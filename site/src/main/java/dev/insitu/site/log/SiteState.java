@@ -1,5 +1,9 @@
 package dev.insitu.site.log;
 
+import java.util.LinkedHashMap;
+import dev.insitu.site.archive.Archives;
+import dev.insitu.site.archive.Archive;
+import dev.insitu.site.archive.SortedStore;
 import dev.insitu.protocol.catalog.CatalogDelta;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneCompiler;
@@ -49,7 +53,7 @@ public final class SiteState {
   private final FloodLimits floodLimits;
   private final PagedLog tape;
   private final EventStore store;
-  private final SiteLists lists;
+  private final SiteLists lists; private final Archives archives;
   private final Indexer indexer;
   private final Map<Integer, LaneCache> lanes = new TreeMap<>();
   private final LaneCompiler compiler = new LaneCompiler();
@@ -86,8 +90,7 @@ public final class SiteState {
       Topology topology,
       FloodLimits floodLimits,
       PagedLog tape,
-      SiteLists lists,
-      Entry.Checkpoint start) {
+      SiteLists lists, SortedStore archived, Entry.Checkpoint start) {
     this.lists = lists;
     this.floodLimits = floodLimits;
     this.tape = tape;
@@ -96,7 +99,7 @@ public final class SiteState {
 
     this.store =
         new EventStore(site, tape, start.nextSeq(), start.savedAtMs(), start.catalog().streams());
-    store.answerFrom(lists);
+    store.answerFrom(lists); this.archives = new Archives(site, archived, store, start.step());
     this.indexer = new Indexer(this);
     this.backlog = new ReportBuffer(start.nextReport());
     this.incarnation = start.incarnation();
@@ -343,7 +346,7 @@ public final class SiteState {
     } else if (move instanceof Entry.Checkpoint checkpoint) {
       pass(checkpoint);
     }
-    indexer.shelveHistories();
+    indexer.shelveHistories(); archives.endMove(step);
     return true;
   }
 
@@ -362,7 +365,7 @@ public final class SiteState {
       backlog = new ReportBuffer(checkpoint.nextReport());
       interrupted = false;
     }
-    doubt = checkpoint.doubt();
+    archives.enter(incarnation.sinceMs()); doubt = checkpoint.doubt();
     store.skipPublicSeqs(checkpoint.seqOffset());
     sealed = interrupted;
     epoch = checkpoint.step();
@@ -384,19 +387,42 @@ public final class SiteState {
     for (Lane lane : awaitingLists) {
       floorMs = Math.min(floorMs, closedMs() - Time.KEPT_MS - lane.withinMs());
     }
+    Map<Archive, Long> archiveFloorsMs = new LinkedHashMap<>();
     for (LaneCache cache : lanes()) {
       cache.reserveFrom(reservedFromMs);
-      floorMs = Math.min(floorMs, cache.floorMs(closedMs()));
+      floorMs = needsAllEvents(cache) ? Math.min(floorMs, cache.floorMs(closedMs())) : floorMs;
+      if (cache.archive() != null) {
+        long ownMs = Math.min(cache.floorMs(closedMs()), closedMs() - Time.KEPT_MS - wantedMs);
+        archiveFloorsMs.merge(cache.archive(), ownMs, Math::min);
+      }
     }
+    floorMs = Math.min(reservedFromMs, Math.max(floorMs, closedMs() - Time.KEPT_MS - Time.LONGEST_WHOLE_WINDOW_MS));
+    archiveFloorsMs.forEach((archive, ownMs) -> {
+      archive.discountLeap(leapMs, closedMs());
+      archive.expireBefore(ownMs - 2 * Time.EARLIEST_MS);
+    });
     if (expires) {
       tape.keepFrom(
           lanes().stream()
               .mapToLong(cache -> cache.histories().firstShelvedPosition())
               .reduce(Long.MAX_VALUE, Math::min));
+      long keptSeq = store.firstSavedAfter(floorMs - 2 * Time.EARLIEST_MS);
+      archiveFloorsMs.keySet().forEach(archive -> archive.fillBefore(keptSeq));
       store.expireBefore(floorMs - 2 * Time.EARLIEST_MS);
+      archives.dropUnused();
       lists.expireBefore(store.firstSeq());
     }
     lanes().forEach(cache -> cache.sweep(closedMs()));
+  }
+
+  /**
+   * A long lane does only until its archive has been filled. One of up to a day also does until its lists
+   * are, since its events are then selected anew.
+   */
+  private boolean needsAllEvents(LaneCache cache) {
+    return cache.archive() == null
+        || cache.rules().stream().noneMatch(RuleState::isOpen)
+        || (cache.lane().withinMs() <= Time.LONGEST_WHOLE_WINDOW_MS && !catalog.extras().getFilledListsList().containsAll(cache.lane().lists()));
   }
 
   /** Whether events are kept for rules that were refused, or that the site has not heard of. */
@@ -479,6 +505,7 @@ public final class SiteState {
     lists.setFilled(later.extras().getFilledListsList());
     awaitingLists.clear();
     indexer.onNewRules();
+    lanes.forEach((id, cache) -> { if (cache.archive() != null && !compiled.containsKey(id)) { archives.dropLane(id); } });
     lanes.keySet().retainAll(compiled.keySet());
     for (Lane lane : compiled.values()) {
       LaneCache known = lanes.get(lane.id());
@@ -502,7 +529,7 @@ public final class SiteState {
       if (lists.canTest(lane.lists())) {
         awaitingLists.remove(lane);
         indexer.onNewRules();
-        lanes.put(lane.id(), new LaneCache(lane, store, tape, closedSeq, floodLimits));
+        lanes.put(lane.id(), new LaneCache(lane, this, tape, archives));
       }
     }
   }
@@ -511,7 +538,7 @@ public final class SiteState {
   public long keptMs() {
     long longestMs = 0;
     for (LaneCache cache : lanes()) {
-      longestMs = Math.max(longestMs, cache.lane().withinMs());
+      longestMs = Math.max(longestMs, needsAllEvents(cache) ? cache.lane().withinMs() : 0);
     }
     return Time.KEPT_MS + longestMs;
   }

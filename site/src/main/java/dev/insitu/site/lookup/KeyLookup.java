@@ -1,5 +1,8 @@
 package dev.insitu.site.lookup;
 
+import java.util.List;
+import java.util.ArrayList;
+import dev.insitu.protocol.catalog.LaneRule;
 import com.google.protobuf.ByteString;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.clock.Time;
@@ -27,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Answers one question about a key's events, in a few milliseconds at most. It goes back through
  * three stretches: the events that are too new for the key's index, the index, and those that are
- * too old for it. Where it has to stop, the answer says what is left.
+ * too old for it. Before those come the events that long lanes have archived. Where it has to stop, the answer says what is left.
  */
 public final class KeyLookup {
   /** So many events without an index are read for one answer. It is a beat of a busy site. */
@@ -70,7 +73,7 @@ public final class KeyLookup {
 
   /**
    * The events end with the one that takes them past {@code mostBytes}. There is no answer if this
-   * site has yet to hear of the stream or of the key.
+   * site has yet to hear of the stream or of the key, or to fill an archive for it.
    */
   public static Optional<EventAnswer> answer(
       SiteState state, EventQuestion question, int mostBytes) {
@@ -88,17 +91,26 @@ public final class KeyLookup {
             .filter(EventIndex::hasEveryEvent)
             .min(Comparator.comparingLong(EventIndex::firstSeq))
             .orElse(null);
-    return Optional.of(
-        new KeyLookup(
-                state.store(), question, lane.get().stream(), lane.get().key(), index, mostBytes)
-            .run());
+    List<LaneCache> longLanes = new ArrayList<>();
+    for (Lane other : state.allLanes()) {
+      if (other.selection() != null && other.covers(state.site()) && other.hasKeyNamed(question.getStream(), question.getColumn())) {
+        LaneCache cache = state.lane(other.id());
+        if (cache != null && cache.index().isBuilt()) {
+          longLanes.add(cache);
+        } else if (!other.members().stream().allMatch(LaneRule::isPreparing)) {
+          return Optional.empty();
+        }
+      }
+    }
+    return Optional.of(new KeyLookup(
+                state.store(), question, lane.get().stream(), lane.get().key(), index, mostBytes).run(new ArchivedKey(longLanes, question)));
   }
 
-  private EventAnswer run() {
+  private EventAnswer run(ArchivedKey archived) {
     long neededFrom = store.firstDatedFrom(sinceMs);
     long indexedFrom = Math.max(neededFrom, index == null ? store.nextSeq() : index.firstSeq());
     // Without an index, a search either covers all older events or does not begin.
-    long from = indexedFrom - neededFrom <= MOST_SCANNED ? neededFrom : indexedFrom;
+    long from = indexedFrom - neededFrom <= MOST_SCANNED ? neededFrom : Math.max(neededFrom, Math.min(indexedFrom, archived.untilSeq()));
     searchedFrom = firstExcluded();
     boolean goesOn =
         index == null
@@ -108,22 +120,41 @@ public final class KeyLookup {
       scanBackTo(from);
     }
 
+    EventPlace rest = searchedFrom > from
+        ? EventPlace.newBuilder()
+              .setSavedByMs(Objects.requireNonNull(store.get(searchedFrom - 1)).savedAtMs())
+              .setSeq(store.publicSeq(searchedFrom - 1) + 1).build()
+        : takeArchived(archived);
     EventAnswer.Builder answer =
         EventAnswer.newBuilder()
             .setId(question.getId())
             .setStep(question.getStep())
             .setEvents(ByteString.copyFrom(found.toByteArray()));
-    if (searchedFrom > from) {
-      answer.setRest(
-          EventPlace.newBuilder()
-              .setSavedByMs(Objects.requireNonNull(store.get(searchedFrom - 1)).savedAtMs())
-              .setSeq(store.publicSeq(searchedFrom - 1) + 1));
-    }
+    if (rest != null) { answer.setRest(rest); }
     long keptFromMs = from > neededFrom ? store.datedBeforeMs(from - 1) : store.keptFromMs(stream);
     if (keptFromMs > sinceMs) {
       answer.setKeptFromMs(keptFromMs);
     }
     return answer.build();
+  }
+
+  /** Returns where to go on, if some are left. */
+  private @Nullable EventPlace takeArchived(ArchivedKey archived) {
+    LongList candidates = archived.candidates(sinceMs, searchedFrom, MOST_CANDIDATES);
+    for (int i = 0; i < candidates.size(); i++) {
+      Optional<FoundEvent> event = archived.get(candidates.getLong(i)).filter(it -> isInSpan(it.event().time()));
+      if (i == MOST_CANDIDATES - 1 || (event.isPresent() && isFull())) {
+        return archived.placeOf(candidates.getLong(i));
+      } else if (event.isPresent()) {
+        found.add(event.get());
+        count++;
+      }
+    }
+    return null;
+  }
+
+  private boolean isFull() {
+    return count >= question.getMostEvents() ||  found.size() >= mostBytes;
   }
 
   private long firstExcluded() {
@@ -174,13 +205,13 @@ public final class KeyLookup {
       if (saved == null || !matches(saved.event())) {
         continue;
       }
-      if (count >= question.getMostEvents() || found.size() >= mostBytes) {
+      if (isFull()) {
         searchedFrom = seq + 1;
         return false;
       }
       found.add(
           new FoundEvent(
-              store.publicSeq(seq), saved.savedAtMs(), asAsked(saved.event()).orElseThrow()));
+              store.publicSeq(seq), saved.savedAtMs(), asAsked(question, stream, saved.event()).orElseThrow()));
       count++;
     }
     searchedFrom = Math.min(searchedFrom, from);
@@ -191,11 +222,11 @@ public final class KeyLookup {
     return isInSpan(event.time())
         && key.isPresent(event)
         && key.of(event).equals(question.getKey())
-        && asAsked(event).isPresent();
+        && asAsked(question, stream, event).isPresent();
   }
 
   /** The question may be about one stream, which has the key only as a part of a join. */
-  private Optional<Event> asAsked(Event row) {
+  static Optional<Event> asAsked(EventQuestion question, Schema stream, Event row) {
     Join join = stream.join();
     return join == null || !stream.reads(question.getStream())
         ? Optional.of(row)

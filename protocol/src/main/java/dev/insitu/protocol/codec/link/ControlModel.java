@@ -1,5 +1,6 @@
 package dev.insitu.protocol.codec.link;
 
+import org.jspecify.annotations.Nullable;
 import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.cluster.FeatureLevel;
@@ -73,7 +74,9 @@ final class ControlModel {
   private final Lazy<MirrorModel> bytes;
   private final Lazy<ProtoModel> protos;
 
-  ControlModel(Coder coder) {
+  private final boolean hasLongLanes;
+
+ ControlModel(Coder coder) { this.hasLongLanes = coder.format() >= FeatureLevel.V9.linkFormat();
     this.numbers = new NumberModel(coder, last.length);
     this.counts = new NumberModel(coder, 1);
     this.constants =
@@ -167,7 +170,11 @@ final class ControlModel {
     return new LaneSpec(
         (int) number(Field.LANE, given.id()),
         constants.code(PLAN, given.plan(), Plan.values()),
-        counts.list(0, given.members(), BLANK_MEMBER, this::member));
+        counts.list(0, given.members(), BLANK_MEMBER, this::member), hasLongLanes ? keep(given.keep()) : null); }
+
+  private LaneSpec.@Nullable Keep keep(LaneSpec.@Nullable Keep given) {
+    String text = text(given == null ? "" : given.text());
+    return text.isEmpty() ? null : new LaneSpec.Keep(text, bound(given == null ? 0 : given.countsFromMs()));
   }
 
   private LaneSpec.Member member(LaneSpec.Member given) {

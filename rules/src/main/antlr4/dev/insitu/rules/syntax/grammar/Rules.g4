@@ -20,7 +20,7 @@ column
 
 createRule
   : RULE ruleName=name ON streamName=name (',' joined+=name)* (AT SITES '(' site (',' site)* ')')?
-    (PARTITION BY sum (',' sum)*)? WITHIN within=duration
+    (PARTITION BY sum (',' sum)*)? WITHIN within=duration (FROM NOW)?
     (having | pattern)
     (WITH PROBABILITY '>=' threshold=number)?
     (SETTLE duration)?
@@ -69,7 +69,7 @@ name
   : NAME | ALL | AT | BOOLEAN | HOURS | INT | MILLISECONDS | MINUTES | PATTERN | PROBABILITY
   | QUIET | RULE | SECONDS | SITES | STREAM | TEXT | UNCERTAIN | WAIT | DEFAULT | IS | NULL
   | BETWEEN | DAYS | DECIMAL | FILTER | LIST | PERMUTE | SETTLE | STARTS | STRICT
-  | CASE | WHEN | THEN | ELSE | END
+  | CASE | WHEN | THEN | ELSE | END | FROM | NOW
   ;
 
 ALL          : 'ALL' ;
@@ -91,6 +91,7 @@ END          : 'END' ;
 FALSE        : 'FALSE' ;
 FILTER       : 'FILTER' ;
 FOR          : 'FOR' ;
+FROM         : 'FROM' ;
 HAVING       : 'HAVING' ;
 HOURS        : 'HOUR' 'S'? ;
 IN           : 'IN' ;
@@ -101,6 +102,7 @@ LIST         : 'LIST' ;
 MILLISECONDS : 'MILLISECOND' 'S'? ;
 MINUTES      : 'MINUTE' 'S'? ;
 NOT          : 'NOT' ;
+NOW          : 'NOW' ;
 NULL         : 'NULL' ;
 ON           : 'ON' ;
 OR           : 'OR' ;

@@ -1,0 +1,87 @@
+package dev.insitu.coordinator.catalog;
+
+import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.catalog.Selection;
+import java.util.Objects;
+import dev.insitu.protocol.catalog.Lane;
+import dev.insitu.rules.Rule;
+import java.util.List;
+import java.util.OptionalInt;
+import dev.insitu.protocol.catalog.LaneSpec;
+import java.util.Optional;
+import dev.insitu.coordinator.catalog.HeldRules.Held;
+
+/**
+ * Where a new version goes: into a lane that has the sites' events and claims ready for it, or else
+ * into a new one. Short and long rules never share a lane.
+ *
+ * @param lane empty for a new one
+ * @param kept null for a short lane
+ */
+record LaneChoice(OptionalInt lane, HeldRules.@Nullable Kept kept) {
+  static LaneChoice of(HeldRules held, Rule rule, long fromMs) {
+    if (!held.hasLongLanes() || !Selection.isNeededBy(rule)) {
+      return among(held.all(), null, rule, fromMs);
+    }
+    List<Held> covering =
+        held.all().stream().filter(it -> it.kept() != null && Selection.covers(it.kept().selection(), rule)).toList();
+    Optional<Held> predecessor =
+        covering.stream().filter(it -> it.rule().name().equals(rule.name()) && !it.preparing() && it.untilMs() == Time.MAX_TIME).findFirst();
+    if (rule.fromNow() && predecessor.filter(it -> keepsItsInstant(rule, it, fromMs)).isPresent()) {
+      return new LaneChoice(OptionalInt.of(predecessor.get().lane()), predecessor.get().kept());
+    }
+    // Another rule's wider selection is worth having only for its earlier events.
+    boolean looksBack = !rule.fromNow() && fromMs > Time.MIN_TIME;
+    List<Held> suitable =
+        Stream.concat(predecessor.stream(), covering.stream())
+            .filter(it -> looksBack || Selection.covers(rule, selectionOf(it)))
+            .toList();
+    Rule selection =
+        suitable.stream().filter(it -> reaches(it, rule, fromMs)).findFirst()
+            .or(() -> predecessor.filter(suitable::contains))
+            .or(() -> suitable.stream().filter(it -> Selection.covers(rule, selectionOf(it))).findFirst())
+            .map(LaneChoice::selectionOf)
+            .orElse(rule);
+    long countsFromMs = rule.fromNow() ? Math.max(fromMs, Time.MIN_TIME + 1) : Time.MIN_TIME;
+    return among(covering, new HeldRules.Kept(selection, countsFromMs), rule, fromMs);
+  }
+
+  private static LaneChoice among(List<Held> held, HeldRules.@Nullable Kept kept, Rule rule, long fromMs) {
+    return new LaneChoice(
+        held.stream()
+            .filter(it -> Objects.equals(specOf(it.kept()), specOf(kept)))
+            .filter(it -> Lane.haveSameKeys(rule, it.rule()) && reaches(it, rule, fromMs))
+            .mapToInt(Held::lane)
+            .findFirst(),
+        kept);
+  }
+
+  LaneSpec.@Nullable Keep keep() {
+    return specOf(kept);
+  }
+
+  private static LaneSpec.@Nullable Keep specOf(HeldRules.@Nullable Kept kept) {
+    return kept == null ? null : new LaneSpec.Keep(kept.selection().text(), kept.countsFromMs());
+  }
+
+  /**
+   * A lane forgets its claims an hour after its longest window. A rule that looks back further than
+   * that when it starts can't rely on them.
+   */
+  private static boolean reaches(Held held, Rule rule, long fromMs) {
+    return fromMs == Time.MIN_TIME || rule.withinMs() <= held.rule().withinMs() + Time.LATEST_MS;
+  }
+
+  /** It does unless its window is longer, and would hold counted events that have expired. */
+  private static boolean keepsItsInstant(Rule rule, Held before, long fromMs) {
+    long keptMs = before.rule().withinMs();
+    return before.rule().fromNow()
+        && (rule.withinMs() <= keptMs || Objects.requireNonNull(before.kept()).countsFromMs() > fromMs - keptMs);
+  }
+
+  private static Rule selectionOf(Held held) {
+    return Objects.requireNonNull(held.kept()).selection();
+  }
+}

@@ -1,0 +1,71 @@
+package dev.insitu.server.runtime;
+
+import java.io.IOException;
+import java.util.function.BiPredicate;
+import java.nio.file.Path;
+import dev.insitu.replication.disk.DamagedFileException;
+import java.nio.file.Files;
+import dev.insitu.host.Folders;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.Options;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+import org.rocksdb.SstFileReader;
+
+/** What a node's RocksDB stores have in common. */
+public final class RocksDbFiles {
+  private RocksDbFiles() {}
+
+  /** By default each start would leave a copy of the library in the system's temporary folder. */
+  public static void loadLibrary(Path folder) throws IOException {
+    NativeLibraryLoader.getInstance().loadLibrary(folder.toString());
+    RocksDB.loadLibrary();
+  }
+
+  /** Shows the visitor each row in {@code [from, until)}, and returns whether it wanted them all. */
+  public static boolean scan(RocksDB db, ColumnFamilyHandle table, byte[] from, byte[] until, BiPredicate<byte[], byte[]> visitor) throws RocksDBException {
+    try (Slice bound = new Slice(until);
+        ReadOptions bounded = new ReadOptions().setIterateUpperBound(bound);
+        RocksIterator rows = db.newIterator(table, bounded)) {
+      rows.seek(from);
+      while (rows.isValid() && visitor.test(rows.key(), rows.value())) {
+        rows.next();
+      }
+      rows.status();
+      return !rows.isValid();
+    }
+  }
+
+  /** Checks a table file by its blocks' checksums. The other files are checked by opening them. */
+  public static void check(Path file) throws IOException {
+    if (!isTable(file)) {
+      return;
+    }
+    try (Options defaults = new Options();
+        SstFileReader reader = new SstFileReader(defaults)) {
+      reader.open(file.toString());
+      reader.verifyChecksum();
+    } catch (RocksDBException damage) {
+      throw new DamagedFileException(file, String.valueOf(damage.getMessage()));
+    }
+  }
+
+  /** RocksDB never changes a table file, so the two folders can share those. */
+  public static void copy(Path source, Path target) throws IOException {
+    for (Path file : Folders.list(source)) {
+      if (isTable(file) && Files.getAttribute(file, "unix:dev").equals(Files.getAttribute(target, "unix:dev"))) {
+        Files.createLink(target.resolve(file.getFileName()), file);
+      } else {
+        Files.copy(file, target.resolve(file.getFileName()));
+      }
+    }
+  }
+
+  private static boolean isTable(Path file) {
+    return file.toString().endsWith(".sst");
+  }
+}

@@ -1,0 +1,296 @@
+package dev.insitu.site.archive;
+
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Rule;
+import java.util.NavigableMap;
+import dev.insitu.protocol.codec.ByteWriter;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import java.util.ArrayList;
+import java.util.Map;
+import dev.insitu.protocol.clock.Time;
+import java.util.List;
+import dev.insitu.protocol.codec.ByteReader;
+import java.util.Objects;
+import dev.insitu.site.store.SavedBlock;
+import org.jspecify.annotations.Nullable;
+import dev.insitu.site.store.EventStore;
+import dev.insitu.protocol.catalog.Selection;
+import static dev.insitu.rules.EventBlock.MOST_ROWS;
+import static dev.insitu.rules.EventBlock.first;
+import static dev.insitu.rules.EventBlock.next;
+import dev.insitu.site.archive.RowKeys.Table;
+import dev.insitu.site.archive.SortedStore.Write;
+
+/**
+ * The events of one {@link Selection}, under the numbers that the site gave them. Each is stored twice:
+ * by key, so that one read gives a key's window, and by number, for pushes, rescans and expiry.
+ */
+public final class Archive {
+  private static final long DATE_EVERY_MS = 900_000;
+
+  /** In one beat, so many more events may be deleted than were added. */
+  private static final int SPARE_DELETIONS = 1024;
+
+  private static final int MOST_UNWRITTEN = 4096;
+
+  /** Visits an event's number and row, and returns whether to go on. */
+  interface RowVisitor {
+    boolean visit(long seq, byte[] row);
+  }
+
+  final long id;
+
+  private final Archives owner;
+  private final byte[] byNumber;
+  private final byte[] byKey;
+  private final byte[] ofDates;
+  private final List<Write> unwritten = new ArrayList<>();
+
+  /** By instant, a number before which all events are dated earlier. */
+  private final NavigableMap<Long, Long> dates = new TreeMap<>();
+
+  /** Null until a lane has asked for it. */
+  private @Nullable ArchivedRows rows;
+
+  // These are stored.
+  private long firstSeq;
+  private long resumeSeq;
+  private long keptFromMs = Time.MIN_TIME;
+  private long newestMs = Time.MIN_TIME;
+  private int mostRowBytes;
+
+  /** The events that have aged since before this instant have expired, even if they are still there. */
+  private long floorMs = Time.MIN_TIME;
+
+  // By this instant, time had leapt so far since the oldest event was saved.
+  private long leaptToMs = Time.MIN_TIME;
+  private long leaptMs;
+
+  private boolean isNew;
+  private long datedAtMs = Time.MIN_TIME;
+  private int deletions;
+
+  /** No event has aged since earlier, so nothing need be read until the floor passes it. */
+  private long oldestMs = Time.MIN_TIME;
+
+  Archive(Archives owner, long id) {
+    this.owner = owner;
+    this.id = id;
+    this.byNumber = RowKeys.of(Table.EVENTS, id);
+    this.byKey = RowKeys.of(Table.EVENTS_BY_KEY, id);
+    this.ofDates = RowKeys.of(Table.DATES, id);
+    byte[] stored = owner.store.get(RowKeys.of(Table.ARCHIVES, id));
+    if (stored == null) {
+      isNew = true;
+      firstSeq = owner.recent.firstSeq();
+      resumeSeq = firstSeq;
+      return;
+    }
+    ByteReader in = new ByteReader(stored);
+    firstSeq = in.readSignedLong();
+    resumeSeq = in.readSignedLong();
+    keptFromMs = in.readSignedLong();
+    newestMs = in.readSignedLong();
+    mostRowBytes = (int) in.readSignedLong();
+    floorMs = in.readSignedLong();
+    leaptToMs = in.readSignedLong();
+    leaptMs = in.readSignedLong();
+    owner.store.scan(ofDates, RowKeys.after(ofDates), (key, row) -> {
+          dates.put(new ByteReader(row).readSignedLong(), RowKeys.numberOf(key));
+          return true;
+        });
+  }
+
+  private void commit() {
+    ByteWriter out = new ByteWriter();
+    LongStream.of(firstSeq, resumeSeq, keptFromMs, newestMs, mostRowBytes, floorMs, leaptToMs, leaptMs).forEach(out::writeSignedLong);
+    unwritten.add(Write.put(RowKeys.of(Table.ARCHIVES, id), out.toByteArray()));
+    owner.commit(unwritten);
+  }
+
+  /** Takes the selection as it is compiled for the latest streams. */
+  void setRows(ArchivedRows latest) {
+    rows = latest;
+    if (isNew) {
+      isNew = false;
+      keptFromMs = owner.recent.keptFromMs(latest.selection.rule().stream());
+      commit();
+    }
+  }
+
+  ArchivedRows rows() {
+    return Objects.requireNonNull(rows);
+  }
+
+  // Filling.
+
+  /** The number of the first event that it has not been shown. */
+  long resumeSeq() {
+    return resumeSeq;
+  }
+
+  /** Returns those of the rows that are selected, and adds the new ones. No event may be left out. */
+  long take(SavedBlock block, long offered) {
+    Rule rule = rows().selection.rule();
+    long selected = rows().selection.evaluator().relevant(block, offered);
+    for (int row = first(selected); row < MOST_ROWS; row = next(selected, row)) {
+      Event event = block.event(row);
+      if (!rule.hasKey(event)) {
+        selected &= ~(1L << row);
+      } else if (block.seq(row) >= resumeSeq) {
+        add(block.seq(row), block.savedAtMs(row), rule.keyOf(event), event);
+      }
+    }
+    return selected;
+  }
+
+  private void add(long seq, long savedAtMs, String key, Event event) {
+    if (savedAtMs - datedAtMs >= DATE_EVERY_MS) {
+      datedAtMs = savedAtMs;
+      dates.put(newestMs + 1, seq);
+      ByteWriter date = new ByteWriter();
+      date.writeSignedLong(newestMs + 1);
+      unwritten.add(Write.put(RowKeys.and(ofDates, seq), date.toByteArray()));
+    }
+    byte[] row = rows().encode(savedAtMs, owner.recent.publicSeq(seq) - seq, event);
+    unwritten.add(Write.put(RowKeys.and(byNumber, seq), row));
+    unwritten.add(Write.put(keyOf(key, seq), row));
+    newestMs = Math.max(newestMs, event.time());
+    oldestMs = Math.min(oldestMs, savedAtMs);
+    mostRowBytes = Math.max(mostRowBytes, row.length);
+    resumeSeq = seq + 1;
+    deletions++;
+  }
+
+  /** All events before this number have been shown to it. Those that it took can be read now. */
+  void markFilled(long untilSeq) {
+    if (untilSeq > resumeSeq || !unwritten.isEmpty()) {
+      resumeSeq = Math.max(resumeSeq, untilSeq);
+      commit();
+    }
+  }
+
+  /** Takes what this member has not indexed yet of the events that are about to expire. */
+  public void fillBefore(long untilSeq) {
+    if (resumeSeq < untilSeq) {
+      owner.recent.scanBlocks(rows().selection.rule().stream(), rows().columns, resumeSeq, untilSeq,
+          block -> {
+            take(block, block.rows());
+            if (unwritten.size() > MOST_UNWRITTEN) {
+              commit();
+            }
+            return true;
+          });
+      markFilled(untilSeq);
+    }
+  }
+
+  // Forgetting.
+
+  /** As {@link EventStore#discountLeap}. */
+  public void discountLeap(long leapMs, long toMs) {
+    if (leapMs > 0 && toMs > leaptToMs) {
+      leaptMs = leapMs + (leaptToMs > floorMs ? leaptMs : 0);
+      leaptToMs = toMs;
+      commit();
+    }
+  }
+
+  /** Lets the events expire that were saved before this instant, and deletes a beat's share. */
+  public void expireBefore(long savedAtMs) {
+    floorMs = Math.max(floorMs, savedAtMs);
+    deletions += SPARE_DELETIONS;
+    if (oldestMs < floorMs) {
+      oldestMs = Time.MAX_TIME;
+      scan(firstSeq, resumeSeq, this::expire);
+      while (!dates.isEmpty() && dates.firstEntry().getValue() < firstSeq) {
+        unwritten.add(Write.delete(RowKeys.and(ofDates, dates.pollFirstEntry().getValue())));
+      }
+      commit();
+    }
+    deletions = 0;
+  }
+
+  private boolean expire(long seq, byte[] row) {
+    long savedAtMs = ArchivedRows.savedAtMs(row);
+    long agedFromMs = Math.max(savedAtMs, Math.min(leaptToMs, savedAtMs + leaptMs));
+    if (agedFromMs < floorMs) {
+      keptFromMs = Math.max(keptFromMs, floorMs + 2 * Time.EARLIEST_MS);
+    }
+    if (agedFromMs >= floorMs || deletions-- == 0) {
+      oldestMs = agedFromMs;
+      return false;
+    }
+    unwritten.add(Write.delete(RowKeys.and(byNumber, seq)));
+    unwritten.add(Write.delete(keyOf(rows().selection.rule().keyOf(rows().decode(seq, row).event()), seq)));
+    firstSeq = seq + 1;
+    return true;
+  }
+
+  /** Forgets the events from this number on. It reads all rows, but only a loss calls for it. */
+  void forgetFrom(long seq) {
+    if (resumeSeq > seq) {
+      owner.store.scan(byKey, RowKeys.after(byKey), (key, row) -> ~RowKeys.numberOf(key) < seq || unwritten.add(Write.delete(key)));
+      unwritten.add(new Write(RowKeys.and(byNumber, seq), null, RowKeys.after(byNumber)));
+      unwritten.add(new Write(RowKeys.and(ofDates, seq), null, RowKeys.after(ofDates)));
+      dates.values().removeIf(first -> first >= seq);
+      firstSeq = Math.min(firstSeq, seq);
+      resumeSeq = seq;
+      commit();
+    }
+  }
+
+  void drop() {
+    for (Table table : List.of(Table.ARCHIVES, Table.EVENTS, Table.EVENTS_BY_KEY, Table.DATES)) {
+      unwritten.add(Write.deleteAll(RowKeys.of(table, id)));
+    }
+    owner.commit(unwritten);
+  }
+
+  // Reading.
+
+  long firstSeq() {
+    return firstSeq;
+  }
+
+  /** No selected event from this instant on is missing. */
+  long keptFromMs() {
+    return keptFromMs;
+  }
+
+  long newestMs() {
+    return newestMs;
+  }
+
+  int mostRowBytes() {
+    return mostRowBytes;
+  }
+
+  /** No event that is dated from this instant on has a lower number than the one returned. */
+  long firstDatedFrom(long timeMs) {
+    Map.Entry<Long, Long> date = dates.floorEntry(timeMs);
+    return timeMs > newestMs ? resumeSeq : date == null ? firstSeq : Math.max(firstSeq, date.getValue());
+  }
+
+  byte @Nullable [] row(long seq) {
+    return owner.store.get(RowKeys.and(byNumber, seq));
+  }
+
+  void scan(long fromSeq, long untilSeq, RowVisitor visitor) {
+    if (fromSeq < untilSeq) {
+      owner.store.scan(RowKeys.and(byNumber, fromSeq), RowKeys.and(byNumber, untilSeq), (key, row) -> visitor.visit(RowKeys.numberOf(key), row));
+    }
+  }
+
+  /** The highest number comes first. */
+  void scanKey(String key, long fromSeq, long untilSeq, RowVisitor visitor) {
+    if (fromSeq < untilSeq) {
+      owner.store.scan(keyOf(key, untilSeq - 1), RowKeys.after(keyOf(key, fromSeq)), (name, row) -> visitor.visit(~RowKeys.numberOf(name), row));
+    }
+  }
+
+  private byte[] keyOf(String key, long seq) {
+    return RowKeys.and(RowKeys.and(byKey, key), ~seq);
+  }
+}

@@ -1,0 +1,185 @@
+package dev.insitu.site.archive;
+
+import dev.insitu.site.store.SavedEvent;
+import java.util.Collection;
+import dev.insitu.protocol.catalog.Lane;
+import it.unimi.dsi.fastutil.longs.LongList;
+import dev.insitu.rules.Schema;
+import dev.insitu.protocol.clock.Time;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Objects;
+import dev.insitu.site.store.EventStore;
+import dev.insitu.site.store.LaneEvents;
+import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
+
+/**
+ * A long lane's events. One that is still in the {@link EventStore} has all its columns, and an older one
+ * only those that were archived. Events from before a FROM NOW are left out.
+ */
+public final class ArchivedEvents implements LaneEvents {
+  final Archive archive;
+  final KeyReader reader;
+
+  private final Archives owner;
+  private final EventStore recent;
+  private final long countsFromMs;
+  private Schema stream;
+
+  /** The number of the first event that counts, once it is known. */
+  private long firstCountedSeq;
+
+  public ArchivedEvents(Archives owner, Lane lane, Collection<String> filledLists) {
+    this.owner = owner;
+    this.archive = owner.of(lane, filledLists);
+    this.reader = new KeyReader(archive);
+    this.recent = owner.recent;
+    this.stream = lane.stream();
+    this.countsFromMs = lane.spec().countsFromMs();
+    this.firstCountedSeq = countsFromMs == Time.MIN_TIME ? 0 : -1;
+  }
+
+  public Archive archive() {
+    return archive;
+  }
+
+  @Override
+  public void update(Lane later) {
+    stream = later.stream();
+    archive.setRows(new ArchivedRows(owner.site, Objects.requireNonNull(later.selection())));
+  }
+
+  @Override
+  public long firstSeq() {
+    if (firstCountedSeq < 0) {
+      long seq = searchSavedAfter(countsFromMs - 1);
+      if (seq == recent.nextSeq()) {
+        return seq;
+      }
+      firstCountedSeq = seq;
+    }
+    return Math.max(firstCountedSeq, archive.firstSeq());
+  }
+
+  @Override
+  public @Nullable SavedEvent get(long seq) {
+    if (isRecent(seq)) {
+      return recent.get(stream, seq);
+    }
+    byte[] row = row(seq);
+    return row == null ? null : archive.rows().decode(seq, row);
+  }
+
+  @Override
+  public long timeOf(long seq) {
+    if (isRecent(seq)) {
+      return recent.timeOf(seq);
+    }
+    byte[] row = row(seq);
+    return row == null ? Time.MAX_TIME : ArchivedRows.timeMs(row);
+  }
+
+  @Override
+  public long publicSeq(long seq) {
+    return isRecent(seq) ? recent.publicSeq(seq) : seq + ArchivedRows.publicOffset(Objects.requireNonNull(row(seq)));
+  }
+
+  @Override
+  public int bytesOf(long seq) {
+    if (isRecent(seq)) {
+      return recent.bytesOf(seq);
+    } else if (archive.mostRowBytes() <= EventStore.ORDINARY_BYTES) {
+      return archive.mostRowBytes();
+    }
+    byte[] row = row(seq);
+    return row == null ? 0 : row.length;
+  }
+
+  @Override
+  public boolean exceed(LongList seqs, long bytes) {
+    LongList inStore = new LongArrayList();
+    long left = bytes;
+    for (int i = 0; i < seqs.size() && left >= 0; i++) {
+      if (isRecent(seqs.getLong(i))) {
+        inStore.add(seqs.getLong(i));
+      } else {
+        left -= bytesOf(seqs.getLong(i));
+      }
+    }
+    return left < 0 || recent.exceed(inStore, left);
+  }
+
+  private boolean isRecent(long seq) {
+    return seq >= recent.firstSeq() && seq >= firstSeq();
+  }
+
+  private byte @Nullable [] row(long seq) {
+    return seq < firstSeq() ? null : reader.row(seq);
+  }
+
+  /** It leaves out the events and the columns that no rule of the lane can need. */
+  @Override
+  public void scan(long fromSeq, long untilSeq, long untilMs, Predicate<SavedEvent> visitor) {
+    long firstSeq = Math.max(fromSeq, firstSeq());
+    boolean[] goesOn = {true};
+    archive.scan(firstSeq, untilSeq, (seq, row) -> goesOn[0] = visitor.test(archive.rows().decode(seq, row)));
+    if (goesOn[0] && archive.resumeSeq() < untilSeq) {
+      recent.scan(stream, Math.max(firstSeq, archive.resumeSeq()), untilSeq, untilMs, visitor);
+    }
+  }
+
+  @Override
+  public long firstDatedFrom(long timeMs) {
+    return Math.max(firstSeq(), archive.firstDatedFrom(timeMs));
+  }
+
+  @Override
+  public long firstSavedAfter(long timeMs) {
+    return Math.max(firstSeq(), searchSavedAfter(timeMs));
+  }
+
+  private long searchSavedAfter(long timeMs) {
+    long high = recent.firstSavedAfter(timeMs);
+    for (long low = high > recent.firstSeq() ? high : archive.firstSeq(); low < high; ) {
+      long middle = (low + high) >>> 1;
+      if (nextArchivedMs(middle) > timeMs) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return high;
+  }
+
+  @Override
+  public long savedFromMs(long seq) {
+    long archivedMs = nextArchivedMs(seq);
+    long inStore = Math.max(seq, recent.firstSeq());
+    if (archivedMs < Time.MAX_TIME) {
+      return archivedMs;
+    }
+    return inStore < recent.nextSeq() ? Objects.requireNonNull(recent.get(inStore)).savedAtMs() : recent.lastSavedBefore(Time.MAX_TIME);
+  }
+
+  /** When the next event was saved of those that only the archive has, if there is one. */
+  private long nextArchivedMs(long fromSeq) {
+    long[] savedAtMs = {Time.MAX_TIME};
+    archive.scan(fromSeq, recent.firstSeq(),
+        (seq, row) -> {
+          savedAtMs[0] = ArchivedRows.savedAtMs(row);
+          return false;
+        });
+    return savedAtMs[0];
+  }
+
+  @Override
+  public long keptFromMs() {
+    return archive.keptFromMs() - 2 * Time.EARLIEST_MS < countsFromMs ? Time.MIN_TIME : archive.keptFromMs();
+  }
+
+  @Override
+  public long oldestSavedAfter(long timeMs) {
+    long seq = firstSavedAfter(timeMs);
+    return seq < recent.nextSeq() ? savedFromMs(seq) - Time.EVALUATED_MS : Time.MAX_TIME;
+  }
+}

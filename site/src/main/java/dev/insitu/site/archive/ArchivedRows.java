@@ -1,0 +1,83 @@
+package dev.insitu.site.archive;
+
+import java.util.Arrays;
+import dev.insitu.rules.Event;
+import java.util.stream.IntStream;
+import dev.insitu.rules.Value;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import dev.insitu.rules.KeyedHash;
+import dev.insitu.protocol.codec.ByteReader;
+import dev.insitu.protocol.codec.ByteWriter;
+import dev.insitu.site.store.SavedEvent;
+import dev.insitu.rules.Schema;
+import dev.insitu.protocol.catalog.Selection;
+/** The encoding of one selection's events. Columns go by their names, since positions may change. */
+final class ArchivedRows {
+  final Selection selection;
+  final BitSet columns;
+
+  private final String site;
+  private final Schema stream;
+  private final int[] positions;
+
+  ArchivedRows(String site, Selection selection) {
+    this.site = site;
+    this.selection = selection;
+    this.stream = selection.rule().stream();
+    this.columns = selection.rule().columns();
+    this.positions = columns.stream().boxed().sorted(Comparator.comparing(this::nameOf)).mapToInt(it -> it).toArray();
+  }
+
+  /** Names what is kept. Other events pass a test of a list once that has been filled. */
+  long digest(List<String> filledLists) {
+    return KeyedHash.shared(selection.rule().text() + IntStream.of(positions).mapToObj(this::nameOf).toList() + filledLists);
+  }
+
+  private String nameOf(int position) {
+    return stream.columns().get(position).name();
+  }
+
+  byte[] encode(long savedAtMs, long publicOffset, Event event) {
+    ByteWriter out = new ByteWriter();
+    out.writeSignedLong(savedAtMs);
+    out.writeSignedLong(savedAtMs - event.time());
+    out.writeVarLong(publicOffset);
+    for (int position : positions) {
+      out.writeValue(event.value(position));
+    }
+    return out.toByteArray();
+  }
+
+  /** The columns that were not kept are missing. */
+  SavedEvent decode(long seq, byte[] row) {
+    ByteReader in = new ByteReader(row);
+    long savedAtMs = in.readSignedLong();
+    long timeMs = savedAtMs - in.readSignedLong();
+    in.readVarLong();
+    Value[] values = new Value[stream.columns().size()];
+    Arrays.fill(values, Value.ABSENT);
+    for (int position : positions) {
+      values[position] = in.readValue();
+    }
+    return new SavedEvent(seq, savedAtMs, new Event(timeMs, site, Arrays.asList(values)));
+  }
+
+  static long savedAtMs(byte[] row) {
+    return new ByteReader(row).readSignedLong();
+  }
+
+  static long timeMs(byte[] row) {
+    ByteReader in = new ByteReader(row);
+    long savedAtMs = in.readSignedLong(); return savedAtMs - in.readSignedLong();
+  }
+
+  /** How much higher the event's public number is. */
+  static long publicOffset(byte[] row) {
+    ByteReader in = new ByteReader(row);
+    in.readSignedLong();
+    in.readSignedLong();
+    return in.readVarLong();
+  }
+}

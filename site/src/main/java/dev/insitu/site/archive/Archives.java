@@ -1,0 +1,144 @@
+package dev.insitu.site.archive;
+
+import dev.insitu.protocol.codec.ByteWriter;
+import java.util.TreeMap;
+import java.util.Collection;
+import dev.insitu.protocol.catalog.Lane;
+import java.util.ArrayList;
+import java.util.Map;
+import dev.insitu.protocol.clock.Time;
+import java.util.List;
+import dev.insitu.protocol.codec.ByteReader;
+import java.util.Objects;
+import dev.insitu.site.store.EventStore;
+import dev.insitu.site.archive.RowKeys.Table;
+import dev.insitu.site.archive.SortedStore.Write;
+
+/**
+ * All that a member keeps for its long lanes: an {@link Archive} of events for each selection, and the
+ * histories of each lane's keys.
+ *
+ * <p>A replay begins with a copy of the store that was made when the log was last trimmed, which is
+ * about an hour <em>ahead</em> of the first entry. So each archive knows up to which event it is filled,
+ * and the store knows the last move that changed a history.
+ */
+public final class Archives {
+  final SortedStore store;
+  final EventStore recent;
+  final String site;
+
+  private final Map<Long, Archive> archives = new TreeMap<>();
+  private final List<Write> ofMove = new ArrayList<>();
+
+  /** The histories are as of just before this move. */
+  private long storedStep;
+
+  /** The incarnation of the log that the store has followed. */
+  private long sinceMs = Time.MIN_TIME;
+
+  private long step; private long epoch;
+
+  public Archives(String site, SortedStore store, EventStore recent, long step) {
+    this.site = site;
+    this.store = store;
+    this.recent = recent;
+    this.step = step;
+    byte[] head = store.get(RowKeys.of(Table.HEAD));
+    if (head != null) {
+      ByteReader in = new ByteReader(head);
+      storedStep = in.readVarLong();
+      sinceMs = in.readSignedLong(); epoch = in.readVarLong();
+    }
+    byte[] all = RowKeys.of(Table.ARCHIVES);
+    List<Long> ids = new ArrayList<>();
+    store.scan(all, RowKeys.after(all), (key, row) -> ids.add(RowKeys.ownerOf(key)));
+    ids.forEach(id -> archives.put(id, new Archive(this, id)));
+  }
+
+  /**
+   * The archive of a long lane, which is begun if there is none. It goes by what is selected, so it is
+   * found again by a lane that has got a new id.
+   */
+  Archive of(Lane lane, Collection<String> filledLists) {
+    ArchivedRows rows = new ArchivedRows(site, Objects.requireNonNull(lane.selection()));
+    long id = rows.digest(lane.lists().stream().filter(filledLists::contains).toList());
+    Archive archive = archives.computeIfAbsent(id, unused -> new Archive(this, id));
+    archive.setRows(rows);
+    return archive;
+  }
+
+  /** For reading histories. Their writes go through {@link #withMove}. */
+  public SortedStore store() {
+    return store;
+  }
+
+  /** A number that no row of the store has. */
+  public long newEpoch() { return ++epoch; }
+
+  /** Whether the histories already show the move that is being applied. */
+  public boolean isAhead() {
+    return step < storedStep;
+  }
+
+  /** Writes this when the move ends, together with the move's number. */
+  public void withMove(Write write) {
+    ofMove.add(write);
+  }
+
+  public void endMove(long nextStep) {
+    step = nextStep;
+    if (!ofMove.isEmpty()) {
+      storedStep = Math.max(storedStep, step);
+      commit(ofMove);
+    }
+  }
+
+  /** Forgets what was said in a lane that has left the catalog. */
+  public void dropLane(int lane) {
+    if (!isAhead()) {
+      withMove(Write.deleteAll(RowKeys.of(Table.HISTORIES, lane)));
+      withMove(Write.deleteAll(RowKeys.of(Table.PUSHES, lane)));
+    }
+  }
+
+  /**
+   * Call it at each checkpoint. If the log has lost entries that the store had followed, their numbers
+   * are used again, so what they brought must go. All lanes begin anew after a loss.
+   */
+  public void enter(long incarnationSinceMs) {
+    if (incarnationSinceMs <= sinceMs) {
+      return;
+    }
+    archives.values().forEach(archive -> archive.forgetFrom(recent.nextSeq()));
+    if (isAhead()) {
+      withMove(Write.deleteAll(RowKeys.of(Table.HISTORIES)));
+      withMove(Write.deleteAll(RowKeys.of(Table.PUSHES)));
+      storedStep = step;
+      commit(ofMove);
+    }
+    sinceMs = incarnationSinceMs;
+  }
+
+  /**
+   * Call it when events have expired. An archive that lacks some of those has had no lane for an hour,
+   * and could never be whole again.
+   */
+  public void dropUnused() {
+    for (Archive archive : List.copyOf(archives.values())) {
+      if (archive.resumeSeq() < recent.firstSeq()) {
+        archives.remove(archive.id);
+        archive.drop();
+      }
+    }
+  }
+
+  /** Empties the list. */
+  void commit(List<Write> writes) {
+    ByteWriter head = new ByteWriter();
+    head.writeVarLong(storedStep);
+    head.writeSignedLong(sinceMs); head.writeVarLong(epoch);
+    writes.add(Write.put(RowKeys.of(Table.HEAD), head.toByteArray()));
+    store.write(writes);
+    writes.clear();
+  }
+}

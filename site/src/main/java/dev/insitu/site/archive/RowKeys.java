@@ -1,0 +1,68 @@
+package dev.insitu.site.archive;
+
+import java.util.Arrays;
+import java.nio.ByteBuffer;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+/** The keys of the {@link SortedStore}. Each begins with its table, and then its archive or lane. */
+public final class RowKeys {
+  /** Their order is stored. */
+  public enum Table {
+    /** One row: how far the store has followed the log. */
+    HEAD,
+    /** One row for each {@link Archive}. */
+    ARCHIVES,
+    /** Events by number. */
+    EVENTS,
+    /** The same by key, and then with the highest number first. */
+    EVENTS_BY_KEY,
+    /** For a few numbers, the instant before which all earlier events are dated. */
+    DATES,
+    /** What a lane has said of each key, by slot. */
+    HISTORIES,
+    /** The events that it has pushed, by slot, key and number. */
+    PUSHES
+  }
+
+  private static final int PREFIX_BYTES = 1 + Long.BYTES;
+
+  private RowKeys() {}
+
+  public static byte[] of(Table table, long owner) {
+    return ByteBuffer.allocate(PREFIX_BYTES).put((byte) table.ordinal()).putLong(owner).array();
+  }
+
+  static byte[] of(Table table) {
+    return new byte[] {(byte) table.ordinal()};
+  }
+
+  public static byte[] and(byte[] prefix, long number) {
+    return ByteBuffer.allocate(prefix.length + Long.BYTES).put(prefix).putLong(number).array();
+  }
+
+  /** No key's bytes begin with those of another, since UTF-8 never has the last one. */
+  public static byte[] and(byte[] prefix, String key) {
+    byte[] text = key.getBytes(UTF_8);
+    return ByteBuffer.allocate(prefix.length + text.length + 1).put(prefix).put(text).put((byte) 0xFE).array();
+  }
+
+  /** The lowest row key that comes after all which begin with this one. */
+  public static byte[] after(byte[] prefix) {
+    int length = prefix.length;
+    while (prefix[length - 1] == (byte) 0xFF) {
+      length--;
+    }
+    byte[] next = Arrays.copyOf(prefix, length);
+    next[length - 1]++;
+    return next;
+  }
+
+  static long ownerOf(byte[] row) {
+    return ByteBuffer.wrap(row).getLong(1);
+  }
+
+  /** The number at the end. */
+  public static long numberOf(byte[] row) {
+    return ByteBuffer.wrap(row).getLong(row.length - Long.BYTES);
+  }
+}
