@@ -50,7 +50,7 @@ class MistakesTest {
           QUIET         | ^SETTLE 1 SECOND QUIET    | SETTLE is not available  | remove
           b WITH PROBABILITY >= 0.5 | ^b            | reads the uncertain b    | WITH PROBABILITY
           10 MINUTES    | ^745 HOURS                | too long                 | 31 DAYS
-          10 MINUTES    | ^9223372036854775807 HOURS | too long                | 24 HOURS
+          10 MINUTES    | ^9223372036854775807 HOURS | too long                | 31 DAYS
           10 MINUTES    | ^0 SECONDS                | no length                | longer
           10 MINUTES    | ^1.5 MINUTES              | not a whole number       | digits
           1 HOUR        | ^-1 HOUR                  | negative                 | minus

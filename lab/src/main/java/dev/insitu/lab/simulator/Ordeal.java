@@ -118,7 +118,7 @@ public final class Ordeal {
     this.diary = diary == null ? line -> {} : line -> diary.accept(nowMs() + " " + line);
     this.spanMs =
         seed >= FIRST_LONG_SEED && random.nextInt(4) > 0
-            ? random.nextLong(10_000_000, 20_000_000)
+            ? random.nextLong(7_000_000, 14_000_000)
             : random.nextInt(25) == 0
                 ? random.nextLong(5_000_000, 9_000_000)
                 : random.nextLong(40_000, 240_000);

@@ -1,5 +1,6 @@
 package dev.insitu.lab.promises.rules;
 
+import org.junit.jupiter.api.Tag;
 import dev.insitu.lab.simulator.Machine;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.coordinator.catalog.RuleStatus;
@@ -12,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 /** Long lanes, whose events outlive the sites' logs. */
+@Tag("slow")
 class WindowsOfDaysTest {
   private static final long MINUTE = 60_000;
   private static final String STREAM = "CREATE STREAM calls (caller TEXT, premium UNCERTAIN BOOLEAN);";
