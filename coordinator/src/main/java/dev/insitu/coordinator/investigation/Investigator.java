@@ -101,27 +101,15 @@ public final class Investigator {
   public void receive(String from, Message.Envelope message, long nowMs) {
     if (message.body().hasEventQuestions()) {
       EventQuestions questions = message.body().getEventQuestions();
-      if (from.equals(questions.getAsker())
-          && paths().isCoordinator(from)
-          && paths().siteOf(questions.getMember()) != null) {
-        network.send(questions.getMember(), message);
-      }
+paths().passOnQuestion(from, questions.getAsker(), questions.getMember(), message, network);
       return;
     }
     EventAnswers answers = message.body().getEventAnswers();
-    String site = paths().siteOf(answers.getMember());
-    boolean isDirect = from.equals(answers.getMember());
-    if (site == null || !(isDirect || paths().isCoordinator(from))) {
-      return;
-    }
-    if (answers.getAsker().equals(self)) {
-      paths()
-          .onAnswer(site, new SitePaths.Path(isDirect ? self : from, answers.getMember()), nowMs);
+    String member = answers.getMember();
+    String site = paths().takeAnswer(from, answers.getAsker(), member, message, network);
+    if (site != null) {
+      paths().onAnswer(site, new SitePaths.Path(from.equals(member) ? self : from, member), nowMs);
       take(site, answers, nowMs);
-    } else if (isDirect
-        && paths().isCoordinator(answers.getAsker())
-        && !network.isCongested(answers.getAsker())) {
-      network.send(answers.getAsker(), message);
     }
   }
 
@@ -139,9 +127,7 @@ public final class Investigator {
   }
 
   private SitePaths paths() {
-    if (paths.topology != topology.get()) {
-      paths = new SitePaths(self, topology.get());
-    }
+    paths = paths.under(topology.get());
     return paths;
   }
 }

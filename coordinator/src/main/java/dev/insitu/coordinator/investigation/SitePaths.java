@@ -1,5 +1,8 @@
 package dev.insitu.coordinator.investigation;
 
+import java.util.Optional;
+import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.message.Network;
 import dev.insitu.protocol.cluster.Topology;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -16,12 +19,12 @@ import org.jspecify.annotations.Nullable;
  * further message while it owes an answer, but for a retry now and then. So a slow site is asked
  * less, and never more.
  */
-final class SitePaths {
+public final class SitePaths {
   /** After so long, a way round a failure gives way to the usual one again. */
   private static final long DETOUR_MS = 60_000;
 
   /** To a member of a site, by way of a coordinator that may be this one. */
-  record Path(String via, String member) {}
+  public record Path(String via, String member) {}
 
   /** How many messages in a row a site has not answered, and when the next may follow. */
   private record Silence(int attempts, long retryMs) {}
@@ -31,7 +34,8 @@ final class SitePaths {
   /** The coordinators that have links to a site: this one first, and then its teammates. */
   private record Site(List<String> gateways, List<String> members) {}
 
-  final Topology topology;
+  private final String self;
+ private final Topology topology;
 
   private final Set<String> coordinators;
   private final Map<String, Site> sites = new LinkedHashMap<>();
@@ -39,8 +43,9 @@ final class SitePaths {
   private final Map<String, Detour> detours = new HashMap<>();
   private final Map<String, Silence> silences = new HashMap<>();
 
-  SitePaths(String self, Topology topology) {
-    this.topology = topology;
+  public SitePaths(String self, Topology topology) {
+    this.self = self;
+this.topology = topology;
     this.coordinators = Set.copyOf(topology.coordinators());
     for (int position = 0; position < topology.sites().size(); position++) {
       Topology.Group site = topology.sites().get(position);
@@ -60,12 +65,38 @@ final class SitePaths {
     return sites.keySet();
   }
 
-  @Nullable String siteOf(String member) {
-    return siteByMember.get(member);
+  /** These ways, or new ones if the cluster has changed. */
+  public SitePaths under(Topology current) {
+    return current == topology ? this : new SitePaths(self, current);
   }
 
-  boolean isCoordinator(String node) {
-    return coordinators.contains(node);
+  /** Sends another coordinator's question on to its member. */
+  public void passOnQuestion(String from, String asker, String member, Message question, Network network) {
+    if (from.equals(asker) && coordinators.contains(from) && siteByMember.containsKey(member)) {
+      network.send(member, question);
+    }
+  }
+
+  /** Gives the site of an answer that is for this coordinator, and sends any other on to its asker. */
+  public @Nullable String takeAnswer(String from, String asker, String member, Message answer, Network network) {
+    String site = siteByMember.get(member);
+    if (asker.equals(self)) {
+      return from.equals(member) || coordinators.contains(from) ? site : null;
+    }
+    if (site != null && from.equals(member) && coordinators.contains(asker) && !network.isCongested(asker)) {
+      network.send(asker, answer);
+    }
+    return null;
+  }
+
+  /** For an asker that stays with one way until it fails. The first is the usual one. */
+  public Optional<Path> wayTo(String name, int failures) {
+    return Optional.ofNullable(sites.get(name)).map(site -> {
+      int members = site.members().size();
+      return new Path(
+          site.gateways().get((failures + failures / members) % site.gateways().size()),
+          site.members().get(members - 1 - failures % members));
+    });
   }
 
   boolean mayAsk(String name, long nowMs) {

@@ -1,5 +1,6 @@
 package dev.insitu.protocol.catalog;
 
+import dev.insitu.rules.Shadow;
 import dev.insitu.protocol.bounds.Terms;
 import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.clock.Time;
@@ -69,6 +70,11 @@ public final class LaneRule {
     this.relevance = Relevance.of(rule);
   }
 
+  /** A rule that is evaluated outside any lane. */
+  public static LaneRule alone(Rule rule) {
+    return new LaneRule(LaneSpec.of(0, Plan.ADAPTIVE, List.of(rule)).members().get(0), rule);
+  }
+
   public LaneSpec.Member spec() {
     return spec;
   }
@@ -106,11 +112,10 @@ public final class LaneRule {
 
   /**
    * Whether it falls behind if it costs too much. Once a rule has run for an hour, a sudden cost is
-   * laid on the source whose traffic has changed instead. A small edit does not begin that hour
-   * anew.
+   * laid on the source whose traffic has changed instead. A small edit does not begin that hour anew. A shadow always gives way.
    */
   public boolean mayLag(long nowMs) {
-    return triedSinceMs > nowMs - Time.LATEST_MS;
+    return triedSinceMs > nowMs - Time.LATEST_MS || Shadow.isShadow(rule.name());
   }
 
   /** The first window end that it no longer answers for. */

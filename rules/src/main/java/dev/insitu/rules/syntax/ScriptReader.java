@@ -119,7 +119,7 @@ public final class ScriptReader {
     }
   }
 
-  private static RulesParser parser(String text) {
+  static RulesParser parser(String text) {
     CommonTokenStream tokens = new CommonTokenStream(new RulesLexer(CharStreams.fromString(text)));
     tokens.fill();
     refuseDeepNesting(tokens.getTokens());

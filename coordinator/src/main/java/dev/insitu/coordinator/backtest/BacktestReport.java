@@ -1,0 +1,36 @@
+package dev.insitu.coordinator.backtest;
+
+import java.util.OptionalLong;
+import java.util.List;
+import java.math.BigDecimal;
+/**
+ * What a backtest has found so far.
+ *
+ * @param keyShare the share of all keys that the counts are of. They are a random sample.
+ * @param sinceMs the first window end that was asked for, or the earliest event if that is later
+ * @param keptFromMs some site lacks events from before this instant, if the windows reach back so far
+ * @param events how many the sites have gone through
+ * @param sentBytes what the backtest's own tasks and results have taken
+ */
+public record BacktestReport(
+    double keyShare, long sinceMs, OptionalLong keptFromMs, int sites, List<String> unheard, long events,
+    Counts counts, LiveCost cost, long sentBytes) {
+
+  /**
+   * The alerts, and the keys that have any.
+   *
+   * @param skipped how many keys were too large or too costly to judge
+   * @param skippedKeys the first of those
+   */
+  public record Counts(long alerts, long keys, long skipped, List<String> skippedKeys, List<Sweep> sweeps) {}
+
+  /** How the alerts move with one number of the rule. */
+  public record Sweep(String of, List<Point> points) {}
+
+  public record Point(BigDecimal value, long alerts, boolean isCurrent) {}
+
+  /** What a count would come to over all keys. */
+  public long scaled(long count) {
+    return count == 0 ? 0 : Math.round(count / keyShare);
+  }
+}

@@ -1,0 +1,158 @@
+package dev.insitu.coordinator.backtest;
+
+import dev.insitu.protocol.catalog.LaneRule;
+import dev.insitu.rules.WorkBudget;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.concurrent.CancellationException;
+import java.util.function.Function;
+import dev.insitu.rules.Value;
+import java.util.HashMap;
+import dev.insitu.rules.Event;
+import dev.insitu.protocol.message.Command;
+import dev.insitu.rules.Rule;
+import java.util.function.BooleanSupplier;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import dev.insitu.rules.Evaluator;
+import dev.insitu.rules.syntax.Variants;
+import dev.insitu.coordinator.alerts.Evidence;
+import java.util.IdentityHashMap;
+
+/** Finds the alerts of one key after another, under a rule and under each of its variants. */
+final class KeyJudge {
+  /** For one key under one rule. A key that needs more is skipped, and a variant that does is given up. */
+  private static final long MOST_UNITS = 10_000 * WorkBudget.UNITS_PER_MILLISECOND;
+
+  private static final int MOST_NAMED_SKIPS = 20;
+
+  private final BacktestSpec spec;
+  private final Variants variants;
+  private final LaneRule compiled;
+  private final ListedAlerts listed;
+  private final BooleanSupplier isStopped;
+  private final Map<Variants.Setting, Variant> counted = new IdentityHashMap<>();
+  private final List<String> skippedKeys = new ArrayList<>();
+  private long skipped;
+  private long alerts;
+  private long alertedKeys;
+  private long alertedEvents;
+
+  private static final class Variant {
+    final Evaluator evaluator;
+    long alerts;
+
+    Variant(Rule rule) {
+      evaluator = Evaluator.of(rule);
+    }
+  }
+
+  KeyJudge(BacktestSpec spec, Variants variants, ListedAlerts listed, BooleanSupplier isStopped) {
+    this.spec = spec;
+    this.variants = variants;
+    this.listed = listed;
+    this.isStopped = isStopped;
+    compiled = LaneRule.alone(spec.rule());
+    variants.dials().stream()
+        .flatMap(dial -> dial.settings().stream())
+        .filter(setting -> !isOwn(setting))
+        .forEach(setting -> counted.put(setting, new Variant(setting.rule())));
+  }
+
+  private boolean isOwn(Variants.Setting setting) {
+    return setting.rule().text().equals(spec.rule().text());
+  }
+
+  /**
+   * Takes all relevant events of a key, in time order.
+   *
+   * @throws CancellationException if the backtest is stopped meanwhile. The key then counts for nothing.
+   */
+  void judge(String key, List<Command.Exhibit> events, List<String> unheard) {
+    KeyWindows windows = new KeyWindows(events, spec.rule().withinMs(), spec.sinceMs());
+    IntList matches = matches(windows, compiled.evaluator()).orElse(null);
+    if (matches == null) {
+      skip(key);
+      return;
+    }
+    Map<Variant, Integer> more = new HashMap<>();
+    for (Variant variant : counted.values()) {
+      matches(windows, variant.evaluator).ifPresent(found -> more.put(variant, found.size()));
+    }
+    List<Command.Alert> records = new ArrayList<>();
+    bounded(work -> {
+      matches.intStream().limit(listed.room()).forEach(window -> records.add(alert(key, windows, window, unheard, work)));
+      return records;
+    });
+
+    records.forEach(listed::add);
+    counted.values().retainAll(more.keySet());
+    more.forEach((variant, count) -> variant.alerts += count);
+    alerts += matches.size();
+    alertedKeys += matches.isEmpty() ? 0 : 1;
+    alertedEvents += windows.eventsIn(matches);
+  }
+
+  /** Notes a key that has too many events to be judged. */
+  void skip(String key) {
+    if (skipped++ < MOST_NAMED_SKIPS) {
+      skippedKeys.add(key);
+    }
+  }
+
+  private Optional<IntList> matches(KeyWindows windows, Evaluator evaluator) {
+    return bounded(work -> windows.matches(evaluator, spec.rule().quietMs(), work));
+  }
+
+  private <T> Optional<T> bounded(Function<WorkBudget, T> task) {
+    try {
+      return Optional.of(task.apply(new WorkBudget(MOST_UNITS, isStopped)));
+    } catch (WorkBudget.Exceeded exceeded) {
+      if (exceeded.wasCancelled()) {
+        throw new CancellationException();
+      }
+      return Optional.empty();
+    }
+  }
+
+  private Command.Alert alert(String key, KeyWindows windows, int window, List<String> unheard, WorkBudget work) {
+    Rule rule = spec.rule();
+    List<Event> events = windows.events(window);
+    double probability = compiled.evaluator().probability(events, work);
+    Evidence.Shown shown = Evidence.select(compiled, windows.exhibits(window), work);
+    return new Command.Alert(false, rule.name(), 0, rule.stream().name(), key, windows.endMs(window), probability,
+            spec.asOfMs(), spec.asOfMs(), unheard, shown.exhibits().stream().map(this::narrowed).toList())
+        .withSummary(compiled.summarizer().of(events, true, shown.steps(), work));
+  }
+
+  private Command.Exhibit narrowed(Command.Exhibit exhibit) {
+    Event event = exhibit.event();
+    List<Value> values = spec.shownColumns().mapToObj(event.values()::get).toList();
+    return new Command.Exhibit(exhibit.seq(), new Event(event.time(), event.site(), values));
+  }
+
+  long alerts() {
+    return alerts;
+  }
+
+  /** How many events lie in the window of some alert. */
+  long alertedEvents() {
+    return alertedEvents;
+  }
+
+  BacktestReport.Counts counts() {
+    List<BacktestReport.Sweep> sweeps = new ArrayList<>();
+    for (Variants.Dial dial : variants.dials()) {
+      List<BacktestReport.Point> points = new ArrayList<>();
+      for (Variants.Setting setting : dial.settings()) {
+        Variant variant = counted.get(setting);
+        if (variant != null || isOwn(setting)) {
+          points.add(new BacktestReport.Point(setting.value(), variant == null ? alerts : variant.alerts, variant == null));
+        }
+      }
+      sweeps.add(new BacktestReport.Sweep(dial.of(), points));
+    }
+    return new BacktestReport.Counts(alerts, alertedKeys, skipped, List.copyOf(skippedKeys), sweeps);
+  }
+}
