@@ -125,6 +125,10 @@ public final class Output {
     return PRECISE_CLOCK.format(Instant.ofEpochMilli(epochMs));
   }
 
+  public boolean isJson() {
+    return json;
+  }
+
   /** Whether the reader has gone, as after {@code | head}. */
   public boolean isClosed() {
     return out().checkError() || System.out.checkError();

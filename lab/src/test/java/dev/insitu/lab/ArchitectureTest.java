@@ -80,7 +80,7 @@ class ArchitectureTest {
         .and()
         .doNotBelongToAnyOf(WorkBudget.class)
         .and()
-        .haveNameNotMatching(".*[.]shard[.]BackgroundWork.*")
+        .haveNameNotMatching(".*[.](shard[.]BackgroundWork|backtest[.]KeyJudge).*")
         .should()
         .callConstructor(WorkBudget.class, long.class, BooleanSupplier.class)
         .check(ALL);

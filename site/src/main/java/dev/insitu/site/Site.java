@@ -230,11 +230,16 @@ public final class Site {
         : state.store().page(stream, fromSeq, limit);
   }
 
-  /** Looks keys up for people. There are no answers while this member would give wrong ones. */
+  /** Looks keys up for people. */
   public Optional<Message.Envelope> lookUp(LookupServer server, EventQuestions questions) {
+    return inspect(known -> Optional.of(server.answer(known, questions)));
+  }
+
+  /** Answers a question that changes nothing, unless this member would give a wrong answer. */
+  public <T> Optional<T> inspect(Function<SiteState, Optional<T>> question) {
     return state == null || !isReady() || state.isResuming() || isRefused(state)
         ? Optional.empty()
-        : Optional.of(server.answer(state, questions));
+        : question.apply(state);
   }
 
   /** The rules that are in force, or about to be. */

@@ -26,6 +26,7 @@ public record Asset(String name, String mediaType, byte[] content) {
                 "icon.svg",
                 "alerts.js",
                 "api.js",
+                "backtest.js",
                 "dom.js",
                 "drafts.js",
                 "editor.js",

@@ -92,6 +92,11 @@ public interface CoordinatorApi extends NodeApi {
 
   ListsApi lists();
 
+  BacktestsApi backtests();
+
+  /** Refuses a rule that names a site which the cluster lacks. */
+  default void checkSites(Rule rule) {}
+
   /** Refuses a feature, named in the plural, that the cluster is not ready for. */
   default void requireLevel(FeatureLevel level, String feature) {}
 

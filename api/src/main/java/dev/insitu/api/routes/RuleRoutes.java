@@ -144,7 +144,9 @@ final class RuleRoutes {
     String name = request.arguments().get(0);
     byte[] text = request.body();
     CoordinatorApi.Asked asked = asked(request);
-    return coordinator.catchUp().thenComposeAsync(current -> put(name, parse(text), asked));
+    return coordinator
+        .catchUp()
+        .thenComposeAsync(current -> put(name, parse(coordinator, text), asked));
   }
 
   private CompletableFuture<Reply> put(String name, Rule rule, CoordinatorApi.Asked asked) {
@@ -191,7 +193,7 @@ final class RuleRoutes {
   private CompletableFuture<Reply> explain(Request request) {
     checkLength(request.body());
     return CompletableFuture.supplyAsync(
-        () -> Reply.of(coordinator.explain(parse(request.body()))), explainer);
+        () -> Reply.of(coordinator.explain(parse(coordinator, request.body()))), explainer);
   }
 
   private static void checkLength(byte[] text) {
@@ -201,7 +203,7 @@ final class RuleRoutes {
     }
   }
 
-  private Rule parse(byte[] text) {
+  static Rule parse(CoordinatorApi coordinator, byte[] text) {
     Rule rule =
         parse(
             text,

@@ -66,7 +66,7 @@ function keepLongNumbers(name, value, context) {
   return longInteger || longDecimal ? context.source : value;
 }
 
-const pause = (ms) => new Promise((resume) => setTimeout(resume, ms));
+export const pause = (ms) => new Promise((resume) => setTimeout(resume, ms));
 
 /** Repeats a task for ever, but only while someone can see the page. It may return its own pause. */
 export async function whileSeen(everyMs, task, onProblem = () => {}) {

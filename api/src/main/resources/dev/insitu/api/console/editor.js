@@ -1,6 +1,7 @@
 // The page of rules, and their editor. It changes only the version of a rule that its user has seen.
 
 import { address, call, exchange, get, patiently } from "./api.js";
+import { backtest, forgetBacktest, isTried, noteText, startBacktests } from "./backtest.js";
 import { button, byId, html, remember, show } from "./dom.js";
 import { drafts } from "./drafts.js";
 import { amount, dateTime, duration } from "./format.js";
@@ -10,6 +11,7 @@ const CHECK_AFTER_MS = 250;
 // A list that was asked for before a save does not have the new version yet.
 const MOST_UNLISTED = 3;
 const NEW_RULE = "";
+const UNTRIED = "This text has not been tried on recent events, so it may raise any number of alerts. Put it in force anyway?";
 
 const editor = byId("rule-text");
 let rules = [];
@@ -33,7 +35,11 @@ export const rulesPage = {
     template = templateFor(streams[0]);
     show(byId("streams"), streams.map((stream) => stream.text).join("\n\n"));
     editor.addEventListener("input", () => edit({ ...draft, text: editor.value }));
-    byId("save-rule").addEventListener("click", () => change("PUT", checked.rule, checked.rule === name && draft.etag));
+    startBacktests(showActions);
+    byId("try-rule").addEventListener("click", () => backtest(editor.value, Number(byId("try-span").value)));
+    byId("save-rule").addEventListener("click", () => {
+      if (isTried(editor.value) || confirm(UNTRIED)) change("PUT", checked.rule, checked.rule === name && draft.etag);
+    });
     byId("discard-draft").addEventListener("click", discard);
     byId("delete-rule").addEventListener("click", () => {
       if (confirm(`Delete ${name}? Its alerts stay.`)) change("DELETE", name, draft.etag);
@@ -84,6 +90,7 @@ async function fetchRule(wanted) {
 }
 
 async function open(wanted) {
+  if (wanted !== name) forgetBacktest();
   name = wanted;
   show(byId("rule-conflict"));
   const known = drafts.get(name) ?? (name === NEW_RULE && { text: template, base: template });
@@ -156,6 +163,10 @@ function showProblem(problem, retry) {
 function showActions() {
   const exists = Boolean(draft?.etag);
   const unsaved = Boolean(draft) && draft.text !== draft.base;
+  noteText(editor.value);
+  byId("try-rule").disabled = !checked;
+  byId("try-rule").classList.toggle("primary", !isTried(editor.value));
+  byId("save-rule").classList.toggle("primary", isTried(editor.value));
   byId("save-rule").disabled = !checked || changing;
   show(byId("save-rule"), exists && (checked?.rule ?? name) === name ? `Replace ${name}` : "Create rule");
   byId("delete-rule").hidden = !exists;

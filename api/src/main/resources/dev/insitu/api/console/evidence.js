@@ -29,7 +29,7 @@ export function showEvidence(card, offset) {
   });
 }
 
-const columnsIn = (events) =>
+export const columnsIn = (events) =>
   [...new Set(events.flatMap(Object.keys))].filter((name) => !["time", "site", "seq"].includes(name)).map((name) => ({ name }));
 
 function heading(alert, window) {

@@ -290,6 +290,51 @@ paths:
           description: The verdict.
           content: {application/json: {schema: {$ref: "#/components/schemas/Verdict"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/backtests/{id}:
+    parameters:
+      - $ref: "#/components/parameters/id"
+    put:
+      summary: Try a rule on the events that the sites hold
+      description: Only this coordinator knows the backtest. A repeat gives its status, or starts it where it is unknown.
+      tags: [coordinator]
+      security: [{token: [read]}]
+      parameters:
+        - $ref: "#/components/parameters/since"
+        - $ref: "#/components/parameters/until"
+        - {name: seconds, in: query, schema: {type: integer, minimum: 1, maximum: 900, default: 120}, description: It stops after so long.}
+      requestBody: {$ref: "#/components/requestBodies/Rule"}
+      responses:
+        "200": {$ref: "#/components/responses/Backtest"}
+        default: {$ref: "#/components/responses/Problem"}
+    get:
+      summary: A backtest's progress, and what it has found so far
+      tags: [coordinator]
+      security: [{token: [read]}]
+      responses:
+        "200": {$ref: "#/components/responses/Backtest"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      summary: Cancel a backtest, and keep what it has found
+      tags: [coordinator]
+      security: [{token: [read]}]
+      responses:
+        "200": {$ref: "#/components/responses/Backtest"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/backtests/{id}/alerts:
+    parameters:
+      - $ref: "#/components/parameters/id"
+    get:
+      summary: A backtest's alerts, key by key
+      tags: [coordinator]
+      security: [{token: [read]}]
+      parameters:
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: A page. Its events have only the columns that the rule reads.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Records"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/lists:
     get:
       summary: All lists, without their entries
@@ -457,6 +502,7 @@ components:
     token: {type: http, scheme: bearer}
   parameters:
     from: {name: from, in: query, schema: {type: integer, minimum: 0}}
+    id: {name: id, in: path, required: true, schema: {type: string}, description: "Chosen by the client: up to 64 letters, digits, dots and dashes."}
     limit: {name: limit, in: query, schema: {type: integer, minimum: 1}}
     name: {name: name, in: path, required: true, schema: {type: string}}
     rule: {name: rule, in: query, schema: {type: string}, description: Only this rule's records. A name that no rule ever had gets 404.}
@@ -468,6 +514,9 @@ components:
   requestBodies:
     Rule: {description: One CREATE RULE statement., required: true, content: {text/plain: {}}}
   responses:
+    Backtest:
+      description: The backtest as it stands.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Backtest"}}}
     List:
       description: The list as it now is.
       content: {application/json: {schema: {$ref: "#/components/schemas/List"}}}
@@ -500,6 +549,47 @@ components:
               hint: {type: string}
               current: {type: string}
   schemas:
+    Backtest:
+      type: object
+      required: [id, rule, status, percent, elapsed_ms, since, until, as_of]
+      properties:
+        id: {type: string}
+        rule: {type: string}
+        status: {enum: [running, done, stopped, cancelled, failed]}
+        reason: {type: string, description: Why it has stopped or failed.}
+        percent: {type: integer}
+        elapsed_ms: {type: integer}
+        since: {type: integer}
+        until: {type: integer}
+        as_of: {type: integer, description: Only the events count that were saved by then.}
+        result:
+          type: object
+          description: Left out until some keys are judged.
+          properties:
+            alerts: {type: integer, description: "Like every count of alerts or keys, it is scaled up from key_share."}
+            keys: {type: integer, description: How many have an alert.}
+            listed: {type: integer, description: How many of the alerts can be read.}
+            thresholds:
+              type: array
+              items:
+                type: object
+                properties:
+                  of: {type: string}
+                  points:
+                    type: array
+                    items: {type: object, properties: {value: {type: number}, alerts: {type: integer}, current: {type: boolean}}}
+            exact: {type: boolean, description: "Whether it has every key, site and event."}
+            key_share: {type: number, description: The random share of the keys that were judged.}
+            from: {type: integer, description: The later of since and the earliest event.}
+            kept_from: {type: integer, description: Events from before then are missing from windows that reach back so far.}
+            events: {type: integer}
+            sites: {type: integer}
+            unheard: {$ref: "#/components/schemas/Names"}
+            skipped: {type: integer, description: How many keys were too large to judge.}
+            skipped_keys: {$ref: "#/components/schemas/Names"}
+            live_bytes_per_second: {type: number, description: A rough estimate of what the rule would send.}
+            central_bytes_per_second: {type: number, description: The same if all its relevant events were sent.}
+            backtest_bytes: {type: integer}
     List:
       type: object
       required: [name, version]

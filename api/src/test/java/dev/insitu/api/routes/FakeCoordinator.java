@@ -45,6 +45,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 
 /** A coordinator that serves what a test gives it, and names the asked key as unheard. */
 public class FakeCoordinator extends FakeNode implements CoordinatorApi {
+  private final FakeBacktests backtests = new FakeBacktests();
   static final String TWO_PREMIUM_CALLS =
       "CREATE RULE two ON calls PARTITION BY caller WITHIN 1 MINUTE WHERE premium HAVING COUNT(*) >= 2 WITH PROBABILITY >= 0.5";
 
@@ -84,6 +85,11 @@ public class FakeCoordinator extends FakeNode implements CoordinatorApi {
   @Override
   public ListsApi lists() {
     return new FakeLists();
+  }
+
+  @Override
+  public BacktestsApi backtests() {
+    return backtests;
   }
 
   @Override

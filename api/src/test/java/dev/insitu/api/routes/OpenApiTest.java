@@ -35,7 +35,9 @@ class OpenApiTest {
           "{key}",
           "+1",
           "{offset}",
-          "0");
+          "0",
+          "{id}",
+          "try");
 
   private final FakeCoordinator coordinator = new FakeCoordinator();
   private final Map<String, HttpServer> servers;

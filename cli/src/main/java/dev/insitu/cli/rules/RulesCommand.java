@@ -31,7 +31,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "rules",
     description = "Checks and tests rules, and changes those of a running cluster.",
-    subcommands = RulesTestCommand.class)
+    subcommands = {RulesTestCommand.class, BacktestCommand.class})
 public final class RulesCommand {
   private static final Pattern TAG_LINE = Pattern.compile("(?m)^-- etag of (\\w+): (\\S+)");
 
@@ -58,12 +58,7 @@ public final class RulesCommand {
       throws IOException, InterruptedException {
     Nodes coordinators = target.coordinators();
     List<Schema> streams = StreamsCommand.fetch(coordinators);
-    List<Rule> all = RulesFile.rulesFor(streams, file);
-    if (all.isEmpty()) {
-      throw new IllegalArgumentException(file + " holds no rule");
-    }
-    List<Rule> rules = name == null ? all : List.of(RulesFile.named(all, name));
-    requireStreams(streams, rules, file);
+    List<Rule> rules = chosen(streams, file, name);
     requireRoom(rules, file);
     RulesUpdate update = new RulesUpdate(coordinators, output);
     Map<String, String> tags = new HashMap<>();
@@ -92,6 +87,18 @@ public final class RulesCommand {
       }
     }
     return allLive ? 0 : Failures.FOUND_WANTING;
+  }
+
+  /** The file's rule of this name, or else all of them. */
+  static List<Rule> chosen(List<Schema> streams, Path file, @Nullable String name)
+      throws IOException {
+    List<Rule> all = RulesFile.rulesFor(streams, file);
+    if (all.isEmpty()) {
+      throw new IllegalArgumentException(file + " holds no rule");
+    }
+    List<Rule> rules = name == null ? all : List.of(RulesFile.named(all, name));
+    requireStreams(streams, rules, file);
+    return rules;
   }
 
   private static void requireStreams(List<Schema> streams, List<Rule> rules, Path file) {

@@ -1,42 +1,43 @@
 package dev.insitu.coordinator.backtest;
 
-import java.util.concurrent.CancellationException;
-import dev.insitu.protocol.proto.FetchedKey;
-import dev.insitu.protocol.clock.Time;
-import dev.insitu.rules.Rule;
-import java.util.function.BooleanSupplier;
-import java.util.OptionalLong;
-import dev.insitu.protocol.proto.KeyWeights;
-import java.util.Map;
-import dev.insitu.protocol.backtest.PackedEvents;
-import java.util.function.Consumer;
-import java.util.BitSet;
-import java.util.function.DoubleConsumer;
-import dev.insitu.protocol.proto.BacktestTask;
-import dev.insitu.protocol.proto.BacktestResult;
 import dev.insitu.protocol.backtest.KeyHashes;
-import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.NavigableMap;
-import dev.insitu.protocol.proto.WeighKeys;
+import dev.insitu.protocol.backtest.PackedEvents;
+import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.proto.BacktestResult;
+import dev.insitu.protocol.proto.BacktestTask;
 import dev.insitu.protocol.proto.FetchKeys;
+import dev.insitu.protocol.proto.FetchedKey;
+import dev.insitu.protocol.proto.KeyWeights;
+import dev.insitu.protocol.proto.WeighKeys;
 import dev.insitu.rules.Filter;
+import dev.insitu.rules.Rule;
+import dev.insitu.rules.syntax.Variants;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
-import java.util.List;
-import java.util.TreeMap;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.OptionalLong;
 import java.util.Set;
-import dev.insitu.rules.syntax.Variants;
-import java.util.Arrays;
+import java.util.TreeMap;
+import java.util.concurrent.CancellationException;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.DoubleConsumer;
+
 /**
  * Finds the alerts that a rule would have raised, in two steps. Each site first says what each key
  * weighs there at most. The events are then fetched of only those keys whose weights add up to a
  * hit, and are judged exactly.
  *
  * <p>Both steps go through the keys in the order of their hashes, and end where some site runs out
- * of room. They are repeated from there. So memory is bounded whatever the rule, and a backtest that
- * is stopped has the exact alerts of a random share of the keys.
+ * of room. They are repeated from there. So memory is bounded whatever the rule, and a backtest
+ * that is stopped has the exact alerts of a random share of the keys.
  */
 public final class Backtest {
   /** Beyond this, a larger sample would tell nothing new. */
@@ -68,7 +69,7 @@ public final class Backtest {
     Map<String, BacktestResult> ask(BacktestTask task, List<String> sites, DoubleConsumer progress);
   }
 
-  private record Part(int hash, String key, String site, FetchedKey fetched) {}
+  private record Part(String site, FetchedKey fetched) {}
 
   private final BacktestSpec spec;
   private final Sites courier;
@@ -91,7 +92,7 @@ public final class Backtest {
   private long events;
   private long relevantEvents;
   private long heavyEvents;
-  private long claimedKeys;
+  private double claims;
   private long sentBytes;
   private volatile double progress;
 
@@ -99,10 +100,18 @@ public final class Backtest {
    * It compiles the rule's variants, which may take seconds.
    *
    * @param secret for the {@link KeyHashes}
-   * @param memoryBytes what the results of one step may take. Judging a key takes up to three times as much.
+   * @param memoryBytes what the results of one step may take. Judging a key takes up to three times
+   *     as much.
    */
-  public Backtest(BacktestSpec spec, List<String> allSites, Sites courier, long secret, long memoryBytes,
-      BooleanSupplier isStopped, ListedAlerts listed, Consumer<BacktestReport> onReport) {
+  public Backtest(
+      BacktestSpec spec,
+      List<String> allSites,
+      Sites courier,
+      long secret,
+      long memoryBytes,
+      BooleanSupplier isStopped,
+      ListedAlerts listed,
+      Consumer<BacktestReport> onReport) {
     this.spec = spec;
     this.courier = courier;
     this.secret = secret;
@@ -150,13 +159,27 @@ public final class Backtest {
   /** Weighs the next keys, and returns the hashes of those that may have a hit. */
   private IntList weigh() {
     int filters = Math.min(MOST_FILTERS, Filter.of(loosest).size());
-    WeighKeys.Builder weigh = WeighKeys.newBuilder().setFilters(filters).setAllowance(ALLOWANCES / Math.max(1, sites.size()));
+    WeighKeys.Builder weigh =
+        WeighKeys.newBuilder()
+            .setFilters(filters)
+            .setLiveShare(
+                Math.min(
+                    1, Filter.of(loosest).get(0).budget() / Filter.of(spec.rule()).get(0).budget()))
+            .setAllowance(ALLOWANCES / Math.max(1, sites.size()));
     BacktestTask task = task(KeyHashes.END, mostResultBytes).setWeigh(weigh).build();
     Collection<BacktestResult> results = ask(task).values();
     weighedUntil = reachedBy(results, task);
     List<KeyWeights> weights = results.stream().map(BacktestResult::getWeights).toList();
     events = results.stream().mapToLong(BacktestResult::getEvents).sum();
     relevantEvents = weights.stream().mapToLong(KeyWeights::getRelevantEvents).sum();
+    heavyEvents = weights.stream().mapToLong(KeyWeights::getHeavyEvents).sum();
+    if (judgedUntil == 0) {
+      claims =
+          results.stream()
+              .mapToDouble(
+                  it -> (double) it.getWeights().getClaims() * KeyHashes.END / it.getUntilHash())
+              .sum();
+    }
     return Candidates.among(weights, filters, weighedUntil);
   }
 
@@ -171,7 +194,8 @@ public final class Backtest {
     for (int i = 0; i < count; i++) {
       fetch.addHashSteps(candidates.getInt(i) - (i == 0 ? 0 : candidates.getInt(i - 1)));
     }
-    Arrays.stream(columns).forEach(column -> fetch.addColumns(spec.rule().stream().columns().get(column).name()));
+    Arrays.stream(columns)
+        .forEach(column -> fetch.addColumns(spec.rule().stream().columns().get(column).name()));
     int untilHash = count < candidates.size() ? candidates.getInt(count) : weighedUntil;
     BacktestTask task = task(untilHash, fetchBytes).setFetch(fetch).build();
     fetchBytes = Math.min(mostResultBytes, 4 * fetchBytes);
@@ -181,13 +205,17 @@ public final class Backtest {
 
   private void judgeAll(Map<String, BacktestResult> results, int untilHash) {
     NavigableMap<Integer, Map<String, List<Part>>> byHash = new TreeMap<>();
-    results.forEach((site, result) -> {
-      for (FetchedKey fetched : result.getKeysList()) {
-        String key = PackedEvents.keyOf(fetched);
-        int hash = KeyHashes.of(key, secret);
-        byHash.computeIfAbsent(hash, unused -> new TreeMap<>()).computeIfAbsent(key, unused -> new ArrayList<>()).add(new Part(hash, key, site, fetched));
-      }
-    });
+    results.forEach(
+        (site, result) -> {
+          for (FetchedKey fetched : result.getKeysList()) {
+            String key = PackedEvents.keyOf(fetched);
+            int hash = KeyHashes.of(key, secret);
+            byHash
+                .computeIfAbsent(hash, unused -> new TreeMap<>())
+                .computeIfAbsent(key, unused -> new ArrayList<>())
+                .add(new Part(site, fetched));
+          }
+        });
     List<String> unheard = unheard();
     while (!byHash.isEmpty() && byHash.firstKey() < untilHash) {
       judgedUntil = byHash.firstKey();
@@ -214,15 +242,23 @@ public final class Backtest {
 
   private BacktestTask.Builder task(int untilHash, int mostBytes) {
     return BacktestTask.newBuilder()
-        .setRule(loosest.text()).setSecret(secret).setFromHash(judgedUntil).setUntilHash(untilHash)
-        .setFirstMs(spec.firstMs()).setLastMs(spec.untilMs()).setSavedByMs(spec.asOfMs()).setMostBytes(mostBytes);
+        .setRule(loosest.text())
+        .setSecret(secret)
+        .setFromHash(judgedUntil)
+        .setUntilHash(untilHash)
+        .setFirstMs(spec.firstMs())
+        .setLastMs(spec.untilMs())
+        .setSavedByMs(spec.asOfMs())
+        .setMostBytes(mostBytes);
   }
 
   /** A site that fails to answer once is not asked again. */
   private Map<String, BacktestResult> ask(BacktestTask task) {
     double before = ((double) weighedUntil + judgedUntil) / 2 / KeyHashes.END;
-    double step = (task.getUntilHash() - judgedUntil) / 2.0 / KeyHashes.END;
-    Map<String, BacktestResult> results = courier.ask(task, heard, done -> progress = before + step * done);
+    // A step may get through fewer keys than it is given, so only half of it is shown in advance.
+    double step = (task.getUntilHash() - judgedUntil) / 4.0 / KeyHashes.END;
+    Map<String, BacktestResult> results =
+        courier.ask(task, heard, done -> progress = before + step * done);
     heard = heard.stream().filter(results::containsKey).toList();
     for (BacktestResult result : results.values()) {
       sentBytes += task.getSerializedSize() + result.getSerializedSize();
@@ -233,7 +269,9 @@ public final class Backtest {
   }
 
   private static int reachedBy(Collection<BacktestResult> results, BacktestTask task) {
-    return results.stream().mapToInt(BacktestResult::getUntilHash).reduce(task.getUntilHash(), Math::min);
+    return results.stream()
+        .mapToInt(BacktestResult::getUntilHash)
+        .reduce(task.getUntilHash(), Math::min);
   }
 
   private List<String> unheard() {
@@ -247,8 +285,16 @@ public final class Backtest {
         share,
         oldestMs == Time.MAX_TIME ? spec.sinceMs() : Math.max(spec.sinceMs(), oldestMs),
         keptFromMs > spec.firstMs() ? OptionalLong.of(keptFromMs) : OptionalLong.empty(),
-        sites.size(), unheard(), events, judge.counts(),
-        LiveCost.of(relevantEvents, claimedKeys, heavyEvents, judge.alertedEvents(), judge.alerts()),
+        sites.size(),
+        unheard(),
+        events,
+        judge.counts(),
+        LiveCost.of(
+            relevantEvents,
+            claims,
+            heavyEvents,
+            judge.nearEvents() / share,
+            judge.alerts() / share),
         sentBytes);
   }
 }

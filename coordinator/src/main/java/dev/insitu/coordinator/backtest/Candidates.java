@@ -1,15 +1,15 @@
 package dev.insitu.coordinator.backtest;
 
 import dev.insitu.protocol.backtest.KeyHashes;
-import java.util.List;
-import dev.insitu.protocol.proto.KeyWeights;
-import java.util.BitSet;
 import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.codec.ByteReader;
+import dev.insitu.protocol.proto.KeyWeights;
 import dev.insitu.rules.Rule;
-import java.util.Arrays;
-import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
 
 /** Adds up the sites' weights, to find the keys that may have a hit. */
 final class Candidates {
@@ -36,7 +36,8 @@ final class Candidates {
   /** The hashes below a bound that weigh 1 or more under every filter, in order. */
   static IntList among(List<KeyWeights> sites, int filters, int untilHash) {
     double[] unlisted = new double[filters];
-    Arrays.setAll(unlisted, filter -> sites.stream().mapToDouble(site -> site.getUnlisted(filter)).sum());
+    Arrays.setAll(
+        unlisted, filter -> sites.stream().mapToDouble(site -> site.getUnlisted(filter)).sum());
     List<Cursor> cursors = sites.stream().map(Cursor::new).toList();
     IntList found = new IntArrayList();
     double[] sums = new double[BLOCK * filters];

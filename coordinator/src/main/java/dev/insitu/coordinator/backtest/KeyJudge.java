@@ -1,28 +1,31 @@
 package dev.insitu.coordinator.backtest;
 
+import dev.insitu.coordinator.alerts.Evidence;
 import dev.insitu.protocol.catalog.LaneRule;
-import dev.insitu.rules.WorkBudget;
-import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.concurrent.CancellationException;
-import java.util.function.Function;
-import dev.insitu.rules.Value;
-import java.util.HashMap;
-import dev.insitu.rules.Event;
 import dev.insitu.protocol.message.Command;
+import dev.insitu.rules.Evaluator;
+import dev.insitu.rules.Event;
 import dev.insitu.rules.Rule;
-import java.util.function.BooleanSupplier;
+import dev.insitu.rules.Value;
+import dev.insitu.rules.WorkBudget;
+import dev.insitu.rules.syntax.Variants;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import dev.insitu.rules.Evaluator;
-import dev.insitu.rules.syntax.Variants;
-import dev.insitu.coordinator.alerts.Evidence;
-import java.util.IdentityHashMap;
+import java.util.concurrent.CancellationException;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 
 /** Finds the alerts of one key after another, under a rule and under each of its variants. */
 final class KeyJudge {
-  /** For one key under one rule. A key that needs more is skipped, and a variant that does is given up. */
+  /**
+   * For one key under one rule. A key that needs more is skipped, and a variant that does is given
+   * up.
+   */
   private static final long MOST_UNITS = 10_000 * WorkBudget.UNITS_PER_MILLISECOND;
 
   private static final int MOST_NAMED_SKIPS = 20;
@@ -30,6 +33,7 @@ final class KeyJudge {
   private final BacktestSpec spec;
   private final Variants variants;
   private final LaneRule compiled;
+  private final Evaluator loosest;
   private final ListedAlerts listed;
   private final BooleanSupplier isStopped;
   private final Map<Variants.Setting, Variant> counted = new IdentityHashMap<>();
@@ -37,7 +41,7 @@ final class KeyJudge {
   private long skipped;
   private long alerts;
   private long alertedKeys;
-  private long alertedEvents;
+  private long nearEvents;
 
   private static final class Variant {
     final Evaluator evaluator;
@@ -54,6 +58,7 @@ final class KeyJudge {
     this.listed = listed;
     this.isStopped = isStopped;
     compiled = LaneRule.alone(spec.rule());
+    loosest = Evaluator.of(variants.loosest());
     variants.dials().stream()
         .flatMap(dial -> dial.settings().stream())
         .filter(setting -> !isOwn(setting))
@@ -67,10 +72,15 @@ final class KeyJudge {
   /**
    * Takes all relevant events of a key, in time order.
    *
-   * @throws CancellationException if the backtest is stopped meanwhile. The key then counts for nothing.
+   * @throws CancellationException if the backtest is stopped meanwhile. The key then counts for
+   *     nothing.
    */
   void judge(String key, List<Command.Exhibit> events, List<String> unheard) {
     KeyWindows windows = new KeyWindows(events, spec.rule().withinMs(), spec.sinceMs());
+    Optional<IntList> near = matches(windows, loosest);
+    if (near.filter(IntList::isEmpty).isPresent()) {
+      return;
+    }
     IntList matches = matches(windows, compiled.evaluator()).orElse(null);
     if (matches == null) {
       skip(key);
@@ -81,17 +91,21 @@ final class KeyJudge {
       matches(windows, variant.evaluator).ifPresent(found -> more.put(variant, found.size()));
     }
     List<Command.Alert> records = new ArrayList<>();
-    bounded(work -> {
-      matches.intStream().limit(listed.room()).forEach(window -> records.add(alert(key, windows, window, unheard, work)));
-      return records;
-    });
+    bounded(
+        work -> {
+          matches
+              .intStream()
+              .limit(listed.room())
+              .forEach(window -> records.add(alert(key, windows, window, unheard, work)));
+          return records;
+        });
 
     records.forEach(listed::add);
     counted.values().retainAll(more.keySet());
     more.forEach((variant, count) -> variant.alerts += count);
     alerts += matches.size();
     alertedKeys += matches.isEmpty() ? 0 : 1;
-    alertedEvents += windows.eventsIn(matches);
+    nearEvents += windows.eventsIn(near.orElse(matches));
   }
 
   /** Notes a key that has too many events to be judged. */
@@ -116,13 +130,24 @@ final class KeyJudge {
     }
   }
 
-  private Command.Alert alert(String key, KeyWindows windows, int window, List<String> unheard, WorkBudget work) {
+  private Command.Alert alert(
+      String key, KeyWindows windows, int window, List<String> unheard, WorkBudget work) {
     Rule rule = spec.rule();
     List<Event> events = windows.events(window);
     double probability = compiled.evaluator().probability(events, work);
     Evidence.Shown shown = Evidence.select(compiled, windows.exhibits(window), work);
-    return new Command.Alert(false, rule.name(), 0, rule.stream().name(), key, windows.endMs(window), probability,
-            spec.asOfMs(), spec.asOfMs(), unheard, shown.exhibits().stream().map(this::narrowed).toList())
+    return new Command.Alert(
+            false,
+            rule.name(),
+            0,
+            rule.stream().name(),
+            key,
+            windows.endMs(window),
+            probability,
+            spec.asOfMs(),
+            spec.asOfMs(),
+            unheard,
+            shown.exhibits().stream().map(this::narrowed).toList())
         .withSummary(compiled.summarizer().of(events, true, shown.steps(), work));
   }
 
@@ -136,9 +161,9 @@ final class KeyJudge {
     return alerts;
   }
 
-  /** How many events lie in the window of some alert. */
-  long alertedEvents() {
-    return alertedEvents;
+  /** How many events lie in a window that comes near a hit. */
+  long nearEvents() {
+    return nearEvents;
   }
 
   BacktestReport.Counts counts() {
@@ -148,11 +173,14 @@ final class KeyJudge {
       for (Variants.Setting setting : dial.settings()) {
         Variant variant = counted.get(setting);
         if (variant != null || isOwn(setting)) {
-          points.add(new BacktestReport.Point(setting.value(), variant == null ? alerts : variant.alerts, variant == null));
+          points.add(
+              new BacktestReport.Point(
+                  setting.value(), variant == null ? alerts : variant.alerts, variant == null));
         }
       }
       sweeps.add(new BacktestReport.Sweep(dial.of(), points));
     }
-    return new BacktestReport.Counts(alerts, alertedKeys, skipped, List.copyOf(skippedKeys), sweeps);
+    return new BacktestReport.Counts(
+        alerts, alertedKeys, skipped, List.copyOf(skippedKeys), sweeps);
   }
 }

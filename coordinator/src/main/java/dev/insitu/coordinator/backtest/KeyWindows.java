@@ -1,13 +1,13 @@
 package dev.insitu.coordinator.backtest;
 
-import dev.insitu.rules.WorkBudget;
-import it.unimi.dsi.fastutil.ints.IntList;
-import dev.insitu.rules.probability.EventSeries;
-import java.util.List;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import dev.insitu.protocol.message.Command;
-import dev.insitu.rules.Event;
 import dev.insitu.rules.Evaluator;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.WorkBudget;
+import dev.insitu.rules.probability.EventSeries;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.List;
 import java.util.function.Predicate;
 
 /** All windows of one key, whose relevant events are all known. */
@@ -67,10 +67,16 @@ final class KeyWindows {
     return found;
   }
 
-  /** More events never lower a probability, so windows are ruled out together if their union is no hit. */
-  private void search(int from, int last, Predicate<List<Event>> isHit, long quietMs, IntList found) {
+  /**
+   * More events never lower a probability, so windows are ruled out together if their union is no
+   * hit.
+   */
+  private void search(
+      int from, int last, Predicate<List<Event>> isHit, long quietMs, IntList found) {
     int first = from;
-    while (first <= last && !found.isEmpty() && endMs(first) - endMs(found.getInt(found.size() - 1)) < quietMs) {
+    while (first <= last
+        && !found.isEmpty()
+        && endMs(first) - endMs(found.getInt(found.size() - 1)) < quietMs) {
       first++;
     }
     if (first > last || !isHit.test(events.subList(firsts.getInt(first), untils.getInt(last)))) {

@@ -1,10 +1,14 @@
 package dev.insitu.coordinator.backtest;
 
+import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
 import java.util.ArrayList;
-import dev.insitu.protocol.codec.CommandCodec;
 import java.util.List;
-/** The records of a backtest's first alerts, in the order in which they were found. Safe for concurrent use. */
+
+/**
+ * The records of a backtest's first alerts, in the order in which they were found. Safe for
+ * concurrent use.
+ */
 public final class ListedAlerts {
   private static final int MOST_RECORDS = 20_000;
   private static final int MOST_BYTES = 4 << 20;

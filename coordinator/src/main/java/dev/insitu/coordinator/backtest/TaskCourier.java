@@ -1,29 +1,32 @@
 package dev.insitu.coordinator.backtest;
 
-import dev.insitu.protocol.cluster.Topology;
-import dev.insitu.protocol.proto.BacktestQuestion;
-import dev.insitu.protocol.proto.BacktestAnswer;
-import dev.insitu.protocol.message.Message;
-import dev.insitu.coordinator.investigation.SitePaths;
-import dev.insitu.protocol.proto.MessageBody;
-import dev.insitu.protocol.proto.BacktestResult;
-import java.util.LinkedHashMap;
 import com.google.protobuf.ByteString;
-import java.util.Map;
-import java.util.Collection;
-import java.util.Set;
-import java.util.function.Supplier;
-import dev.insitu.protocol.proto.BacktestTask;
+import dev.insitu.coordinator.investigation.SitePaths;
+import dev.insitu.protocol.cluster.Topology;
+import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Network;
+import dev.insitu.protocol.proto.BacktestAnswer;
+import dev.insitu.protocol.proto.BacktestQuestion;
+import dev.insitu.protocol.proto.BacktestResult;
+import dev.insitu.protocol.proto.BacktestTask;
+import dev.insitu.protocol.proto.MessageBody;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.DoubleConsumer;
+import java.util.function.Supplier;
 
 /**
  * Carries this coordinator's tasks to the sites and their results back, and passes on those of the
  * others. All calls must come from one thread, and their times from a monotonic clock.
  */
 public final class TaskCourier {
-  private record Errand(Map<String, Transfer> bySite, CompletableFuture<Map<String, BacktestResult>> results, DoubleConsumer progress) {}
+  private record Errand(
+      Map<String, Transfer> bySite,
+      CompletableFuture<Map<String, BacktestResult>> results,
+      DoubleConsumer progress) {}
 
   private final String self;
   private final Supplier<Topology> topology;
@@ -47,7 +50,12 @@ public final class TaskCourier {
   }
 
   /** Completes the results with those of the sites that were heard. Cancel them to end the task. */
-  public void send(BacktestTask task, Collection<String> sites, CompletableFuture<Map<String, BacktestResult>> results, DoubleConsumer progress, long nowMs) {
+  public void send(
+      BacktestTask task,
+      Collection<String> sites,
+      CompletableFuture<Map<String, BacktestResult>> results,
+      DoubleConsumer progress,
+      long nowMs) {
     ByteString bytes = task.toByteString();
     Map<String, Transfer> bySite = new LinkedHashMap<>();
     sites.forEach(site -> bySite.put(site, new Transfer(bytes, nowMs)));
@@ -57,12 +65,16 @@ public final class TaskCourier {
   /** Call it every few milliseconds. A site that is known to be away is given up sooner. */
   public void poll(Supplier<Set<String>> away, long nowMs) {
     errands.values().removeIf(errand -> errand.results().isDone());
-    errands.forEach((id, errand) -> {
-      Set<String> awayNow = away.get();
-      errand.bySite().entrySet().removeIf(site -> site.getValue().isHopeless(awayNow.contains(site.getKey())));
-      errand.bySite().forEach((site, transfer) -> ask(id, site, transfer, nowMs));
-      report(errand);
-    });
+    errands.forEach(
+        (id, errand) -> {
+          Set<String> awayNow = away.get();
+          errand
+              .bySite()
+              .entrySet()
+              .removeIf(site -> site.getValue().isHopeless(awayNow.contains(site.getKey())));
+          errand.bySite().forEach((site, transfer) -> ask(id, site, transfer, nowMs));
+          report(errand);
+        });
   }
 
   private void ask(long id, String site, Transfer transfer, long nowMs) {
@@ -70,22 +82,32 @@ public final class TaskCourier {
     if (question == null) {
       return;
     }
-    paths().wayTo(site, transfer.failures()).ifPresent(path -> {
-      question.setAsker(self).setMember(path.member()).setTask(id);
-      String next = path.via().equals(self) ? path.member() : path.via();
-      if (network.isCongested(next)) {
-        question.clearTaskPart();
-      }
-      network.send(next, new Message.Envelope(MessageBody.newBuilder().setBacktestQuestion(question).build()));
-    });
+    paths()
+        .wayTo(site, transfer.failures())
+        .ifPresent(
+            path -> {
+              question.setAsker(self).setMember(path.member()).setTask(id);
+              String next = path.via().equals(self) ? path.member() : path.via();
+              if (network.isCongested(next)) {
+                question.clearTaskPart();
+              }
+              network.send(
+                  next,
+                  new Message.Envelope(
+                      MessageBody.newBuilder().setBacktestQuestion(question).build()));
+            });
   }
 
   private static void report(Errand errand) {
     Collection<Transfer> transfers = errand.bySite().values();
-    errand.progress().accept(transfers.stream().mapToDouble(Transfer::progress).average().orElse(1));
+    errand
+        .progress()
+        .accept(transfers.stream().mapToDouble(Transfer::progress).average().orElse(1));
     if (transfers.stream().allMatch(transfer -> transfer.result().isPresent())) {
       Map<String, BacktestResult> results = new LinkedHashMap<>();
-      errand.bySite().forEach((site, transfer) -> results.put(site, transfer.result().orElseThrow()));
+      errand
+          .bySite()
+          .forEach((site, transfer) -> results.put(site, transfer.result().orElseThrow()));
       errand.results().complete(results);
     }
   }

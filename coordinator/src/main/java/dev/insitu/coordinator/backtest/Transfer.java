@@ -1,14 +1,15 @@
 package dev.insitu.coordinator.backtest;
 
-import dev.insitu.protocol.codec.Protos;
-import dev.insitu.protocol.proto.BacktestQuestion;
-import dev.insitu.protocol.proto.BacktestAnswer;
-import dev.insitu.protocol.clock.Time;
-import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.codec.Protos;
 import dev.insitu.protocol.codec.WireException;
-import java.util.Optional;
+import dev.insitu.protocol.proto.BacktestAnswer;
+import dev.insitu.protocol.proto.BacktestQuestion;
 import dev.insitu.protocol.proto.BacktestResult;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
 /**
  * One task at one site. Only one question is under way, so a slow line is asked less. It stays with
  * one member for as long as that answers, since another would have to do the work again.
@@ -117,6 +118,8 @@ final class Transfer {
 
   /** The work counts twice as much as bringing its result here. */
   double progress() {
-    return result != null ? 1 : (percent / 50.0 + (double) received.size() / Math.max(1, resultBytes)) / 3;
+    return result != null
+        ? 1
+        : (percent / 50.0 + (double) received.size() / Math.max(1, resultBytes)) / 3;
   }
 }

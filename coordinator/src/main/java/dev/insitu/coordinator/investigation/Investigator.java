@@ -101,7 +101,7 @@ public final class Investigator {
   public void receive(String from, Message.Envelope message, long nowMs) {
     if (message.body().hasEventQuestions()) {
       EventQuestions questions = message.body().getEventQuestions();
-paths().passOnQuestion(from, questions.getAsker(), questions.getMember(), message, network);
+      paths().passOnQuestion(from, questions.getAsker(), questions.getMember(), message, network);
       return;
     }
     EventAnswers answers = message.body().getEventAnswers();

@@ -1,15 +1,15 @@
 package dev.insitu.coordinator.investigation;
 
-import java.util.Optional;
+import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Network;
-import dev.insitu.protocol.cluster.Topology;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +35,7 @@ public final class SitePaths {
   private record Site(List<String> gateways, List<String> members) {}
 
   private final String self;
- private final Topology topology;
+  private final Topology topology;
 
   private final Set<String> coordinators;
   private final Map<String, Site> sites = new LinkedHashMap<>();
@@ -45,7 +45,7 @@ public final class SitePaths {
 
   public SitePaths(String self, Topology topology) {
     this.self = self;
-this.topology = topology;
+    this.topology = topology;
     this.coordinators = Set.copyOf(topology.coordinators());
     for (int position = 0; position < topology.sites().size(); position++) {
       Topology.Group site = topology.sites().get(position);
@@ -71,19 +71,26 @@ this.topology = topology;
   }
 
   /** Sends another coordinator's question on to its member. */
-  public void passOnQuestion(String from, String asker, String member, Message question, Network network) {
+  public void passOnQuestion(
+      String from, String asker, String member, Message question, Network network) {
     if (from.equals(asker) && coordinators.contains(from) && siteByMember.containsKey(member)) {
       network.send(member, question);
     }
   }
 
-  /** Gives the site of an answer that is for this coordinator, and sends any other on to its asker. */
-  public @Nullable String takeAnswer(String from, String asker, String member, Message answer, Network network) {
+  /**
+   * Gives the site of an answer that is for this coordinator, and sends any other on to its asker.
+   */
+  public @Nullable String takeAnswer(
+      String from, String asker, String member, Message answer, Network network) {
     String site = siteByMember.get(member);
     if (asker.equals(self)) {
       return from.equals(member) || coordinators.contains(from) ? site : null;
     }
-    if (site != null && from.equals(member) && coordinators.contains(asker) && !network.isCongested(asker)) {
+    if (site != null
+        && from.equals(member)
+        && coordinators.contains(asker)
+        && !network.isCongested(asker)) {
       network.send(asker, answer);
     }
     return null;
@@ -91,12 +98,14 @@ this.topology = topology;
 
   /** For an asker that stays with one way until it fails. The first is the usual one. */
   public Optional<Path> wayTo(String name, int failures) {
-    return Optional.ofNullable(sites.get(name)).map(site -> {
-      int members = site.members().size();
-      return new Path(
-          site.gateways().get((failures + failures / members) % site.gateways().size()),
-          site.members().get(members - 1 - failures % members));
-    });
+    return Optional.ofNullable(sites.get(name))
+        .map(
+            site -> {
+              int members = site.members().size();
+              return new Path(
+                  site.gateways().get((failures + failures / members) % site.gateways().size()),
+                  site.members().get(members - 1 - failures % members));
+            });
   }
 
   boolean mayAsk(String name, long nowMs) {

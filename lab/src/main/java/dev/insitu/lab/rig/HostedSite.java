@@ -9,6 +9,7 @@ import dev.insitu.protocol.message.Network;
 import dev.insitu.protocol.message.Statement;
 import dev.insitu.rules.Event;
 import dev.insitu.server.alertlog.WitnessFile;
+import dev.insitu.server.site.BacktestWorker;
 import dev.insitu.server.site.ScratchPages;
 import dev.insitu.site.Site;
 import dev.insitu.site.admission.AdmissionControl;
@@ -33,6 +34,8 @@ final class HostedSite implements Network {
   private static final long NEWEST_PAGES_BYTES = 2 << 20;
   private static final long INDEX_BYTES = 32 << 20;
 
+  private static final Executor BACKTEST_THREAD = BacktestWorker.newThread();
+
   private final NodeConfig config;
   private final Executor thread;
   private final MachineClocks machine;
@@ -42,6 +45,7 @@ final class HostedSite implements Network {
   private final WitnessFile witness;
   private final Site site;
   private final LookupServer lookups = new LookupServer(System::nanoTime);
+  private final BacktestWorker backtests;
   private long index;
   private boolean leading = true;
   private boolean ready;
@@ -60,6 +64,9 @@ final class HostedSite implements Network {
     site = new Site(config.name(), config.topology(), pages, this, this::append);
     site.limitIndexes(INDEX_BYTES);
     site.onLeadership(true);
+    backtests =
+        new BacktestWorker(
+            site, thread, () -> CompletableFuture.completedFuture(true), BACKTEST_THREAD, links);
     links.open();
   }
 
@@ -69,6 +76,7 @@ final class HostedSite implements Network {
 
   void poll() {
     long monotonicMs = machine.monotonicMs();
+    backtests.poll();
     clock.poll(monotonicMs);
     clock.compare(monotonicMs);
     if (clock.isSet()) {
@@ -131,6 +139,9 @@ final class HostedSite implements Network {
         && envelope.body().hasEventQuestions()) {
       site.lookUp(lookups, envelope.body().getEventQuestions())
           .ifPresent(answers -> links.send(from, answers));
+    } else if (message instanceof Message.Envelope envelope
+        && envelope.body().hasBacktestQuestion()) {
+      backtests.receive(from, envelope.body().getBacktestQuestion());
     } else if (!clock.receive(from, message, machine.monotonicMs())) {
       site.receive(from, message);
     }

@@ -1,6 +1,7 @@
 package dev.insitu.protocol.backtest;
 
 import dev.insitu.rules.KeyedHash;
+
 /**
  * A backtest goes through the keys in the order of these hashes. So wherever it has to stop, it has
  * covered a random sample. Keys with the same hash are weighed as one, which errs upward.

@@ -1,16 +1,17 @@
 package dev.insitu.protocol.backtest;
 
-import java.util.ArrayList;
-import dev.insitu.protocol.proto.FetchedKey;
-import java.util.List;
 import com.google.protobuf.ByteString;
-import dev.insitu.rules.Value;
+import dev.insitu.protocol.codec.ByteReader;
 import dev.insitu.protocol.codec.ByteWriter;
 import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.proto.FetchedKey;
 import dev.insitu.rules.Event;
-import dev.insitu.protocol.codec.ByteReader;
 import dev.insitu.rules.Rule;
+import dev.insitu.rules.Value;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+
 /** Some columns of one key's events at one site. Each event is relative to the last. */
 public final class PackedEvents {
   private final ByteWriter out = new ByteWriter();
@@ -48,7 +49,8 @@ public final class PackedEvents {
   }
 
   /** The events have their key back, and lack the columns that were not sent. */
-  public static List<Command.Exhibit> unpack(FetchedKey fetched, String site, Rule rule, int[] columns) {
+  public static List<Command.Exhibit> unpack(
+      FetchedKey fetched, String site, Rule rule, int[] columns) {
     Value[] blank = new Value[rule.stream().columns().size()];
     Arrays.fill(blank, Value.ABSENT);
     rule.key().restore(keyOf(fetched), blank);

@@ -1,6 +1,5 @@
 package dev.insitu.protocol.catalog;
 
-import dev.insitu.rules.Shadow;
 import dev.insitu.protocol.bounds.Terms;
 import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.clock.Time;
@@ -9,6 +8,7 @@ import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Filter;
 import dev.insitu.rules.Rule;
+import dev.insitu.rules.Shadow;
 import dev.insitu.rules.Unseen;
 import dev.insitu.rules.WorkBudget;
 import dev.insitu.rules.probability.PatternEvidence;
@@ -112,7 +112,8 @@ public final class LaneRule {
 
   /**
    * Whether it falls behind if it costs too much. Once a rule has run for an hour, a sudden cost is
-   * laid on the source whose traffic has changed instead. A small edit does not begin that hour anew. A shadow always gives way.
+   * laid on the source whose traffic has changed instead. A small edit does not begin that hour
+   * anew. A shadow always gives way.
    */
   public boolean mayLag(long nowMs) {
     return triedSinceMs > nowMs - Time.LATEST_MS || Shadow.isShadow(rule.name());

@@ -1,36 +1,37 @@
 package dev.insitu.rules.syntax;
 
-import dev.insitu.rules.Schema;
-import java.util.stream.Stream;
-import java.util.HashMap;
+import dev.insitu.rules.Filter;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.RuleException;
-import dev.insitu.rules.Filter;
-import java.util.ArrayList;
-import java.util.SortedMap;
-import java.util.List;
-import java.math.BigDecimal;
-import java.util.TreeMap;
-import java.util.Map;
-import java.util.Optional;
-import java.util.Comparator;
+import dev.insitu.rules.Schema;
 import dev.insitu.rules.syntax.grammar.RulesParser.ConjunctionContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.CreateRuleContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.NegationContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.PredicateContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.TestContext;
-import dev.insitu.rules.syntax.grammar.RulesParser;
-import org.antlr.v4.runtime.Token;
+import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.antlr.v4.runtime.Token;
 
 /**
- * A rule with one of its numbers moved at a time: its threshold, and the first lower bounds of its HAVING.
+ * A rule with one of its numbers moved at a time: its threshold, and the first lower bounds of its
+ * HAVING.
  *
  * @param loosest has a hit wherever the rule or any variant has one
  */
 public record Variants(Rule rule, List<Dial> dials, Rule loosest) {
   private static final int MOST_BOUNDS = 3;
-  private static final List<BigDecimal> THRESHOLDS = numbers("0.01 0.05 0.1 0.2 0.3 0.4 0.5 0.6 0.7 0.8 0.9 0.95 0.99");
+  private static final List<BigDecimal> THRESHOLDS =
+      numbers("0.01 0.05 0.1 0.2 0.3 0.4 0.5 0.6 0.7 0.8 0.9 0.95 0.99");
   private static final List<BigDecimal> FACTORS = numbers("0.8 1 1.25 1.5 2 5 10");
 
   /**
@@ -54,7 +55,8 @@ public record Variants(Rule rule, List<Dial> dials, Rule loosest) {
       BigDecimal own = valueOf(place.number());
       SortedMap<BigDecimal, Rule> settings = new TreeMap<>(Map.of(own, rule));
       for (BigDecimal value : place.values().filter(it -> it.compareTo(own) != 0).toList()) {
-        edited(rule, Map.of(place.number(), value), streams).ifPresent(it -> settings.put(value, it));
+        edited(rule, Map.of(place.number(), value), streams)
+            .ifPresent(it -> settings.put(value, it));
       }
       lowest.put(place.number(), settings.firstKey());
       Optional<Rule> looser = edited(rule, lowest, streams);
@@ -63,7 +65,12 @@ public record Variants(Rule rule, List<Dial> dials, Rule loosest) {
         settings.headMap(own).clear();
       }
       loosest = looser.orElse(loosest);
-      dials.add(new Dial(place.of(), settings.entrySet().stream().map(it -> new Setting(it.getKey(), it.getValue())).toList()));
+      dials.add(
+          new Dial(
+              place.of(),
+              settings.entrySet().stream()
+                  .map(it -> new Setting(it.getKey(), it.getValue()))
+                  .toList()));
     }
     return new Variants(rule, List.copyOf(dials), loosest);
   }
@@ -75,10 +82,17 @@ public record Variants(Rule rule, List<Dial> dials, Rule loosest) {
     if (text.threshold != null && !Filter.isCertain(rule)) {
       BigDecimal own = valueOf(text.threshold.getStop());
       long lower = THRESHOLDS.stream().filter(it -> it.compareTo(own) < 0).count();
-      places.add(new Place("PROBABILITY >=", text.threshold.getStop(), THRESHOLDS.stream().skip(Math.max(0, lower - 1))));
+      places.add(
+          new Place(
+              "PROBABILITY >=",
+              text.threshold.getStop(),
+              THRESHOLDS.stream().skip(Math.max(0, lower - 1))));
     }
     if (text.having() != null) {
-      lowerBounds(text.having().goal).stream().limit(MOST_BOUNDS).map(Variants::placeOf).forEach(places::add);
+      lowerBounds(text.having().goal).stream()
+          .limit(MOST_BOUNDS)
+          .map(Variants::placeOf)
+          .forEach(places::add);
     }
     return places;
   }
@@ -111,14 +125,19 @@ public record Variants(Rule rule, List<Dial> dials, Rule loosest) {
     return bounds;
   }
 
-  private static Optional<Rule> edited(Rule rule, Map<Token, BigDecimal> numbers, List<Schema> streams) {
+  private static Optional<Rule> edited(
+      Rule rule, Map<Token, BigDecimal> numbers, List<Schema> streams) {
     StringBuilder text = new StringBuilder(rule.text());
     numbers.entrySet().stream()
         .sorted(Comparator.comparingInt(number -> -number.getKey().getStartIndex()))
-        .forEach(number -> {
-          int start = text.offsetByCodePoints(0, number.getKey().getStartIndex());
-          text.replace(start, start + number.getKey().getText().length(), number.getValue().toPlainString());
-        });
+        .forEach(
+            number -> {
+              int start = text.offsetByCodePoints(0, number.getKey().getStartIndex());
+              text.replace(
+                  start,
+                  start + number.getKey().getText().length(),
+                  number.getValue().toPlainString());
+            });
     try {
       return Optional.of(ScriptReader.rule(text.toString(), streams, null));
     } catch (RuleException refused) {

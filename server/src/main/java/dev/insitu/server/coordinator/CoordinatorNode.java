@@ -9,6 +9,7 @@ import dev.insitu.api.http.FeatureGate;
 import dev.insitu.api.http.HttpServer;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.routes.Api;
+import dev.insitu.api.routes.BacktestsApi;
 import dev.insitu.api.routes.CoordinatorApi;
 import dev.insitu.api.routes.KeySpelling;
 import dev.insitu.api.routes.ListsApi;
@@ -21,6 +22,7 @@ import dev.insitu.coordinator.alerts.AlertCounts;
 import dev.insitu.coordinator.alerts.AlertFilter;
 import dev.insitu.coordinator.alerts.AlertPage;
 import dev.insitu.coordinator.alerts.OlderPage;
+import dev.insitu.coordinator.backtest.TaskCourier;
 import dev.insitu.coordinator.catalog.HeldRules;
 import dev.insitu.coordinator.catalog.RuleSet;
 import dev.insitu.coordinator.catalog.RuleStatus;
@@ -89,6 +91,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   private final ListService lists;
   private final OverviewCollector overviews;
   private final InvestigationService investigations;
+  private final BacktestService backtests;
   private final ScratchFile scratch;
   private final WorkerPool workers;
   private final RocksDbKeyDisk keyDisk;
@@ -124,6 +127,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
     coordinator = newCoordinator();
     sites = coordinator.siteList();
     investigations = new InvestigationService(runtime, () -> Set.copyOf(view().unheard()));
+    backtests = new BacktestService(runtime, () -> Set.copyOf(view().unheard()));
     ruleChanges = new RuleChanges(runtime, this::alertLog);
     lists = new ListService(runtime, this::alertLog);
     CostMonitor costs =
@@ -225,6 +229,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
     lists.close();
     livenessThread.close();
     investigations.close();
+    backtests.close();
     workers.close();
     keyDisk.close();
     logService.close();
@@ -239,6 +244,8 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
       logService.receive(from, ofLog);
     } else if (Investigator.handles(message)) {
       investigations.receive(from, (Message.Envelope) message);
+    } else if (TaskCourier.handles(message)) {
+      backtests.receive(from, (Message.Envelope) message);
     } else {
       return false;
     }
@@ -447,6 +454,16 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   @Override
   public ListsApi lists() {
     return lists;
+  }
+
+  @Override
+  public BacktestsApi backtests() {
+    return backtests;
+  }
+
+  @Override
+  public void checkSites(Rule rule) {
+    ruleChanges.checkSites(rule);
   }
 
   @Override

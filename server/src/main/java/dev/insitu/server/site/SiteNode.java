@@ -96,6 +96,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   private final SenderWitnesses senders;
   private final IngestGate gate;
   private final LookupServer lookups = new LookupServer(System::nanoTime);
+  private final BacktestWorker backtests;
   private boolean leading;
 
   // What the HTTP thread needs to know of the core, as of its last poll.
@@ -126,6 +127,13 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
     listPages = new ScratchPages(config.data().resolve("scratch-lists"), LIST_PAGES_BYTES);
     site.keepListsOn(listPages);
     senders = new SenderWitnesses(runtime, site);
+    backtests =
+        new BacktestWorker(
+            site,
+            runtime.core(),
+            () -> runtime.askUpToDate(() -> true),
+            BacktestWorker.newThread(),
+            runtime.links());
     saves = new SaveQueue(this::append, runtime::monotonicMs);
     NodeMetrics metrics = runtime.metrics();
     metrics.coreGauge("insitu_site_leading", "1 if this member leads", () -> leading ? 1 : 0);
@@ -216,6 +224,11 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   public void receive(String from, Message message) {
     if (message instanceof Message.Envelope envelope && envelope.body().hasEventQuestions()) {
       lookUp(from, envelope.body().getEventQuestions());
+    } else if (message instanceof Message.Envelope envelope
+        && envelope.body().hasBacktestQuestion()) {
+      if (mayShowEventsTo(from)) {
+        backtests.receive(from, envelope.body().getBacktestQuestion());
+      }
     } else if (!(message instanceof Message.KeepMark keep)) {
       site.receive(from, message);
       site.takeSuccessor().ifPresent(this::handOver);
@@ -225,8 +238,12 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   }
 
   /** A member that can't show all that its site has acknowledged says nothing, and another does. */
+  private boolean mayShowEventsTo(String node) {
+    return runtime.topology().coordinators().contains(node) && hindrance().isEmpty();
+  }
+
   private void lookUp(String coordinator, EventQuestions questions) {
-    if (runtime.topology().coordinators().contains(coordinator) && hindrance().isEmpty()) {
+    if (mayShowEventsTo(coordinator)) {
       var unused =
           runtime
               .askUpToDate(() -> site.lookUp(lookups, questions))
@@ -267,6 +284,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
       gate.poll();
     }
     saves.poll();
+    backtests.poll();
   }
 
   @Override

@@ -1,22 +1,23 @@
 package dev.insitu.site.backtest;
 
-import dev.insitu.protocol.codec.Protos;
-import java.util.concurrent.CompletableFuture;
-import dev.insitu.protocol.proto.BacktestQuestion;
-import dev.insitu.protocol.proto.BacktestAnswer;
-import java.util.Iterator;
-import java.util.HashMap;
-import java.util.concurrent.Executor;
-import dev.insitu.protocol.message.Message;
-import java.util.function.LongSupplier;
-import dev.insitu.protocol.proto.MessageBody;
-import java.util.zip.CRC32C;
 import com.google.protobuf.ByteString;
+import dev.insitu.protocol.codec.Protos;
+import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.proto.BacktestAnswer;
+import dev.insitu.protocol.proto.BacktestQuestion;
+import dev.insitu.protocol.proto.BacktestResult;
+import dev.insitu.protocol.proto.BacktestTask;
+import dev.insitu.protocol.proto.MessageBody;
+import java.util.HashMap;
+import java.util.Iterator;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import dev.insitu.protocol.proto.BacktestTask;
-import dev.insitu.protocol.proto.BacktestResult;
+import java.util.function.LongSupplier;
+import java.util.zip.CRC32C;
+
 /**
  * Takes tasks and gives their results, a part for each question. A task is dropped soon after the
  * questions stop, so a cancelled backtest or a dead coordinator leaves nothing behind. All calls
@@ -70,8 +71,11 @@ public final class BacktestServer {
 
   /** A member that can't do the task says nothing, and another is asked. */
   public Optional<Message.Envelope> answer(BacktestQuestion question, boolean isLineFull) {
-    BacktestAnswer.Builder answer = BacktestAnswer.newBuilder()
-        .setAsker(question.getAsker()).setMember(question.getMember()).setTask(question.getTask());
+    BacktestAnswer.Builder answer =
+        BacktestAnswer.newBuilder()
+            .setAsker(question.getAsker())
+            .setMember(question.getMember())
+            .setTask(question.getTask());
     if (openJobs() < MOST_TASKS && question.getTaskBytes() <= MOST_TASK_BYTES) {
       jobs.computeIfAbsent(question.getTask(), unused -> new Job());
     }
@@ -88,11 +92,15 @@ public final class BacktestServer {
         int from = Math.min(result.bytes().size(), Math.max(0, question.getResultOffset()));
         int until = Math.min(result.bytes().size(), from + PART_BYTES / Math.max(1, openJobs()));
         job.isDelivered = until == result.bytes().size();
-        answer.setResultChecksum(result.checksum()).setResultBytes(result.bytes().size())
-            .setResultOffset(from).setResultPart(result.bytes().substring(from, until));
+        answer
+            .setResultChecksum(result.checksum())
+            .setResultBytes(result.bytes().size())
+            .setResultOffset(from)
+            .setResultPart(result.bytes().substring(from, until));
       }
     }
-    return Optional.of(new Message.Envelope(MessageBody.newBuilder().setBacktestAnswer(answer).build()));
+    return Optional.of(
+        new Message.Envelope(MessageBody.newBuilder().setBacktestAnswer(answer).build()));
   }
 
   /** Call it about once a second, or more often. */
@@ -122,7 +130,11 @@ public final class BacktestServer {
 
   private void run(Job job, byte[] task) {
     try {
-      Pass.run(Protos.parse(BacktestTask.parser(), task), host, job.result::isDone, percent -> job.percent = percent)
+      Pass.run(
+              Protos.parse(BacktestTask.parser(), task),
+              host,
+              job.result::isDone,
+              percent -> job.percent = percent)
           .map(Result::of)
           .ifPresent(job.result::complete);
     } catch (RuntimeException failure) {

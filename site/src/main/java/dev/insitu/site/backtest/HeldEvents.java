@@ -1,20 +1,21 @@
 package dev.insitu.site.backtest;
 
-import dev.insitu.rules.Value;
+import dev.insitu.protocol.proto.BacktestTask;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Rule;
+import dev.insitu.rules.Value;
 import dev.insitu.site.log.SiteState;
-import java.util.function.BooleanSupplier;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.ArrayList;
-import java.util.List;
-import dev.insitu.protocol.proto.BacktestTask;
-import dev.insitu.site.store.SavedEvent;
-import it.unimi.dsi.fastutil.longs.LongList;
-import java.util.Optional;
-import java.util.BitSet;
-import java.util.Arrays;
 import dev.insitu.site.store.EventStore;
+import dev.insitu.site.store.SavedEvent;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+
 /** Reads a task's events a slice at a time. All calls must come from the site's thread. */
 final class HeldEvents {
   /** About a quarter of a millisecond for ordinary events. */
@@ -53,7 +54,10 @@ final class HeldEvents {
     keptFromMs = state.store().keptFromMs(rule.stream());
   }
 
-  /** It ends early once its time is up. It is empty if the member has begun its log anew, or awaits a list. */
+  /**
+   * It ends early once its time is up. It is empty if the member has begun its log anew, or awaits
+   * a list.
+   */
   Optional<Slice> next(SiteState current, BooleanSupplier isTimeUp) {
     if (current != state || !state.lists().canTest(rule.lists())) {
       return Optional.empty();
@@ -67,16 +71,21 @@ final class HeldEvents {
     LongList seqs = new LongArrayList(MOST_EVENTS);
     long firstSeq = nextSeq;
     nextSeq = Math.min(untilSeq, firstSeq + MOST_EVENTS);
-    store.scan(rule.stream(), firstSeq, nextSeq, task.getLastMs() + 1, saved -> {
-      long timeMs = saved.event().time();
-      if (timeMs >= task.getFirstMs() && timeMs <= task.getLastMs()) {
-        events.add(copyOf(saved));
-        seqs.add(store.publicSeq(saved.seq()));
-      }
-      boolean stops = (testsLists || saved.seq() % 16 == 0) && isTimeUp.getAsBoolean();
-      nextSeq = stops ? saved.seq() + 1 : nextSeq;
-      return !stops;
-    });
+    store.scan(
+        rule.stream(),
+        firstSeq,
+        nextSeq,
+        task.getLastMs() + 1,
+        saved -> {
+          long timeMs = saved.event().time();
+          if (timeMs >= task.getFirstMs() && timeMs <= task.getLastMs()) {
+            events.add(copyOf(saved));
+            seqs.add(store.publicSeq(saved.seq()));
+          }
+          boolean stops = (testsLists || saved.seq() % 16 == 0) && isTimeUp.getAsBoolean();
+          nextSeq = stops ? saved.seq() + 1 : nextSeq;
+          return !stops;
+        });
     boolean isLast = nextSeq >= untilSeq;
     int percent = isLast ? 100 : (int) (100 * (nextSeq - fromSeq) / (untilSeq - fromSeq));
     return Optional.of(new Slice(events, seqs, keptFromMs, percent, isLast));
@@ -84,7 +93,10 @@ final class HeldEvents {
 
   /** The rule may test lists in ways that the site's streams have no hidden column for. */
   private Event copyOf(SavedEvent saved) {
-    Event event = testsLists ? state.lists().answering(rule.stream(), saved.seq(), saved.event()) : saved.event();
+    Event event =
+        testsLists
+            ? state.lists().answering(rule.stream(), saved.seq(), saved.event())
+            : saved.event();
     Value[] values = blank.clone();
     for (int column : columns) {
       values[column] = event.values().get(column);

@@ -1,24 +1,26 @@
 package dev.insitu.site.backtest;
 
 import dev.insitu.protocol.backtest.KeyHashes;
-import java.util.NavigableMap;
-import dev.insitu.protocol.proto.FetchedKey;
-import dev.insitu.rules.Event;
-import java.util.HashSet;
-import dev.insitu.rules.Rule;
-import java.util.TreeMap;
-import java.util.Map;
 import dev.insitu.protocol.backtest.PackedEvents;
-import java.util.Set;
-import dev.insitu.rules.Evaluator;
-import dev.insitu.protocol.proto.BacktestTask;
 import dev.insitu.protocol.proto.BacktestResult;
-import it.unimi.dsi.fastutil.ints.IntSet;
+import dev.insitu.protocol.proto.BacktestTask;
+import dev.insitu.protocol.proto.FetchedKey;
+import dev.insitu.rules.Evaluator;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Rule;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
 
 /** Collects the relevant events of the keys that a task names, as far as its result has room. */
 final class KeyFetcher implements Pass.Collector {
-  /** It holds this many of the largest keys, so that one which proves too large displaces no other. */
+  /**
+   * It holds this many of the largest keys, so that one which proves too large displaces no other.
+   */
   private static final int ROOM_IN_KEYS = 4;
 
   private final Rule rule;
@@ -48,7 +50,10 @@ final class KeyFetcher implements Pass.Collector {
   public void add(long seq, Event event) {
     String key = rule.keyOf(event);
     int hash = KeyHashes.of(key, task.getSecret());
-    if (hash >= untilHash || !wanted.contains(hash) || tooLarge.contains(key) || !evaluator.isRelevant(event)) {
+    if (hash >= untilHash
+        || !wanted.contains(hash)
+        || tooLarge.contains(key)
+        || !evaluator.isRelevant(event)) {
       return;
     }
     Map<String, PackedEvents> keys = byHash.computeIfAbsent(hash, unused -> new TreeMap<>());
@@ -63,7 +68,10 @@ final class KeyFetcher implements Pass.Collector {
     }
     while (heldBytes > ROOM_IN_KEYS * mostKeyBytes && byHash.size() > 1) {
       untilHash = byHash.lastKey();
-      byHash.pollLastEntry().getValue().forEach((name, dropped) -> heldBytes -= name.length() + dropped.size());
+      byHash
+          .pollLastEntry()
+          .getValue()
+          .forEach((name, dropped) -> heldBytes -= name.length() + dropped.size());
     }
   }
 

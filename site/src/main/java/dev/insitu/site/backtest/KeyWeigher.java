@@ -1,20 +1,21 @@
 package dev.insitu.site.backtest;
 
+import com.google.protobuf.ByteString;
 import dev.insitu.protocol.backtest.KeyHashes;
+import dev.insitu.protocol.bounds.WeightLevel;
+import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.codec.ByteWriter;
-import dev.insitu.rules.Event;
-import dev.insitu.protocol.bounds.WeightLevel;
-import dev.insitu.rules.Rule;
-import dev.insitu.rules.KeyedHash;
-import dev.insitu.rules.Filter;
-import dev.insitu.protocol.proto.KeyWeights;
-import com.google.protobuf.ByteString;
-import dev.insitu.protocol.proto.BacktestTask;
-import dev.insitu.rules.Evaluator;
-import java.util.Arrays;
 import dev.insitu.protocol.proto.BacktestResult;
+import dev.insitu.protocol.proto.BacktestTask;
+import dev.insitu.protocol.proto.KeyWeights;
+import dev.insitu.rules.Evaluator;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Filter;
+import dev.insitu.rules.KeyedHash;
+import dev.insitu.rules.Rule;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.Arrays;
 
 /**
  * Finds an upper bound on what each key's heaviest window weighs at this site, under each filter.
@@ -38,13 +39,16 @@ final class KeyWeigher implements Pass.Collector {
   private final BacktestTask task;
   private final Evaluator evaluator;
   private final Filter[] filters;
+  private final boolean countsSites;
   private final long slotMs;
   private final int slots;
   private final long mostRows;
   private final Int2ObjectOpenHashMap<float[]> rows = new Int2ObjectOpenHashMap<>();
   private final float[] shared;
 
-  /** Digests of some values that a distinct count has counted in full, each with its key and slot. */
+  /**
+   * Digests of some values that a distinct count has counted in full, each with its key and slot.
+   */
   private final long[] counted = new long[REMEMBERED_GROUPS];
 
   private final double[] weights;
@@ -57,10 +61,13 @@ final class KeyWeigher implements Pass.Collector {
     this.task = task;
     evaluator = Evaluator.of(rule);
     filters = Filter.of(rule).stream().limit(task.getWeigh().getFilters()).toArray(Filter[]::new);
+    countsSites = filters[0].mostAtOneSite() < Double.POSITIVE_INFINITY;
     long spanMs = task.getLastMs() - task.getFirstMs();
     slotMs = Math.max((rule.withinMs() - 1) / SLOTS_PER_WINDOW, spanMs / MOST_SLOTS) + 1;
     slots = (int) (spanMs / slotMs) + 1;
-    mostRows = Math.max(1, memoryBytes / (ROW_OVERHEAD_BYTES + (long) Float.BYTES * slots * filters.length));
+    mostRows =
+        Math.max(
+            1, memoryBytes / (ROW_OVERHEAD_BYTES + (long) Float.BYTES * slots * filters.length));
     shared = new float[SHARED_CELLS * filters.length];
     weights = new double[filters.length];
     untilHash = task.getUntilHash();
@@ -72,15 +79,19 @@ final class KeyWeigher implements Pass.Collector {
       return;
     }
     relevantEvents++;
+    for (int filter = 0; filter < filters.length; filter++) {
+      weights[filter] = filters[filter].weight(event);
+    }
+    heavyEvents +=
+        !countsSites && weights[0] * task.getWeigh().getLiveShare() > LaneRule.HEAVY ? 1 : 0;
     int hash = KeyHashes.of(rule.keyOf(event), task.getSecret());
     if (hash < task.getFromHash() || hash >= untilHash) {
       return;
     }
     int slot = (int) ((event.time() - task.getFirstMs()) / slotMs);
     for (int filter = 0; filter < filters.length; filter++) {
-      weights[filter] = weigh(filter, event, hash, slot);
+      weights[filter] = isRepeat(filter, event, hash, slot) ? 0 : weights[filter];
     }
-    heavyEvents += weights[0] > LaneRule.HEAVY ? 1 : 0;
     float[] row = rows.get(hash);
     if (row == null && fitsShared(hash % SHARED_CELLS)) {
       addWeights(shared, hash % SHARED_CELLS);
@@ -93,23 +104,28 @@ final class KeyWeigher implements Pass.Collector {
     addWeights(row, slot);
   }
 
-  private double weigh(int position, Event event, int hash, int slot) {
+  /** Whether the event adds nothing to a distinct count. It may miss that, which errs upward. */
+  private boolean isRepeat(int position, Event event, int hash, int slot) {
     Filter filter = filters[position];
-    double weight = filter.weight(event);
-    Object group = weight >= filter.heaviest() ? filter.group(event) : null;
+    Object group = weights[position] >= filter.heaviest() ? filter.group(event) : null;
     if (group == null) {
-      return weight;
+      return false;
     }
-    long digest = KeyedHash.of(group.toString(), task.getSecret(), ((long) hash * slots + slot) * filters.length + position);
+    long digest =
+        KeyedHash.of(
+            group.toString(),
+            task.getSecret(),
+            ((long) hash * slots + slot) * filters.length + position);
     int cell = (int) (digest & (REMEMBERED_GROUPS - 1));
     boolean isRepeat = counted[cell] == digest;
     counted[cell] = digest;
-    return isRepeat ? 0 : weight;
+    return isRepeat;
   }
 
   private boolean fitsShared(int cell) {
     for (int filter = 0; filter < filters.length; filter++) {
-      if (shared[cell * filters.length + filter] + weights[filter] > task.getWeigh().getAllowance()) {
+      if (shared[cell * filters.length + filter] + weights[filter]
+          > task.getWeigh().getAllowance()) {
         return false;
       }
     }
@@ -136,16 +152,20 @@ final class KeyWeigher implements Pass.Collector {
     Arrays.sort(hashes);
     ByteWriter peaks = new ByteWriter();
     int listed = 0;
+    long claims = 0;
     for (; listed < hashes.length && peaks.size() < task.getMostBytes(); listed++) {
+      claims += claimsFor(peak(rows.get(hashes[listed]), 0));
       peaks.writeVarLong(hashes[listed] - (listed == 0 ? 0L : hashes[listed - 1]));
       for (int filter = 0; filter < filters.length; filter++) {
         peaks.writeByte(WeightLevel.atLeast(peak(rows.get(hashes[listed]), filter)));
       }
     }
-    KeyWeights.Builder found = KeyWeights.newBuilder()
-        .setPeaks(ByteString.copyFrom(peaks.toByteArray()))
-        .setRelevantEvents(relevantEvents)
-        .setHeavyEvents(heavyEvents);
+    KeyWeights.Builder found =
+        KeyWeights.newBuilder()
+            .setPeaks(ByteString.copyFrom(peaks.toByteArray()))
+            .setRelevantEvents(relevantEvents)
+            .setHeavyEvents(heavyEvents)
+            .setClaims(claims);
     for (int filter = 0; filter < filters.length; filter++) {
       float most = 0;
       for (int at = filter; at < shared.length; at += filters.length) {
@@ -154,6 +174,13 @@ final class KeyWeigher implements Pass.Collector {
       found.addUnlisted(most);
     }
     result.setWeights(found).setUntilHash(listed < hashes.length ? hashes[listed] : untilHash);
+  }
+
+  /** A live rule claims a key once, and again whenever its weight has doubled. */
+  private int claimsFor(double peak) {
+    double standards =
+        peak * task.getWeigh().getLiveShare() / WeightLevel.weight(Lane.STANDARD_CLAIM);
+    return standards < 1 ? 1 : 2 + Math.getExponent(standards);
   }
 
   private double peak(float[] row, int filter) {

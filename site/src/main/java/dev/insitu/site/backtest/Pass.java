@@ -1,20 +1,19 @@
 package dev.insitu.site.backtest;
 
-import java.util.function.BooleanSupplier;
-import dev.insitu.rules.Schema;
-import java.util.List;
-import dev.insitu.rules.Script;
 import dev.insitu.protocol.clock.Time;
-import dev.insitu.protocol.proto.BacktestTask;
-import java.util.Optional;
-import dev.insitu.rules.Event;
-import java.util.BitSet;
-import dev.insitu.rules.Rule;
-import java.util.Arrays;
 import dev.insitu.protocol.proto.BacktestResult;
-import java.util.function.LongSupplier;
+import dev.insitu.protocol.proto.BacktestTask;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Rule;
+import dev.insitu.rules.Schema;
+import dev.insitu.rules.Script;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
-import java.util.concurrent.CancellationException;
+import java.util.function.LongSupplier;
 
 /** Does one task, on the caller's thread. The site's own only decodes the events. */
 final class Pass {
@@ -34,20 +33,31 @@ final class Pass {
    * It gives no result if it is cancelled, or if this member can't read its events now. It throws a
    * {@code RuleException} if the site has yet to hear of something that the rule reads.
    */
-  static Optional<BacktestResult> run(BacktestTask task, BacktestServer.Host host, BooleanSupplier isCancelled, IntConsumer percent) {
+  static Optional<BacktestResult> run(
+      BacktestTask task,
+      BacktestServer.Host host,
+      BooleanSupplier isCancelled,
+      IntConsumer percent) {
     SiteAccess site = host.site();
     site.catchUp();
-    List<Schema> streams = site.ask(state -> Optional.of(state.catalog().streams())).orElse(List.of());
+    List<Schema> streams =
+        site.ask(state -> Optional.of(state.catalog().streams())).orElse(List.of());
     Rule rule = Script.parseRule(task.getRule(), streams);
-    int[] sent = task.getFetch().getColumnsList().stream().mapToInt(rule.stream()::indexOf).toArray();
+    int[] sent =
+        task.getFetch().getColumnsList().stream().mapToInt(rule.stream()::indexOf).toArray();
     BitSet columns = rule.columns();
     Arrays.stream(sent).forEach(columns::set);
-    HeldEvents held = site.ask(state -> Optional.of(new HeldEvents(state, rule, columns, task))).orElse(null);
-    Collector collector = task.hasWeigh() ? new KeyWeigher(rule, task, host.memoryBytes()) : new KeyFetcher(rule, task, sent);
+    HeldEvents held =
+        site.ask(state -> Optional.of(new HeldEvents(state, rule, columns, task))).orElse(null);
+    Collector collector =
+        task.hasWeigh()
+            ? new KeyWeigher(rule, task, host.memoryBytes())
+            : new KeyFetcher(rule, task, sent);
     BacktestResult.Builder result = BacktestResult.newBuilder();
     long oldestMs = Time.MAX_TIME;
     while (held != null && !isCancelled.getAsBoolean()) {
-      HeldEvents.Slice slice = site.ask(state -> held.next(state, sliceTimer(host.clockNanos()))).orElse(null);
+      HeldEvents.Slice slice =
+          site.ask(state -> held.next(state, sliceTimer(host.clockNanos()))).orElse(null);
       if (slice == null) {
         break;
       }

@@ -135,6 +135,10 @@ public final class SiteState {
     limits = lower;
   }
 
+  public SiteLists lists() {
+    return lists;
+  }
+
   public EventStore store() {
     return store;
   }
