@@ -9,6 +9,7 @@ import dev.insitu.ingest.Json;
 import dev.insitu.protocol.message.AlertSummary;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.rules.Event;
+import dev.insitu.rules.Join;
 import dev.insitu.rules.Schema;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -116,7 +117,7 @@ public final class RecordJson {
     json.writeNumberField("raised_at", alert.raisedAtMs());
     Json.writeNames(json, "unheard", alert.unheard());
     Schema stream =
-        Schema.named(alert.stream(), streams.get()).orElse(new Schema(alert.stream(), List.of()));
+        Join.rowsNamed(alert.stream(), streams.get()).orElse(new Schema(alert.stream(), List.of()));
     json.writeArrayFieldStart("events");
     for (Command.Exhibit exhibit : alert.evidence()) {
       json.writeStartObject();

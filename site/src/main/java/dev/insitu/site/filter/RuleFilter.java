@@ -14,6 +14,7 @@ import dev.insitu.site.catchup.RuleThrottle;
 import dev.insitu.site.lane.LaneCache;
 import dev.insitu.site.lane.RuleState;
 import dev.insitu.site.log.SiteState;
+import dev.insitu.site.store.LaneEvents;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Objects;
 import java.util.Optional;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RuleFilter {
   private final SiteState site;
+  private final LaneEvents events;
   private final RuleState state;
   private final int lane;
   private final RuleThrottle throttle;
@@ -53,8 +55,10 @@ public final class RuleFilter {
   private double claims;
   private int replies;
 
-  RuleFilter(SiteState site, Lane lane, RuleState state, RuleThrottle throttle) {
+  RuleFilter(SiteState site, LaneCache cache, RuleState state, RuleThrottle throttle) {
+    Lane lane = cache.lane();
     this.site = site;
+    this.events = cache.store();
     this.state = state;
     this.lane = lane.id();
     this.throttle = throttle;
@@ -83,8 +87,9 @@ public final class RuleFilter {
       backlog =
           new RuleBacklog(
               site,
+              events,
               this,
-              site.store().firstSavedAfter(site.topology().timeOf(state.watermark().beat())));
+              events.firstSavedAfter(site.topology().timeOf(state.watermark().beat())));
     }
   }
 
@@ -146,7 +151,7 @@ public final class RuleFilter {
       allowance =
           Steps.NONE.set(Time.MIN_TIME, Time.MAX_TIME, wantsAllowance() ? share : WeightLevel.NONE);
       long fromSeq = firstSeqFrom(rule().fromMs() - rule().withinMs(), cache);
-      backlog = fromSeq < site.closedSeq() ? new RuleBacklog(site, this, fromSeq) : null;
+      backlog = fromSeq < site.closedSeq() ? new RuleBacklog(site, events, this, fromSeq) : null;
     } else if (!enforced || withdrawal != null || lags()) {
       return;
     } else if (wantsAllowance() && allowance.last() < share) {
@@ -163,7 +168,7 @@ public final class RuleFilter {
 
   private long firstSeqFrom(long fromMs, LaneCache cache) {
     return Math.min(
-        site.closedSeq(), Math.max(site.store().firstSeq(), cache.index().firstSeqFrom(fromMs)));
+        site.closedSeq(), Math.max(events.firstSeq(), cache.index().firstSeqFrom(fromMs)));
   }
 
   /** A new leader starts a withdrawal afresh, which is safe as nothing has been promised. */
@@ -224,7 +229,7 @@ public final class RuleFilter {
   }
 
   public void fallBehind() {
-    backlog = backlog != null ? backlog : new RuleBacklog(site, this, site.reportedSeq());
+    backlog = backlog != null ? backlog : new RuleBacklog(site, events, this, site.reportedSeq());
   }
 
   public boolean mayStartCatchingUp() {
