@@ -1,5 +1,6 @@
 package dev.insitu.lab;
 
+import org.junit.jupiter.api.Tag;
 import static dev.insitu.lab.BacktestedSites.START_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
@@ -48,7 +49,7 @@ class BacktestTest {
       "CREATE RULE long ON calls PARTITION BY caller WITHIN 1 MINUTE HAVING SUM(duration) > 1000";
   private static final long SINCE_MS = START_MS - 600_000;
 
-  @ParameterizedTest
+  @Tag("slow") @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
   void randomRulesAndEachOfTheirVariantsGiveTheReferencesAlerts(int language) {
     long alerts = 0;

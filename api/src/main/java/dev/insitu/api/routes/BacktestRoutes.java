@@ -1,5 +1,7 @@
 package dev.insitu.api.routes;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.Set;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.http.Reply;
 import dev.insitu.api.http.Request;
@@ -102,20 +104,26 @@ final class BacktestRoutes {
     BacktestsApi.Status status = find(request);
     long from = request.number("from", 0);
     long until = Math.min(status.alerts().size(), from + request.limit(MAX_PAGE, MAX_PAGE));
-    List<Schema> streams = List.of(status.spec().shownStream());
-    RecordJson records = new RecordJson(() -> streams);
+    RecordJson records = new RecordJson(status.spec().rule().stream()::sources);
+Set<String> columns = status.spec().columnNames();
     return CompletableFuture.completedFuture(
         Reply.json(
             json -> {
               long next = from;
               json.writeArrayFieldStart("records");
               for (; next < until && Json.written(json) < PAGE_BYTES; next++) {
-                json.writeStartObject();
-                records.writeFields(json, next, status.alerts().get((int) next));
-                json.writeEndObject();
+                JsonNode record = records.tree(next, status.alerts().get((int) next));
+record.get("events").forEach(event -> keepOnly(columns, event));
+json.writeRawValue(record.toString());
               }
               json.writeEndArray();
               json.writeNumberField("next", next);
             }));
   }
+
+/** A column that was not fetched must not pass for missing. */
+private static void keepOnly(Set<String> columns, JsonNode event) {
+  String prefix = event.path("stream").asText() + ".";
+  event.properties().removeIf(field -> !(List.of("site", "seq", "time").contains(field.getKey()) || columns.contains(field.getKey()) || columns.contains(prefix + field.getKey())));
+}
 }

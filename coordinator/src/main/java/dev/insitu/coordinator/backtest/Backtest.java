@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.backtest;
 
+import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.backtest.KeyHashes;
 import dev.insitu.protocol.backtest.PackedEvents;
 import dev.insitu.protocol.clock.Time;
@@ -122,7 +123,7 @@ public final class Backtest {
     heard = sites;
     Variants variants = Variants.of(spec.rule(), spec.streams());
     loosest = variants.loosest();
-    BitSet read = spec.rule().columns();
+    BitSet read = spec.columns();
     variants.dials().forEach(dial -> dial.settings().forEach(it -> read.or(it.rule().columns())));
     columns = spec.rule().key().toSend(read).stream().toArray();
     judge = new KeyJudge(spec, variants, listed, isStopped);
@@ -161,7 +162,7 @@ public final class Backtest {
     int filters = Math.min(MOST_FILTERS, Filter.of(loosest).size());
     WeighKeys.Builder weigh =
         WeighKeys.newBuilder()
-            .setFilters(filters)
+            .setFilters(filters).setLiveAllowance(Lane.ALLOWANCES / Math.max(1, sites.size()))
             .setLiveShare(
                 Math.min(
                     1, Filter.of(loosest).get(0).budget() / Filter.of(spec.rule()).get(0).budget()))

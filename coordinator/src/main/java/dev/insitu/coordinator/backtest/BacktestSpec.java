@@ -1,5 +1,8 @@
 package dev.insitu.coordinator.backtest;
 
+import java.util.stream.Collectors;
+import java.util.BitSet;
+import java.util.Set;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
 import java.util.List;
@@ -17,15 +20,15 @@ public record BacktestSpec(
     return sinceMs - rule.withinMs() + 1;
   }
 
-  /** The positions of the declared columns that the rule reads. Its evidence has only those. */
-  IntStream shownColumns() {
-    return rule.columns().stream()
-        .filter(column -> !rule.stream().columns().get(column).isHidden());
+  /** The columns that are fetched. The first of a join tells a row's stream. */
+  BitSet columns() {
+    BitSet read = rule.columns();
+    read.set(0, read.get(0) || rule.stream().join() != null);
+    return read;
   }
 
-  /** The stream as its evidence has it. */
-  public Schema shownStream() {
-    return new Schema(
-        rule.stream().name(), shownColumns().mapToObj(rule.stream().columns()::get).toList());
+  /** Their names. In a join, those outside the key begin with their stream's and a dot. */
+  public Set<String> columnNames() {
+    return columns().stream().mapToObj(it -> rule.stream().columns().get(it).name()).collect(Collectors.toSet());
   }
 }

@@ -147,14 +147,8 @@ final class KeyJudge {
             spec.asOfMs(),
             spec.asOfMs(),
             unheard,
-            shown.exhibits().stream().map(this::narrowed).toList())
+            shown.exhibits())
         .withSummary(compiled.summarizer().of(events, true, shown.steps(), work));
-  }
-
-  private Command.Exhibit narrowed(Command.Exhibit exhibit) {
-    Event event = exhibit.event();
-    List<Value> values = spec.shownColumns().mapToObj(event.values()::get).toList();
-    return new Command.Exhibit(exhibit.seq(), new Event(event.time(), event.site(), values));
   }
 
   long alerts() {

@@ -1,27 +1,19 @@
 package dev.insitu.coordinator.backtest;
 
 /**
- * What a rule would have sent between the sites and the coordinators, had it been live over a
- * backtest's span.
+ * Roughly the bytes of records that a rule would have caused by itself, had it been live over a
+ * backtest's span. The sizes were fitted to the simulator: see journal/backtests.md.
+ *
+ * @param centralBytes the same if all its relevant events were sent
  */
 public record LiveCost(long bytes, long centralBytes) {
-  static LiveCost of(
-      double relevantEvents,
-      double claimedKeys,
-      double heavyEvents,
-      double alertedEvents,
-      double alerts) {
-    System.out.println(
-        "F "
-            + relevantEvents
-            + " "
-            + claimedKeys
-            + " "
-            + heavyEvents
-            + " "
-            + alertedEvents
-            + " "
-            + alerts);
-    return new LiveCost(0, 0);
+  private static final double CLAIM_BYTES = 6;
+  private static final double EVENT_BYTES = 7;
+  private static final double ALERT_BYTES = 330;
+
+  static LiveCost of(double relevantEvents, double claims, double heavyEvents, double nearEvents, double alerts) {
+    double all = EVENT_BYTES * relevantEvents;
+    double filtered = Math.min(all, CLAIM_BYTES * claims + EVENT_BYTES * (heavyEvents + nearEvents));
+    return new LiveCost(Math.round(filtered + ALERT_BYTES * alerts), Math.round(all + ALERT_BYTES * alerts));
   }
 }

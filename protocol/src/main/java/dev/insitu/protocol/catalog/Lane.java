@@ -27,7 +27,7 @@ public final class Lane {
   public static final int STANDARD_CLAIM = WeightLevel.atMost(1.0 / 8);
 
   /** What the allowances of all sites may weigh together, for one rule, under the adaptive plan. */
-  private static final double ALLOWANCES = 0.4;
+  public static final double ALLOWANCES = 0.4;
 
   private final LaneSpec spec;
 

@@ -1,5 +1,7 @@
 package dev.insitu.site.backtest;
 
+import dev.insitu.rules.Join;
+import dev.insitu.rules.Schema;
 import dev.insitu.protocol.proto.BacktestTask;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Rule;
@@ -91,11 +93,11 @@ final class HeldEvents {
     return Optional.of(new Slice(events, seqs, keptFromMs, percent, isLast));
   }
 
-  /** The rule may test lists in ways that the site's streams have no hidden column for. */
+  
   private Event copyOf(SavedEvent saved) {
     Event event =
         testsLists
-            ? state.lists().answering(rule.stream(), saved.seq(), saved.event())
+            ? withAnswers(saved.seq(), saved.event())
             : saved.event();
     Value[] values = blank.clone();
     for (int column : columns) {
@@ -103,4 +105,12 @@ final class HeldEvents {
     }
     return new Event(event.time(), event.site(), Arrays.asList(values));
   }
+
+/** The rule may test lists in ways that the site's streams have no hidden column for. */
+private Event withAnswers(long seq, Event row) {
+  Join join = rule.stream().join();
+  if (join == null) { return state.lists().answering(rule.stream(), seq, row); }
+  Schema source = join.sourceOf(row).orElseThrow();
+  return rule.stream().rowOf(source.name(), state.lists().answering(source, seq, join.eventOf(source, row)));
+}
 }
