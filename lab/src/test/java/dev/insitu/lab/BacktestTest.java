@@ -1,6 +1,5 @@
 package dev.insitu.lab;
 
-import org.junit.jupiter.api.Tag;
 import static dev.insitu.lab.BacktestedSites.START_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
@@ -37,6 +36,7 @@ import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -49,7 +49,8 @@ class BacktestTest {
       "CREATE RULE long ON calls PARTITION BY caller WITHIN 1 MINUTE HAVING SUM(duration) > 1000";
   private static final long SINCE_MS = START_MS - 600_000;
 
-  @Tag("slow") @ParameterizedTest
+  @Tag("slow")
+  @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
   void randomRulesAndEachOfTheirVariantsGiveTheReferencesAlerts(int language) {
     long alerts = 0;

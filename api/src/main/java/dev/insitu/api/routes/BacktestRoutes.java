@@ -1,7 +1,6 @@
 package dev.insitu.api.routes;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.Set;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.http.Reply;
 import dev.insitu.api.http.Request;
@@ -10,8 +9,8 @@ import dev.insitu.coordinator.backtest.BacktestSpec;
 import dev.insitu.ingest.Json;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.rules.Rule;
-import dev.insitu.rules.Schema;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
@@ -105,7 +104,7 @@ final class BacktestRoutes {
     long from = request.number("from", 0);
     long until = Math.min(status.alerts().size(), from + request.limit(MAX_PAGE, MAX_PAGE));
     RecordJson records = new RecordJson(status.spec().rule().stream()::sources);
-Set<String> columns = status.spec().columnNames();
+    Set<String> columns = status.spec().columnNames();
     return CompletableFuture.completedFuture(
         Reply.json(
             json -> {
@@ -113,17 +112,23 @@ Set<String> columns = status.spec().columnNames();
               json.writeArrayFieldStart("records");
               for (; next < until && Json.written(json) < PAGE_BYTES; next++) {
                 JsonNode record = records.tree(next, status.alerts().get((int) next));
-record.get("events").forEach(event -> keepOnly(columns, event));
-json.writeRawValue(record.toString());
+                record.get("events").forEach(event -> keepOnly(columns, event));
+                json.writeRawValue(record.toString());
               }
               json.writeEndArray();
               json.writeNumberField("next", next);
             }));
   }
 
-/** A column that was not fetched must not pass for missing. */
-private static void keepOnly(Set<String> columns, JsonNode event) {
-  String prefix = event.path("stream").asText() + ".";
-  event.properties().removeIf(field -> !(List.of("site", "seq", "time").contains(field.getKey()) || columns.contains(field.getKey()) || columns.contains(prefix + field.getKey())));
-}
+  /** A column that was not fetched must not pass for missing. */
+  private static void keepOnly(Set<String> columns, JsonNode event) {
+    String prefix = event.path("stream").asText() + ".";
+    event
+        .properties()
+        .removeIf(
+            field ->
+                !(List.of("site", "seq", "time").contains(field.getKey())
+                    || columns.contains(field.getKey())
+                    || columns.contains(prefix + field.getKey())));
+  }
 }

@@ -39,10 +39,14 @@ final class BacktestCommand implements Callable<Integer> {
       description = "Shows up to so many alerts. Default: 20, or with --json all that were kept.")
   private @Nullable Integer mostAlerts;
 
-  @Parameters(paramLabel = "FILE", description = "A rules file, or one CREATE RULE.")
+  @Parameters(index = "0", paramLabel = "FILE", description = "A rules file, or one CREATE RULE.")
   Path file;
 
-  @Parameters(paramLabel = "NAME", arity = "0..1", description = "Only this rule of the file.")
+  @Parameters(
+      index = "1",
+      paramLabel = "NAME",
+      arity = "0..1",
+      description = "Only this rule of the file.")
   private @Nullable String name;
 
   @Override

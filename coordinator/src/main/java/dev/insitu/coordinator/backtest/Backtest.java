@@ -1,8 +1,8 @@
 package dev.insitu.coordinator.backtest;
 
-import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.backtest.KeyHashes;
 import dev.insitu.protocol.backtest.PackedEvents;
+import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.proto.BacktestResult;
@@ -162,7 +162,8 @@ public final class Backtest {
     int filters = Math.min(MOST_FILTERS, Filter.of(loosest).size());
     WeighKeys.Builder weigh =
         WeighKeys.newBuilder()
-            .setFilters(filters).setLiveAllowance(Lane.ALLOWANCES / Math.max(1, sites.size()))
+            .setFilters(filters)
+            .setLiveAllowance(Lane.ALLOWANCES / Math.max(1, sites.size()))
             .setLiveShare(
                 Math.min(
                     1, Filter.of(loosest).get(0).budget() / Filter.of(spec.rule()).get(0).budget()))

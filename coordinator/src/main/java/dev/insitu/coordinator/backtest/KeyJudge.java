@@ -6,7 +6,6 @@ import dev.insitu.protocol.message.Command;
 import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Rule;
-import dev.insitu.rules.Value;
 import dev.insitu.rules.WorkBudget;
 import dev.insitu.rules.syntax.Variants;
 import it.unimi.dsi.fastutil.ints.IntList;

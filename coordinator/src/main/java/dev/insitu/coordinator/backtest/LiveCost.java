@@ -11,9 +11,12 @@ public record LiveCost(long bytes, long centralBytes) {
   private static final double EVENT_BYTES = 7;
   private static final double ALERT_BYTES = 330;
 
-  static LiveCost of(double relevantEvents, double claims, double heavyEvents, double nearEvents, double alerts) {
+  static LiveCost of(
+      double relevantEvents, double claims, double heavyEvents, double nearEvents, double alerts) {
     double all = EVENT_BYTES * relevantEvents;
-    double filtered = Math.min(all, CLAIM_BYTES * claims + EVENT_BYTES * (heavyEvents + nearEvents));
-    return new LiveCost(Math.round(filtered + ALERT_BYTES * alerts), Math.round(all + ALERT_BYTES * alerts));
+    double filtered =
+        Math.min(all, CLAIM_BYTES * claims + EVENT_BYTES * (heavyEvents + nearEvents));
+    return new LiveCost(
+        Math.round(filtered + ALERT_BYTES * alerts), Math.round(all + ALERT_BYTES * alerts));
   }
 }

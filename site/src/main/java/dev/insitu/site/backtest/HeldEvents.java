@@ -1,10 +1,10 @@
 package dev.insitu.site.backtest;
 
-import dev.insitu.rules.Join;
-import dev.insitu.rules.Schema;
 import dev.insitu.protocol.proto.BacktestTask;
 import dev.insitu.rules.Event;
+import dev.insitu.rules.Join;
 import dev.insitu.rules.Rule;
+import dev.insitu.rules.Schema;
 import dev.insitu.rules.Value;
 import dev.insitu.site.log.SiteState;
 import dev.insitu.site.store.EventStore;
@@ -93,12 +93,8 @@ final class HeldEvents {
     return Optional.of(new Slice(events, seqs, keptFromMs, percent, isLast));
   }
 
-  
   private Event copyOf(SavedEvent saved) {
-    Event event =
-        testsLists
-            ? withAnswers(saved.seq(), saved.event())
-            : saved.event();
+    Event event = testsLists ? withAnswers(saved.seq(), saved.event()) : saved.event();
     Value[] values = blank.clone();
     for (int column : columns) {
       values[column] = event.values().get(column);
@@ -106,11 +102,14 @@ final class HeldEvents {
     return new Event(event.time(), event.site(), Arrays.asList(values));
   }
 
-/** The rule may test lists in ways that the site's streams have no hidden column for. */
-private Event withAnswers(long seq, Event row) {
-  Join join = rule.stream().join();
-  if (join == null) { return state.lists().answering(rule.stream(), seq, row); }
-  Schema source = join.sourceOf(row).orElseThrow();
-  return rule.stream().rowOf(source.name(), state.lists().answering(source, seq, join.eventOf(source, row)));
-}
+  /** The rule may test lists in ways that the site's streams have no hidden column for. */
+  private Event withAnswers(long seq, Event row) {
+    Join join = rule.stream().join();
+    if (join == null) {
+      return state.lists().answering(rule.stream(), seq, row);
+    }
+    Schema source = join.sourceOf(row).orElseThrow();
+    return rule.stream()
+        .rowOf(source.name(), state.lists().answering(source, seq, join.eventOf(source, row)));
+  }
 }

@@ -179,8 +179,10 @@ final class KeyWeigher implements Pass.Collector {
   /** A live rule claims a key once, and again whenever its weight has doubled. */
   private int claimsFor(double peak) {
     double weight = peak * task.getWeigh().getLiveShare();
-if (weight <= task.getWeigh().getLiveAllowance()) { return 0; }
-double standards = weight / WeightLevel.weight(Lane.STANDARD_CLAIM);
+    if (weight <= task.getWeigh().getLiveAllowance()) {
+      return 0;
+    }
+    double standards = weight / WeightLevel.weight(Lane.STANDARD_CLAIM);
     return standards < 1 ? 1 : 2 + Math.getExponent(standards);
   }
 
