@@ -381,7 +381,7 @@ public final class Coordinator {
     receiver.leaveOutStalledSites(view.assignment());
     gateway.witness().poll(proposer);
     receiver.updateHeard(gateway.unreachable(), view.unheard());
-    receiver.poll();
+    receiver.poll(router::send);
     recovery.passOnProgress();
     overload.onDelay(dispatcher.delayMs(nowMs));
     dispatcher.poll(nowMs);

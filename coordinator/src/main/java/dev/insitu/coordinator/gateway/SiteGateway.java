@@ -41,6 +41,9 @@ public final class SiteGateway {
 
     /** The next report that it wants, or {@link Message.Subscribe#LATEST}. */
     long cursorOf(SiteId site);
+
+    /** The most credit that each site may hold, if so many owners share what it sends. */
+    long creditWindow(int owners);
   }
 
   /**
@@ -204,6 +207,10 @@ public final class SiteGateway {
       }
     } else if (message instanceof Message.Announcement large) {
       subscription.onAnnouncement(large.bytes(), clock.awakeMs());
+    } else if (message instanceof Message.OutOfCredit) {
+      if (subscription.onOutOfCredit(member, via, topology.beatOf(nowMs) - 1, clock.awakeMs())) {
+        tellOwners(site, member, message);
+      }
     } else if (message instanceof Message.ClosedBeat closed) {
       witness.onClosedBeat(site.name(), member, closed.beat());
       if (isBeat(closed.beat()) && closed.beat() <= lastCredibleBeat(nowMs)) {
@@ -251,14 +258,17 @@ public final class SiteGateway {
    */
   private void tellOfBusyLine(SiteId site, String leader, List<Statement> statements) {
     Message.Announcement carried = new Message.Announcement(LineBytes.of(statements));
-    if (carried.bytes() < LineBytes.LARGE) {
-      return;
+    if (carried.bytes() >= LineBytes.LARGE) {
+      tellOwners(site, leader, carried);
     }
+  }
+
+  private void tellOwners(SiteId site, String leader, Message message) {
     for (String member : view.assignment().members()) {
       if (member.equals(node)) {
-        owner.receive(site, carried);
+        owner.receive(site, message);
       } else {
-        network.send(member, new Message.Relay(leader, member, carried));
+        network.send(member, new Message.Relay(leader, member, message));
       }
     }
   }
@@ -301,6 +311,8 @@ public final class SiteGateway {
       if (requests.urgent()) {
         urgent.add(subscription);
       }
+    } else if (message instanceof Message.OutOfCredit) {
+      subscription.credit.withhold(clock.awakeMs());
     } else if (message instanceof Message.Backpressure) {
       subscription.sendToAll(message);
     } else {
@@ -368,6 +380,12 @@ public final class SiteGateway {
   public void flush() {
     urgent.forEach(subscription -> subscription.flush(true, clock.awakeMs()));
     urgent.clear();
+    long window = creditWindow();
+    subscriptions.values().forEach(site -> site.renewCredit(window, clock.awakeMs()));
+  }
+
+  private long creditWindow() {
+    return owner.creditWindow(view.assignment().members().size());
   }
 
   private boolean isOwn(String site) {
@@ -391,6 +409,7 @@ public final class SiteGateway {
                 network,
                 assignment.epoch(),
                 owner.cursorOf(site),
+                creditWindow(),
                 dropped.remove(site) || subscriptions.containsKey(site));
         if (assignment.members().contains(before.gatewayOf(position))) {
           fresh.sparedUntilMs = clock.awakeMs() + HANDOVER_MS;

@@ -36,6 +36,7 @@ public final class SiteSubscription implements ListSender.Line {
 
   final SiteId site;
   final int position;
+  final SiteCredit credit;
 
   /** The site is not given up before this, however silent it is. */
   long sparedUntilMs = Time.MIN_TIME;
@@ -106,6 +107,7 @@ public final class SiteSubscription implements ListSender.Line {
       Network network,
       long epoch,
       long cursor,
+      long creditWindow,
       boolean droppedRequests) {
     this.node = node;
     this.site = site;
@@ -114,6 +116,7 @@ public final class SiteSubscription implements ListSender.Line {
     this.network = network;
     this.epoch = epoch;
     this.cursor = cursor;
+    this.credit = new SiteCredit(creditWindow);
     this.path = node;
     this.firstTry = !droppedRequests;
   }
@@ -238,6 +241,7 @@ public final class SiteSubscription implements ListSender.Line {
       measure(reports, progress, sinceBeatMs, nowMs);
     }
     if (fits) {
+      credit.spend(reports.statements());
       cursor = reports.next();
       closedBeat = reports.closedBeat();
       // A stretch with no report in it shows only that the site lived when it last closed a beat.
@@ -272,6 +276,32 @@ public final class SiteSubscription implements ListSender.Line {
         ? new Reports(
             Shards.ALL, true, cursor, cursor, closedBeat, 0, reports.catalog(), true, List.of())
         : null;
+  }
+
+  void renewCredit(long window, long nowMs) {
+    if (credit.renew(window, nowMs) && confirmed) {
+      subscribe(Subscribe.Action.KEEP, path, leader);
+    }
+  }
+
+  /**
+   * Returns whether the site rightly waits for credit, and so owes nothing for now. Otherwise it
+   * has missed a grant, and gets that again.
+   */
+  boolean onOutOfCredit(String from, String via, long beat, long nowMs) {
+    if (credit.isWithheld(nowMs)) {
+      sharedMs = nowMs;
+      heardBeat = Math.max(heardBeat, beat);
+      reportDueMs = Math.max(reportDueMs, nowMs + Message.OutOfCredit.EVERY_MS);
+      askedMs = Math.max(askedMs, reportDueMs);
+      return true;
+    }
+    if (confirmed && from.equals(leader)) {
+      subscribe(Subscribe.Action.KEEP, path, leader);
+    } else {
+      onHello(from, via);
+    }
+    return false;
   }
 
   /** Allows the time that the slowest line which is planned for needs for a large message. */
@@ -426,7 +456,10 @@ public final class SiteSubscription implements ListSender.Line {
   }
 
   private void subscribe(Subscribe.Action action, String via, String member) {
-    send(via, member, new Subscribe(action, epoch, cursor, witnessedBeat.getAsLong()));
+    send(
+        via,
+        member,
+        new Subscribe(action, epoch, cursor, witnessedBeat.getAsLong(), credit.left()));
   }
 
   private void send(String via, String member, Message message) {

@@ -17,16 +17,21 @@ import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.cluster.Topology;
+import dev.insitu.protocol.message.Credits;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Message.Reports;
 import dev.insitu.protocol.message.Message.Restatements;
 import dev.insitu.protocol.message.Message.Scan;
 import dev.insitu.protocol.message.Statement;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 
 /**
  * Takes in this coordinator's share of each site's reports, in order and once each.
@@ -50,8 +55,10 @@ public final class ReportReceiver implements SiteGateway.Owner {
   /** The streams with early messages, so that an idle poll looks at no others. */
   private final Set<SiteStream> busy = new LinkedHashSet<>();
 
+  /** The sites that the quota has no room for, and when their gateways were last told so. */
+  private final Map<SiteStream, Long> withoutRoom = new LinkedHashMap<>();
+
   private final StalledSites stalled = new StalledSites();
-  private final RefusedReports refused = new RefusedReports();
   private final UnansweringSites unanswering = new UnansweringSites();
 
   private long nowMs;
@@ -86,6 +93,15 @@ public final class ReportReceiver implements SiteGateway.Owner {
   }
 
   @Override
+  public long creditWindow(int owners) {
+    return hasCredits() ? dispatcher.quota().creditWindow(owners) : Credits.UNLIMITED;
+  }
+
+  private boolean hasCredits() {
+    return alertLog.catalog().level().allows(FeatureLevel.V9);
+  }
+
+  @Override
   public void receive(SiteId site, Message share) {
     SiteStream stream = streams.of(site);
     stream.sharedMs = nowMs;
@@ -95,42 +111,44 @@ public final class ReportReceiver implements SiteGateway.Owner {
       stream.busyMs = Math.max(stream.busyMs, nowMs);
       return;
     }
+    if (share instanceof Message.OutOfCredit) {
+      // Want of heap is a reason to leave a site out only while it sends the backlog of an outage.
+      if (stream.heard
+          && stream.maySendBacklog(nowMs)
+          && stream.hasStarted()
+          && !isCurrent(stream)
+          && dispatcher.owned() != Shards.NONE) {
+        leaveOut(stream);
+      }
+      return;
+    }
     // A deposed leader may have named a lost catalog, which the site can no longer hand over.
     if (stream.early.removeIf(
         waiting ->
             catalogOf(waiting) != catalogOf(share)
                 && alertLog.ruleSet().readableSince(catalogOf(waiting)) == Long.MAX_VALUE)) {
-      stream.neededBytes = 0;
       stream.earlyBytes = stream.early.stream().mapToLong(ReportReceiver::bytesToKeep).sum();
     }
-    stream.hasDropped &= !(stream.early.isEmpty() && isInTurn(share));
-    if (stream.early.isEmpty() && offer(stream, share)) {
-      refused.onUnblocked(stream);
-    } else if (stream.early.isEmpty() || mayQueue(stream, share)) {
+    if (stream.early.isEmpty() ? !offer(stream, share) : mayQueue(stream, share)) {
       stream.earlyBytes += bytesToKeep(share);
       stream.early.add(share);
       drain(stream);
-    } else {
-      stream.hasDropped |= refused.contains(stream) && isInTurn(share);
     }
   }
 
-  /** The sites that wait for room share one limit, and their scans leave half of it to reports. */
   private boolean mayQueue(SiteStream stream, Message share) {
-    boolean isRefused = refused.contains(stream);
-    long bytes = bytesToKeep(share) + (isRefused ? refused.waitingBytes() : stream.earlyBytes);
-    int weight = isRefused && !isInTurn(share) ? 2 : 1;
-    return weight * stream.early.size() < MOST_EARLY && dispatcher.quota().mayWait(weight * bytes);
+    return stream.early.size() < MOST_EARLY
+        && dispatcher.quota().mayWait(bytesToKeep(share) + stream.earlyBytes);
   }
 
   /** Forgets its place at every site, since no more reports will come. */
   public void reset() {
-    refused.clear();
+    withoutRoom.clear();
     for (SiteStream stream : streams.all()) {
       stream.early.clear();
       stream.earlyBytes = 0;
-      stream.neededBytes = 0;
-      stream.hasDropped = false;
+      stream.overdraftBytes = 0;
+      stream.isRefused = false;
       stream.cursor = Message.Subscribe.LATEST;
       stream.closedBeat = Scan.EVERYTHING;
     }
@@ -145,9 +163,15 @@ public final class ReportReceiver implements SiteGateway.Owner {
     dispatcher.onMoved();
   }
 
-  /** Takes in what was waiting for the log, or for room. */
-  public void poll() {
-
+  /** Takes in what was waiting for the log, and has credit withheld from sites without room. */
+  public void poll(BiConsumer<SiteId, Message> toGateway) {
+    withoutRoom.keySet().removeIf(stream -> dispatcher.quota().hasRoomFor(stream, nowMs));
+    for (Map.Entry<SiteStream, Long> told : withoutRoom.entrySet()) {
+      if (Math.abs(nowMs - told.getValue()) >= Message.OutOfCredit.EVERY_MS && hasCredits()) {
+        told.setValue(nowMs);
+        toGateway.accept(told.getKey().site, new Message.OutOfCredit());
+      }
+    }
     if (!busy.isEmpty()) {
       List.copyOf(busy).forEach(this::drain);
       busy.removeIf(stream -> stream.early.isEmpty());
@@ -158,19 +182,12 @@ public final class ReportReceiver implements SiteGateway.Owner {
   public void leaveOutStalledSites(Assignment assignment) {
     long beat = topology.beatOf(nowMs);
     stalled.poll(dispatcher.delayMs(nowMs), nowMs);
-    for (SiteStream stream : refused.poll(nowMs)) {
-      if (dispatcher.owned() != Shards.NONE) {
-        streams.setHeard(stream, false, nowMs);
-        dispatcher.onChanged();
-      }
-    }
     if (dispatcher.owned() == Shards.NONE) {
       stalled.clear();
     } else if (beat != judgedBeat) {
       judgedBeat = beat;
       for (SiteStream stream : stalled.find(streams.all(), assignment, beat, nowMs)) {
-        streams.setHeard(stream, false, nowMs);
-        dispatcher.onChanged();
+        leaveOut(stream);
       }
       unanswering.poll(streams.all(), dispatcher.delayMs(nowMs), beat, nowMs);
       recovery.forEachLookup(
@@ -185,9 +202,13 @@ public final class ReportReceiver implements SiteGateway.Owner {
 
   private void onUnanswered(SiteStream stream, long askedMs, long progressMs) {
     if (unanswering.judge(stream, askedMs, progressMs, nowMs)) {
-      streams.setHeard(stream, false, nowMs);
-      dispatcher.onChanged();
+      leaveOut(stream);
     }
+  }
+
+  private void leaveOut(SiteStream stream) {
+    streams.setHeard(stream, false, nowMs);
+    dispatcher.onChanged();
   }
 
   /**
@@ -229,7 +250,7 @@ public final class ReportReceiver implements SiteGateway.Owner {
   }
 
   private boolean hasCaughtUp(SiteStream stream) {
-    return stream.isComplete() && isCurrent(stream) && !refused.contains(stream);
+    return stream.isComplete() && isCurrent(stream) && !stream.isRefused;
   }
 
   private boolean isCurrent(SiteStream stream) {
@@ -266,7 +287,6 @@ public final class ReportReceiver implements SiteGateway.Owner {
       stream.early.remove();
       stream.earlyBytes -= bytesToKeep(next);
     }
-    refused.onUnblocked(stream);
   }
 
   /** Takes the stream's next message or drops it. Returns false if it must wait. */
@@ -274,24 +294,20 @@ public final class ReportReceiver implements SiteGateway.Owner {
     if (!dispatcher.canRead(catalogOf(next))) {
       return false;
     }
-    long bytes =
-        stream.neededBytes > 0 ? stream.neededBytes : SiteQuota.bytesOf(statementsOf(next));
-    stream.neededBytes = 0;
-    if (!dispatcher.quota().admits(stream, next, bytes, nowMs)) {
-      if (isInTurn(next) || !stream.isComplete()) {
-        refused.note(stream, nowMs);
-      }
-      boolean waits = isInTurn(next) && refused.mayWait(stream, nowMs);
-      stream.hasDropped |= isInTurn(next) && !waits;
-      stream.neededBytes = waits ? bytes : 0;
-      return !waits;
+    boolean admitted =
+        dispatcher.quota().admits(stream, next, SiteQuota.bytesOf(statementsOf(next)), nowMs);
+    if (next instanceof Reports) {
+      // The next poll finds out whether that was the last of its room.
+      withoutRoom.putIfAbsent(stream, Time.MIN_TIME);
     }
-    if (bytes > 0 && isInTurn(next)) {
-      refused.onUnblocked(stream);
+    if (!admitted) {
+      stream.isRefused |= isInTurn(next) || !stream.isComplete();
+      return true;
     }
     // An unsound message counts as lost. If the site can't do better when asked, it is stalled.
     if (next instanceof Reports reports && areSound(stream, reports.statements())) {
       take(stream, reports);
+      stream.isRefused &= !(isInTurn(reports) && stream.isComplete());
     } else if (next instanceof Restatements restated && areSound(stream, restated.statements())) {
       take(stream, restated);
     }
@@ -405,7 +421,7 @@ public final class ReportReceiver implements SiteGateway.Owner {
     } else if (scan == stream.replay) {
       stream.replaysFirstClaims =
           stream.replaysFirstClaims
-              || restated.statements().stream().anyMatch(SiteQuota::isFirstClaim);
+              || restated.statements().stream().anyMatch(Credits::isFirstClaim);
     } else if (scan == stream.nearKeys) {
       stream.nearKeysBeat = Math.min(stream.nearKeysBeat, restated.closedBeat());
     }

@@ -6,8 +6,7 @@ import dev.insitu.coordinator.state.KeyStateStore;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.SiteIds;
-import dev.insitu.protocol.bounds.WeightLevel;
-import dev.insitu.protocol.catalog.Lane;
+import dev.insitu.protocol.message.Credits;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Statement;
 import java.util.List;
@@ -17,10 +16,10 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The last bound on what a site can make an owner hold, for when the shards can't move keys to the
- * disk as fast as they come. A message that is refused, and can't wait ({@link RefusedReports}),
- * counts as lost. So an honest site says it again once there is room, and one that goes on flooding
- * is soon left out as stalled.
+ * Bounds what a site can make an owner hold, for when the shards can't move keys to the disk as
+ * fast as they come. A site without room is granted no more {@link Credits}, and what it sends on
+ * those that it has is still taken. Only a message beyond that is dropped, and counts as lost. A
+ * site that goes on so is soon left out as stalled.
  *
  * <p>A site takes what the shards hold of it, which they count after each batch, and what its
  * statements may need until they are applied. All limits are multiples of the budget.
@@ -48,6 +47,18 @@ public final class SiteQuota {
 
   /** Small keys take up to about so much heap for each byte of a scan. */
   private static final int HEAP_PER_SCANNED_BYTE = 96;
+
+  // One site's credit, and that of all together unless they would each get very little.
+  private static final double CREDIT_OF_A_SITE = 1.0 / 16;
+  private static final double CREDIT_OF_ALL = 0.25;
+  private static final long LEAST_CREDIT_BYTES = 1 << 20;
+  private static final long MOST_CREDIT_BYTES = 64 << 20;
+
+  /** A site's last report may overdraw its credit by about this. */
+  private static final long LARGEST_REPORT_BYTES = 3 << 20;
+
+  /** Credit stops at most so far below a limit, as the shards make room only down to some point. */
+  private static final double MOST_RESERVE = 0.25;
 
   private static final double HEAP_FOR_EARLY = 0.125;
   private static final double DISK_FOR_HEAVY_SOURCES = 16;
@@ -79,17 +90,10 @@ public final class SiteQuota {
       bytes += KeyStateStore.OBJECT_BYTES * unitsOf(statement);
       if (statement instanceof Statement.OfKey ofKey && !ofKey.key().equals(lastKey)) {
         lastKey = ofKey.key();
-        bytes += isFirstClaim(statement) ? lastKey.length() : HeapUse.bytesToOpen(lastKey);
+        bytes += Credits.isFirstClaim(statement) ? lastKey.length() : HeapUse.bytesToOpen(lastKey);
       }
     }
     return bytes;
-  }
-
-  /** Few of those open their key, and a cold start or a snapshot brings millions. */
-  static boolean isFirstClaim(Statement statement) {
-    return statement instanceof Statement.Claim claim
-        && claim.level() > WeightLevel.NONE
-        && claim.level() <= Lane.STANDARD_CLAIM;
   }
 
   /** About the heap that these statements take while they wait. */
@@ -133,14 +137,48 @@ public final class SiteQuota {
         : (int) Math.min(room / askedSites / HEAP_PER_SCANNED_BYTE, Message.Scan.URGENT - 1);
   }
 
+  long creditWindow(int owners) {
+    double evenShare = CREDIT_OF_ALL * budgetBytes * owners / Math.max(1, sites.all().size());
+    double most = Math.min(CREDIT_OF_A_SITE * budgetBytes, MOST_CREDIT_BYTES);
+    return (long) Math.min(most, Math.max(LEAST_CREDIT_BYTES, evenShare)) / Credits.HEAP_BYTES;
+  }
+
+  /** Whether the site may be granted further credit. */
+  boolean hasRoomFor(SiteStream stream, long nowMs) {
+    boolean hasRoom = grantableBytes(stream, nowMs) > 0;
+    stream.overdraftBytes = hasRoom ? 0 : stream.overdraftBytes;
+    return hasRoom;
+  }
+
   boolean admits(SiteStream stream, Message message, long bytes, long nowMs) {
-    double share =
-        stream.heard && message instanceof Message.Reports ? HEAP_FOR_REPORTS : HEAP_FOR_OTHERS;
-    // A report that only closes a beat takes no room, and all verdicts wait for it.
-    return hasRoomOnDisk(stream.site)
-        && (bytes == 0
-            || bytes <= freeBytes(share)
-            || bytes <= roomFor(stream.site, share, stream.maySendBacklog(nowMs)));
+    if (bytes == 0) {
+      return true;
+    } else if (!(message instanceof Message.Reports)) {
+      return hasRoomOnDisk(stream.site)
+          && (bytes <= freeBytes(HEAP_FOR_OTHERS)
+              || bytes <= roomFor(stream.site, HEAP_FOR_OTHERS, stream.maySendBacklog(nowMs)));
+    }
+    long excess = Math.max(0, bytes - grantableBytes(stream, nowMs));
+    boolean admitted = stream.overdraftBytes + excess <= mostOverdraftBytes();
+    stream.overdraftBytes += admitted ? excess : 0;
+    return admitted;
+  }
+
+  /** A teammate may have renewed the site's credit once more before it hears that room is short. */
+  private double mostOverdraftBytes() {
+    return 2 * CREDIT_OF_A_SITE * budgetBytes + LARGEST_REPORT_BYTES;
+  }
+
+  private long grantableBytes(SiteStream stream, long nowMs) {
+    double reserve = Math.min(MOST_RESERVE, mostOverdraftBytes() / budgetBytes);
+    double share = stream.heard ? HEAP_FOR_REPORTS : HEAP_FOR_OTHERS;
+    if (!hasRoomOnDisk(stream.site)) {
+      return 0;
+    }
+    double free = freeBytes(share - reserve);
+    return free >= mostOverdraftBytes()
+        ? (long) free
+        : Math.max(0, roomFor(stream.site, share, reserve, stream.maySendBacklog(nowMs)));
   }
 
   private boolean hasRoomOnDisk(SiteId site) {
@@ -161,14 +199,21 @@ public final class SiteQuota {
    * lighter a site must be to get more of it.
    */
   private long roomFor(SiteId site, double share, boolean isBacklog) {
+    return roomFor(site, share, 0, isBacklog);
+  }
+
+  private long roomFor(SiteId site, double share, double reserve, boolean isBacklog) {
     long own = bytesOf(site);
     long most = heaviest == null ? 0 : bytesOf(heaviest);
     heaviest = own > most ? site : heaviest;
     double whileLight = (Math.max(own, most) - 1) / 2.0 - own;
-    double inMargin = (freeBytes(HEAP_FOR_REPORTS + MARGIN) - MARGIN * own) / (1 + MARGIN);
+    double inMargin =
+        (freeBytes(HEAP_FOR_REPORTS + MARGIN - reserve) - MARGIN * own) / (1 + MARGIN);
     return (long)
         Math.floor(
-            Math.max(freeBytes(share), isBacklog ? Math.min(whileLight, inMargin) : whileLight));
+            Math.max(
+                freeBytes(share - reserve),
+                isBacklog ? Math.min(whileLight, inMargin) : whileLight));
   }
 
   /** Counts statements that are on their way to a shard. */

@@ -20,19 +20,16 @@ public final class SiteStream {
 
   public final SiteId site;
 
-  /** Messages that wait for the alert log to reach their catalog, or for room in the heap. */
+  /** Messages that wait for the alert log to reach their catalog. */
   public final ArrayDeque<Message> early = new ArrayDeque<>();
 
   /** What those take, by {@link SiteQuota#bytesToKeep}. */
   long earlyBytes;
 
-  /** What the first of them needs of the quota, or 0 until that has been worked out. */
-  long neededBytes;
+  /** What its reports have taken since the {@link SiteQuota} last had room for it. */
+  long overdraftBytes;
 
-  /** Whether a report has been dropped for want of room, and no later one has shown the gap yet. */
-  boolean hasDropped;
-
-  /** Whether it is among the {@link RefusedReports}. */
+  /** Whether the quota has dropped a message of it, which it has yet to make up for. */
   public boolean isRefused;
 
   /** For the last few beats of a new shard, or for lost reports. The watermark waits for it. */

@@ -18,6 +18,7 @@ import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.cluster.Slots;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.codec.link.LinkDecoder;
+import dev.insitu.protocol.message.Credits;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Message.Scan;
 import dev.insitu.protocol.message.Network;
@@ -78,7 +79,8 @@ class SiteGatewayTest implements Network, SiteGateway.Owner {
 
   private SiteSubscription subscribedAtReportSix() {
     SiteSubscription subscription =
-        new SiteSubscription("c1", new SiteId(0, "s0"), 0, List.of("s0a"), this, 1, 5, false);
+        new SiteSubscription(
+            "c1", new SiteId(0, "s0"), 0, List.of("s0a"), this, 1, 5, Credits.UNLIMITED, false);
     subscription.receive(
         "s0a",
         "c1",
@@ -170,6 +172,11 @@ class SiteGatewayTest implements Network, SiteGateway.Owner {
         new Assignment(
             1, true, 0, alive, List.of(), Map.of(), Shards.NONE, List.of(List.of(gateway)), "c0");
     return new ClusterView(assignment, Set.of("s0"), Set.of(), Set.of(), 0, 0);
+  }
+
+  @Override
+  public long creditWindow(int owners) {
+    return Credits.UNLIMITED;
   }
 
   @Override

@@ -159,6 +159,30 @@ class ReportReceiverTest implements Workers {
     assertThat(proposed).hasAtLeastOneElementOfType(Command.Gap.class);
   }
 
+  @Test
+  void aSiteThatHasJustReturnedIsLeftOutOnceItsReportHasWaitedHalfASecondForCredit() {
+    long dueMs = TOPOLOGY.timeOf(FIRST_BEAT + 3);
+    streams.setHeard(streams.of(SITE), true, dueMs - 1_000);
+
+    assertThat(isHeardAfterWaitingForCreditAt(dueMs + 400)).isTrue();
+    assertThat(isHeardAfterWaitingForCreditAt(dueMs + 501)).isFalse();
+  }
+
+  @Test
+  void aSiteThatWasNeverAwayOrReturnedLongAgoIsNot() {
+    long dueMs = TOPOLOGY.timeOf(FIRST_BEAT + 3);
+    assertThat(isHeardAfterWaitingForCreditAt(dueMs + 2_000)).isTrue();
+
+    streams.setHeard(streams.of(SITE), true, dueMs - 50_000);
+    assertThat(isHeardAfterWaitingForCreditAt(dueMs + 2_000)).isTrue();
+  }
+
+  private boolean isHeardAfterWaitingForCreditAt(long nowMs) {
+    receiver.setTime(nowMs);
+    receiver.receive(SITE, new Message.OutOfCredit());
+    return streams.of(SITE).heard;
+  }
+
   private void standBy() {
     dispatcher.retain(Shards.NONE, false);
     receiver.reset();

@@ -8,6 +8,7 @@ import dev.insitu.coordinator.state.PageStore;
 import dev.insitu.coordinator.state.SiteIds;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.cluster.Topology;
+import dev.insitu.protocol.message.Credits;
 import dev.insitu.protocol.message.Message;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -15,7 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Sites send all that the quota admits, and the shards make no room. */
+/** Sites send all that they may, and the shards make no room. */
 class SiteQuotaTest {
   private static final long NOW_MS = 60_000;
   private static final long REPORT_BYTES = 100_000;
@@ -44,7 +45,7 @@ class SiteQuotaTest {
         new SiteQuota(
             MemoryBudget.forHeap(heapBytes, new InMemoryKeyDisk(), PageStore.SIMULATED), SITES);
 
-    assertThat(fill(first)).isBetween(heapBytes / 3, heapBytes - FIXED_BYTES);
+    assertThat(flood(first)).isBetween(heapBytes / 3, heapBytes - FIXED_BYTES);
   }
 
   @ParameterizedTest
@@ -90,7 +91,26 @@ class SiteQuotaTest {
     assertThat(quota.restatableBytes(first, 1, NOW_MS)).isZero();
   }
 
+  @Test
+  void aSiteThatIgnoresItsCreditGetsLittleMore() {
+    fill(first);
+
+    assertThat(flood(first)).isBetween(1L, memory.bytes() / 4);
+    assertThat(flood(first)).isZero();
+  }
+
+  /** The site spends all the credit that it is granted, and none of its reports may be dropped. */
   private long fill(SiteStream stream) {
+    long bytes = 0;
+    long grantBytes = quota.creditWindow(1) * Credits.HEAP_BYTES;
+    for (; quota.hasRoomFor(stream, NOW_MS); bytes += grantBytes) {
+      assertThat(quota.admits(stream, REPORT, grantBytes, NOW_MS)).isTrue();
+      quota.charge(stream.site, grantBytes);
+    }
+    return bytes;
+  }
+
+  private long flood(SiteStream stream) {
     long bytes = 0;
     for (; quota.admits(stream, REPORT, REPORT_BYTES, NOW_MS); bytes += REPORT_BYTES) {
       quota.charge(stream.site, REPORT_BYTES);

@@ -20,6 +20,15 @@ public sealed interface Message {
   record Hello() implements Message {}
 
   /**
+   * From a site, its reports wait for {@link Credits}, which a gateway passes on to the owners if
+   * it is withholding them. From an owner to a gateway, the site is to be granted no more.
+   */
+  record OutOfCredit() implements Message {
+    /** Either repeats it so often while that lasts. */
+    public static final long EVERY_MS = 100;
+  }
+
+  /**
    * A message of about this size follows. While it fills the site's line nothing else gets through,
    * and that must not be taken for a cut. A gateway tells the owners likewise of one that has come.
    */
@@ -163,8 +172,10 @@ public sealed interface Message {
    * @param next the first report wanted, or {@link #LATEST}. If the site no longer has it, the
    *     reports begin with the latest.
    * @param heardBeat the site is known to have reported on this beat, so its log must reach it
+   * @param credit the {@link Credits} that the site may spend on reports from {@code next} on
    */
-  record Subscribe(Action action, long epoch, long next, long heardBeat) implements Message {
+  record Subscribe(Action action, long epoch, long next, long heardBeat, long credit)
+      implements Message {
     public static final long LATEST = -1;
 
     /** Stands for {@code heardBeat} if none is known. */
@@ -172,6 +183,10 @@ public sealed interface Message {
 
     public Subscribe(Action action, long epoch, long next) {
       this(action, epoch, next, NEVER);
+    }
+
+    public Subscribe(Action action, long epoch, long next, long heardBeat) {
+      this(action, epoch, next, heardBeat, Credits.UNLIMITED);
     }
 
     public enum Action {

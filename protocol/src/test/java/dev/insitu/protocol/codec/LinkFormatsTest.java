@@ -56,10 +56,24 @@ class LinkFormatsTest {
   }
 
   @Test
+  void anOldLinkSetsNoLimitOnCredit() {
+    Message grant = new Message.Subscribe(Message.Subscribe.Action.KEEP, 1, 2, 3, 4);
+
+    assertThat(carry(LinkEncoder.VERSION, grant)).isEqualTo(grant);
+    assertThat(carry(OF_RELEASE, grant))
+        .isEqualTo(new Message.Subscribe(Message.Subscribe.Action.KEEP, 1, 2, 3));
+  }
+
+  @Test
   void whatAnOldNodeWouldMisreadIsNeverEncodedForIt() {
     Message scan = new Message.Scan(1, Message.Scan.Scope.NEAR, 1, 0, 0, 0, 9, List.of());
     for (Message message :
-        List.of(RAISED, ENVELOPE, scan, new Message.Relay("c0", "s0a", RAISED))) {
+        List.of(
+            RAISED,
+            ENVELOPE,
+            scan,
+            new Message.OutOfCredit(),
+            new Message.Relay("c0", "s0a", RAISED))) {
       assertThat(carry(LinkEncoder.VERSION, message)).isEqualTo(message);
       assertThat(LinkEncoder.formatFor(message)).isGreaterThan(OF_RELEASE);
       assertThatThrownBy(() -> encoder(OF_RELEASE).encode(message))

@@ -110,7 +110,7 @@ final class Samples {
       case 1 ->
           flag()
               ? new Message.Subscribe(
-                  oneOf(Message.Subscribe.Action.values()), number(), number(), number())
+                  oneOf(Message.Subscribe.Action.values()), number(), number(), number(), number())
               : scan();
       case 2 -> flag() ? catalog() : new Message.CatalogConfirmation(number(), time());
       case 3 -> new Message.Heartbeat(few(this::status));

@@ -2,6 +2,7 @@ package dev.insitu.site.report;
 
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Shards;
+import dev.insitu.protocol.message.Credits;
 import dev.insitu.protocol.message.LineBytes;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Statement;
@@ -50,6 +51,8 @@ final class Feed {
    */
   private final TreeSet<Long> ends = new TreeSet<>();
 
+  private final CreditBalance credit = new CreditBalance();
+  private long outOfCreditMs = Time.MIN_TIME;
   private long next;
   private boolean greeted;
 
@@ -88,7 +91,12 @@ final class Feed {
     }
   }
 
+  void onGrant(long fromReport, long credits) {
+    credit.onGrant(fromReport, credits);
+  }
+
   private void seek(long report) {
+    credit.onRewound();
     next = report;
     greeted = false;
   }
@@ -101,9 +109,17 @@ final class Feed {
             >= BACKLOG_MS;
   }
 
-  /** Sends what is due, for as long as the link takes it. */
-  void pump(long beat) {
+  /** Sends what is due, for as long as the link takes it and the credit lasts. */
+  void pump(long nowMs) {
+    long beat = state.topology().beatOf(nowMs);
     while ((hasDueReports() || restater.isDue(beat)) && !congested.getAsBoolean()) {
+      if (!canAfford(0)) {
+        if (Math.abs(nowMs - outOfCreditMs) >= Message.OutOfCredit.EVERY_MS) {
+          outOfCreditMs = nowMs;
+          send.accept(new Message.OutOfCredit());
+        }
+        return;
+      }
       // A restatement shows the state after the latest report, so it must not pass any.
       if (isBehind()) {
         Message.Reports reports = nextStretch();
@@ -147,6 +163,15 @@ final class Feed {
     return false;
   }
 
+  /** Whether the next report, if there is one, may be sent after so many further credits. */
+  private boolean canAfford(long credits) {
+    ReportBuffer backlog = state.backlog();
+    return credits < credit.left()
+        || !backlog.reaches(next)
+        || next == backlog.next()
+        || backlog.get(next).notes().isEmpty();
+  }
+
   private boolean isBehind() {
     return !greeted || next != state.backlog().next();
   }
@@ -160,6 +185,7 @@ final class Feed {
     greeted = true;
     List<Statement> statements = new ArrayList<>();
     int bytes = 0;
+    long credits = 0;
     long closedBeat = state.reportedBeat();
     long oldestMs = Time.MAX_TIME;
     boolean answers = greeting;
@@ -167,6 +193,7 @@ final class Feed {
         next < state.backlog().next()
             && next - first < state.limits().items(MOST_MERGED)
             && bytes < MERGED_BYTES
+            && canAfford(credits)
             && (next == first || !ends.contains(next));
         next++) {
       ReportBuffer.Filed report = state.backlog().get(next);
@@ -178,10 +205,12 @@ final class Feed {
       List<Statement> more = Notes.toStatements(state, report.notes());
       statements.addAll(more);
       bytes += Notes.guessBytes(more);
+      credits += Credits.of(more);
       closedBeat = report.closedBeat();
       oldestMs = Math.min(oldestMs, report.oldestMs());
       answers |= report.answers();
     }
+    credit.onSent(next, credits);
     if (ends.add(next) && ends.size() > REMEMBERED_ENDS) {
       ends.pollFirst();
     }

@@ -76,6 +76,10 @@ public final class Feeds {
     } else if (action == Message.Subscribe.Action.KEEP) {
       Objects.requireNonNull(feeds.get(path)).onKept(subscription.next());
     }
+    Feed feed = feeds.get(path);
+    if (feed != null) {
+      feed.onGrant(subscription.next(), subscription.credit());
+    }
   }
 
   public void send(Path path, Message message) {
@@ -147,7 +151,7 @@ public final class Feeds {
       if (hail && !feed.getKey().isDirect()) {
         network.send(feed.getKey().gateway(), new Message.Hello());
       }
-      feed.getValue().pump(beat);
+      feed.getValue().pump(nowMs);
     }
   }
 

@@ -9,6 +9,7 @@ import dev.insitu.protocol.codec.coding.Coder;
 import dev.insitu.protocol.codec.coding.NumberModel;
 import dev.insitu.protocol.codec.coding.SymbolModel;
 import dev.insitu.protocol.codec.coding.TextModel;
+import dev.insitu.protocol.message.Credits;
 import dev.insitu.protocol.message.Message.Announcement;
 import dev.insitu.protocol.message.Message.Catalog;
 import dev.insitu.protocol.message.Message.CatalogConfirmation;
@@ -54,7 +55,8 @@ final class ControlModel {
     MEMBER,
     RULE_VERSION,
     PREPARING,
-    FILTER
+    FILTER,
+    CREDIT
   }
 
   // What a constant is.
@@ -67,6 +69,7 @@ final class ControlModel {
   private final NumberModel numbers;
   private final NumberModel counts;
   private final SymbolModel constants;
+  private final boolean hasCredits;
 
   private final Lazy<TimeModel> bounds;
   private final Lazy<TextModel> texts;
@@ -75,6 +78,7 @@ final class ControlModel {
 
   ControlModel(Coder coder) {
     this.numbers = new NumberModel(coder, last.length);
+    this.hasCredits = coder.format() >= FeatureLevel.V9.linkFormat();
     this.counts = new NumberModel(coder, 1);
     this.constants =
         new SymbolModel(coder, coder.format() >= FeatureLevel.V9.linkFormat() ? 4 : 3, PLAN + 1);
@@ -90,7 +94,8 @@ final class ControlModel {
         constants.code(ACTION, given.action(), Subscribe.Action.values()),
         number(Field.EPOCH, given.epoch()),
         number(Field.NEXT_REPORT, given.next()),
-        number(Field.HEARD_BEAT, given.heardBeat()));
+        number(Field.HEARD_BEAT, given.heardBeat()),
+        hasCredits ? number(Field.CREDIT, given.credit()) : Credits.UNLIMITED);
   }
 
   Scan code(Scan given) {

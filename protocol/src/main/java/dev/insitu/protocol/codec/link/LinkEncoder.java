@@ -48,6 +48,7 @@ public final class LinkEncoder {
     }
     boolean isOfLevel9 =
         message instanceof Message.Envelope
+            || message instanceof Message.OutOfCredit
             || (message instanceof Message.Scan scan
                 && scan.scope().compareTo(Message.Scan.Scope.NEAR) >= 0);
     return isOfLevel9 ? FeatureLevel.V9.linkFormat() : OLDEST_VERSION;

@@ -64,7 +64,8 @@ final class MessageModel {
           Message.LogMark.NONE,
           Message.KeepMark.QUESTION,
           new Message.Backpressure(0),
-          new Message.Envelope(MessageBody.getDefaultInstance()));
+          new Message.Envelope(MessageBody.getDefaultInstance()),
+          new Message.OutOfCredit());
 
   private static final int OUTER = 0;
   private static final int RELAYED = 1;
@@ -165,6 +166,7 @@ final class MessageModel {
       return new Message.Envelope(
           Protos.parse(MessageBody.parser(), protos.get().code(envelope.body())));
     } else if (given instanceof Message.Hello
+        || given instanceof Message.OutOfCredit
         || given instanceof Message.Probe
         || given instanceof Message.IncarnationRequest
         || given instanceof Message.ClosedBeatRequest
