@@ -7,7 +7,9 @@ import dev.insitu.site.log.SiteState;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Brings the lanes' indexes up to the closed events, in steps too short to hold up saving. */
 public final class Indexer {
@@ -140,10 +142,14 @@ public final class Indexer {
 
   private void index(List<LaneCache> caches, long untilSeq, boolean sliced) {
     limitTables();
-    for (Schema stream : state.catalog().streams()) {
-      List<LaneCache> readers = new ArrayList<>(caches);
-      readers.removeIf(cache -> !cache.lane().stream().name().equals(stream.name()));
-      long reachedSeq = index(stream, readers, untilSeq, sliced);
+    Map<String, List<LaneCache>> byRows = new LinkedHashMap<>();
+    caches.forEach(
+        cache ->
+            byRows
+                .computeIfAbsent(cache.lane().stream().name(), unused -> new ArrayList<>())
+                .add(cache));
+    for (List<LaneCache> readers : byRows.values()) {
+      long reachedSeq = index(readers.get(0).lane().stream(), readers, untilSeq, sliced);
       readers.forEach(cache -> cache.index().markIndexed(reachedSeq, state.closedSeq()));
     }
     shelveExcess();
