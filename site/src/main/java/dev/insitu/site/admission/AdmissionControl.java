@@ -94,7 +94,9 @@ public final class AdmissionControl {
       heavy.add(charge.source(), load.pushes());
       return Verdict.COORDINATORS_ARE_BUSY;
     }
-    if (load.pushes() > 0 && !pushes.admits(charge.source(), load.pushes())) {
+    // Where pushes are rare, half of all samples have none, and each retry draws a new sample.
+    boolean mayPush = load.pushes() > 0 || pushes.isSlowedDown();
+    if (mayPush && !pushes.admits(charge.source(), load.pushes())) {
       return Verdict.COORDINATORS_ARE_BUSY;
     }
     add(charge);

@@ -56,6 +56,10 @@ final class FairQueue {
     this.rate = usualRate;
   }
 
+  boolean isSlowedDown() {
+    return rate < usualRate && calmBeats < RECOVERY_BEATS;
+  }
+
   double rate() {
     return rate;
   }

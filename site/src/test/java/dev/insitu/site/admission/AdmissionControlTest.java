@@ -1,5 +1,6 @@
 package dev.insitu.site.admission;
 
+import java.util.SplittableRandom;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.protocol.cluster.Topology;
@@ -125,6 +126,23 @@ class AdmissionControlTest {
     run(600, this::offerWhileMemoryIsShort);
     assertThat(pushed).containsOnlyKeys("light");
     assertThat(refused).containsOnlyKeys("flood");
+  }
+
+  @Test
+  void aSourceThatIsSlowedDownCannotRetryUntilItsSampleHasNoPush() {
+    SplittableRandom samples = new SplittableRandom(1);
+    int[] admitted = {0};
+    IntConsumer sendBatchesOfFourPushes =
+        tick -> {
+          member.receive(new Message.Backpressure(40));
+          admitted[0] += offer("switch", new Load(0, samples.nextBoolean() ? 8 : 0)) ? 1 : 0;
+        };
+    run(30, sendBatchesOfFourPushes);
+    admitted[0] = 0;
+
+    run(100, sendBatchesOfFourPushes);
+
+    assertThat(4 * admitted[0] / 100).isBetween(30, 50);
   }
 
   @Test
