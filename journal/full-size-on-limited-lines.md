@@ -5,3 +5,5 @@
 1. **Can each member be given a line of 1 Mbit/s of its own, when many share a machine?** That depends on the machines' kernel. Six small machines answer it, and rehearse the steps of a run.
 2. **Which of a coordinator's single threads fills first at 2 million events a second, and how long does its collector pause?** The rig on one machine plays a twelfth of that load, so these threads have a twelfth of their work there.
    The smallest cluster that shows it has three real coordinators of 8 cores, small standbys, and 400 sites of one member each.
+3. **Which Java options let 18 members share 8 virtual cores through a cold start?** The probe's sites starved there, partly because these machines pay for memory that is first touched, which ours does not.
+   Eight such machines answer it: four with the optimizing compiler and four without.

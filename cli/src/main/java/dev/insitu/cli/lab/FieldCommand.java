@@ -55,7 +55,7 @@ public final class FieldCommand {
       @Option(
               names = "--heap",
               paramLabel = "MB",
-              defaultValue = "1800",
+              defaultValue = "1000",
               description = "For a member of a site of the mean size; others get their share.")
           int heapMb)
       throws IOException, InterruptedException {

@@ -19,6 +19,18 @@ public final class JavaOptions {
           "-XX:FreqInlineSize=100",
           "-XX:InlineSmallCode=600");
 
+  /**
+   * Takes the whole heap at the start, as {@code insitu node} does if it is given a size. A virtual
+   * machine can need 2.6 s for each gigabyte that it first touches, and a node that stands still for
+   * so long is taken for dead.
+   */
+  public static final List<String> WHOLE_HEAP =
+      List.of(
+          "-XX:InitialRAMPercentage=100",
+          "-XX:MaxHeapFreeRatio=100",
+          "-XX:+AlwaysPreTouch",
+          "-XX:+UseTransparentHugePages");
+
   private JavaOptions() {}
 
   /** Only a network of many sites is worth a large heap and the optimizing compiler. */

@@ -38,19 +38,15 @@ public final class Launcher {
     Traffic traffic = new Traffic(TrafficSpec.of(Scenario.ORDINARY, 0, sites, 10_000_000, 1));
     for (LocalNode node : host.nodes()) {
       List<String> options = new ArrayList<>(JavaOptions.OPTIMIZED);
+      options.addAll(JavaOptions.WHOLE_HEAP);
       if (node.site() == null) {
         options.add("-XX:MaxRAMPercentage=" + 65 / host.nodes().size());
-        // Memory that is first touched during a collection prolongs it, and a long one is taken
-        // for a death. So the whole heap is touched at the start, and never given back.
-        options.add("-XX:InitialRAMPercentage=" + 65 / host.nodes().size());
-        options.addAll(List.of("-XX:+AlwaysPreTouch", "-XX:MaxHeapFreeRatio=100"));
       } else {
         double size = traffic.relativeSize(traffic.sites().indexOf(node.site()));
         options.add(
             "-Xmx%dm".formatted(IDLE_HEAP_MB + (long) (size * (memberHeapMb - IDLE_HEAP_MB))));
         // Or each member would make threads for the whole machine.
         options.add("-XX:ActiveProcessorCount=2");
-        options.add("-Xms128m");
         if (host.nodes().size() > Runtime.getRuntime().availableProcessors()) {
           // The optimizing compilers of so many processes would starve the first batches.
           options.add("-XX:TieredStopAtLevel=1");
