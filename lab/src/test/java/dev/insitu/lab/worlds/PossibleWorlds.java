@@ -2,10 +2,12 @@ package dev.insitu.lab.worlds;
 
 import dev.insitu.lab.traffic.RandomListRules;
 import dev.insitu.rules.Event;
+import dev.insitu.rules.Join;
 import dev.insitu.rules.ListTest;
 import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Row;
 import dev.insitu.rules.Rule;
+import dev.insitu.rules.Schema;
 import dev.insitu.rules.Value;
 import java.util.ArrayList;
 import java.util.List;
@@ -66,7 +68,13 @@ final class PossibleWorlds {
     for (int position = 0; position < rule.stream().columns().size(); position++) {
       ListTest test = rule.stream().columns().get(position).test();
       for (Settled way : test == null ? List.<Settled>of() : ways) {
-        Value tested = read(test.operand(), way.event());
+        Join join = rule.stream().join();
+        Schema own = join == null ? rule.stream() : join.sourceOf(event).orElseThrow();
+        if (join != null && !rule.stream().columns().get(position).name().startsWith(own.name())) {
+          continue;
+        }
+        Value tested =
+            read(test.operand(), join == null ? way.event() : join.eventOf(own, way.event()));
         boolean passes = tested instanceof Value.Text text && passes(test, text.text());
         way.event()
             .values()

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Event;
+import dev.insitu.rules.EventBlock;
 import dev.insitu.rules.Filter;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Unseen;
@@ -50,6 +51,15 @@ final class ImpliedFilter implements Filter {
       weight = Math.max(weight, filter.weight(event));
     }
     return weight;
+  }
+
+  @Override
+  public void weigh(EventBlock block, long rows, double[] weights) {
+    if (only == null) {
+      Filter.super.weigh(block, rows, weights);
+    } else {
+      only.weigh(block, rows, weights);
+    }
   }
 
   @Override

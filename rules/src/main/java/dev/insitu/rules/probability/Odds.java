@@ -1,7 +1,13 @@
 package dev.insitu.rules.probability;
 
+import static dev.insitu.rules.EventBlock.MOST_ROWS;
+import static dev.insitu.rules.EventBlock.first;
+import static dev.insitu.rules.EventBlock.next;
+
 import dev.insitu.rules.Event;
+import dev.insitu.rules.EventBlock;
 import dev.insitu.rules.Expressions;
+import dev.insitu.rules.Join;
 import dev.insitu.rules.Numbers;
 import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Rule;
@@ -14,6 +20,7 @@ import java.util.Set;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The probability that one event satisfies a predicate, jointly with the values of its sums. */
 final class Odds {
@@ -30,6 +37,7 @@ final class Odds {
   private final int[] summed;
   private final double wayUnits;
   private final Formula formula;
+  private final @Nullable BlockFormula byColumns;
   private final List<OutcomeMask.Table> tables;
 
   /** The text columns that it reads. */
@@ -82,6 +90,7 @@ final class Odds {
     IntStream.of(this.summed).forEach(settled::set);
     FormulaCompiler compiler = new FormulaCompiler(stream);
     formula = compiler.compile(Clause.of(stream, predicate, true), settled);
+    byColumns = summed.length == 0 ? BlockFormula.of(formula) : null;
     tables = compiler.tables();
     double fewest = units(column -> 2);
     fixedCost = fewest == mostUnits(stream) ? (long) fewest : -1;
@@ -105,6 +114,33 @@ final class Odds {
   double chance(Event event, WorkBudget work) {
     work.charge(cost(event));
     return chance(event);
+  }
+
+  /** Those of the rows whose {@link #chance} is above 0. */
+  long possible(EventBlock block, long rows) {
+    if (byColumns != null) {
+      return covers(block.site()) ? byColumns.possible(block, rows) : 0;
+    }
+    long possible = 0;
+    for (int row = first(rows); row < MOST_ROWS; row = next(rows, row)) {
+      possible |= chance(block.event(row)) > 0 ? 1L << row : 0;
+    }
+    return possible;
+  }
+
+  /** The {@link #chance} of each of these rows, but for rounding. */
+  void chances(EventBlock block, long rows, double[] chances) {
+    BlockFormula whole = covers(block.site()) ? byColumns : null;
+    for (int row = first(rows); row < MOST_ROWS; row = next(rows, row)) {
+      chances[row] = whole == null ? chance(block.event(row)) : 1;
+    }
+    if (whole != null) {
+      whole.multiply(block, rows, chances);
+    }
+  }
+
+  private boolean covers(String site) {
+    return sites.isEmpty() || sites.contains(site);
   }
 
   /** The cost of every event, or -1 if events differ. */
@@ -141,11 +177,22 @@ final class Odds {
 
   /** The most work that reading any event with short texts takes. */
   double mostUnits(Schema stream) {
-    return units(
+    IntUnaryOperator outcomes =
         column ->
             stream.columns().get(column).type() == Schema.Type.UNCERTAIN_BOOLEAN
                 ? 2
-                : Value.Choice.MOST_OUTCOMES);
+                : Value.Choice.MOST_OUTCOMES;
+    Join join = stream.join();
+    return join == null
+        ? units(outcomes)
+        : join.sources().stream()
+            .mapToDouble(
+                source ->
+                    units(
+                        column ->
+                            join.mayHold(source.name(), column) ? outcomes.applyAsInt(column) : 1))
+            .max()
+            .orElseThrow();
   }
 
   private double units(IntUnaryOperator outcomes) {
@@ -161,7 +208,7 @@ final class Odds {
 
   /** Returns the total probability of the ways. */
   double forEachWay(Event event, Way way) {
-    if (!sites.isEmpty() && !sites.contains(event.site())) {
+    if (!covers(event.site())) {
       return 0;
     }
     World world = new World(event, tables.size());
