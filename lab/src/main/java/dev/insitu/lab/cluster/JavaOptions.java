@@ -21,8 +21,8 @@ public final class JavaOptions {
 
   /**
    * Takes the whole heap at the start, as {@code insitu node} does if it is given a size. A virtual
-   * machine can need 2.6 s for each gigabyte that it first touches, and a node that stands still for
-   * so long is taken for dead.
+   * machine can need 2.6 s for each gigabyte that it first touches, and a node that stands still
+   * for so long is taken for dead.
    */
   public static final List<String> WHOLE_HEAP =
       List.of(

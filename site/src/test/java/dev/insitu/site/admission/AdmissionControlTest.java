@@ -1,6 +1,5 @@
 package dev.insitu.site.admission;
 
-import java.util.SplittableRandom;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.protocol.cluster.Topology;
@@ -8,6 +7,7 @@ import dev.insitu.protocol.message.Message;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
