@@ -165,7 +165,7 @@ public final class Coordinator {
     overload = new OverloadDetector(memory.bytes(), topology, sites);
     pauser = new RulePauser(proposer);
     stalledRules = new StalledRules(topology, streams);
-    recovery = new RecoveryScheduler(node, topology, alertLog, streams, dispatcher);
+    recovery = new RecoveryScheduler(node, topology, alertLog, streams, dispatcher, (site, scan) -> router.send(site, scan));
     checkpointer = new Checkpointer(topology, proposer, streams, dispatcher);
     receiver =
         new ReportReceiver(
@@ -347,7 +347,6 @@ public final class Coordinator {
     } else if (message instanceof Message.KeyQuery query) {
       queryServer.receive(from, query, nowMs);
     } else if (message instanceof Message.PendingQuery query) {
-      recovery.onPendingAsked(nowMs);
 
       queryServer.receive(from, query, nowMs);
     }
@@ -407,7 +406,7 @@ public final class Coordinator {
           timeConfirmed && isActive() && view.assignment().lead().equals(node), nowMs);
     }
     router.flush();
-    recovery.poll(router::send, nowMs);
+    recovery.poll(nowMs);
     proposer.flush();
     liveness.report(
         new MemberStatus.Ingress(
@@ -552,7 +551,7 @@ public final class Coordinator {
       recovery.putFirst(held.slot());
     } else if (output instanceof ShardOutput.Replay replay) {
       checkpointer.abandon();
-      recovery.replayAfterReturn(
+      recovery.replay(
           Shards.only(replay.shard()) & dispatcher.owned(), replay.sinceBeat());
     } else {
       checkpointer.take((ShardOutput.Checkpointed) output);

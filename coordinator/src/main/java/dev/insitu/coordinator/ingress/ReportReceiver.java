@@ -400,13 +400,8 @@ public final class ReportReceiver implements SiteGateway.Owner {
     if (!scan.receive(page, inPlace && (stream.heard || recent), nowMs)) {
       return;
     }
-    if (scan.scope() == Scan.Scope.LOOKUP) {
-      recovery.onLookupPage(stream, scan, restated.statements().size());
-    } else if (scan == stream.replay) {
-      stream.replaysFirstClaims =
-          stream.replaysFirstClaims
-              || restated.statements().stream().anyMatch(SiteQuota::isFirstClaim);
-    } else if (scan == stream.nearKeys) {
+    recovery.onPage(stream, scan, restated);
+    if (scan == stream.nearKeys) {
       stream.nearKeysBeat = Math.min(stream.nearKeysBeat, restated.closedBeat());
     }
     if (scan.scope() == Scan.Scope.LOOKUP || scan.scope().isOfSnapshot()) {

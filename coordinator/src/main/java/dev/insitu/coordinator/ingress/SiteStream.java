@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.ingress;
 
+import org.jspecify.annotations.Nullable;
 import dev.insitu.coordinator.evaluation.SitePosition;
 import dev.insitu.coordinator.liveness.StalledSites;
 import dev.insitu.coordinator.recovery.LinePace;
@@ -38,11 +39,9 @@ public final class SiteStream {
   /** For the last few beats of a new shard, or for lost reports. The watermark waits for it. */
   public final ScanCursor recent = new ScanCursor(this, Scan.Scope.MENTIONS, Map.of());
 
-  public final ScanCursor suspects = new ScanCursor(this, Scan.Scope.SUSPECTS, Map.of());
-
-  /** It runs beside the suspects if those are many, and nothing waits for it. */
+  // The three passes of a replay, each of which names the mentions above a lower weight.
   public final ScanCursor heavySuspects = new ScanCursor(this, Scan.Scope.HEAVY_SUSPECTS, Map.of());
-
+  public final ScanCursor suspects = new ScanCursor(this, Scan.Scope.SUSPECTS, Map.of());
   public final ScanCursor replay = new ScanCursor(this, Scan.Scope.MENTIONS, Map.of());
 
   // The three passes of a snapshot. Before V9 the second is the only one, and brings all.
@@ -53,14 +52,10 @@ public final class SiteStream {
   /** No page of the near keys shows the site as it was before this beat. */
   public long nearKeysBeat = Long.MAX_VALUE;
 
-  /** Whether its replay has had a first claim, which the shard can only defer. */
-  public boolean replaysFirstClaims;
-
   public final LinePace pace = new LinePace();
 
   private final List<ScanCursor> scans =
       List.of(recent, suspects, heavySuspects, replay, nearKeys, snapshot, events);
-  private final List<ScanCursor> bulkScans = List.of(suspects, replay, nearKeys, snapshot, events);
 
   /** The next report wanted. */
   public long cursor = Message.Subscribe.LATEST;
@@ -110,28 +105,25 @@ public final class SiteStream {
   }
 
   /**
-   * The bulk scan that is to go on. The scans that name keys come first, since matches may be
-   * overdue. A site that keeps coming and going sets them back until its snapshot is in, so they
-   * then take turns with that.
+   * The bulk scan that is to go on, if any. A site that keeps coming and going sets the replay back
+   * until its snapshot is in, so the two then take turns in any case.
    *
-   * @param takesTurns whether they do so in any case
-   * @param byShard whether each shard is to be loaded before it is replayed
+   * @param loads whether the snapshot is to have its turns
+   * @param names the same for the replay
    */
-  public ScanCursor bulk(boolean takesTurns, boolean byShard) {
-    for (ScanCursor cursor : bulkScans) {
-      if (cursor.isAsked()) {
+  public @Nullable ScanCursor bulk(boolean loads, boolean names) {
+    for (ScanCursor cursor : scans) {
+      if (cursor != recent && cursor.isAsked()) {
         return cursor;
       }
     }
-    long shard = byShard && suspects.isDone() ? replay.firstShard() : Shards.NONE;
-    if ((loading() & shard) != Shards.NONE) {
-      return (nearKeys.shards() & shard) != Shards.NONE ? nearKeys : snapshot;
-    }
-    ScanCursor naming = suspects.isDone() ? replay : suspects;
+    ScanCursor naming = suspects.isDone() ? replay : suspects.ledBy(heavySuspects);
     ScanCursor loading = !nearKeys.isDone() ? nearKeys : !snapshot.isDone() ? snapshot : events;
-    boolean isLoadingsTurn =
-        (takesTurns || naming.wasSetBack()) && loading.askedMs() < naming.askedMs();
-    return naming.isDone() || isLoadingsTurn && !loading.isDone() ? loading : naming;
+    boolean mayLoad = !loading.isDone() && (loads || naming.wasSetBack());
+    if (!names || naming.isDone()) {
+      return mayLoad ? loading : null;
+    }
+    return mayLoad && loading.askedMs() < naming.askedMs() ? loading : naming;
   }
 
   boolean hasStarted() {

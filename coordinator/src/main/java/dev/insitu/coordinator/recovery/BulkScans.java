@@ -2,19 +2,15 @@ package dev.insitu.coordinator.recovery;
 
 import dev.insitu.coordinator.ingress.ShardDispatcher;
 import dev.insitu.coordinator.ingress.SiteStream;
-import dev.insitu.coordinator.shard.PieceLimits;
 import dev.insitu.protocol.cluster.Shards;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Grants the sites room for the next parts of their bulk scans. A site sends nothing unasked, and
- * all that was asked for is taken.
- *
- * <p>Each site's {@link LinePace} shares out its line, and one {@link BulkWindow} the coordinator.
- * That window heeds only the queues that bulk work is in, so keys that wait for an evaluation do
- * not close it. If live statements and lookups keep those queues long, they earn the scans a share.
+ * Grants the sites room for the next parts of their replays and snapshots. A site sends nothing
+ * unasked, has one part under way at a time, and all that was asked for is taken.
  */
 final class BulkScans {
   /** Sends a request, if it is due. */
@@ -22,140 +18,73 @@ final class BulkScans {
     void ask(SiteStream site, ScanCursor scan, int bytes);
   }
 
-  /**
-   * What decides which scans go first.
-   *
-   * @param onlySuspects the matches that an outage has held back need all the time
-   * @param nearKeys first claims wait for the near keys, as there is no room to look them up
-   * @param byShard each shard is to be loaded before it is replayed
-   */
-  record Needs(boolean onlySuspects, boolean nearKeys, boolean byShard) {}
+  /** Which passes of a snapshot take turns with the replay. */
+  enum Snapshots {
+    NONE,
+    NEAR_KEYS,
+    ALL
+  }
 
   private static final int LEAST_PART_BYTES = 128;
 
-  /** About what a site guesses that a claim takes. */
-  private static final int CLAIM_BYTES = 16;
-
-  private static final int LIVE_STATEMENTS_PER_CLAIM = 4;
-
-  /** A share that goes unused for about so long lapses, or it would come as a burst. */
-  private static final long EARNED_FOR_MS = 1_000;
-
-  private record Turn(SiteStream site, ScanCursor scan) {
-    /** The events end no lookups, so they come last. */
-    int rank() {
-      return scan == site.suspects || scan == site.nearKeys ? 0 : scan == site.events ? 2 : 1;
-    }
-  }
-
-  /** Sites that take turns are soon in different shards, and so keep all workers busy. */
-  private static final Comparator<Turn> IN_TURN =
-      Comparator.comparingInt(Turn::rank).thenComparingLong(turn -> turn.scan().askedMs());
-
-  /** The site that is furthest behind goes first, so that the shards are done one by one. */
-  private static final Comparator<Turn> BY_SHARD =
-      Comparator.comparingInt(Turn::rank)
-          .thenComparingLong(turn -> turn.scan().sinceBeat())
-          .thenComparingInt(turn -> turn.scan().nextSlot())
-          .thenComparing(IN_TURN);
-
-  private final ShardDispatcher dispatcher;
-  private final BulkWindow window;
-  private PieceLimits limits = PieceLimits.USUAL;
-  private long earnedBytes;
-  private long lapsedMs;
-
-  /** The window grows only on a part that has come and was cut short by it. */
-  private boolean isTried;
-
-  BulkScans(ShardDispatcher dispatcher, BulkWindow window) {
-    this.window = window;
-    this.dispatcher = dispatcher;
-  }
-
-  void setLimits(PieceLimits limits) {
-    this.limits = limits;
-  }
-
-  void onLive(int statements, long nowMs) {
-    earn((long) CLAIM_BYTES * statements / LIVE_STATEMENTS_PER_CLAIM, nowMs);
-  }
+  private record Turn(SiteStream site, ScanCursor scan) {}
 
   /**
-   * Only the snapshots end the lookups, so they get at least as much as those take. With many sites
-   * most of that is the cost of the messages.
+   * The events end no lookups, so they come last. Sites that take turns are soon in different
+   * shards, and so keep all workers busy.
    */
-  void onLookupAnswer(int statements, int sites, long nowMs) {
-    earn((long) CLAIM_BYTES * statements + sites, nowMs);
+  private static final Comparator<Turn> IN_TURN =
+      Comparator.<Turn, Boolean>comparing(turn -> turn.scan() == turn.site().events)
+          .thenComparingLong(turn -> turn.scan().askedMs());
+
+  private final ShardDispatcher dispatcher;
+  private final Asker asker;
+
+  BulkScans(ShardDispatcher dispatcher, Asker asker) {
+    this.dispatcher = dispatcher;
+    this.asker = asker;
   }
 
-  private void earn(long bytes, long nowMs) {
-    lapse(nowMs);
-    earnedBytes += bytes;
-  }
-
-  /** Notes the end of a part. A small one shows nothing of what the line can carry. */
-  void onPart(SiteStream site, int askedBytes, long tookMs) {
-    isTried = true;
-    if (askedBytes >= lineBytes(site)) {
-      site.pace.onPart(tookMs);
-    }
-  }
-
-  /** Asks for the next parts that there is room for, and again for those that may be lost. */
-  void poll(List<SiteStream> sites, Needs needs, Asker asker, long nowMs) {
-    lapse(nowMs);
-    long delayMs = dispatcher.mailboxDelayMs(nowMs);
-    window.poll(() -> delayMs, nowMs);
-    long room = window.isOpen(delayMs, nowMs) ? window.bytes() : 0;
-    boolean hasEarned = earnedBytes > LinePace.LEAST_BYTES / 8;
+  /** Asks for the next parts that the window has room for, and again for those that may be lost. */
+  void poll(List<SiteStream> sites, Snapshots wanted, int windowBytes, long nowMs) {
+    long room = windowBytes;
     List<Turn> turns = new ArrayList<>();
     for (SiteStream site : sites) {
-      ScanCursor scan = site.bulk(hasEarned, needs.byShard());
-      boolean isNeeded =
-          needs.nearKeys()
-              && !scan.isAsked()
-              && !site.nearKeys.isDone()
-              && (scan != site.suspects || site.nearKeys.askedMs() <= scan.askedMs());
-      scan = isNeeded ? site.nearKeys : scan;
-      if (scan.isAsked()) {
+      ScanCursor scan = next(site, wanted);
+      if (scan != null && scan.isAsked()) {
         room -= scan.bytesUnderWay(nowMs);
         asker.ask(site, scan, scan.askedBytes());
-      } else if (scan.wantsMore(LinePace.PART_MS, nowMs)
-          && (isNeeded || !(needs.onlySuspects() && site.suspects.isDone()))
-          && (scan.scope().isOfSnapshot() || dispatcher.quota().hasRoomForReplay(site.site))) {
+      } else if (scan != null && scan.wantsMore(LinePace.PART_MS, nowMs)) {
         turns.add(new Turn(site, scan));
       }
     }
-    turns.sort(needs.byShard() ? BY_SHARD : IN_TURN);
+    turns.sort(IN_TURN);
     for (Turn turn : turns) {
       // Most scans of a calm cluster end within a small first part, so those wait for no room.
       boolean isFirst = turn.scan().nextSlot() == 0;
-      long grant = isFirst ? window.bytes() / sites.size() : Math.max(window.bytes(), earnedBytes);
-      int bytes = (int) Math.min(lineBytes(turn.site()), Math.max(LEAST_PART_BYTES, grant));
-      if (!isFirst
-          && (isTried || turn.scan() == turn.site().suspects)
-          && (bytes > room || bytes == window.bytes())) {
-        window.onFull();
-        isTried = false;
-      }
-      if (isFirst || bytes <= Math.max(room, earnedBytes)) {
+      int grant = isFirst ? windowBytes / sites.size() : windowBytes;
+      int bytes = Math.min(lineBytes(turn.site()), Math.max(LEAST_PART_BYTES, grant));
+      if (isFirst || bytes <= room) {
         bytes =
             Math.min(bytes, dispatcher.quota().restatableBytes(turn.site(), sites.size(), nowMs));
-        if (bytes == 0) {
-          continue;
+        if (bytes > 0) {
+          room -= bytes;
+          asker.ask(turn.site(), turn.scan(), bytes);
         }
-        room -= bytes;
-        earnedBytes = Math.max(0, earnedBytes - bytes);
-        asker.ask(turn.site(), turn.scan(), limits.bytes(bytes));
       }
     }
   }
 
-  private void lapse(long nowMs) {
-    earnedBytes -=
-        earnedBytes * Math.min(EARNED_FOR_MS, Math.abs(nowMs - lapsedMs)) / EARNED_FOR_MS;
-    lapsedMs = nowMs;
+  /** The scan that is under way, or else the one whose turn it is. */
+  private @Nullable ScanCursor next(SiteStream site, Snapshots wanted) {
+    return site.bulk(
+        wanted == Snapshots.ALL || wanted == Snapshots.NEAR_KEYS && !site.nearKeys.isDone(),
+        mayName(site));
+  }
+
+  /** A replay only opens keys, so it rests while the heap is full of those. */
+  boolean mayName(SiteStream site) {
+    return !site.replay.isDone() && dispatcher.quota().hasRoomForReplay(site.site);
   }
 
   /** This owner's share of what the site's line carries at once. */

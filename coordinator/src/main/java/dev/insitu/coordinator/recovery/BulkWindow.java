@@ -1,34 +1,31 @@
 package dev.insitu.coordinator.recovery;
 
+import dev.insitu.coordinator.liveness.Timeouts;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
-import java.util.function.LongSupplier;
 
 /**
- * How many bytes of replays and snapshots an owner lets be on their way. Live reports pass through
- * the same links, codecs and shards, so the window shrinks as soon as a queue forms in any of them,
- * and grows while none does. The idea is that of LEDBAT (RFC 6817). It needs no estimate of how
- * fast the machine is, or of what else it has to do.
+ * How many bytes of bulk work an owner lets be on their way. Live reports pass through the same
+ * links, codecs and mailboxes, so the window grows with what is delivered while nothing queues
+ * there, and shrinks while a queue <em>stands</em>. Each beat makes a queue that is gone before the
+ * next, and as in CoDel (RFC 8289) such a one does not count.
+ *
+ * <p>Whatever the queues, live work earns the bulk work a share, since only that ends a takeover.
  */
 final class BulkWindow {
-  /** The delay that bulk work may add to a live report. */
-  private static final long TARGET_DELAY_MS = 40;
+  /** About what a site guesses that a statement takes. */
+  static final int STATEMENT_BYTES = 16;
 
-  /** The same while held matches are due. A live alert passes several queues, so it is no more. */
-  private static final long HURRIED_DELAY_MS = 120;
+  /** A shorter delay is no queue. */
+  private static final long TARGET_DELAY_MS = Long.getLong("target", 50);
 
-  private static final long MOST_CLOSED_MS = 1_000;
+  /** A queue stands if it has outlasted so many steps, or takes as long as a round trip may. */
+  private static final int PASSING_STEPS = Integer.getInteger("steps", 3);
 
-  /** A queue is short if it delays by no more than this, and is gone within so many steps. */
-  private static final long SHORT_DELAY_MS = 200;
-
-  private static final int SHORT_STEPS = 3;
-
-  private static final long STEP_MS = 100;
   private static final int MOST_SAMPLES = 1024;
 
   /** A few dozen statements. More would bury a coordinator that is already short of time. */
-  private static final int LEAST_BYTES = 1 << 10;
+  private static final int LEAST_BYTES = Integer.getInteger("least", 1 << 10);
 
   private static final int MOST_BYTES = 8 << 20;
 
@@ -38,16 +35,21 @@ final class BulkWindow {
   /** Requests go to all sites at once, and so many of them or their answers queue for 1 ms. */
   private static final int SITES_PER_MILLISECOND = 4;
 
+  /** So many live statements earn one of bulk work. */
+  private static final int LIVE_PER_EARNED = Integer.getInteger("earn", 2);
+
+  /** What was delivered or earned fades by one part in so many with each step. */
+  private static final int FADING_STEPS = 5;
+
   private final int leastBytes;
   private final long burstMs;
   private final LongList linkDelaysMs = new LongArrayList();
   private int bytes;
+  private long deliveredBytes;
+  private long earnedBytes;
   private long steppedMs;
-  private boolean wasFull;
-  private boolean overdue;
-  private boolean hurried;
   private int queuedSteps;
-  private long openMs;
+  private boolean isJammed;
 
   BulkWindow(int sites) {
     leastBytes = Math.max(LEAST_BYTES, LEAST_BYTES_PER_SITE * sites);
@@ -55,46 +57,26 @@ final class BulkWindow {
     bytes = leastBytes;
   }
 
+  /** What may be on its way now. */
   int bytes() {
-    return bytes;
-  }
-
-  /**
-   * Whether more may be asked for now. Even the least window is too much while the shards are far
-   * behind, so bulk work then moves only once a second.
-   */
-  boolean isOpen(long shardDelayMs, long nowMs) {
-    boolean open = shardDelayMs <= targetMs() * 3 / 2 || Math.abs(nowMs - openMs) >= MOST_CLOSED_MS;
-    openMs = open ? nowMs : openMs;
-    return open;
-  }
-
-  /**
-   * Says whether alerts are overdue that only a replay will find. Each beat's live work makes a
-   * short queue that is gone before the next. Such a queue then shrinks the window only once, or it
-   * would stay at its floor.
-   */
-  void setOverdue(boolean isOverdue) {
-    overdue = isOverdue;
-  }
-
-  /** Says whether held matches are due. It then puts up with longer queues, and grows faster. */
-  void setHurried(boolean isHurried) {
-    hurried = isHurried;
-  }
-
-  private long targetMs() {
-    return hurried ? HURRIED_DELAY_MS : TARGET_DELAY_MS;
+    return (int) Math.min(MOST_BYTES, Math.max(isJammed ? 0 : bytes, earnedBytes));
   }
 
   /** Leaves the first moments of a takeover to the alerts that are due. */
   void restart() {
     bytes = leastBytes;
+    deliveredBytes = 0;
   }
 
-  /** Notes that a request has had to wait for room, or has taken all of it. */
-  void onFull() {
-    wasFull = true;
+  /** Notes statements that a live verdict may wait for. */
+  void onLive(int statements) {
+    earnedBytes += (long) STATEMENT_BYTES * statements / LIVE_PER_EARNED;
+  }
+
+  /** Notes statements of bulk work. */
+  void onDelivered(long delivered) {
+    deliveredBytes += delivered;
+    earnedBytes = Math.max(0, earnedBytes - delivered);
   }
 
   /** Notes how much longer an answer has taken than the quickest of its site. */
@@ -104,22 +86,22 @@ final class BulkWindow {
     }
   }
 
-  /** Takes how long the oldest live work has been waiting for its shard. */
-  void poll(LongSupplier shardDelayMs, long nowMs) {
-    if (Math.abs(nowMs - steppedMs) < STEP_MS) {
+  /** Takes how long the oldest batch has been waiting for its shard. */
+  void poll(long mailboxDelayMs, long nowMs) {
+    if (Math.abs(nowMs - steppedMs) < LinePace.PART_MS) {
       return;
     }
-
-    long delayMs = shardDelayMs.getAsLong() + Math.max(0, sharedLinkDelayMs() - burstMs);
-    queuedSteps = delayMs > targetMs() ? queuedSteps + 1 : 0;
-    if (queuedSteps > 0) {
-      boolean isShort = delayMs <= SHORT_DELAY_MS && queuedSteps <= SHORT_STEPS;
-      bytes = overdue && isShort && queuedSteps > 1 ? bytes : Math.max(leastBytes, bytes * 2 / 3);
-    } else if (wasFull && !linkDelaysMs.isEmpty()) {
-      bytes = Math.min(MOST_BYTES, hurried ? bytes * 3 / 2 : bytes * 4 / 3);
+    long delayMs = mailboxDelayMs + Math.max(0, sharedLinkDelayMs() - burstMs);
+    queuedSteps = delayMs > TARGET_DELAY_MS ? queuedSteps + 1 : 0;
+    isJammed = mailboxDelayMs > Long.getLong("jam", Timeouts.ROUND_TRIP_MS);
+    if (queuedSteps > PASSING_STEPS || delayMs > Long.getLong("hard", Timeouts.ROUND_TRIP_MS)) {
+      bytes = Math.max(leastBytes, bytes * 2 / 3);
+    } else if (queuedSteps == 0 && !linkDelaysMs.isEmpty() && 2 * deliveredBytes >= bytes) {
+      bytes = Math.min(MOST_BYTES, bytes / 12 * Integer.getInteger("grow", 16));
     }
+    deliveredBytes -= deliveredBytes / FADING_STEPS;
+    earnedBytes -= earnedBytes / FADING_STEPS;
     steppedMs = nowMs;
-    wasFull = false;
     linkDelaysMs.clear();
   }
 

@@ -38,6 +38,9 @@ public final class ScanCursor {
   /** The shards that the running pass has not finished. */
   private long shards;
 
+  /** Those that it began with. */
+  private long passShards;
+
   private int nextSlot;
 
   /** How many pages have come that end within the next slot. A new answer begins that slot anew. */
@@ -84,9 +87,14 @@ public final class ScanCursor {
     return shards | queuedShards;
   }
 
-  /** The shard that the running pass has reached, as a set. */
-  public long firstShard() {
-    return Long.lowestOneBit(shards);
+  /**
+   * Keys are named in the order of their hashes, so a match may come after very many others. If the
+   * first part has shown that there are many, a scan for only the heaviest goes first.
+   */
+  public ScanCursor ledBy(ScanCursor heavier) {
+    heavier.retain(shards());
+    boolean areMany = nextSlot > 0 && Long.bitCount(shards) > Integer.getInteger("many", 28) * Long.bitCount(passShards) / 32;
+    return areMany && !heavier.isDone() ? heavier : this;
   }
 
   /** How far the running pass has come. */
@@ -149,14 +157,17 @@ public final class ScanCursor {
       sinceBeat = Math.min(sinceBeat(), beat);
       setBack = !isDone() && (setBack || nextSlot > 0);
       shards |= more;
+      passShards = shards;
       nextSlot = 0;
       askAnew();
     }
   }
 
   void retain(long kept) {
-    queued.keySet().removeIf(shard -> !Shards.contains(kept, shard));
-    narrowPass(kept);
+    if ((shards() & ~kept) != Shards.NONE) {
+      queued.keySet().removeIf(shard -> !Shards.contains(kept, shard));
+      narrowPass(kept);
+    }
   }
 
   private void narrowPass(long kept) {

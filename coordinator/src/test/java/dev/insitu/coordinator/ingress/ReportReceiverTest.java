@@ -72,8 +72,9 @@ class ReportReceiverTest implements Workers {
           new ShardEnvironment(
               SITES, log, proposer, this, new MemoryBudget(Long.MAX_VALUE), output -> {}),
           streams);
+  private final List<Message> scans = new ArrayList<>();
   private final RecoveryScheduler recovery =
-      new RecoveryScheduler("c0", TOPOLOGY, log, streams, dispatcher);
+      new RecoveryScheduler("c0", TOPOLOGY, log, streams, dispatcher, (site, scan) -> scans.add(scan));
   private final GapTracker gaps = new GapTracker(TOPOLOGY, log, proposer, streams);
   private final ReportReceiver receiver =
       new ReportReceiver(
@@ -190,11 +191,11 @@ class ReportReceiverTest implements Workers {
             Shards.ALL, false, first, next, beat, 0, catalog, false, List.of(statements)));
     for (long nowMs = TOPOLOGY.timeOf(beat); nowMs < TOPOLOGY.timeOf(beat + 1); nowMs += 10) {
       receiver.setTime(nowMs);
-      recovery.poll(
-          (site, scan) ->
-              receiver.receive(
-                  site, new Message.Restatements(next, beat, catalog, wholeOf(scan), List.of())),
-          nowMs);
+      recovery.poll(nowMs);
+      for (Message scan : scans) {
+        receiver.receive(SITE, new Message.Restatements(next, beat, catalog, wholeOf(scan), List.of()));
+      }
+      scans.clear();
       recovery.passOnProgress();
       dispatcher.poll(nowMs);
       while (!turns.isEmpty()) {

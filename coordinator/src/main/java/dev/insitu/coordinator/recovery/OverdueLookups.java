@@ -13,7 +13,7 @@ import it.unimi.dsi.fastutil.ints.IntSortedSet;
  * Orders the lookups of a replay, so that the likeliest matches are decided first. It adds up what
  * the sites say that their events give toward a hit. That is only a guess, and decides no verdict.
  */
-final class SuspectLookups {
+final class OverdueLookups {
   /** One site must not push all that the others name aside. */
   private static final double MOST_OF_ONE_SITE = 2;
 
@@ -38,10 +38,6 @@ final class SuspectLookups {
     if (waits) {
       heaviestFirst.add(slot);
     }
-  }
-
-  boolean isSuspect(int slot) {
-    return weights.containsKey(slot);
   }
 
   void add(int slot) {
@@ -90,6 +86,7 @@ final class SuspectLookups {
 
   private int compare(int one, int other) {
     int order = Double.compare(weights.get(other), weights.get(one));
-    return order != 0 ? order : Integer.compare(one, other);
+    // Among equals, all shards have their turns.
+    return order != 0 ? order : Integer.compare(Integer.reverse(one), Integer.reverse(other));
   }
 }
