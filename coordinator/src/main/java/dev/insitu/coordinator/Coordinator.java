@@ -381,7 +381,7 @@ public final class Coordinator {
     gateway.witness().poll(proposer);
     receiver.updateHeard(gateway.unreachable(), view.unheard());
     receiver.poll();
-    recovery.passOnProgress();
+    recovery.passOnProgress(nowMs);
     overload.onDelay(dispatcher.delayMs(nowMs));
     dispatcher.poll(nowMs);
     queryClient.poll(view.assignment(), knowsWhoIsHeard(view, nowMs), nowMs);

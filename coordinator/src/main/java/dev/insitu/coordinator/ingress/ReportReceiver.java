@@ -354,7 +354,7 @@ public final class ReportReceiver implements SiteGateway.Owner {
                 && reports.closedBeat() == stream.closedBeat
             ? ShardBatch.Kind.ANSWERS
             : ShardBatch.Kind.NEWS);
-    recovery.onReports(reports.answers() ? 0 : news.size());
+    recovery.onReports(news.size());
     overload.onReports(stream.site, reports.statements().size(), stream.closedBeat, nowMs);
     stream.cursor = reports.next();
     stream.closedBeat = reports.closedBeat();
@@ -401,7 +401,9 @@ public final class ReportReceiver implements SiteGateway.Owner {
       return;
     }
     recovery.onPage(stream, scan, restated);
-    if (scan == stream.nearKeys) {
+    if (scan == stream.replay) {
+      stream.replaysFirstClaims |= restated.statements().stream().anyMatch(SiteQuota::isFirstClaim);
+    } else if (scan == stream.nearKeys) {
       stream.nearKeysBeat = Math.min(stream.nearKeysBeat, restated.closedBeat());
     }
     if (scan.scope() == Scan.Scope.LOOKUP || scan.scope().isOfSnapshot()) {

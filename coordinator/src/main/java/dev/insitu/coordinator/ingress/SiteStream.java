@@ -52,6 +52,9 @@ public final class SiteStream {
   /** No page of the near keys shows the site as it was before this beat. */
   public long nearKeysBeat = Long.MAX_VALUE;
 
+  /** Whether its replay has had a first claim, which only the snapshots can decide. */
+  public boolean replaysFirstClaims;
+
   public final LinePace pace = new LinePace();
 
   private final List<ScanCursor> scans =
@@ -102,28 +105,6 @@ public final class SiteStream {
   /** The shards of which it has yet to restate some terms. */
   public long loading() {
     return nearKeys.shards() | snapshot.shards();
-  }
-
-  /**
-   * The bulk scan that is to go on, if any. A site that keeps coming and going sets the replay back
-   * until its snapshot is in, so the two then take turns in any case.
-   *
-   * @param loads whether the snapshot is to have its turns
-   * @param names the same for the replay
-   */
-  public @Nullable ScanCursor bulk(boolean loads, boolean names) {
-    for (ScanCursor cursor : scans) {
-      if (cursor != recent && cursor.isAsked()) {
-        return cursor;
-      }
-    }
-    ScanCursor naming = suspects.isDone() ? replay : suspects.ledBy(heavySuspects);
-    ScanCursor loading = !nearKeys.isDone() ? nearKeys : !snapshot.isDone() ? snapshot : events;
-    boolean mayLoad = !loading.isDone() && (loads || naming.wasSetBack());
-    if (!names || naming.isDone()) {
-      return mayLoad ? loading : null;
-    }
-    return mayLoad && loading.askedMs() < naming.askedMs() ? loading : naming;
   }
 
   boolean hasStarted() {

@@ -30,13 +30,13 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Works out one shard's part of a page of pending windows, one at a time. They are the {@link
+ * Works out one shard's part of a page of pending windows. They are the {@link
  * ListedWindows}, and one for each key and rule whose evaluation is overdue.
  */
 public final class PendingWindowScan {
   private static final int WINDOWS_PER_READ = 64;
 
-  /** A page waits so long for the keys that are due, and then lists them as evaluating. */
+  /** A first page waits so long for the keys that are due, and then lists them as evaluating. */
   private static final long PATIENCE_MS = 5 * Timeouts.ROUND_TRIP_MS / 2;
 
   /** A window that ended so long ago should have its verdict. */
@@ -55,7 +55,6 @@ public final class PendingWindowScan {
   private final BooleanSupplier isReplayOverdue;
   private final long askedMs;
   private final NavigableMap<Cursor, PendingWindow> found = new TreeMap<>();
-  private final Deque<PendingWindow> read = new ArrayDeque<>();
   private @Nullable List<OpenKey> fetching;
   private @Nullable Deque<Range> unread;
   private boolean complete;
@@ -80,8 +79,7 @@ public final class PendingWindowScan {
 
   private boolean isLate() {
     // The first page of a list has waited already.
-    boolean isLaterPage = !page.after().equals(Cursor.START);
-    return nowMs() - askedMs >= (isLaterPage ? PATIENCE_MS / 4 : PATIENCE_MS);
+    return !page.after().equals(Cursor.START) || nowMs() - askedMs >= PATIENCE_MS;
   }
 
   /**
@@ -130,32 +128,39 @@ public final class PendingWindowScan {
     return lanes.stream().mapToLong(lane -> lane.state.context().nowMs()).max().orElse(0);
   }
 
-  /** Looks at one more window. Returns them all once there are enough, or no more. */
+  /**
+   * Looks at some more windows, and at the overdue keys among them. A key is never between the two,
+   * since they are read in one step. Returns them all once there are enough, or no more.
+   */
   public Optional<PendingPage> advance() {
     if (unread == null) {
       unread = new ArrayDeque<>(ranges());
       complete = !page.key().isEmpty() || !isReplayOverdue.getAsBoolean();
-      lanes.forEach(this::listOverdue);
-    }
-    if (read.isEmpty() && !unread.isEmpty()) {
-      Range range = unread.remove();
-      int limit = Math.min(page.limit(), WINDOWS_PER_READ);
-      read.addAll(listed.read(range.after(), range.last(), limit));
-      if (read.size() == limit) {
-        unread.addFirst(new Range(read.getLast().cursor(), range.last()));
+      if (page.key().isEmpty()) {
+        lanes.forEach(lane -> lane.inProgress.update(page.after().equals(Cursor.START)));
       }
     }
-    PendingWindow next = read.poll();
-    if (next != null) {
-      listIfUndecided(next);
+    Range range = unread.poll();
+    if (range != null) {
+      int limit = Math.min(page.limit(), WINDOWS_PER_READ);
+      List<PendingWindow> read = listed.read(range.after(), range.last(), limit);
+      Cursor reached = read.size() < limit ? range.last() : read.get(limit - 1).cursor();
+      lanes.forEach(lane -> listOverdue(lane, new Range(range.after(), reached)));
+      read.forEach(this::listIfUndecided);
+      dropSurplus();
+      if (reached == null || isFullUpTo(reached)) {
+        unread.clear();
+      } else if (read.size() == limit) {
+        unread.addFirst(new Range(reached, range.last()));
+      }
     }
-    dropSurplus();
-    boolean full =
-        next != null && found.size() == page.limit() && found.higherKey(next.cursor()) == null;
-    if (!full && !(read.isEmpty() && unread.isEmpty())) {
-      return Optional.empty();
-    }
-    return Optional.of(new PendingPage(List.copyOf(found.values()), complete));
+    return unread.isEmpty()
+        ? Optional.of(new PendingPage(List.copyOf(found.values()), complete))
+        : Optional.empty();
+  }
+
+  private boolean isFullUpTo(Cursor cursor) {
+    return found.size() == page.limit() && found.higherKey(cursor) == null;
   }
 
   private List<LaneEvaluator> lanesWithUnheard() {
@@ -211,16 +216,13 @@ public final class PendingWindowScan {
   }
 
   /** One window stands for all those of a key, and nothing is known of its probability. */
-  private void listOverdue(LaneEvaluator lane) {
+  private void listOverdue(LaneEvaluator lane, Range range) {
     boolean anyUnheard = !lane.state.context().unheard().isEmpty();
-    if (page.key().isEmpty()) {
-      lane.inProgress.update(page.after().equals(Cursor.START));
-    }
     for (LaneRule rule : lane.state.lane().members()) {
       String name = rule.rule().name();
-      for (String key : rule.isPreparing() ? List.<String>of() : keysUnder(name, lane)) {
-        if (found.size() == page.limit()
-            && found.higherKey(new Cursor(name, key, Time.MIN_TIME)) == null) {
+      for (String key : rule.isPreparing() ? List.<String>of() : keysUnder(name, lane, range.after())) {
+        Cursor first = new Cursor(name, key, Time.MIN_TIME);
+        if (isFullUpTo(first) || range.last() != null && first.compareTo(range.last()) > 0) {
           break;
         }
         OpenKey open = lane.state.openKey(key);
@@ -238,12 +240,11 @@ public final class PendingWindowScan {
     }
   }
 
-  private List<String> keysUnder(String rule, LaneEvaluator lane) {
+  private List<String> keysUnder(String rule, LaneEvaluator lane, Cursor after) {
     if (page.key().isEmpty()) {
-      return lane.inProgress.after(page.after(), rule);
+      return lane.inProgress.after(after, rule);
     }
-    boolean isAhead = new Cursor(rule, page.key(), Time.MIN_TIME).compareTo(page.after()) > 0;
-    return isAhead ? List.of(page.key()) : List.of();
+    return after.equals(rangeOf(rule, page.key()).after()) ? List.of(page.key()) : List.of();
   }
 
   private void dropSurplus() {

@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.query;
 
+import org.jspecify.annotations.Nullable;
 import dev.insitu.coordinator.liveness.Assignment;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.protocol.clock.Time;
@@ -26,6 +27,7 @@ public final class QueryClient {
     final long sinceMs;
     long unanswered;
     long askedMs = Time.MIN_TIME;
+    @Nullable Assignment askedUnder;
 
     Question(Message query, long shards, long sinceMs) {
       this.query = query;
@@ -121,7 +123,8 @@ public final class QueryClient {
           new IllegalStateException("no active coordinator answered"));
       return true;
     }
-    if (mayAsk && nowMs - question.askedMs >= 3 * Timeouts.ROUND_TRIP_MS) {
+    if (mayAsk && (nowMs - question.askedMs >= 3 * Timeouts.ROUND_TRIP_MS || !assignment.equals(question.askedUnder))) {
+      question.askedUnder = assignment;
       question.askedMs = nowMs;
       assignment.members().stream()
           .filter(member -> (assignment.shardsOf(member) & question.unanswered) != 0)

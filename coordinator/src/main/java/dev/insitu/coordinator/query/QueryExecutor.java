@@ -23,7 +23,8 @@ import java.util.stream.Stream;
 
 /** Answers clients' questions about one shard's keys, in small steps. */
 public final class QueryExecutor {
-  private static final int WINDOWS_PER_STEP = 2;
+
+  private static final int STEPS_PER_READ = 16;
 
   private static final class KeyQuestion {
 
@@ -111,17 +112,18 @@ public final class QueryExecutor {
     return !pages.isEmpty();
   }
 
-  public void advanceNext() {
+  /** Returns about how many steps' work that was. */
+  public int advanceNext() {
     if (due.isEmpty()) {
       PageQuestion question = firstReadyPage().orElseThrow();
       pages.remove(question);
-      for (int step = 0; step < WINDOWS_PER_STEP && !question.answer().isDone(); step++) {
+      if (!question.answer().isDone()) {
         question.scan().advance().ifPresent(question.answer()::complete);
       }
       if (!question.answer().isDone()) {
         pages.add(question);
       }
-      return;
+      return STEPS_PER_READ;
     }
     KeyQuestion question = due.iterator().next();
     due.remove(question);
@@ -132,6 +134,7 @@ public final class QueryExecutor {
       question.window.cancel();
       keys.remove(question);
     }
+    return 1;
   }
 
   /** The first look starts the pull. Another is of no use until the sites have closed that time. */

@@ -18,14 +18,17 @@ final class BulkScans {
     void ask(SiteStream site, ScanCursor scan, int bytes);
   }
 
-  /** Which passes of a snapshot take turns with the replay. */
-  enum Snapshots {
-    NONE,
-    NEAR_KEYS,
-    ALL
-  }
+  /**
+   * What decides which scans go first.
+   *
+   * @param onlySuspects the matches that an outage has held back need all the time
+   * @param nearKeys first claims wait for the near keys, as they are too many to look up
+   * @param byShard the replay is so long that this owner may finish only some shards
+   */
+  record Needs(boolean onlySuspects, boolean nearKeys, boolean byShard) {}
 
-  private static final int LEAST_PART_BYTES = 128;
+  /** A smaller part costs less than its messages do. */
+  private static final int LEAST_PART_BYTES = 256;
 
   private record Turn(SiteStream site, ScanCursor scan) {}
 
@@ -37,49 +40,72 @@ final class BulkScans {
       Comparator.<Turn, Boolean>comparing(turn -> turn.scan() == turn.site().events)
           .thenComparingLong(turn -> turn.scan().askedMs());
 
+  private static final Comparator<Turn> BY_SHARD =
+      Comparator.<Turn>comparingInt(turn -> turn.scan().shard()).thenComparing(IN_TURN);
+
   private final ShardDispatcher dispatcher;
+  private final BulkPace pace;
   private final Asker asker;
 
-  BulkScans(ShardDispatcher dispatcher, Asker asker) {
+  BulkScans(ShardDispatcher dispatcher, BulkPace pace, Asker asker) {
+    this.pace = pace;
     this.dispatcher = dispatcher;
     this.asker = asker;
   }
 
-  /** Asks for the next parts that the window has room for, and again for those that may be lost. */
-  void poll(List<SiteStream> sites, Snapshots wanted, int windowBytes, long nowMs) {
-    long room = windowBytes;
+  /** Asks for the next parts that there is credit for, and again for those that may be lost. */
+  void poll(List<SiteStream> sites, Needs needs, long nowMs) {
     List<Turn> turns = new ArrayList<>();
     for (SiteStream site : sites) {
-      ScanCursor scan = next(site, wanted);
-      if (scan != null && scan.isAsked()) {
-        room -= scan.bytesUnderWay(nowMs);
+      ScanCursor scan = next(site, mayName(site), needs);
+      if (scan.isAsked()) {
         asker.ask(site, scan, scan.askedBytes());
-      } else if (scan != null && scan.wantsMore(LinePace.PART_MS, nowMs)) {
+      } else if (scan.wantsMore(LinePace.PART_MS, nowMs)
+          && !(needs.onlySuspects() && site.suspects.isDone())) {
         turns.add(new Turn(site, scan));
       }
     }
-    turns.sort(IN_TURN);
+    turns.sort(needs.byShard() ? BY_SHARD : IN_TURN);
     for (Turn turn : turns) {
-      // Most scans of a calm cluster end within a small first part, so those wait for no room.
+      // Most scans of a calm cluster end within a small first part, so those wait for no credit.
       boolean isFirst = turn.scan().nextSlot() == 0;
-      int grant = isFirst ? windowBytes / sites.size() : windowBytes;
-      int bytes = Math.min(lineBytes(turn.site()), Math.max(LEAST_PART_BYTES, grant));
-      if (isFirst || bytes <= room) {
-        bytes =
-            Math.min(bytes, dispatcher.quota().restatableBytes(turn.site(), sites.size(), nowMs));
+      long credit = pace.credit(BulkPace.Work.SCANS);
+      if (isFirst || credit >= Math.min(lineBytes(turn.site()), pace.partBytes() / 2)) {
+        long grant = Math.max(LEAST_PART_BYTES, isFirst ? pace.partBytes() / sites.size() : credit);
+        int fitting = dispatcher.quota().restatableBytes(turn.site(), sites.size(), nowMs);
+        int bytes = (int) Math.min(grant, Math.min(lineBytes(turn.site()), fitting));
         if (bytes > 0) {
-          room -= bytes;
           asker.ask(turn.site(), turn.scan(), bytes);
+          pace.pay(BulkPace.Work.SCANS, turn.scan().askedBytes());
         }
       }
     }
   }
 
-  /** The scan that is under way, or else the one whose turn it is. */
-  private @Nullable ScanCursor next(SiteStream site, Snapshots wanted) {
-    return site.bulk(
-        wanted == Snapshots.ALL || wanted == Snapshots.NEAR_KEYS && !site.nearKeys.isDone(),
-        mayName(site));
+  /**
+   * The site's scan that is to go on. The replay comes first, since matches may be overdue. A site
+   * that keeps coming and going sets it back until its snapshot is in, so the two then take turns.
+   */
+  static ScanCursor next(SiteStream site, boolean mayName, Needs needs) {
+    for (ScanCursor scan : site.scans()) {
+      if (scan != site.recent && scan.isAsked()) {
+        return scan;
+      }
+    }
+    ScanCursor naming =
+        site.suspects.isDone() ? site.replay : site.suspects.ledBy(site.heavySuspects);
+    if (needs.byShard() && naming == site.replay) {
+      for (ScanCursor pass : List.of(site.nearKeys, site.snapshot)) {
+        if (!naming.isDone() && Shards.contains(pass.shards(), naming.shard())) {
+          return pass;
+        }
+      }
+    }
+    ScanCursor loading =
+        !site.nearKeys.isDone() ? site.nearKeys : !site.snapshot.isDone() ? site.snapshot : site.events;
+    boolean takesTurns = naming.wasSetBack() || needs.nearKeys() && loading == site.nearKeys;
+    boolean isLoadingsTurn = takesTurns && !loading.isDone() && loading.askedMs() < naming.askedMs();
+    return !mayName || naming.isDone() || isLoadingsTurn ? loading : naming;
   }
 
   /** A replay only opens keys, so it rests while the heap is full of those. */

@@ -42,7 +42,7 @@ import java.util.stream.Stream;
  * </ul>
  *
  * <p>What verdicts wait for grows with the live traffic, and not with the number of keys. All else
- * is bulk work, and shares one {@link BulkWindow}.
+ * is bulk work, and shares one {@link BulkPace}.
  */
 public final class RecoveryScheduler {
   /**
@@ -65,17 +65,20 @@ public final class RecoveryScheduler {
   /** Between two parts of a scan that no verdict waits for. */
   private static final long PAUSE_MS = LinePace.PART_MS;
 
-  /** What all sites' answers for one slot count for in the {@link BulkWindow}. */
-  private static final int BYTES_PER_SLOT = 128;
-
-  /** Fewer suspects at once would take too many round trips for the matches of a minute. */
-  private static final int LEAST_SUSPECT_SLOTS = Integer.getInteger("slots", 32);
+  /** What all sites' answers for one slot count for in the {@link BulkPace}. */
+  private static final int BYTES_PER_SLOT = 64;
 
   /** The matches that an outage has held back are due so long after it. */
   private static final long CATCH_UP_MS = 5_000;
 
   /** A lighter suspect is seldom a match, and is looked up like any other key. */
   private static final double LEAST_SUSPECT_WEIGHT = 0.5;
+
+  /** If a page has more, the other suspects do not hide them, and they need no pass of their own. */
+  private static final int FEW_HEAVY_SUSPECTS = 16;
+
+  /** An ordinary takeover replays less than this. */
+  private static final long LONG_REPLAY_MS = 30_000;
 
   private final Topology topology;
   private final ScanIds ids;
@@ -87,13 +90,12 @@ public final class RecoveryScheduler {
   private final LookupQueue slowLookups = new LookupQueue(PAUSE_MS);
   private final List<LookupQueue> lookups = List.of(urgentLookups, slowLookups);
   private final OverdueLookups overdue = new OverdueLookups();
-  private final BulkWindow window;
+  private final BulkPace pace;
   private final BulkScans bulk;
 
   /** By shard, the beats of the replays that the next poll begins. */
   private final Map<Integer, Long> dueReplays = new TreeMap<>();
 
-  private long replayBegunMs = Time.MIN_TIME;
 
   /** Lookups bring what it takes to evaluate the keys that were mentioned since this beat. */
   private long replayBeat;
@@ -127,9 +129,9 @@ public final class RecoveryScheduler {
     this.alertLog = alertLog;
     this.streams = streams;
     this.dispatcher = dispatcher;
-    this.window = new BulkWindow(streams.all().size());
+    this.pace = new BulkPace(streams.all().size());
     this.bulk =
-        new BulkScans(dispatcher, (site, scan, bytes) -> ask(site, scan, limits.bytes(bytes)));
+        new BulkScans(dispatcher, pace, (site, scan, bytes) -> ask(site, scan, limits.bytes(bytes)));
   }
 
   public void setLimits(PieceLimits limits) {
@@ -155,14 +157,10 @@ public final class RecoveryScheduler {
     starts.forEach(start -> replay(start.shards(), replayBeatOf(start)));
     Map<Integer, Long> beats = new TreeMap<>(dueReplays);
     beats.keySet().removeIf(shard -> !Shards.contains(acquired, shard));
-    beginReplays(nowMs);
+    beginReplays();
     for (SiteStream stream : streams.all()) {
       stream.recent.add(acquired, Scan.Scope.MENTIONS, topology.beatOf(nowMs - RECENT_MS));
       queueSnapshot(stream, beats);
-    }
-    if (acquired != Shards.NONE) {
-
-      window.restart();
     }
     dispatcher.acquire(starts, nowMs);
   }
@@ -200,7 +198,7 @@ public final class RecoveryScheduler {
     Shards.forEach(shards, shard -> dueReplays.merge(shard, sinceBeat, Math::min));
   }
 
-  private void beginReplays(long nowMs) {
+  private void beginReplays() {
     if (dueReplays.isEmpty()) {
       return;
     }
@@ -208,10 +206,10 @@ public final class RecoveryScheduler {
       stream.suspects.queue(dueReplays);
       stream.heavySuspects.queue(dueReplays);
       stream.replay.queue(dueReplays);
+      stream.replaysFirstClaims = false;
     }
     overdue.forgetWeights(dueReplays.keySet().stream().mapToLong(Shards::only).sum());
     dueReplays.clear();
-    replayBegunMs = nowMs;
   }
 
   public void lookUp(int slot, boolean urgent) {
@@ -265,10 +263,13 @@ public final class RecoveryScheduler {
     return mentions;
   }
 
-  /** Tells the shards which keys have become complete. */
-  public void passOnProgress() {
+  /** Tells the shards which keys have become complete. Call it before they get their batches. */
+  public void passOnProgress(long nowMs) {
+    pace.poll(dispatcher.mailboxDelayMs(nowMs), nowMs);
     urgentLookups.endRounds(slot -> dispatcher.onLookedUp(slot, true));
-    slowLookups.endRounds(slot -> dispatcher.onLookedUp(slot, false));
+    slowLookups.endRounds(slot -> {
+ pace.pay(BulkPace.Work.LOOKUPS, -BYTES_PER_SLOT);
+ dispatcher.onLookedUp(slot, false); });
     long stillLoading = dispatcher.owned() == Shards.NONE ? Shards.NONE : streams.loading();
     if (stillLoading != loading) {
       loading = stillLoading;
@@ -285,11 +286,10 @@ public final class RecoveryScheduler {
   /** Sends the requests that are due, the most urgent first. */
   public void poll(long clusterMs) {
     nowMs = clusterMs;
-    beginReplays(nowMs);
+    beginReplays();
     if (dispatcher.owned() == Shards.NONE) {
       return;
     }
-    window.poll(dispatcher.mailboxDelayMs(nowMs), nowMs);
     List<SiteStream> unfinished =
         streams.all().stream().filter(SiteStream::hasUnfinishedScans).toList();
     askForRecent(unfinished);
@@ -314,34 +314,31 @@ public final class RecoveryScheduler {
     }
   }
 
-  /** For as long as held matches can be on time, the suspects have the window to themselves. */
+  /** For as long as held matches can be on time, the suspects have all credit to themselves. */
   private void askForBulk(List<SiteStream> sites) {
-    boolean catchingUp = Math.abs(nowMs - replayBegunMs) < CATCH_UP_MS;
+    long backMs = Math.max(dispatcher.acquiredMs(), dispatcher.sitesChangedMs());
+    boolean catchingUp = Math.abs(nowMs - backMs) < CATCH_UP_MS + Timeouts.ALERT_DEADLINE_MS;
     boolean weighing = sites.stream().anyMatch(site -> !site.suspects.isDone() && bulk.mayName(site));
     boolean naming = sites.stream().anyMatch(bulk::mayName);
     // Until all sites have named their suspects, a light one may yet turn out to be heavy.
-    lookUpOverdue(!catchingUp || !naming ? 0 : weighing ? 1 : LEAST_SUSPECT_WEIGHT);
-    BulkScans.Snapshots wanted =
-        !catchingUp || !(naming || overdue.hasWaiting(LEAST_SUSPECT_WEIGHT))
-            ? BulkScans.Snapshots.ALL
-            : defersTooMany() ? BulkScans.Snapshots.NEAR_KEYS : BulkScans.Snapshots.NONE;
-    int forLookups = Math.min(window.bytes() / 2, BYTES_PER_SLOT * slowLookups.slotsInFlight());
-    bulk.poll(sites, wanted, window.bytes() - forLookups, nowMs);
+    lookUpOverdue(weighing ? 1 : naming ? LEAST_SUSPECT_WEIGHT : 0);
+    long longAgoBeat = topology.beatOf(dispatcher.acquiredMs() - LONG_REPLAY_MS);
+    BulkScans.Needs needs =
+        new BulkScans.Needs(
+            catchingUp && (weighing || overdue.hasWaiting(1)),
+            defersTooMany(),
+            sites.stream().anyMatch(site -> site.replaysFirstClaims && site.replay.sinceBeat() < longAgoBeat));
+    bulk.poll(sites, needs, nowMs);
   }
 
-  /** Suspects may fill the window, and other keys half of it. */
   private void lookUpOverdue(double leastWeight) {
     if (overdue.hasWaiting(leastWeight) && slowLookups.mayBegin(nowMs)) {
       int most = limits.items(SLOW_SLOTS_PER_SHARD) * Long.bitCount(dispatcher.owned());
-      int slots = Math.min(most, window.bytes() / BYTES_PER_SLOT);
-      slots =
-          slots > 0 && overdue.hasWaiting(LEAST_SUSPECT_WEIGHT)
-              ? slots + LEAST_SUSPECT_SLOTS
-              : slots / 2;
-      for (int room = slots - slowLookups.slotsInFlight() - slowLookups.waitingSlots();
-          room > 0 && overdue.hasWaiting(leastWeight);
+      for (int room = most - slowLookups.slotsInFlight() - slowLookups.waitingSlots();
+          room > 0 && pace.credit(BulkPace.Work.LOOKUPS) > 0 && overdue.hasWaiting(leastWeight);
           room--) {
         slowLookups.add(overdue.takeHeaviest());
+        pace.pay(BulkPace.Work.LOOKUPS, BYTES_PER_SLOT);
       }
     }
     slowLookups.beginRounds(streams.all(), limits.items(SLOW_SLOTS_PER_SHARD), nowMs);
@@ -400,7 +397,7 @@ public final class RecoveryScheduler {
 
   /** Notes a site's live statements. */
   public void onReports(int statements) {
-    window.onLive(statements);
+    pace.onArrived((long) BulkPace.STATEMENT_BYTES * statements);
   }
 
   /** Takes the time of a page. Call it before the cursor moves on. */
@@ -411,7 +408,7 @@ public final class RecoveryScheduler {
       lastPageAskedMs = scan.askedMs();
     }
     if (scan.timesNextPage()) {
-      window.onAnswer(stream.pace.onAnswer(tookMs));
+      pace.onAnswer(stream.pace.onAnswer(tookMs));
     }
     // A small part shows nothing of what the line can carry.
     if (scan.isTimed()
@@ -429,12 +426,16 @@ public final class RecoveryScheduler {
 
   /** Notes a page that has been taken. */
   public void onPage(SiteStream stream, ScanCursor scan, Message.Restatements page) {
-    if (scan.askedBytes() != Scan.URGENT) {
-      window.onDelivered(LineBytes.of(page.statements()));
-    } else if (Math.abs(nowMs - replayBegunMs) >= CATCH_UP_MS) {
-      window.onLive(page.statements().size());
+    int bytes = LineBytes.of(page.statements());
+    pace.onArrived(bytes);
+    if (scan.askedBytes() != Scan.URGENT && scan.scope() == Scan.Scope.LOOKUP) {
+      pace.pay(BulkPace.Work.LOOKUPS, bytes);
+    } else if (scan.askedBytes() != Scan.URGENT && scan != stream.recent) {
+      pace.pay(BulkPace.Work.SCANS, bytes - (page.page().last() ? scan.askedBytes() : 0));
     }
-    if (scan.scope() == Scan.Scope.LOOKUP) {
+    if (scan == stream.heavySuspects && page.statements().size() > FEW_HEAVY_SUSPECTS) {
+      scan.retain(Shards.NONE);
+    } else if (scan.scope() == Scan.Scope.LOOKUP) {
       urgentLookups.cursorsOf(stream).forEach(cursor -> cursor.onPageOf(scan, nowMs));
     }
   }

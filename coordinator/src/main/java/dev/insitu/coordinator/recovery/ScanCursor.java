@@ -65,9 +65,6 @@ public final class ScanCursor {
 
   private long answeredMs = Time.MIN_TIME;
 
-  /** When it was first asked for a part that has not ended yet. */
-  private long unansweredSinceMs = Time.MAX_TIME;
-
   private int reconnections;
   private int tries;
   private int askedBytes;
@@ -91,10 +88,15 @@ public final class ScanCursor {
    * Keys are named in the order of their hashes, so a match may come after very many others. If the
    * first part has shown that there are many, a scan for only the heaviest goes first.
    */
-  public ScanCursor ledBy(ScanCursor heavier) {
+  ScanCursor ledBy(ScanCursor heavier) {
     heavier.retain(shards());
-    boolean areMany = nextSlot > 0 && Long.bitCount(shards) > Integer.getInteger("many", 28) * Long.bitCount(passShards) / 32;
+    boolean areMany = nextSlot > 0 && 8 * Long.bitCount(shards) > 7 * Long.bitCount(passShards);
     return areMany && !heavier.isDone() ? heavier : this;
+  }
+
+  /** The shard that the running pass has reached, or one beyond the last. */
+  int shard() {
+    return Long.numberOfTrailingZeros(shards);
   }
 
   /** How far the running pass has come. */
@@ -175,19 +177,8 @@ public final class ScanCursor {
     asked &= !isDone();
     if (isDone()) {
       owedSinceMs = Time.MAX_TIME;
-      unansweredSinceMs = Time.MAX_TIME;
     }
     beginNextPass();
-  }
-
-  /**
-   * What its site may still be expected to send. One that is idle and sends nothing keeps no room.
-   */
-  int bytesUnderWay(long nowMs) {
-    long idleSinceMs = Math.max(unansweredSinceMs, stream.busyMs);
-    return asked && stream.heard && nowMs - idleSinceMs < Timeouts.ALERT_DEADLINE_MS
-        ? askedBytes
-        : 0;
   }
 
   int askedBytes() {
@@ -247,7 +238,6 @@ public final class ScanCursor {
     tries = asked && reconnections == stream.reconnections ? tries + 1 : 0;
     id = id == 0 ? ids.getAsLong() : id;
     owedSinceMs = Math.min(owedSinceMs, nowMs);
-    unansweredSinceMs = Math.min(unansweredSinceMs, nowMs);
     repeated = asked;
     asked = true;
     askedBytes = mostBytes;
@@ -288,7 +278,6 @@ public final class ScanCursor {
     nextPart = page.nextPart();
     progressMs = nowMs;
     answeredMs = nowMs;
-    unansweredSinceMs = page.last() ? Time.MAX_TIME : unansweredSinceMs;
     asked &= !page.last();
     if (repeated && page.last()) {
       // A second answer may follow, and must not be taken for a very quick one to the next request.

@@ -357,6 +357,9 @@ public final class LaneEvaluator {
     if (!key.awaitsLookup()) {
       // Only its name is kept, since the key may be parked meanwhile.
       String name = key.state.key;
+      if (key.holdsHit) {
+        state.coverage().putFirst(name);
+      }
       state.coverage().await(name, () -> onLookedUp(name));
     }
     all.awaits =

@@ -117,7 +117,11 @@ public final class OpenKeys {
 
   /** The same for a site's part of a lookup or a snapshot. */
   void onLoaded(SiteId site, Statement.Resend head) {
-    OpenKey key = reopen(head.key(), Span.from(head.changedFromMs()), OpenKey.NO_BEAT);
+    OpenKey key = open(head.key(), OpenKey.Origin.REPLAY);
+    addFresh(key, Span.from(head.changedFromMs()));
+    if (!key.awaitsLookup()) {
+      wake(key);
+    }
     key.hasStatements = true;
     if (!key.loaded.contains(site)) {
       key.loaded.add(site);
@@ -216,7 +220,10 @@ public final class OpenKeys {
     if (key.openFromMs() == Time.MAX_TIME) {
       return true;
     }
-    place(key, key.isOnlyPending() ? onlyPending : inProgress);
+    boolean rests = key.isOnlyPending();
+    // Its news has been dealt with, so a site's return does not make it live work.
+    key.origin = rests && key.isUrgent() ? OpenKey.Origin.REPLAY : key.origin;
+    place(key, rests ? onlyPending : inProgress);
     charge(key);
     return false;
   }

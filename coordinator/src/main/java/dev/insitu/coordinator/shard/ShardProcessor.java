@@ -235,7 +235,7 @@ final class ShardProcessor {
     for (WorkClass workClass : WorkClass.values()) {
       scheduler.add(workClass, () -> hasDue(workClass), () -> evaluateNext(workClass));
     }
-    scheduler.add(WorkClass.LIVE, queries::hasDue, () -> step(queries::advanceNext));
+    scheduler.add(WorkClass.LIVE, queries::hasDue, () -> STEP_UNITS * queries.advanceNext());
     scheduler.addScan(WorkClass.LIVE, STEP_UNITS, () -> mark(turnUnits()));
 
     scheduler.add(WorkClass.OVERDUE, revisions::hasDue, () -> step(revisions::advanceNext));

@@ -196,7 +196,7 @@ class ReportReceiverTest implements Workers {
         receiver.receive(SITE, new Message.Restatements(next, beat, catalog, wholeOf(scan), List.of()));
       }
       scans.clear();
-      recovery.passOnProgress();
+      recovery.passOnProgress(nowMs);
       dispatcher.poll(nowMs);
       while (!turns.isEmpty()) {
         turns.remove().run();

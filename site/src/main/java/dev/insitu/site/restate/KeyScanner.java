@@ -46,6 +46,15 @@ final class KeyScanner {
   /** An answer that names suspects ends after so much work, however few it has found. */
   private static final long MOST_WEIGHING_UNITS = 10 * WorkBudget.UNITS_PER_MILLISECOND;
 
+  /**
+   * All verdicts wait for the recent mentions, so those name only so many first claims. A cold start
+   * has far more, which are left to the replay.
+   */
+  private static final int URGENT_CLAIMS = 128;
+
+  /** All sites together may name so many more. */
+  private static final int SHARED_URGENT_CLAIMS = 8_192;
+
   private record Found(LaneCache cache, KeyHistory history) {}
 
   private static final Comparator<Found> ORDER =
@@ -63,6 +72,7 @@ final class KeyScanner {
 
   private int nextSlot;
   private int bytesLeft;
+  private int urgentClaimsLeft;
 
   /** The last key that was restated, if the next slot is only partly done. */
   private @Nullable Found passed;
@@ -78,6 +88,7 @@ final class KeyScanner {
             ? Time.MIN_TIME
             : state.topology().timeOf(scan.sinceBeat());
     this.nextSlot = Math.min(Math.max(0, scan.fromSlot()), Slots.END);
+    this.urgentClaimsLeft = URGENT_CLAIMS + SHARED_URGENT_CLAIMS / state.topology().sites().size();
     this.bytesLeft = scan.mostBytes();
     IntStream.Builder slots = IntStream.builder();
     Iterator<SlotSet> sets = scan.slots().iterator();
@@ -173,6 +184,9 @@ final class KeyScanner {
       int enough = found.size() + MOST_SELECTED;
       for (int i = countPassed(cache, bucket); i < bucket.size() && found.size() < enough; i++) {
         KeyHistory history = bucket.get(i);
+        if (end > first && history.slot > wanted[end - 1]) {
+          break;
+        }
         boolean selected =
             switch (scan.scope()) {
               case MENTIONS, MISSED -> isMentioned(history);
@@ -231,7 +245,9 @@ final class KeyScanner {
     long changedFromMs = isSnapshot ? Time.MAX_TIME : history.changedFromMs(sinceMs);
     Statement.Claim claim =
         history.hasOnlyAClaim() ? history.terms.asClaim(lane.id(), history.key) : null;
-    if (claim != null
+    if (scan.isUrgent() && scan.scope() == Scan.Scope.MENTIONS && hasOnlyAFirstClaim(history) && --urgentClaimsLeft < 0) {
+      return List.of();
+    } else if (claim != null
         && (isSnapshot || scan.scope() == Scan.Scope.MENTIONS && claim.fromMs() >= changedFromMs)) {
       // As a mention, it shows that the key is light at this site, which spares a lookup.
       return List.of(claim);

@@ -115,9 +115,6 @@ class FullQuotaTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The same backlog delays no match unless a client asks for pages.",
-      withExceptions = AssertionError.class)
   void aClientThatPagesThroughABacklogHoldsUpNoMatchAtAnotherSite() {
     saveBacklogForSlowProcessors();
     stage.active().kill();
