@@ -26,8 +26,8 @@ public record Script(List<Schema> streams, List<Rule> rules, List<String> lists)
   public List<Schema> catalogStreams() {
     List<Schema> widened = new ArrayList<>(streams);
     for (Rule rule : rules.stream().filter(it -> !it.lists().isEmpty()).toList()) {
-      Schema stream = parseRule(rule.text(), widened).stream();
-      widened.replaceAll(old -> old.name().equals(stream.name()) ? stream : old);
+      List<Schema> sources = parseRule(rule.text(), widened).stream().sources();
+      widened.replaceAll(old -> Schema.named(old.name(), sources).orElse(old));
     }
     return List.copyOf(widened);
   }
@@ -37,12 +37,17 @@ public record Script(List<Schema> streams, List<Rule> rules, List<String> lists)
     return ScriptReader.stream(text);
   }
 
-  /** Parses one CREATE RULE on one of the given streams, or throws a {@link RuleException}. */
+  /**
+   * Parses one CREATE RULE, or the text of a {@link Shadow}, on one of the given streams, or throws
+   * a {@link RuleException}.
+   */
   public static Rule parseRule(String text, List<Schema> streams) {
-    return ScriptReader.rule(text, streams, null);
+    String plain = Shadow.plainText(text);
+    Rule rule = ScriptReader.rule(plain, streams, null);
+    return plain.length() == text.length() ? rule : Shadow.of(rule);
   }
 
-  /** The same, but the rule may test only these lists. */
+  /** The same for a text from a user, which is no shadow and may test only these lists. */
   public static Rule parseRule(String text, List<Schema> streams, Collection<String> lists) {
     return ScriptReader.rule(text, streams, lists);
   }
@@ -52,7 +57,7 @@ public record Script(List<Schema> streams, List<Rule> rules, List<String> lists)
     return ScriptReader.storedStream(text);
   }
 
-  /** Whether a rule has a list, CASE, COALESCE or LENGTH, which nodes below level 9 can't parse. */
+  /** Whether a rule has anything that nodes below level 9 can't parse. */
   public static boolean needsLevel9(Rule rule) {
     return ScriptReader.needsLevel9(rule.text());
   }

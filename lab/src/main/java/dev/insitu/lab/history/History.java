@@ -6,6 +6,7 @@ import dev.insitu.protocol.message.KeyStatus;
 import dev.insitu.protocol.message.PendingWindow;
 import dev.insitu.protocol.message.Statement;
 import dev.insitu.rules.Rule;
+import dev.insitu.rules.Schema;
 import dev.insitu.site.store.SavedEvent;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -42,6 +43,15 @@ public final class History {
   record Source(String stream, String site) {}
 
   record Saved(SavedEvent saved, long ackedAtMs) {
+    /** The event, which is of the named stream, as a rule with these rows sees it. */
+    Saved asRow(Schema rows, String stream) {
+      return rows.join() == null
+          ? this
+          : new Saved(
+              new SavedEvent(saved.seq(), saved.savedAtMs(), rows.rowOf(stream, saved.event())),
+              ackedAtMs);
+    }
+
     long timeMs() {
       return saved.event().time();
     }

@@ -1,7 +1,12 @@
 package dev.insitu.rules.filters;
 
+import static dev.insitu.rules.EventBlock.MOST_ROWS;
+import static dev.insitu.rules.EventBlock.first;
+import static dev.insitu.rules.EventBlock.next;
+
 import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Event;
+import dev.insitu.rules.EventBlock;
 import dev.insitu.rules.Filter;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Unseen;
@@ -61,6 +66,15 @@ final class BudgetFilter implements Filter {
   @Override
   public double weight(Event event) {
     return own.expected(event) / budget;
+  }
+
+  @Override
+  public void weigh(EventBlock block, long rows, double[] weights) {
+    own.expected(block, rows, weights);
+    double scale = 1 / budget;
+    for (int row = first(rows); row < MOST_ROWS; row = next(rows, row)) {
+      weights[row] *= scale;
+    }
   }
 
   @Override

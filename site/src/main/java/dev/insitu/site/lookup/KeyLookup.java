@@ -8,9 +8,10 @@ import dev.insitu.protocol.proto.EventAnswer;
 import dev.insitu.protocol.proto.EventPlace;
 import dev.insitu.protocol.proto.EventQuestion;
 import dev.insitu.rules.Event;
+import dev.insitu.rules.Join;
 import dev.insitu.rules.PartitionKey;
 import dev.insitu.rules.Schema;
-import dev.insitu.site.index.LaneIndex;
+import dev.insitu.site.index.EventIndex;
 import dev.insitu.site.lane.LaneCache;
 import dev.insitu.site.log.SiteState;
 import dev.insitu.site.store.EventStore;
@@ -39,7 +40,7 @@ public final class KeyLookup {
   private final EventQuestion question;
   private final Schema stream;
   private final PartitionKey key;
-  private final @Nullable LaneIndex index;
+  private final @Nullable EventIndex index;
   private final int mostBytes;
   private final long sinceMs;
   private final long untilMs;
@@ -54,7 +55,7 @@ public final class KeyLookup {
       EventQuestion question,
       Schema stream,
       PartitionKey key,
-      @Nullable LaneIndex index,
+      @Nullable EventIndex index,
       int mostBytes) {
     this.store = store;
     this.question = question;
@@ -73,24 +74,24 @@ public final class KeyLookup {
    */
   public static Optional<EventAnswer> answer(
       SiteState state, EventQuestion question, int mostBytes) {
-    Optional<Schema> stream = Schema.named(question.getStream(), state.catalog().streams());
-    Optional<PartitionKey> key =
+    Optional<Lane> lane =
         state.allLanes().stream()
-            .filter(lane -> lane.hasKeyNamed(question.getStream(), question.getColumn()))
-            .map(Lane::key)
-            .findAny();
-    if (stream.isEmpty() || key.isEmpty()) {
+            .filter(it -> it.hasKeyNamed(question.getStream(), question.getColumn()))
+            .min(Comparator.comparingInt(it -> it.stream().sources().size()));
+    if (lane.isEmpty()) {
       return Optional.empty();
     }
-    LaneIndex index =
+    EventIndex index =
         state.lanes().stream()
             .filter(cache -> cache.lane().hasKeyNamed(question.getStream(), question.getColumn()))
             .map(LaneCache::index)
-            .filter(LaneIndex::hasEveryEvent)
-            .min(Comparator.comparingLong(LaneIndex::firstSeq))
+            .filter(EventIndex::hasEveryEvent)
+            .min(Comparator.comparingLong(EventIndex::firstSeq))
             .orElse(null);
     return Optional.of(
-        new KeyLookup(state.store(), question, stream.get(), key.get(), index, mostBytes).run());
+        new KeyLookup(
+                state.store(), question, lane.get().stream(), lane.get().key(), index, mostBytes)
+            .run());
   }
 
   private EventAnswer run() {
@@ -150,7 +151,7 @@ public final class KeyLookup {
   }
 
   /** Likewise. */
-  private boolean followBackTo(LaneIndex index, long seq) {
+  private boolean followBackTo(EventIndex index, long seq) {
     LongList candidates = index.before(question.getKey(), seq, searchedFrom, MOST_CANDIDATES);
     if (candidates.size() < MOST_CANDIDATES) {
       return take(candidates, seq);
@@ -169,15 +170,17 @@ public final class KeyLookup {
   private boolean take(LongList candidates, long from) {
     for (int i = 0; i < candidates.size(); i++) {
       long seq = candidates.getLong(i);
-      SavedEvent saved = isInSpan(store.timeOf(seq)) ? store.get(seq) : null;
-      if (saved == null || store.eventOf(stream, seq) == null || !matches(saved.event())) {
+      SavedEvent saved = isInSpan(store.timeOf(seq)) ? store.get(stream, seq) : null;
+      if (saved == null || !matches(saved.event())) {
         continue;
       }
       if (count >= question.getMostEvents() || found.size() >= mostBytes) {
         searchedFrom = seq + 1;
         return false;
       }
-      found.add(new FoundEvent(store.publicSeq(seq), saved.savedAtMs(), saved.event()));
+      found.add(
+          new FoundEvent(
+              store.publicSeq(seq), saved.savedAtMs(), asAsked(saved.event()).orElseThrow()));
       count++;
     }
     searchedFrom = Math.min(searchedFrom, from);
@@ -187,7 +190,18 @@ public final class KeyLookup {
   private boolean matches(Event event) {
     return isInSpan(event.time())
         && key.isPresent(event)
-        && key.of(event).equals(question.getKey());
+        && key.of(event).equals(question.getKey())
+        && asAsked(event).isPresent();
+  }
+
+  /** The question may be about one stream, which has the key only as a part of a join. */
+  private Optional<Event> asAsked(Event row) {
+    Join join = stream.join();
+    return join == null || !stream.reads(question.getStream())
+        ? Optional.of(row)
+        : join.sourceOf(row)
+            .filter(source -> source.name().equals(question.getStream()))
+            .map(source -> join.eventOf(source, row));
   }
 
   private boolean isInSpan(long timeMs) {
