@@ -165,7 +165,9 @@ public final class Coordinator {
     overload = new OverloadDetector(memory.bytes(), topology, sites);
     pauser = new RulePauser(proposer);
     stalledRules = new StalledRules(topology, streams);
-    recovery = new RecoveryScheduler(node, topology, alertLog, streams, dispatcher, (site, scan) -> router.send(site, scan));
+    recovery =
+        new RecoveryScheduler(
+            node, topology, alertLog, streams, dispatcher, (site, scan) -> router.send(site, scan));
     checkpointer = new Checkpointer(topology, proposer, streams, dispatcher);
     receiver =
         new ReportReceiver(
@@ -551,8 +553,7 @@ public final class Coordinator {
       recovery.putFirst(held.slot());
     } else if (output instanceof ShardOutput.Replay replay) {
       checkpointer.abandon();
-      recovery.replay(
-          Shards.only(replay.shard()) & dispatcher.owned(), replay.sinceBeat());
+      recovery.replay(Shards.only(replay.shard()) & dispatcher.owned(), replay.sinceBeat());
     } else {
       checkpointer.take((ShardOutput.Checkpointed) output);
     }

@@ -1,6 +1,5 @@
 package dev.insitu.coordinator.ingress;
 
-import org.jspecify.annotations.Nullable;
 import dev.insitu.coordinator.evaluation.SitePosition;
 import dev.insitu.coordinator.liveness.StalledSites;
 import dev.insitu.coordinator.recovery.LinePace;

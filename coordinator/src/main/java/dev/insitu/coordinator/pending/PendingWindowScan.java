@@ -30,8 +30,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Works out one shard's part of a page of pending windows. They are the {@link
- * ListedWindows}, and one for each key and rule whose evaluation is overdue.
+ * Works out one shard's part of a page of pending windows. They are the {@link ListedWindows}, and
+ * one for each key and rule whose evaluation is overdue.
  */
 public final class PendingWindowScan {
   private static final int WINDOWS_PER_READ = 64;
@@ -220,7 +220,8 @@ public final class PendingWindowScan {
     boolean anyUnheard = !lane.state.context().unheard().isEmpty();
     for (LaneRule rule : lane.state.lane().members()) {
       String name = rule.rule().name();
-      for (String key : rule.isPreparing() ? List.<String>of() : keysUnder(name, lane, range.after())) {
+      for (String key :
+          rule.isPreparing() ? List.<String>of() : keysUnder(name, lane, range.after())) {
         Cursor first = new Cursor(name, key, Time.MIN_TIME);
         if (isFullUpTo(first) || range.last() != null && first.compareTo(range.last()) > 0) {
           break;

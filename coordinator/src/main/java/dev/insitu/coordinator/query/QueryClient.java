@@ -1,6 +1,5 @@
 package dev.insitu.coordinator.query;
 
-import org.jspecify.annotations.Nullable;
 import dev.insitu.coordinator.liveness.Assignment;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.protocol.clock.Time;
@@ -15,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Asks the owners of shards, again and again until they answer or the question is given up. */
 public final class QueryClient {
@@ -123,7 +123,9 @@ public final class QueryClient {
           new IllegalStateException("no active coordinator answered"));
       return true;
     }
-    if (mayAsk && (nowMs - question.askedMs >= 3 * Timeouts.ROUND_TRIP_MS || !assignment.equals(question.askedUnder))) {
+    if (mayAsk
+        && (nowMs - question.askedMs >= 3 * Timeouts.ROUND_TRIP_MS
+            || !assignment.equals(question.askedUnder))) {
       question.askedUnder = assignment;
       question.askedMs = nowMs;
       assignment.members().stream()

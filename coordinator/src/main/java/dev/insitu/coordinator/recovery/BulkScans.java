@@ -6,7 +6,6 @@ import dev.insitu.protocol.cluster.Shards;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Grants the sites room for the next parts of their replays and snapshots. A site sends nothing
@@ -102,9 +101,12 @@ final class BulkScans {
       }
     }
     ScanCursor loading =
-        !site.nearKeys.isDone() ? site.nearKeys : !site.snapshot.isDone() ? site.snapshot : site.events;
+        !site.nearKeys.isDone()
+            ? site.nearKeys
+            : !site.snapshot.isDone() ? site.snapshot : site.events;
     boolean takesTurns = naming.wasSetBack() || needs.nearKeys() && loading == site.nearKeys;
-    boolean isLoadingsTurn = takesTurns && !loading.isDone() && loading.askedMs() < naming.askedMs();
+    boolean isLoadingsTurn =
+        takesTurns && !loading.isDone() && loading.askedMs() < naming.askedMs();
     return !mayName || naming.isDone() || isLoadingsTurn ? loading : naming;
   }
 

@@ -1,6 +1,5 @@
 package dev.insitu.coordinator.recovery;
 
-import dev.insitu.protocol.message.LineBytes;
 import dev.insitu.coordinator.gateway.SiteSubscription;
 import dev.insitu.coordinator.ingress.ShardDispatcher;
 import dev.insitu.coordinator.ingress.SiteStream;
@@ -16,12 +15,11 @@ import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.cluster.Slots;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.message.LineBytes;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Message.Scan;
 import dev.insitu.protocol.message.Statement;
-import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -74,7 +72,9 @@ public final class RecoveryScheduler {
   /** A lighter suspect is seldom a match, and is looked up like any other key. */
   private static final double LEAST_SUSPECT_WEIGHT = 0.5;
 
-  /** If a page has more, the other suspects do not hide them, and they need no pass of their own. */
+  /**
+   * If a page has more, the other suspects do not hide them, and they need no pass of their own.
+   */
   private static final int FEW_HEAVY_SUSPECTS = 16;
 
   /** An ordinary takeover replays less than this. */
@@ -95,7 +95,6 @@ public final class RecoveryScheduler {
 
   /** By shard, the beats of the replays that the next poll begins. */
   private final Map<Integer, Long> dueReplays = new TreeMap<>();
-
 
   /** Lookups bring what it takes to evaluate the keys that were mentioned since this beat. */
   private long replayBeat;
@@ -131,7 +130,8 @@ public final class RecoveryScheduler {
     this.dispatcher = dispatcher;
     this.pace = new BulkPace(streams.all().size());
     this.bulk =
-        new BulkScans(dispatcher, pace, (site, scan, bytes) -> ask(site, scan, limits.bytes(bytes)));
+        new BulkScans(
+            dispatcher, pace, (site, scan, bytes) -> ask(site, scan, limits.bytes(bytes)));
   }
 
   public void setLimits(PieceLimits limits) {
@@ -267,9 +267,11 @@ public final class RecoveryScheduler {
   public void passOnProgress(long nowMs) {
     pace.poll(dispatcher.mailboxDelayMs(nowMs), nowMs);
     urgentLookups.endRounds(slot -> dispatcher.onLookedUp(slot, true));
-    slowLookups.endRounds(slot -> {
- pace.pay(BulkPace.Work.LOOKUPS, -BYTES_PER_SLOT);
- dispatcher.onLookedUp(slot, false); });
+    slowLookups.endRounds(
+        slot -> {
+          pace.pay(BulkPace.Work.LOOKUPS, -BYTES_PER_SLOT);
+          dispatcher.onLookedUp(slot, false);
+        });
     long stillLoading = dispatcher.owned() == Shards.NONE ? Shards.NONE : streams.loading();
     if (stillLoading != loading) {
       loading = stillLoading;
@@ -318,7 +320,8 @@ public final class RecoveryScheduler {
   private void askForBulk(List<SiteStream> sites) {
     long backMs = Math.max(dispatcher.acquiredMs(), dispatcher.sitesChangedMs());
     boolean catchingUp = Math.abs(nowMs - backMs) < CATCH_UP_MS + Timeouts.ALERT_DEADLINE_MS;
-    boolean weighing = sites.stream().anyMatch(site -> !site.suspects.isDone() && bulk.mayName(site));
+    boolean weighing =
+        sites.stream().anyMatch(site -> !site.suspects.isDone() && bulk.mayName(site));
     boolean naming = sites.stream().anyMatch(bulk::mayName);
     // Until all sites have named their suspects, a light one may yet turn out to be heavy.
     lookUpOverdue(weighing ? 1 : naming ? LEAST_SUSPECT_WEIGHT : 0);
@@ -327,7 +330,9 @@ public final class RecoveryScheduler {
         new BulkScans.Needs(
             catchingUp && (weighing || overdue.hasWaiting(1)),
             defersTooMany(),
-            sites.stream().anyMatch(site -> site.replaysFirstClaims && site.replay.sinceBeat() < longAgoBeat));
+            sites.stream()
+                .anyMatch(
+                    site -> site.replaysFirstClaims && site.replay.sinceBeat() < longAgoBeat));
     bulk.poll(sites, needs, nowMs);
   }
 
@@ -346,15 +351,13 @@ public final class RecoveryScheduler {
         (site, cursor) -> askIfHeard(site, cursor, limits.bytes(bulk.lineBytes(site))));
   }
 
-  private void askIfHeard(
-      SiteStream stream, ScanCursor cursor, int mostBytes) {
+  private void askIfHeard(SiteStream stream, ScanCursor cursor, int mostBytes) {
     if (stream.heard) {
       ask(stream, cursor, mostBytes);
     }
   }
 
-  private void ask(
-      SiteStream stream, ScanCursor cursor, int mostBytes) {
+  private void ask(SiteStream stream, ScanCursor cursor, int mostBytes) {
     long nowBeat = topology.beatOf(nowMs);
     if (!cursor.wantsMore(mostBytes == Scan.URGENT ? 0 : PAUSE_MS, nowMs)
         && !cursor.needsRepeat(

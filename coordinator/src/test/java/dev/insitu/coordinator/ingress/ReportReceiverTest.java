@@ -74,7 +74,8 @@ class ReportReceiverTest implements Workers {
           streams);
   private final List<Message> scans = new ArrayList<>();
   private final RecoveryScheduler recovery =
-      new RecoveryScheduler("c0", TOPOLOGY, log, streams, dispatcher, (site, scan) -> scans.add(scan));
+      new RecoveryScheduler(
+          "c0", TOPOLOGY, log, streams, dispatcher, (site, scan) -> scans.add(scan));
   private final GapTracker gaps = new GapTracker(TOPOLOGY, log, proposer, streams);
   private final ReportReceiver receiver =
       new ReportReceiver(
@@ -193,7 +194,8 @@ class ReportReceiverTest implements Workers {
       receiver.setTime(nowMs);
       recovery.poll(nowMs);
       for (Message scan : scans) {
-        receiver.receive(SITE, new Message.Restatements(next, beat, catalog, wholeOf(scan), List.of()));
+        receiver.receive(
+            SITE, new Message.Restatements(next, beat, catalog, wholeOf(scan), List.of()));
       }
       scans.clear();
       recovery.passOnProgress(nowMs);

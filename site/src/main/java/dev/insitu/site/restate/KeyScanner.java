@@ -47,8 +47,8 @@ final class KeyScanner {
   private static final long MOST_WEIGHING_UNITS = 10 * WorkBudget.UNITS_PER_MILLISECOND;
 
   /**
-   * All verdicts wait for the recent mentions, so those name only so many first claims. A cold start
-   * has far more, which are left to the replay.
+   * All verdicts wait for the recent mentions, so those name only so many first claims. A cold
+   * start has far more, which are left to the replay.
    */
   private static final int URGENT_CLAIMS = 128;
 
@@ -245,7 +245,10 @@ final class KeyScanner {
     long changedFromMs = isSnapshot ? Time.MAX_TIME : history.changedFromMs(sinceMs);
     Statement.Claim claim =
         history.hasOnlyAClaim() ? history.terms.asClaim(lane.id(), history.key) : null;
-    if (scan.isUrgent() && scan.scope() == Scan.Scope.MENTIONS && hasOnlyAFirstClaim(history) && --urgentClaimsLeft < 0) {
+    if (scan.isUrgent()
+        && scan.scope() == Scan.Scope.MENTIONS
+        && hasOnlyAFirstClaim(history)
+        && --urgentClaimsLeft < 0) {
       return List.of();
     } else if (claim != null
         && (isSnapshot || scan.scope() == Scan.Scope.MENTIONS && claim.fromMs() >= changedFromMs)) {

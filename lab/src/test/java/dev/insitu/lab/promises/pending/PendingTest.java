@@ -1,12 +1,12 @@
 package dev.insitu.lab.promises.pending;
 
-import dev.insitu.protocol.cluster.Shards;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.insitu.lab.promises.Stage;
 import dev.insitu.lab.simulator.CoordinatorMachine;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.PendingWindow;
@@ -102,7 +102,12 @@ class PendingTest {
 
   @Test
   void aLongListIsWorkedOutInStepsAndOnceForAllItsReaders() {
-    List<String> callers = IntStream.range(0, Integer.MAX_VALUE).mapToObj(i -> "+" + i).filter(caller -> Shards.of(caller) == 0).limit(2_000).toList();
+    List<String> callers =
+        IntStream.range(0, Integer.MAX_VALUE)
+            .mapToObj(i -> "+" + i)
+            .filter(caller -> Shards.of(caller) == 0)
+            .limit(2_000)
+            .toList();
     CoordinatorMachine judge = stage.active();
     stage.save("s0", callers, 0.9, judge.nowMs());
     stage.save("s1", callers, 0.65, judge.nowMs());
