@@ -38,6 +38,9 @@ public final class ScanCursor {
   /** The shards that the running pass has not finished. */
   private long shards;
 
+  /** Those that it began with. */
+  private long passShards;
+
   private int nextSlot;
 
   /** How many pages have come that end within the next slot. A new answer begins that slot anew. */
@@ -62,9 +65,6 @@ public final class ScanCursor {
 
   private long answeredMs = Time.MIN_TIME;
 
-  /** When it was first asked for a part that has not ended yet. */
-  private long unansweredSinceMs = Time.MAX_TIME;
-
   private int reconnections;
   private int tries;
   private int askedBytes;
@@ -84,9 +84,19 @@ public final class ScanCursor {
     return shards | queuedShards;
   }
 
-  /** The shard that the running pass has reached, as a set. */
-  public long firstShard() {
-    return Long.lowestOneBit(shards);
+  /**
+   * Keys are named in the order of their hashes, so a match may come after very many others. If the
+   * first part has shown that there are many, a scan for only the heaviest goes first.
+   */
+  ScanCursor ledBy(ScanCursor heavier) {
+    heavier.retain(shards());
+    boolean areMany = nextSlot > 0 && 8 * Long.bitCount(shards) > 7 * Long.bitCount(passShards);
+    return areMany && !heavier.isDone() ? heavier : this;
+  }
+
+  /** The shard that the running pass has reached, or one beyond the last. */
+  int shard() {
+    return Long.numberOfTrailingZeros(shards);
   }
 
   /** How far the running pass has come. */
@@ -149,14 +159,17 @@ public final class ScanCursor {
       sinceBeat = Math.min(sinceBeat(), beat);
       setBack = !isDone() && (setBack || nextSlot > 0);
       shards |= more;
+      passShards = shards;
       nextSlot = 0;
       askAnew();
     }
   }
 
   void retain(long kept) {
-    queued.keySet().removeIf(shard -> !Shards.contains(kept, shard));
-    narrowPass(kept);
+    if ((shards() & ~kept) != Shards.NONE) {
+      queued.keySet().removeIf(shard -> !Shards.contains(kept, shard));
+      narrowPass(kept);
+    }
   }
 
   private void narrowPass(long kept) {
@@ -164,19 +177,8 @@ public final class ScanCursor {
     asked &= !isDone();
     if (isDone()) {
       owedSinceMs = Time.MAX_TIME;
-      unansweredSinceMs = Time.MAX_TIME;
     }
     beginNextPass();
-  }
-
-  /**
-   * What its site may still be expected to send. One that is idle and sends nothing keeps no room.
-   */
-  int bytesUnderWay(long nowMs) {
-    long idleSinceMs = Math.max(unansweredSinceMs, stream.busyMs);
-    return asked && stream.heard && nowMs - idleSinceMs < Timeouts.ALERT_DEADLINE_MS
-        ? askedBytes
-        : 0;
   }
 
   int askedBytes() {
@@ -236,7 +238,6 @@ public final class ScanCursor {
     tries = asked && reconnections == stream.reconnections ? tries + 1 : 0;
     id = id == 0 ? ids.getAsLong() : id;
     owedSinceMs = Math.min(owedSinceMs, nowMs);
-    unansweredSinceMs = Math.min(unansweredSinceMs, nowMs);
     repeated = asked;
     asked = true;
     askedBytes = mostBytes;
@@ -277,7 +278,6 @@ public final class ScanCursor {
     nextPart = page.nextPart();
     progressMs = nowMs;
     answeredMs = nowMs;
-    unansweredSinceMs = page.last() ? Time.MAX_TIME : unansweredSinceMs;
     asked &= !page.last();
     if (repeated && page.last()) {
       // A second answer may follow, and must not be taken for a very quick one to the next request.
