@@ -26,7 +26,8 @@
 #endif
 /* FAULTS, if it is defined, bounds the crashes, cuts and lost reports together.
  * Each of these switches off one part of the protocol: NO_LOOKUPS, NO_OWED_REPLAY, NO_FORGETTING,
- * NO_LISTING, NO_REPLAY_IN_CHECKPOINT, NO_MISSED_SCAN, NO_PLACE_CHECK, NO_LOADING_FIRST.
+ * NO_LISTING, NO_REPLAY_IN_CHECKPOINT, NO_MISSED_SCAN, NO_PLACE_CHECK, NO_LOADING_FIRST,
+ * NO_REWEIGHING, NO_DEFERRED_IN_CHECKPOINT, NO_DEFERRED_OWED.
  * ONLY_OUTCOME leaves the checkpoints unchecked, so that an error is a missed hit or a false alert. */
 
 #define NONE 7 /* Later than every beat. */
@@ -52,6 +53,8 @@ typedef Owner {
   /* KeyCoverage */
   bit loading;
   bit lookedUp;
+  /* DeferredClaims: the beat of a claim that was dismissed before the key was complete. */
+  byte deferred = NONE;
   /* ShardProgress */
   byte absent;
   byte owed[SITES] = NONE;
@@ -116,6 +119,9 @@ inline beginBatch() {
   returned = (me.absent & me.heard) != 0;
   me.absent = me.snapshot & ~me.heard;
   owe(me.open);
+#ifndef NO_DEFERRED_OWED
+  owe(me.deferred);
+#endif
   since = NONE;
   EACH(i) {
     if
@@ -135,14 +141,19 @@ inline endBatch(roundEnded) {
   me.lookedUp = me.lookedUp || roundEnded;
   forgetIfReturned();
   me.loading = (me.snapshot & me.heard) != 0;
-  me.lookedUp = me.lookedUp && me.loading
+  me.lookedUp = me.lookedUp && me.loading;
+  me.deferred = (me.loading -> me.deferred : NONE)
 }
 
-/* LaneState.apply. A claim that leaves a complete key plainly clear does not open it. */
+/* LaneState.apply. A claim that leaves a key plainly clear does not open it. */
 inline mention(beat, isClaim) {
   owe(beat);
   countKnown(ALL);
-  me.open = (isClaim && me.open == NONE && COMPLETE && sum < EVENTS -> NONE : MIN(me.open, beat))
+  if
+  :: isClaim && me.open == NONE && sum < EVENTS ->
+     me.deferred = (COMPLETE -> me.deferred : MIN(me.deferred, beat))
+  :: else -> me.open = MIN(me.open, beat)
+  fi
 }
 
 inline takeReport(s, isClaim) {
@@ -154,13 +165,23 @@ inline takeReport(s, isClaim) {
 }
 
 /* LaneState.load */
-inline load(s) { me.known[s] = (me.lookedUp -> me.known[s] : said[s]) }
+inline load(s) {
+  me.known[s] = (me.lookedUp -> me.known[s] : said[s]);
+#ifndef NO_REWEIGHING
+  countKnown(ALL);
+  me.open = (!me.lookedUp && sum >= EVENTS -> MIN(me.open, me.deferred) : me.open);
+#endif
+  skip
+}
 
 inline endRound() { me.round = 0; me.unanswered = 0 }
 
 /* Checkpointer.received and ShardProgress.checkpoint. A key that is not listed holds the beat back. */
 inline checkpoint(fits) {
   logged.beat = now;
+#ifndef NO_DEFERRED_IN_CHECKPOINT
+  logged.beat = MIN(now, me.deferred);
+#endif
   EACH(i) {
     since = MIN(me.next[i], me.missed[i]);
 #ifndef NO_REPLAY_IN_CHECKPOINT
@@ -195,6 +216,7 @@ inline restart() {
     me.owed[i] = logged.laggard[i]; me.known[i] = 0
   }
   me.snapshot = ALL; me.absent = 0; me.loading = 1; me.lookedUp = 0; me.open = logged.listed;
+  me.deferred = NONE;
   endRound(); beginBatch(); endBatch(false)
 }
 
@@ -231,9 +253,9 @@ inline takeMissed(s) {
   me.missed[s] = NONE
 }
 
-inline takeReplay(s) {
+inline takeReplay(s, isClaim) {
   if
-  :: MENTIONED(s, me.replay[s]) -> mention(me.replay[s], true)
+  :: MENTIONED(s, me.replay[s]) -> mention(me.replay[s], isClaim)
   :: else
   fi;
   me.replay[s] = NONE
@@ -253,7 +275,8 @@ inline hear(s) { me.heard = me.heard | 1 << s; beginBatch() }
   :: d_step { me.next[s] < now -> beginBatch(); takeReport(s, false); endBatch(false) } \
   :: d_step { me.next[s] < now && MAY_FAIL -> FAIL; loseReport(s) } \
   :: d_step { me.missed[s] != NONE && IN_PLACE(s) -> takeMissed(s); beginBatch(); endBatch(false) } \
-  :: d_step { me.replay[s] != NONE && ANSWERS(s) -> takeReplay(s) } \
+  :: d_step { me.replay[s] != NONE && ANSWERS(s) -> takeReplay(s, true) } \
+  :: d_step { me.replay[s] != NONE && ANSWERS(s) -> takeReplay(s, false) } \
   :: d_step { HAS(me.unanswered, s) && ANSWERS(s) -> \
        load(s); me.unanswered = me.unanswered & ~(1 << s) } \
   :: d_step { HAS(me.snapshot, s) && ANSWERS(s) -> \

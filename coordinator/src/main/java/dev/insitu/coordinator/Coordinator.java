@@ -118,6 +118,7 @@ public final class Coordinator {
   private PieceLimits limits = PieceLimits.USUAL;
   private ClusterView view;
   private LongConsumer alertLatencies = latencyMs -> {};
+  private long blockBeat;
   private long round;
   private boolean ready;
   private boolean timeConfirmed = true;
@@ -408,7 +409,7 @@ public final class Coordinator {
     }
     router.flush();
     recovery.poll(router::send, nowMs);
-    proposer.flush();
+    propose(nowMs);
     liveness.report(
         new MemberStatus.Ingress(
             heardBeat(), gateway.overdue(), List.copyOf(gateway.unreachable()), streams.unheard()));
@@ -485,6 +486,17 @@ public final class Coordinator {
     recovery.assign(assignment.owned(), nowMs);
   }
 
+  /** A beat's reports and their answers are in when most of it is over, and make one block. */
+  private void propose(long nowMs) {
+    long beat = Math.floorDiv(nowMs + topology.beatMs() / 3, topology.beatMs());
+    if (beat == blockBeat) {
+      proposer.poll();
+    } else {
+      blockBeat = beat;
+      proposer.flush();
+    }
+  }
+
   private void startRound(long nowMs) {
     Assignment assignment = view.assignment();
     boolean lead =
@@ -501,7 +513,7 @@ public final class Coordinator {
     }
     planner.poll(lead, dispatcher, router, nowMs);
     boolean alertsWait =
-        proposer.marks().areMany()
+        proposer.outbox().isBehind()
             || alertLog.rules().stream().anyMatch(rule -> proposer.isFull(rule.rule().name()));
     memory.update(dispatcher.stats());
     OverloadDetector.Overload load =

@@ -51,7 +51,7 @@ class ArchitectureTest {
     "site, store|index|lane, report|restate|pull|catchup|admission",
     "coordinator, state, gateway|ingress|recovery|liveness|shard|evaluation|pull|log|query",
     "coordinator, evaluation, gateway|ingress|recovery|liveness|shard|log|query",
-    "coordinator, shard|pull|marks|memory|pending|revision, gateway|ingress|recovery|overload",
+    "coordinator, shard|pull|sent|memory|pending|revision, gateway|ingress|recovery|overload",
     "coordinator, log|alerts|sites, gateway|ingress|liveness|shard|evaluation|pull|query",
     "api, http, routes|console|health"
   })

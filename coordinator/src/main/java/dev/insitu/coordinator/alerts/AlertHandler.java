@@ -7,9 +7,9 @@ import dev.insitu.coordinator.log.CommandRouter;
 import dev.insitu.coordinator.log.KeyValueStore;
 import dev.insitu.coordinator.log.KeyValueStore.Batch;
 import dev.insitu.coordinator.log.StateHandler;
-import dev.insitu.coordinator.marks.SentMarks;
 import dev.insitu.coordinator.revision.CountedEvents;
 import dev.insitu.coordinator.revision.UnrevisedAlerts;
+import dev.insitu.coordinator.sent.SentLog;
 import dev.insitu.coordinator.sites.HeardHandler;
 import dev.insitu.coordinator.sites.SiteTable;
 import dev.insitu.protocol.clock.Time;
@@ -39,11 +39,10 @@ public final class AlertHandler implements StateHandler {
   private final SettledBeats settled;
   private final HeardHandler heard;
   private final GapHandler gaps;
-  private final SentMarks marks;
+  private final SentLog sent;
   private final AlertedEndsIndex alerted;
   private final UnrevisedAlerts unrevised;
   private final CountedEvents counted;
-  private final RecentEvidence evidence;
 
   public AlertHandler(
       Topology topology,
@@ -54,7 +53,7 @@ public final class AlertHandler implements StateHandler {
       SettledBeats settled,
       HeardHandler heard,
       GapHandler gaps,
-      SentMarks marks) {
+      SentLog sent) {
     this.topology = topology;
     this.store = store;
     this.records = records;
@@ -63,11 +62,10 @@ public final class AlertHandler implements StateHandler {
     this.settled = settled;
     this.heard = heard;
     this.gaps = gaps;
-    this.marks = marks;
+    this.sent = sent;
     alerted = new AlertedEndsIndex(store);
     unrevised = new UnrevisedAlerts(store);
     counted = new CountedEvents(store);
-    evidence = new RecentEvidence(records);
   }
 
   @Override
@@ -82,7 +80,6 @@ public final class AlertHandler implements StateHandler {
     records.load();
     alerted.load();
     unrevised.load();
-    evidence.load();
   }
 
   @Override
@@ -90,11 +87,6 @@ public final class AlertHandler implements StateHandler {
     counted.expire(batch, horizonMs);
     unrevised.expire(batch, horizonMs);
     sweep(batch, IDLE_SWEEP_ROWS);
-  }
-
-  @Override
-  public void onCommandWritten() {
-    evidence.expire();
   }
 
   @Override
@@ -128,16 +120,15 @@ public final class AlertHandler implements StateHandler {
    * Whether the alert's version is known and not superseded, its window is not pending, and its
    * match has no alert.
    */
-  public boolean isDue(Command.Alert alert) {
-    return isDue(alert, alertedEnds(alert.rule(), alert.key()));
+  public boolean isDue(Command.Alert alert, long readPosition) {
+    return isDue(alert, readPosition, alertedEnds(alert.rule(), alert.key()));
   }
 
-  private boolean isDue(Command.Alert alert, AlertedEnds ends) {
+  private boolean isDue(Command.Alert alert, long readPosition, AlertedEnds ends) {
     Rule rule = ruleOf(alert).orElse(null);
     if (rule == null
         || catalog.ruleSet().isSuperseded(alert)
-        || evidence.contradicts(withoutRemovedSites(alert), rule.withinMs())
-        || marks.contradicts(withoutRemovedSites(alert), rule)) {
+        || sent.contradicts(withoutRemovedSites(alert), rule, readPosition)) {
       return false;
     }
     Long near = ends.higher(alert.endMs() - rule.quietMs());
@@ -159,7 +150,7 @@ public final class AlertHandler implements StateHandler {
 
   private boolean addIfNew(Batch batch, Command.Alert alert) {
     AlertedEnds ends = alertedEnds(alert.rule(), alert.key());
-    if (alert.endMs() < alerted.completeFromMs() || !isDue(alert, ends)) {
+    if (alert.endMs() < alerted.completeFromMs() || !isDue(alert, sent.fence(), ends)) {
       return false;
     }
     if (records.written() % ALERTS_PER_SWEEP == 0) {
@@ -173,7 +164,7 @@ public final class AlertHandler implements StateHandler {
     if (!alert.unheard().isEmpty()) {
       unrevised.add(batch, records.written(), alert);
     }
-    evidence.add(records.written(), alert);
+    sent.format8().onPublished(records.written(), alert);
     catalog.rulebook().noteAlerted(batch, alert);
     records.append(batch, alert);
     // A revision may be as of a beat that only its returning site has closed.

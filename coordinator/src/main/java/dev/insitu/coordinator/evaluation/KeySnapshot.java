@@ -21,6 +21,7 @@ import java.util.Objects;
  * @param ownCeilings of the sites that have spoken of the key, or are unheard. Each of the others
  *     has just its allowance.
  * @param marks those of the unheard sites that meet the span
+ * @param readPosition how many blocks of the log those are from
  */
 public record KeySnapshot(
     String key,
@@ -28,7 +29,8 @@ public record KeySnapshot(
     EvaluationContext context,
     List<PushedEvent> events,
     Map<SiteId, Steps> ownCeilings,
-    List<Mark> marks) {
+    List<Mark> marks,
+    long readPosition) {
 
   /** The recovered events are those of unheard sites that only the alert log tells of. */
   public static KeySnapshot of(
@@ -46,13 +48,14 @@ public record KeySnapshot(
         context.forRule(rule),
         events,
         ownCeilings(state, rule, span, context),
-        List.of());
+        List.of(),
+        0);
   }
 
   /** Where only a mark tells of a site's events, they may weigh anything. */
-  public KeySnapshot withMarks(List<Mark> ofUnheard) {
+  public KeySnapshot withMarks(List<Mark> ofUnheard, long position) {
     if (ofUnheard.isEmpty()) {
-      return this;
+      return new KeySnapshot(key, rule, context, events, ownCeilings, ofUnheard, position);
     }
     Map<SiteId, Steps> raised = new LinkedHashMap<>(ownCeilings);
     for (SiteId site : context.unheard()) {
@@ -65,7 +68,7 @@ public record KeySnapshot(
         }
       }
     }
-    return new KeySnapshot(key, rule, context, events, raised, ofUnheard);
+    return new KeySnapshot(key, rule, context, events, raised, ofUnheard, position);
   }
 
   private boolean hasEvent(SiteId site, long timeMs) {

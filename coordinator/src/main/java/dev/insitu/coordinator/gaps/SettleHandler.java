@@ -4,7 +4,7 @@ import dev.insitu.coordinator.catalog.CatalogHandler;
 import dev.insitu.coordinator.log.CommandRouter;
 import dev.insitu.coordinator.log.KeyValueStore.Batch;
 import dev.insitu.coordinator.log.StateHandler;
-import dev.insitu.coordinator.marks.KnownEvents;
+import dev.insitu.coordinator.sent.Format8Rows;
 import dev.insitu.protocol.message.Command;
 import java.util.HashSet;
 import java.util.List;
@@ -13,19 +13,19 @@ import java.util.Set;
 /** Moves the log's clock on, and lets all state expire that is then too old. */
 public final class SettleHandler implements StateHandler {
   private final SettledBeats settled;
-  private final KnownEvents knownEvents;
+  private final Format8Rows format8;
   private final GapHandler gaps;
   private final CatalogHandler rules;
   private final List<StateHandler> expiring;
 
   public SettleHandler(
       SettledBeats settled,
-      KnownEvents knownEvents,
+      Format8Rows format8,
       GapHandler gaps,
       CatalogHandler rules,
       List<StateHandler> expiring) {
     this.settled = settled;
-    this.knownEvents = knownEvents;
+    this.format8 = format8;
     this.gaps = gaps;
     this.rules = rules;
     this.expiring = expiring;
@@ -49,7 +49,7 @@ public final class SettleHandler implements StateHandler {
     // A site may have left since this was proposed, so it must be absent from two in a row.
     Set<String> lagging = new HashSet<>(before.laggards().keySet());
     lagging.addAll(later.laggards().keySet());
-    knownEvents.retainSites(batch, lagging);
+    format8.retainKnownOf(batch, lagging);
     settled.advance(batch, later);
     gaps.dropSettledDebts(batch, before);
     gaps.publishHeldOfExpiring(batch, settled.settledMs());

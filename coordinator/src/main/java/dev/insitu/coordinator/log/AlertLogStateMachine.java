@@ -16,14 +16,11 @@ import dev.insitu.coordinator.gaps.SettleHandler;
 import dev.insitu.coordinator.gaps.SettledBeats;
 import dev.insitu.coordinator.list.ListHandler;
 import dev.insitu.coordinator.log.KeyValueStore.Batch;
-import dev.insitu.coordinator.marks.KnownEvents;
-import dev.insitu.coordinator.marks.SentKeys;
-import dev.insitu.coordinator.marks.SentMarks;
-import dev.insitu.coordinator.pending.PendingHandler;
 import dev.insitu.coordinator.pending.PendingRows;
 import dev.insitu.coordinator.recovery.CheckpointHandler;
 import dev.insitu.coordinator.revision.CountedEvents;
 import dev.insitu.coordinator.revision.UnrevisedAlerts;
+import dev.insitu.coordinator.sent.SentLog;
 import dev.insitu.coordinator.sites.HeardHandler;
 import dev.insitu.coordinator.sites.SiteHandler;
 import dev.insitu.coordinator.sites.SiteTable;
@@ -68,7 +65,8 @@ public final class AlertLogStateMachine {
   private final LossHandler losses;
   private final CatalogHandler rules;
   private final ListHandler lists;
-  private final PendingHandler pending;
+  private final PendingRows pending;
+  private final SentLog sent;
   private final AlertHandler alerts;
   private final CheckpointHandler checkpoints;
   private final WebhookHandler webhook;
@@ -88,17 +86,18 @@ public final class AlertLogStateMachine {
     heard = add(new HeardHandler(topology, maps, sites));
     gaps = add(new GapHandler(maps, records, catalog, sites, settled));
     losses = add(new LossHandler(maps, records, catalog, settled, gaps, this::appliedIndex));
-    pending = add(new PendingHandler(store, catalog));
+    pending = add(new PendingRows(store));
+    sent = new SentLog(store, records, catalog, this::appliedIndex);
     alerts =
-        add(
-            new AlertHandler(
-                topology, store, records, catalog, sites, settled, heard, gaps, pending.marks()));
+        add(new AlertHandler(topology, store, records, catalog, sites, settled, heard, gaps, sent));
     rules = add(new CatalogHandler(maps, catalog, sites, heard, gaps));
+    // It loads after the catalog, whose level it reads.
+    add(sent);
     lists = add(new ListHandler(store, maps, catalog, rules));
     checkpoints = add(new CheckpointHandler(maps, sites));
     webhook = add(new WebhookHandler(maps));
     add(new SiteHandler(topology, records, sites, settled, gaps, rules));
-    add(new SettleHandler(settled, pending.knownEvents(), gaps, rules, handlers));
+    add(new SettleHandler(settled, sent.format8(), gaps, rules, handlers));
     load();
   }
 
@@ -186,8 +185,8 @@ public final class AlertLogStateMachine {
     return alerts.alertedEnds(rule, key);
   }
 
-  public boolean isDue(Command.Alert alert) {
-    return alerts.isDue(alert);
+  public boolean isDue(Command.Alert alert, long readPosition) {
+    return alerts.isDue(alert, readPosition);
   }
 
   public UnrevisedAlerts unrevised() {
@@ -273,20 +272,12 @@ public final class AlertLogStateMachine {
     return heard.doubtsReportsOf(site);
   }
 
-  public KnownEvents knownEvents() {
-    return pending.knownEvents();
-  }
-
-  public SentKeys sentKeys() {
-    return pending.sentKeys();
-  }
-
-  public SentMarks marks() {
-    return pending.marks();
+  public SentLog sent() {
+    return sent;
   }
 
   public PendingRows pending() {
-    return pending.pending();
+    return pending;
   }
 
   // Progress.

@@ -1,18 +1,17 @@
 package dev.insitu.coordinator.log;
 
-import dev.insitu.coordinator.marks.UnloggedMarks;
+import dev.insitu.coordinator.sent.Outbox;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.message.PendingWindow;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -30,9 +29,9 @@ import java.util.stream.Stream;
  * <p>Nothing is retried and nothing times out. Whoever proposed a command looks at the state again
  * once its {@link Ticket} is done, and proposes what is then still due.
  *
- * <p>Marks are the exception: they are {@linkplain UnloggedMarks sent until the log has them}, in a
- * small window of their own. An alert shows its key's events, so its entry also has those of the
- * key's marks that are not logged yet.
+ * <p>What the sites have sent is the exception: the {@link Outbox} sends it until the log has it,
+ * in a window of its own. An alert shows its key's events, so its entry also has those that are not
+ * logged yet.
  */
 public final class AlertProposer {
   /**
@@ -47,13 +46,13 @@ public final class AlertProposer {
   /** A window is many entries, so that sending, syncing and applying overlap. */
   private static final int ENTRY_BYTES = WINDOW_BYTES / 16;
 
-  /** The window for marks is so many times smaller. It carries about 55,000 of them a second. */
-  private static final int MARK_WINDOW_DIVISOR = 4;
+  /** The window for blocks is so many times smaller. It carries about 70,000 events a second. */
+  private static final int BLOCK_WINDOW_DIVISOR = 2;
 
-  /** An entry of marks stays small enough to be compressed on its way. */
-  private static final int MARK_ENTRY_BYTES = 4 << 10;
+  /** In place of a position, for a command that needs no {@link Command.Fence}. */
+  public static final long UNFENCED = Long.MAX_VALUE;
 
-  /** While appends fail, marks are tried again after ever more flushes, up to so many. */
+  /** While appends fail, blocks are tried again after ever more flushes, up to so many. */
   private static final int LONGEST_PAUSE = 32;
 
   /** Follows one command. */
@@ -75,9 +74,15 @@ public final class AlertProposer {
     long bytesInFlight;
   }
 
-  private record Proposal(Flow flow, Command command, int bytes, Ticket ticket) {}
+  private record Proposal(
+      Flow flow,
+      Command command,
+      int bytes,
+      Ticket ticket,
+      Outbox.Shown shown,
+      long readPosition) {}
 
-  private record Entry(byte[] bytes, List<Proposal> proposals, UnloggedMarks.Taken marks) {}
+  private record Entry(byte[] bytes, List<Proposal> proposals, Outbox.Taken taken) {}
 
   private final Function<byte[], CompletableFuture<?>> log;
   private final int windowBytes;
@@ -86,9 +91,9 @@ public final class AlertProposer {
   private final Map<Object, Flow> flows = new LinkedHashMap<>();
 
   private final List<Entry> inFlight = new ArrayList<>();
-  private final UnloggedMarks marks = new UnloggedMarks();
+  private final Outbox outbox = new Outbox();
 
-  // In flushes: the last pause of the marks, and what is left of it.
+  // In flushes: the last pause of the blocks, and what is left of it.
   private int pause;
   private int pauseLeft;
 
@@ -106,18 +111,27 @@ public final class AlertProposer {
     this.windowBytes = WINDOW_BYTES / proposers;
   }
 
-  public UnloggedMarks marks() {
-    return marks;
+  public Outbox outbox() {
+    return outbox;
   }
 
   /** Queues a command, even if its flow is full. */
   public Ticket propose(Command command) {
+    List<String> keys =
+        command instanceof Command.Pending pending
+            ? pending.windows().stream().map(PendingWindow::key).toList()
+            : List.of();
+    return propose(command, Outbox.Shown.of(keys), UNFENCED);
+  }
+
+  /** The same for one that tells of some keys' events, as the log had them up to a position. */
+  public Ticket propose(Command command, Outbox.Shown shown, long readPosition) {
     int bytes = CommandCodec.encode(List.of(command)).length;
     Object name = flowOf(command);
     Ticket ticket = new Ticket();
     synchronized (this) {
       Flow flow = flows.computeIfAbsent(name, unused -> new Flow());
-      flow.queued.add(new Proposal(flow, command, bytes, ticket));
+      flow.queued.add(new Proposal(flow, command, bytes, ticket, shown, readPosition));
       flow.queuedBytes += bytes;
     }
     return ticket;
@@ -142,29 +156,33 @@ public final class AlertProposer {
     return flows.values().stream().mapToLong(flow -> flow.queuedBytes + flow.bytesInFlight).sum();
   }
 
-  /** Appends what the flows' shares allow. Call it every few milliseconds. */
+  /** The same as {@link #poll}, but the outbox does not gather any longer. Call it once a beat. */
   public void flush() {
+    outbox.release();
+    poll();
+  }
+
+  /** Appends what the flows' shares allow. Call it every few milliseconds. */
+  public void poll() {
     for (List<Proposal> proposals : takeSendable()) {
-      Set<String> shownKeys = new LinkedHashSet<>();
-      for (Proposal proposal : proposals) {
-        if (proposal.command() instanceof Command.Alert alert) {
-          shownKeys.add(alert.key());
-        } else if (proposal.command() instanceof Command.Pending pending) {
-          pending.windows().forEach(window -> shownKeys.add(window.key()));
-        }
-      }
-      append(proposals, marks.takeAll(shownKeys));
+      append(proposals, outbox.takeAll(proposals.stream().map(Proposal::shown).toList()));
     }
-    if (!pausesMarks()) {
-      takeSendableMarks().forEach(taken -> append(List.of(), taken));
+    if (!pausesBlocks()) {
+      Stream.generate(() -> outbox.takeNext(windowBytes / BLOCK_WINDOW_DIVISOR))
+          .takeWhile(taken -> !taken.parts().isEmpty())
+          .toList()
+          .forEach(taken -> append(List.of(), taken));
     }
   }
 
-  private void append(List<Proposal> proposals, UnloggedMarks.Taken taken) {
-    byte[] bytes =
-        CommandCodec.encode(
-            Stream.concat(taken.command().stream(), proposals.stream().map(Proposal::command))
-                .toList());
+  private void append(List<Proposal> proposals, Outbox.Taken taken) {
+    List<Command> commands = new ArrayList<>(taken.commands());
+    long fence = proposals.stream().mapToLong(Proposal::readPosition).min().orElse(UNFENCED);
+    if (fence != UNFENCED) {
+      commands.add(new Command.Fence(fence));
+    }
+    proposals.forEach(proposal -> commands.add(proposal.command()));
+    byte[] bytes = CommandCodec.encode(commands);
     Entry entry = new Entry(bytes, proposals, taken);
     synchronized (this) {
       inFlight.add(entry);
@@ -178,16 +196,9 @@ public final class AlertProposer {
             });
   }
 
-  private synchronized boolean pausesMarks() {
+  private synchronized boolean pausesBlocks() {
     pauseLeft = Math.max(0, pauseLeft - 1);
     return pauseLeft > 0;
-  }
-
-  private List<UnloggedMarks.Taken> takeSendableMarks() {
-    return Stream.generate(
-            () -> marks.takeNext(MARK_ENTRY_BYTES, windowBytes / MARK_WINDOW_DIVISOR))
-        .takeWhile(taken -> taken.command().isPresent())
-        .toList();
   }
 
   /**
@@ -236,7 +247,7 @@ public final class AlertProposer {
       Entry entry = entries.next();
       if (isOver.test(entry)) {
         entries.remove();
-        marks.finish(entry.marks, applied);
+        outbox.finish(entry.taken, applied);
         if (applied || pauseLeft == 0) {
           pause = applied ? 0 : Math.min(LONGEST_PAUSE, 2 * pause + 2);
           pauseLeft = pause;

@@ -1,6 +1,5 @@
 package dev.insitu.coordinator.log;
 
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.Map;
@@ -39,8 +38,7 @@ public final class InMemoryStore implements KeyValueStore {
     for (Write write : batch.writes()) {
       if (write instanceof Put put) {
         rows(put.table()).put(put.key(), put.value());
-      } else if (write instanceof Append append) {
-        rows(Table.MARKS).merge(append.key(), append.value(), InMemoryStore::concat);
+
       } else if (write instanceof Delete delete) {
         rows(delete.table()).remove(delete.key());
       } else if (write instanceof DeleteRange range) {
@@ -51,9 +49,5 @@ public final class InMemoryStore implements KeyValueStore {
 
   private NavigableMap<byte[], byte[]> rows(Table table) {
     return Objects.requireNonNull(tables.get(table));
-  }
-
-  private static byte[] concat(byte[] first, byte[] second) {
-    return ByteBuffer.allocate(first.length + second.length).put(first).put(second).array();
   }
 }

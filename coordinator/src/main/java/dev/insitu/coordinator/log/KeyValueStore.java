@@ -25,16 +25,13 @@ public interface KeyValueStore {
     STATE,
     /** The latest entries of the replicated log, from which mirrors catch up. */
     ENTRIES,
-    /** When the events happened that the sites have sent, by period, site and key. */
+    /** What the sites have sent, by period and site. */
     MARKS
   }
 
   sealed interface Write {}
 
   record Put(Table table, byte[] key, byte[] value) implements Write {}
-
-  /** Adds bytes to the end of a row, or makes the row, without reading it. Only for the marks. */
-  record Append(byte[] key, byte[] value) implements Write {}
 
   record Delete(Table table, byte[] key) implements Write {}
 
@@ -47,10 +44,6 @@ public interface KeyValueStore {
 
     public void put(Table table, byte[] key, byte[] value) {
       writes.add(new Put(table, key, value));
-    }
-
-    public void appendToMarks(byte[] key, byte[] value) {
-      writes.add(new Append(key, value));
     }
 
     public void delete(Table table, byte[] key) {

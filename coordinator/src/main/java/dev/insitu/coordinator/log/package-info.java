@@ -8,7 +8,7 @@
  *       which lies in the package of that state. Every other thread may read it.
  *   <li>Storage: all state is in a {@link KeyValueStore}. {@code RecordLog} holds the records and
  *       their indexes, {@code AlertedEndsIndex} what prevents duplicates, {@code UnrevisedAlerts}
- *       what may need a revision, {@code SentMarks} which windows must wait for a site, and each
+ *       what may need a revision, {@code SentLog} which windows must wait for a site, and each
  *       {@link StateMap} a small piece of state that is also kept on the heap.
  *   <li>Reading: a {@code RecordSearch} fills an {@code AlertPage} for an {@code AlertFilter}.
  * </ul>

@@ -2,9 +2,11 @@ package dev.insitu.coordinator.pending;
 
 import static dev.insitu.coordinator.log.KeyValueStore.Table.STATE;
 
+import dev.insitu.coordinator.log.CommandRouter;
 import dev.insitu.coordinator.log.KeyValueStore;
 import dev.insitu.coordinator.log.KeyValueStore.Batch;
 import dev.insitu.coordinator.log.Rows;
+import dev.insitu.coordinator.log.StateHandler;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.codec.ByteWriter;
 import dev.insitu.protocol.codec.CommandCodec;
@@ -20,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * The windows that wait for unheard sites, by shard and then in the order in which they are listed.
  * The owner of a shard adds and removes them. Any thread may read.
  */
-public final class PendingRows {
+public final class PendingRows implements StateHandler {
   private static final byte[] PREFIX = Rows.of("pending/");
 
   /** A character below this takes one byte of a row's key, and any other takes three. */
@@ -30,6 +32,11 @@ public final class PendingRows {
 
   public PendingRows(KeyValueStore store) {
     this.store = store;
+  }
+
+  @Override
+  public void register(CommandRouter router) {
+    router.on(Command.Pending.class, this::add);
   }
 
   /** A shard's first windows after a cursor, and up to another if that is given. */

@@ -299,9 +299,10 @@ public final class WindowFetch {
     if (background != null && pull != null && lane.peek(key).isPaged() && mayGather(urgent)) {
       pullOn(pull);
     }
-    if (background != null || !prefetch(urgent) || !lane.marker().catchUp(key, member)) {
+    if (background != null || !prefetch(urgent)) {
       return null;
     }
+    lane.beforeShowing(key, span);
     Set<SiteId> unseen = ceilings().keySet();
     boolean complete = unseen.stream().noneMatch(lane.context()::hears);
     Finding finding = foundInBackground;

@@ -6,7 +6,6 @@ import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeyEvaluation;
 import dev.insitu.coordinator.evaluation.SitePosition;
 import dev.insitu.coordinator.log.AlertProposer;
-import dev.insitu.coordinator.marks.LoggedWindow;
 import dev.insitu.coordinator.pull.WindowFetch;
 import dev.insitu.coordinator.shard.LaneState;
 import dev.insitu.coordinator.shard.ShardEnvironment;

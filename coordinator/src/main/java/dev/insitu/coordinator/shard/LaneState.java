@@ -2,11 +2,11 @@ package dev.insitu.coordinator.shard;
 
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeySnapshot;
-import dev.insitu.coordinator.marks.EventMarker;
-import dev.insitu.coordinator.marks.RecoveredEvents;
 import dev.insitu.coordinator.memory.LeftoverEvictor;
 import dev.insitu.coordinator.memory.MemoryBudget;
 import dev.insitu.coordinator.pull.ClaimRebalancer;
+import dev.insitu.coordinator.sent.SentRecorder;
+import dev.insitu.coordinator.sent.UnheardEvents;
 import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.coordinator.state.KeyStateStore;
 import dev.insitu.coordinator.state.PushedEvent;
@@ -15,7 +15,6 @@ import dev.insitu.coordinator.state.Span;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
-import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.message.Statement;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -26,14 +25,17 @@ import org.jspecify.annotations.Nullable;
 public final class LaneState {
 
   private final KeyStateStore store;
-  private final RecoveredEvents recovered;
+  private final SentRecorder recorder;
+  private final UnheardEvents unheardEvents;
   private final KeyCoverage coverage;
   private final OpenKeys open;
   private final ParkedKeys parked = new ParkedKeys(this);
   private final LeftoverEvictor leftovers;
-  private final EventMarker marker;
 
   private EvaluationContext context;
+
+  /** Whether some unheard site may have said things that never came here. */
+  private boolean lacksAnUnheardSite;
 
   /** How late pushed events have lately been. It fades as fast as time passes. */
   private long latenessMs;
@@ -43,16 +45,17 @@ public final class LaneState {
   LaneState(
       EvaluationContext context,
       KeyStateStore store,
-      RecoveredEvents recovered,
+      SentRecorder recorder,
+      UnheardEvents unheardEvents,
       KeyCoverage coverage) {
     this.context = context;
     this.store = store;
-    this.recovered = recovered;
+    this.recorder = recorder;
+    this.unheardEvents = unheardEvents;
     this.coverage = coverage;
     this.open = new OpenKeys(this, store);
+    this.lacksAnUnheardSite = lacksAnUnheardSite();
     this.leftovers = new LeftoverEvictor(this, store);
-    this.marker = recovered.newMarker(this);
-    recovered.onLaneChanged();
   }
 
   public int id() {
@@ -73,10 +76,10 @@ public final class LaneState {
       parked.onUnheardChanged(!context.unheard().containsAll(later.unheard()));
     }
     context = later;
+    lacksAnUnheardSite = lacksAnUnheardSite();
     if (before != later.lane()) {
       leftovers.onChanged(before);
-      marker.onLaneChanged();
-      recovered.onLaneChanged();
+      unheardEvents.forgetTraces();
     }
   }
 
@@ -84,8 +87,8 @@ public final class LaneState {
     return leftovers;
   }
 
-  public EventMarker marker() {
-    return marker;
+  public UnheardEvents unheardEvents() {
+    return unheardEvents;
   }
 
   public KeyCoverage coverage() {
@@ -118,7 +121,6 @@ public final class LaneState {
 
   public void addHeldBytes(long[] bySeat) {
     store.addHeldBytes(bySeat);
-    marker.addHeldBytes(bySeat);
   }
 
   /** Moves idle keys to the disk, and returns how much heap that has freed. Large ones stay. */
@@ -144,10 +146,7 @@ public final class LaneState {
 
   /** Takes those of a site's statements that are on one key. */
   void apply(ShardBatch.Statements from, List<Statement.OfKey> own) {
-    OpenKey key = open.get(own.get(0).key());
-    marker.take(
-        from, own, key == null ? from.sinceBeat() : Math.min(from.sinceBeat(), key.sinceBeat));
-    recovered.onStatements(context, from, own.get(0).key(), () -> peek(own.get(0).key()));
+    recorder.take(this, from, own);
     if (from.kind() == ShardBatch.Kind.OUT_OF_TURN) {
       return;
     } else if (from.kind() != ShardBatch.Kind.LOADED) {
@@ -269,9 +268,7 @@ public final class LaneState {
 
   /** The same under a context that may leave out further sites. */
   KeySnapshot snapshot(KeyState state, LaneRule rule, Span ends, EvaluationContext under) {
-    Span span = ends.events(rule.withinMs());
-    return KeySnapshot.of(state, rule, span, recovered.of(context, state, span), under)
-        .withMarks(recovered.marksOf(under, rule, state.key, span, () -> state));
+    return unheardEvents.snapshot(state, rule, ends.events(rule.withinMs()), under);
   }
 
   /** Whether some of the key's windows with these ends may be held for an unheard site. */
@@ -283,7 +280,7 @@ public final class LaneState {
 
   /** Whether an unheard site has sent an event of the key in this span that the rule reads. */
   public boolean isMarked(String key, LaneRule rule, Span span) {
-    return !recovered.marksOf(context, rule, key, span, () -> peek(key)).isEmpty();
+    return unheardEvents.isMarked(key, rule, span, context);
   }
 
   /**
@@ -306,40 +303,51 @@ public final class LaneState {
 
   List<LaneRule> rulesInDoubt(KeyState state, Span ends, List<LaneRule> rules) {
     Span span = ends.events(lane().withinMs());
-    boolean traced = recovered.mayHaveEvents(context, state.key);
-    boolean told = traced && !recovered.of(context, state, span).isEmpty();
-    boolean mayBeMarked = traced && isAnyAbsent(state.key);
+
     state.noteSharedClaims(lane(), span.firstMs());
     List<LaneRule> doubted = new ArrayList<>(0);
     for (LaneRule rule : rules) {
       Span own = ends.within(rule.fromMs(), rule.untilMs() - 1);
       if (!own.isEmpty()
           && (!state.isPlainlyClear(lane(), rule, own, context.allowedPartOfHit(rule))
-              || told
-              || mayBeMarked && isMarked(state.key, rule, own.events(rule.withinMs())))) {
+              || lacksAnUnheardSite && isMarked(state.key, rule, own.events(rule.withinMs())))) {
         doubted.add(rule);
       }
     }
     return doubted;
   }
 
-  /** Whether some unheard site may have said things of the key that never came here. */
-  private boolean isAnyAbsent(String key) {
-    int shard = Shards.of(key);
-    return context.unheard().stream().anyMatch(site -> context.lacksReports(site, shard));
+  private boolean lacksAnUnheardSite() {
+    return context.unheard().stream()
+        .anyMatch(site -> context.lacksReports(site, recorder.shard()));
   }
 
-  /** Has the log keep the key's events at unheard sites that may yet hold a window. */
-  void recordRecent(String key) {
-    // Every event is marked, so the keys of other sites need not be unpacked.
-    if (marker.isMarking(key) || recovered.mayHaveEvents(context, key)) {
-      recordPending(peek(key), Span.from(context.nowMs()));
-    }
+  /** The key's first undecided end, or {@link Time#MAX_TIME}. */
+  public long undecidedFromMs(String name) {
+    OpenKey key = open.get(name);
+    KeyState.Parked away = parkedOf(name);
+    return key != null ? key.openFromMs() : away != null ? away.ends().firstMs() : Time.MAX_TIME;
+  }
+
+  /** A replay from this beat would reopen the key's undecided ends. */
+  public long undecidedSinceBeat(String name) {
+    OpenKey key = open.get(name);
+    KeyState.Parked away = parkedOf(name);
+    return key != null ? key.sinceBeat : away != null ? away.sinceBeat() : OpenKey.NO_BEAT;
+  }
+
+  private KeyState.@Nullable Parked parkedOf(String key) {
+    return parked.isEmpty() ? null : peek(key).parked;
+  }
+
+  /** Call it before a client can learn of the key's events in a span. */
+  public void beforeShowing(String key, Span span) {
+    recorder.beforeShowing(this, key, span);
   }
 
   /** Keeps the events that hold these windows pending for whoever evaluates the key next. */
   void recordPending(KeyState state, Span ends) {
-    recovered.record(context, state, ends.events(lane().withinMs()));
+    beforeShowing(state.key, ends.events(lane().withinMs()));
     if (state.parties().isEmpty()) {
       // Only marks hold them. A key of no site would be neither counted nor parked.
       context.unheard().stream()

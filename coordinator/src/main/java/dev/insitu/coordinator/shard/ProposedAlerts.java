@@ -3,6 +3,7 @@ package dev.insitu.coordinator.shard;
 import dev.insitu.coordinator.evaluation.Decision;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.log.AlertProposer;
+import dev.insitu.coordinator.state.Span;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.rules.Rule;
 import java.util.ArrayDeque;
@@ -12,7 +13,11 @@ import java.util.Map;
 /** The alerts of one lane in one shard that are on their way to the log. */
 final class ProposedAlerts {
   private record Proposal(
-      Decision.Raised raised, Rule rule, AlertProposer.Ticket ticket, OpenKey key) {}
+      Decision.Raised raised,
+      Rule rule,
+      AlertProposer.Ticket ticket,
+      OpenKey key,
+      long readPosition) {}
 
   private final LaneState state;
   private final ShardEnvironment environment;
@@ -33,14 +38,16 @@ final class ProposedAlerts {
     proposals.values().removeIf(this::wakeAnswered);
   }
 
-  void propose(OpenKey key, Rule rule, Decision.Raised raised) {
+  void propose(OpenKey key, Rule rule, Decision.Raised raised, long readPosition) {
     Command.Alert alert = raised.alert();
+    state.beforeShowing(
+        alert.key(), new Span(alert.endMs(), alert.endMs()).events(rule.withinMs()));
     raised.counted().forEach(environment.proposer()::propose);
-    AlertProposer.Ticket ticket = environment.propose(alert, rule);
+    AlertProposer.Ticket ticket = environment.propose(alert, rule, readPosition);
     key.proposed.add(new OpenKey.Proposed(alert.rule(), alert.endMs(), ticket));
     proposals
         .computeIfAbsent(alert.rule(), unused -> new ArrayDeque<>())
-        .add(new Proposal(raised, rule, ticket, key));
+        .add(new Proposal(raised, rule, ticket, key, readPosition));
   }
 
   /**
@@ -52,7 +59,7 @@ final class ProposedAlerts {
     while (!queue.isEmpty() && queue.element().ticket().isDone()) {
       Proposal done = queue.remove();
       Command.Alert alert = done.raised().alert();
-      boolean lost = environment.alertLog().isDue(alert);
+      boolean lost = environment.alertLog().isDue(alert, done.readPosition());
       if (!lost) {
         long latencyMs = state.context().nowMs() - done.raised().savedAfterMs();
         environment.output().accept(new ShardOutput.Alerted(alert.rule(), alert.key(), latencyMs));
@@ -61,7 +68,7 @@ final class ProposedAlerts {
           && alert.unheard().equals(state.context().unheardNames())
           && lost
           && state.openKey(alert.key()) == done.key()) {
-        propose(done.key(), done.rule(), done.raised());
+        propose(done.key(), done.rule(), done.raised(), done.readPosition());
       } else {
         state.open().wake(done.key());
       }

@@ -179,7 +179,7 @@ final class RuleEvaluator {
             .toList(),
         pull == null ? null : pull.plan,
         PullRound.answeredRounds(pull),
-        state.marker().catchUp(key.state.key, member) && mayRaise,
+        mayRaise,
         owed == null || owed.mayAwaitExhibits(state.context().nowMs()));
   }
 
@@ -233,7 +233,9 @@ final class RuleEvaluator {
     OpenKey key = owed.key;
     LaneRule rule = input.key().rule();
     Span ends = input.ends();
-    decision.alerts().forEach(alert -> proposals.propose(key, rule.rule(), alert));
+    decision
+        .alerts()
+        .forEach(alert -> proposals.propose(key, rule.rule(), alert, input.key().readPosition()));
     owed.ends = decision.waiting();
     owed.pending = decision.pending();
     owed.suspended = Span.hull(decision.suspended(), owed.suspended);

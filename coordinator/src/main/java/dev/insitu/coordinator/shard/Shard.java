@@ -1,7 +1,7 @@
 package dev.insitu.coordinator.shard;
 
-import dev.insitu.coordinator.marks.UnloggedMarks;
 import dev.insitu.coordinator.pending.PendingWindowScan;
+import dev.insitu.coordinator.sent.Outbox;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.KeyStatus;
@@ -167,26 +167,26 @@ public final class Shard {
   public CompletableFuture<KeyStatus> keyStatus(String rule, String key, long askedMs) {
     CompletableFuture<KeyStatus> answer = new CompletableFuture<>();
     whileOwned(owned -> owned.queries().ask(rule, key, askedMs, answer));
-    return onceMarked(answer, status -> List.of(key));
+    return onceLogged(answer, status -> List.of(key));
   }
 
   /** The shard's first pending windows after a cursor; of one key, unless that is empty. */
   public CompletableFuture<PendingPage> pending(String key, PendingWindow.Cursor after, int limit) {
     CompletableFuture<PendingPage> answer = new CompletableFuture<>();
     whileOwned(owned -> owned.queries().ask(new PendingWindowScan.Page(key, after, limit), answer));
-    return onceMarked(
+    return onceLogged(
         answer, page -> page.windows().stream().map(PendingWindow::key).distinct().toList());
   }
 
   /**
-   * An answer tells of its keys' events, so it waits until the log has their marks. Else it could
-   * be all that is left of an event, and a later alert would pass over what a client has seen.
+   * An answer tells of its keys' events, so it waits until the log has them. Else it could be all
+   * that is left of an event, and a later alert would pass over what a client has seen.
    */
-  private <T> CompletableFuture<T> onceMarked(
+  private <T> CompletableFuture<T> onceLogged(
       CompletableFuture<T> found, Function<T, List<String>> keysOf) {
-    UnloggedMarks marks = environment.proposer().marks();
+    Outbox outbox = environment.proposer().outbox();
     CompletableFuture<T> shown =
-        found.thenCompose(it -> marks.whenLogged(keysOf.apply(it)).thenApply(logged -> it));
+        found.thenCompose(it -> outbox.whenLogged(keysOf.apply(it)).thenApply(logged -> it));
     // The question is dropped if its asker gives up.
     shown.whenComplete((answer, failure) -> found.cancel(false));
     return shown;

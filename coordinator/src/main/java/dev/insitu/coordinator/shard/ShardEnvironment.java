@@ -2,7 +2,6 @@ package dev.insitu.coordinator.shard;
 
 import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.coordinator.log.AlertProposer;
-import dev.insitu.coordinator.marks.Overlaps;
 import dev.insitu.coordinator.memory.MemoryBudget;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.SiteIds;
@@ -22,18 +21,7 @@ public record ShardEnvironment(
     Workers workers,
     MemoryBudget memory,
     PieceLimits limits,
-    Consumer<ShardOutput> output,
-    Overlaps overlaps) {
-  public ShardEnvironment(
-      SiteIds sites,
-      AlertLogStateMachine alertLog,
-      AlertProposer proposer,
-      Workers workers,
-      MemoryBudget memory,
-      PieceLimits limits,
-      Consumer<ShardOutput> output) {
-    this(sites, alertLog, proposer, workers, memory, limits, output, new Overlaps());
-  }
+    Consumer<ShardOutput> output) {
 
   public ShardEnvironment(
       SiteIds sites,
@@ -49,18 +37,26 @@ public record ShardEnvironment(
    * Proposes an alert or a revision. It names the removed sites that may have had events in its
    * window, and the log refuses it if a site has been added that this owner does not know.
    */
-  AlertProposer.Ticket propose(Command.Alert alert, Rule rule) {
-    return propose(alert, rule, List.of());
+  AlertProposer.Ticket propose(Command.Alert alert, Rule rule, long readPosition) {
+    return propose(alert, rule, List.of(), readPosition);
   }
 
   /** The same for a revision that counts the events of these removed sites. */
   public AlertProposer.Ticket propose(Command.Alert alert, Rule rule, List<SiteId> counted) {
+    return propose(alert, rule, counted, AlertProposer.UNFENCED);
+  }
+
+  private AlertProposer.Ticket propose(
+      Command.Alert alert, Rule rule, List<SiteId> counted, long readPosition) {
     List<String> unheard = new ArrayList<>(alert.unheard());
     unheard.addAll(removedSitesOf(rule, alert.endMs()));
     counted.forEach(site -> unheard.remove(site.name()));
-    boolean maySummarize = alertLog.catalog().level().allows(FeatureLevel.V9);
-    Command.Alert allowed = maySummarize ? alert : alert.withSummary(null);
-    return proposer.propose(allowed.withUnheard(unheard).withSeats(sites.seats()));
+    boolean isOfLevel9 = alertLog.catalog().level().allows(FeatureLevel.V9);
+    Command.Alert allowed = isOfLevel9 ? alert : alert.withSummary(null);
+    return proposer.propose(
+        allowed.withUnheard(unheard).withSeats(sites.seats()),
+        proposer.outbox().shownBy(alert, rule),
+        isOfLevel9 && !alert.unheard().isEmpty() ? readPosition : AlertProposer.UNFENCED);
   }
 
   /** The removed sites that may have had events in the rule's window with this end. */

@@ -2,14 +2,14 @@ package dev.insitu.coordinator.shard;
 
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.SitePosition;
-import dev.insitu.coordinator.marks.EarlierEventMarker;
-import dev.insitu.coordinator.marks.KnownEventScan;
-import dev.insitu.coordinator.marks.RecoveredEvents;
 import dev.insitu.coordinator.memory.KeySpiller;
 import dev.insitu.coordinator.pending.ListedKeyScan;
 import dev.insitu.coordinator.pending.ListedWindows;
 import dev.insitu.coordinator.query.QueryExecutor;
 import dev.insitu.coordinator.revision.Revisions;
+import dev.insitu.coordinator.sent.AbsentKeyScan;
+import dev.insitu.coordinator.sent.SentRecorder;
+import dev.insitu.coordinator.sent.UnheardEvents;
 import dev.insitu.coordinator.state.KeyStateStore;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.Span;
@@ -43,12 +43,6 @@ final class ShardProcessor {
   /** A step of a scan visits so many keys. */
   private static final int SCANNED_PER_STEP = 16;
 
-  /**
-   * A lost site's events are written to the log while fewer than so many are on their way. A large
-   * one counts as several.
-   */
-  private static final int MOST_UNLOGGED = 256;
-
   /** Every key sheds what has expired once in so many ticks. */
   private static final int EXPIRY_ROUNDS = 600;
 
@@ -66,9 +60,8 @@ final class ShardProcessor {
 
   private final Rescans rescans = new Rescans(lanes);
   private final OwedReplay owedReplay = new OwedReplay(lanes.values());
-  private final RecoveredEvents recovered;
-  private final KnownEventScan knownScan;
-  private final EarlierEventMarker earlier;
+  private final SentRecorder recorder;
+  private final AbsentKeyScan absentScan;
   private final ListedWindows listed;
   private final ListedKeyScan listedScan;
   private final Revisions revisions;
@@ -94,9 +87,6 @@ final class ShardProcessor {
   /** Whether the heard sites have named the keys that a takeover or their absence has left open. */
   private boolean replayed;
 
-  private boolean lacksEvents = true;
-
-  private @Nullable KeyScan lostSiteScan;
   private KeyScan expiry = new KeyScan(KeyStateStore.Selection.EXPIRABLE);
   private long expiryKeys;
   private double expiryCredit;
@@ -112,10 +102,9 @@ final class ShardProcessor {
     this.mailbox = mailbox;
     this.coverage = new KeyCoverage(environment.output());
     this.progress = new ShardProgress(id, environment, lanes.values(), start);
-    this.recovered = new RecoveredEvents(environment, lanes.values());
+    this.recorder = new SentRecorder(id, environment, lanes.values(), start);
     this.revisions = new Revisions(id, lanes.values(), environment, mailbox);
-    this.knownScan = new KnownEventScan(id, lanes.values(), environment.alertLog().marks(), start);
-    this.earlier = new EarlierEventMarker(id, lanes, environment);
+    this.absentScan = new AbsentKeyScan(id, lanes.values(), environment.alertLog().sent(), start);
     this.listed = new ListedWindows(id, environment);
     this.listedScan = new ListedKeyScan(lanes.values(), listed, coverage);
     this.queries =
@@ -152,7 +141,7 @@ final class ShardProcessor {
       owedReplay.onAsked(nowMs);
     }
     if (!unheardBefore.containsAll(unheard)) {
-      knownScan.restart(progress.absent());
+      absentScan.restart(progress.absent());
     }
     if (returned) {
       coverage.forgetPartialLookups();
@@ -160,7 +149,6 @@ final class ShardProcessor {
     }
     coverage.deferred().setHasNearKeys(!Shards.contains(batch.sites().lackingNearKeys(), id));
     StatementPrefetcher.forEach(batch.statements(), lanes.values(), this::apply);
-    mark(BackgroundWork.INLINE_UNITS);
     if (!batch.statements().isEmpty()) {
       spiller.count();
     }
@@ -175,18 +163,13 @@ final class ShardProcessor {
     }
     coverage.setLoading(Shards.contains(batch.sites().loading(), id));
 
-    boolean lackedEvents = lacksEvents || returned;
-    lacksEvents = Shards.contains(batch.sites().lackingEvents(), id);
-    if (lackedEvents && !lacksEvents) {
-      earlier.onLoaded();
-    }
+    recorder.update(batch.sites());
     replayed = !Shards.contains(batch.sites().replaying(), id);
     progress.onOpened(rescans.sinceBeat());
     if (batch.moved()) {
       moved = true;
       positions = batch.sites().positions();
       revisions.wake();
-      recovered.retry(unheard);
       listed.retry();
     }
     queries.wakeAll();
@@ -219,9 +202,7 @@ final class ShardProcessor {
   }
 
   List<RescanRequest.Scope> unfinishedRescans() {
-    return earlier.isDone()
-        ? rescans.scopes()
-        : Stream.concat(rescans.scopes().stream(), earlier.unfinished()).toList();
+    return rescans.scopes();
   }
 
   void close() {
@@ -236,14 +217,11 @@ final class ShardProcessor {
       scheduler.add(workClass, () -> hasDue(workClass), () -> evaluateNext(workClass));
     }
     scheduler.add(WorkClass.LIVE, queries::hasDue, () -> step(queries::advanceNext));
-    scheduler.addScan(WorkClass.LIVE, STEP_UNITS, () -> mark(turnUnits()));
 
     scheduler.add(WorkClass.OVERDUE, revisions::hasDue, () -> step(revisions::advanceNext));
     scheduler.add(WorkClass.OVERDUE, this::hasUnlisted, this::listNext);
     scheduler.addScan(
-        WorkClass.OVERDUE,
-        STEP_UNITS,
-        () -> knownScan.advance(environment.limits(), coverage, environment.memory()));
+        WorkClass.OVERDUE, STEP_UNITS, () -> absentScan.advance(coverage, environment.memory()));
     scheduler.addScan(
         WorkClass.OVERDUE,
         STEP_UNITS,
@@ -255,9 +233,7 @@ final class ShardProcessor {
         WorkClass.OVERDUE,
         STEP_UNITS,
         () -> rescans.advance(environment.limits(), coverage.isLoading(), nowMs));
-    scheduler.addScan(WorkClass.OVERDUE, STEP_UNITS, this::recordLostSite);
 
-    scheduler.addScan(WorkClass.UPKEEP, TURN_UNITS, () -> earlier.advance(turnUnits()));
     scheduler.add(WorkClass.UPKEEP, () -> expiryCredit >= 1, () -> step(this::expireSome));
   }
 
@@ -323,27 +299,14 @@ final class ShardProcessor {
   }
 
   private boolean hasAllKeys() {
-    return replayed && knownScan.isDone();
-  }
-
-  /** Gives each lane so much work for its marks, and returns whether one has more. */
-  private boolean mark(long units) {
-    boolean more = false;
-    for (LaneState lane : lanes.values()) {
-      more |= lane.marker().advance(units);
-    }
-    return more;
+    return replayed && absentScan.isDone();
   }
 
   Shard.Interest interest() {
-    boolean waits =
-        !queries.isIdle()
-            || !revisions.isIdle()
-            || recovered.unlogged() > 0
-            || !listed.isLogged()
-            || lostSiteScan != null;
+    boolean waits = !queries.isIdle() || !revisions.isIdle() || !listed.isLogged();
+
     for (LaneEvaluator lane : evaluators.values()) {
-      if (lane.hasProposals() || !earlier.isDone() || queries.hasPages()) {
+      if (lane.hasProposals() || queries.hasPages()) {
         return Shard.Interest.POLLS;
       }
       waits |= lane.state.open().size() > 0;
@@ -354,6 +317,7 @@ final class ShardProcessor {
   void tick() {
     earnExpiry();
     lanes.values().forEach(lane -> lane.leftovers().evictSome());
+    lanes.values().forEach(lane -> lane.unheardEvents().tick(lane.context()));
     evaluators.values().forEach(LaneEvaluator::tick);
     spiller.tick();
     owedReplay.tick(hasAllKeys(), nowMs);
@@ -364,13 +328,10 @@ final class ShardProcessor {
   }
 
   Command.Checkpoint checkpoint(Command.Checkpoint received) {
-    // If this owner fails, the next must be told again of the events whose marks are lost with it.
-    long unmarkedSinceBeat =
-        lanes.values().stream()
-            .mapToLong(lane -> lane.marker().sinceBeat())
-            .reduce(environment.proposer().marks().sinceBeat(), Math::min);
+    // If this owner fails, the next must be told again of the events that are lost with it.
+    long unloggedSinceBeat = environment.proposer().outbox().sinceBeat(id);
     return progress.checkpoint(
-        received, Math.min(rescans.sinceBeat(), unmarkedSinceBeat), unlistedKeys());
+        received, Math.min(rescans.sinceBeat(), unloggedSinceBeat), unlistedKeys());
   }
 
   /** The keys that may have a pending window which the log lacks. */
@@ -405,7 +366,7 @@ final class ShardProcessor {
       pulls.put(lane.state.id(), lane.pulls());
       lane.collectCostly(costlyKeys);
     }
-    addUnloggedMarks(heldBytes);
+    environment.proposer().outbox().addHeldBytes(id, heldBytes);
     if (workByRule.size()
         > lanes.values().stream().mapToInt(lane -> lane.lane().members().size()).sum()) {
       workByRule.keySet().retainAll(environment.alertLog().ruleSet().held().names());
@@ -422,27 +383,8 @@ final class ShardProcessor {
         owed);
   }
 
-  /** Marks that wait for the log count as their events do, so that they can't fill the heap. */
-  private void addUnloggedMarks(long[] bytesBySeat) {
-    environment
-        .proposer()
-        .marks()
-        .countBySite(
-            id,
-            (name, count) -> {
-              SiteId site = environment.sites().named(name);
-              if (site != null) {
-                bytesBySeat[site.seat()] += (long) KeyStateStore.OBJECT_BYTES * count;
-              }
-            });
-  }
-
   private long turnUnits() {
     return Math.min(TURN_UNITS, environment.limits().mostTurnUnits());
-  }
-
-  private int items(int usual) {
-    return environment.limits().items(usual);
   }
 
   private void updateLanes(List<EvaluationContext> contexts) {
@@ -465,7 +407,6 @@ final class ShardProcessor {
       revisions.restart();
       listedScan.restart();
     }
-    earlier.update(contexts);
     if (!nowUnheard.equals(unheard)) {
       onUnheardChanged(nowUnheard);
     }
@@ -476,7 +417,8 @@ final class ShardProcessor {
         new LaneState(
             context.forShard(id),
             new KeyStateStore(environment.sites(), environment.memory().spillArea()),
-            recovered,
+            recorder,
+            new UnheardEvents(id, context.lane(), environment),
             coverage);
 
     LaneEvaluator evaluator =
@@ -487,30 +429,9 @@ final class ShardProcessor {
   }
 
   private void onUnheardChanged(Set<String> nowUnheard) {
-    boolean lost = !unheard.containsAll(nowUnheard);
     revisions.onUnheardChanged(unheard, nowUnheard);
     unheard = nowUnheard;
-    recovered.forgetEvidence();
     listedScan.restart();
-    if (lost) {
-      earlier.onSiteLost();
-    }
-    lostSiteScan =
-        lost
-            ? new KeyScan(KeyStateStore.Selection.WITH_EVENTS)
-            : unheard.isEmpty() ? null : lostSiteScan;
-  }
-
-  /** Goes on with writing a lost site's events to the log, and returns whether it can at once. */
-  private boolean recordLostSite() {
-    for (int keys = 0; keys < items(SCANNED_PER_STEP) && lostSiteScan != null; keys++) {
-      if (recovered.unloggedUnits() >= items(MOST_UNLOGGED)) {
-        return false;
-      } else if (lostSiteScan.advance(lanes, 1, LaneState::recordRecent)) {
-        lostSiteScan = null;
-      }
-    }
-    return lostSiteScan != null;
   }
 
   private void earnExpiry() {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.coordinator.alerts.AlertFilter;
 import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.message.Command.Block;
+import dev.insitu.protocol.message.Command.SentEvent;
 import dev.insitu.protocol.message.Projection;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Value;
@@ -48,7 +50,7 @@ class SnapshotTest {
     String key = "+" + random.nextInt(3);
     long endMs = nowMs - random.nextInt(3) * STEP_MS;
     String rule = TestLog.SCRIPT.rules().get(0).text().replace("each", "added");
-    return switch (random.nextInt(12)) {
+    return switch (random.nextInt(14)) {
       case 0 ->
           new Command.Settled(
               TestLog.TOPOLOGY.beatOf(nowMs), random.nextBoolean() ? Map.of("s1", 0L) : Map.of());
@@ -69,6 +71,17 @@ class SnapshotTest {
       case 6 ->
           new Command.Alert(
               true, "each", 1, "calls", key, endMs, 1, nowMs, nowMs, List.of(), List.of());
+      case 8 ->
+          new Block(
+              0,
+              false,
+              List.of(
+                  new SentEvent(
+                      "calls",
+                      new Event(endMs, "s1", List.of(new Value.Text(key))),
+                      Projection.of(List.of(new Value.Text(key))))),
+              List.of());
+      case 9 -> new Command.Fence(random.nextInt(100));
       case 7 -> alert("monthly", key, endMs);
       default -> alert("each", key, endMs, "s1");
     };
@@ -78,7 +91,7 @@ class SnapshotTest {
     return List.of(
         state.catalog(),
         state.rules(),
-        List.copyOf(state.knownEvents().all()),
+        state.sent().position(),
         List.of(state.posted(), state.settledBeat("s1"), state.owedFromMs("s1")),
         state.records().read(AlertFilter.ALL, 0, 1000));
   }

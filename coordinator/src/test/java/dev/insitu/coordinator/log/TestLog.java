@@ -7,6 +7,7 @@ import dev.insitu.coordinator.alerts.AlertPage;
 import dev.insitu.coordinator.catalog.NamedRule;
 import dev.insitu.coordinator.catalog.RuleVersion;
 import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
@@ -31,9 +32,13 @@ public final class TestLog {
   public final AlertLogStateMachine state;
 
   public TestLog(KeyValueStore store) {
+    this(store, FeatureLevel.NEWEST);
+  }
+
+  public TestLog(KeyValueStore store, FeatureLevel level) {
     state = new AlertLogStateMachine(TOPOLOGY, store);
     List<String> rules = SCRIPT.rules().stream().map(Rule::text).toList();
-    apply(new Command.Found("c0", 1, Plan.ADAPTIVE, SCRIPT.streams(), rules, 0));
+    apply(new Command.Found("c0", 1, Plan.ADAPTIVE, SCRIPT.streams(), rules, 0, level));
   }
 
   public static Command.Alert alert(String rule, String key, long endMs, String... unheard) {

@@ -9,8 +9,9 @@ import dev.insitu.coordinator.ingress.SiteStreams;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.coordinator.log.AlertProposer;
 import dev.insitu.coordinator.log.InMemoryStore;
-import dev.insitu.coordinator.marks.RecoveredEvents;
 import dev.insitu.coordinator.memory.MemoryBudget;
+import dev.insitu.coordinator.sent.SentRecorder;
+import dev.insitu.coordinator.sent.UnheardEvents;
 import dev.insitu.coordinator.state.KeyStateStore;
 import dev.insitu.coordinator.state.SiteIds;
 import dev.insitu.coordinator.state.Span;
@@ -149,7 +150,8 @@ class ShardProgressTest {
     return new LaneState(
         dispatcher.contexts(0).get(0),
         new KeyStateStore(SITES),
-        new RecoveredEvents(environment, List.of()),
+        new SentRecorder(0, environment, List.of(), RECEIVED),
+        new UnheardEvents(0, dispatcher.contexts(0).get(0).lane(), environment),
         new KeyCoverage(output::add));
   }
 

@@ -92,7 +92,10 @@ final class LogTrafficModel {
       add(
           "Mark",
           commands,
-          command -> command instanceof Command.Sent sent ? sent.marks().size() : 0);
+          command ->
+              command instanceof Command.Block block
+                  ? block.size()
+                  : command instanceof Command.Sent sent ? sent.marks().size() : 0);
     }
 
     private void add(String kind, List<Command> commands, ToIntFunction<Command> recordsOf) {

@@ -33,7 +33,6 @@ public final class Lane {
 
   private final List<LaneRule> members;
   private final Map<Integer, LaneRule> byId = new HashMap<>();
-  private final Map<Long, LaneRule> firstReaders = new HashMap<>();
   private final Map<Integer, LaneRule> runStarters = new HashMap<>();
   private final long withinMs;
   private final long untilMs;
@@ -61,10 +60,6 @@ public final class Lane {
       }
       all.add(rule);
       byId.put(member.id(), rule);
-      firstReaders.merge(
-          rule.relevance().digest(),
-          rule,
-          (one, other) -> other.fromMs() < one.fromMs() ? other : one);
     }
     this.members = List.copyOf(all);
     findRuns();
@@ -167,11 +162,6 @@ public final class Lane {
   /** The member with this id, unless it has expired. */
   public @Nullable LaneRule member(int id) {
     return byId.get(id);
-  }
-
-  /** The member that began first, among those whose {@link Relevance} has this digest. */
-  public @Nullable LaneRule firstReaderOf(long digest) {
-    return firstReaders.get(digest);
   }
 
   /**

@@ -23,8 +23,8 @@ public record Relevance(long digest, int gapMs) {
   /** Rules with longer windows do not differ by them. */
   private static final int LONGEST_GAP_MS = 60_000;
 
-  /** It keeps a key's marks to one a second, however many events are dated ahead. */
-  public static final int GAP_AHEAD_MS = 1_000;
+  /** Marks with this gap hold for nearly any window, and a key still has only one a second. */
+  public static final int FINE_GAP_MS = 1_000;
 
   private static final long KEY_BITS = -1L << 40;
 
@@ -53,17 +53,14 @@ public record Relevance(long digest, int gapMs) {
     return term(stream.name(), list(parts));
   }
 
-  /**
-   * What to mark an event with that is dated ahead. A version with a shorter window may yet be put,
-   * and answer for the windows around it.
-   */
-  public Relevance ahead() {
-    return new Relevance(digest, Math.min(gapMs, GAP_AHEAD_MS));
+  /** For marks that must also serve a later version with a shorter window. */
+  public Relevance fine() {
+    return new Relevance(digest, Math.min(gapMs, FINE_GAP_MS));
   }
 
-  /** Whether a digest names other events of the same stream, under the same key. */
-  public boolean differsOnlyInTests(long other) {
-    return other != digest && ((other ^ digest) & KEY_BITS) == 0;
+  /** Whether both name events of the same stream, under the same key. */
+  public boolean hasKeyOf(Relevance other) {
+    return ((other.digest ^ digest) & KEY_BITS) == 0;
   }
 
   /** An event is relevant if it may satisfy one of these. */

@@ -68,6 +68,14 @@ public final class CommandCodec {
   private static final int ENVELOPE = 80;
   private static final int FOUND_AT_LEVEL = 81;
   private static final int ALERT_WITH_SUMMARY = 90;
+  private static final int BLOCK = 51;
+  private static final int FENCE = 52;
+
+  /** Far more than any stream has. It bounds what a garbled entry can allocate. */
+  private static final int MOST_COLUMNS = 1 << 12;
+
+  /** What events of a block have in common. It is spelled once, as a name is. */
+  private record Form(String stream, int width, Projection columns) {}
 
   private CommandCodec() {}
 
@@ -100,6 +108,7 @@ public final class CommandCodec {
     private final ByteWriter out = new ByteWriter();
     private final Map<String, Integer> names = new HashMap<>();
     private final Map<Relevance, Integer> relevances = new HashMap<>();
+    private final Map<Form, Integer> forms = new HashMap<>();
     private String markedKey = "";
     private long lastMs;
     private long lastBeat;
@@ -254,6 +263,17 @@ public final class CommandCodec {
           out.writeSignedLong(known.event().time() - known.proof().fromMs());
           out.writeSignedLong(known.proof().lostBeat());
         }
+      } else if (command instanceof Command.Block block) {
+        needs(FeatureLevel.V9);
+        out.writeByte(BLOCK);
+        out.writeSignedLong(block.beat());
+        out.writeBoolean(block.keptLong());
+        out.writeList(block.events(), this::sentEvent);
+        out.writeList(block.marks(), this::mark);
+      } else if (command instanceof Command.Fence fence) {
+        needs(FeatureLevel.V9);
+        out.writeByte(FENCE);
+        out.writeVarLong(fence.position());
       } else if (command instanceof Command.Sent sent) {
         out.writeByte(SENT);
         out.writeSignedLong(sent.beat());
@@ -349,6 +369,25 @@ public final class CommandCodec {
       out.writeSignedLong(keyColumn);
     }
 
+    private void sentEvent(Command.SentEvent sent) {
+      List<Value> values = sent.event().values();
+      Integer known =
+          forms.putIfAbsent(new Form(sent.stream(), values.size(), sent.columns()), forms.size());
+      out.writeVarLong(known == null ? forms.size() - 1 : known);
+      if (known == null) {
+        name(sent.stream());
+        out.writeVarLong(values.size());
+        Plain.writeProjection(out, sent.columns());
+      }
+      time(sent.event().time());
+      name(sent.event().site());
+      for (int column = 0; column < values.size(); column++) {
+        if (sent.columns().columns().get(column)) {
+          out.writeValue(values.get(column));
+        }
+      }
+    }
+
     /** A relevance is spelled once, as a name is, and a key once for each run of its marks. */
     private void mark(Command.Mark mark) {
       Integer known = relevances.putIfAbsent(mark.relevance(), relevances.size());
@@ -414,6 +453,7 @@ public final class CommandCodec {
     private final ByteReader in;
     private final List<String> names = new ArrayList<>();
     private final List<Relevance> relevances = new ArrayList<>();
+    private final List<Form> forms = new ArrayList<>();
     private String markedKey = "";
     private long lastMs;
     private long lastBeat;
@@ -464,6 +504,13 @@ public final class CommandCodec {
             new Command.ListSites(
                 new SiteList(in.readList(this::group), in.readList(this::name)), time());
         case KNOWN -> known();
+        case BLOCK ->
+            new Command.Block(
+                in.readSignedLong(),
+                in.readBoolean(),
+                in.readList(this::sentEvent),
+                in.readList(this::mark));
+        case FENCE -> new Command.Fence(in.readVarLong());
         case SENT -> new Command.Sent(in.readSignedLong(), in.readList(this::mark));
         default -> throw new UnknownFormatException("commands of kind " + kind);
       };
@@ -571,6 +618,26 @@ public final class CommandCodec {
               : new Command.Known.Proof(
                   event.time() - in.readSignedLong(), count, in.readSignedLong());
       return new Command.Known(lane, key, event, columns, proof);
+    }
+
+    private Command.SentEvent sentEvent() {
+      int number = in.readVarInt();
+      require(number >= 0 && number <= forms.size(), "unknown form of event");
+      if (number == forms.size()) {
+        forms.add(new Form(name(), in.readVarInt(), Plain.readProjection(in)));
+      }
+      Form form = forms.get(number);
+      require(
+          form.columns().columns().length() <= form.width() && form.width() <= MOST_COLUMNS,
+          "an event's columns are out of range");
+      long timeMs = time();
+      String site = name();
+      Value[] values = new Value[form.width()];
+      for (int column = 0; column < values.length; column++) {
+        values[column] = form.columns().columns().get(column) ? in.readValue() : Value.ABSENT;
+      }
+      return new Command.SentEvent(
+          form.stream(), new Event(timeMs, site, List.of(values)), form.columns());
     }
 
     private Command.Mark mark() {

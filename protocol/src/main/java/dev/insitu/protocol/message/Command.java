@@ -2,7 +2,6 @@ package dev.insitu.protocol.message;
 
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.catalog.Relevance;
-import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.cluster.SiteList;
@@ -344,7 +343,10 @@ public sealed interface Command {
     public static final long DOUBTED = Message.Subscribe.NEVER;
   }
 
-  /** An event of an unreachable site that keeps some of a key's windows pending. */
+  /**
+   * Only in data format 8: an event of an unreachable site that keeps some of a key's windows
+   * pending.
+   */
   record Known(int lane, String key, Event event, Projection columns, Proof proof)
       implements Command {
     /**
@@ -358,23 +360,14 @@ public sealed interface Command {
      */
     public record Proof(long fromMs, int count, long lostBeat) {
       public static final Proof NONE = new Proof(0, 0, 0);
-
-      /** Proves nothing, and outdates the site's proofs for the key that were made by this beat. */
-      public static Proof withdrawingUntil(long beat) {
-        return new Proof(Time.MAX_TIME, 1, beat + 1);
-      }
     }
 
     public Known(int lane, String key, Event event, Projection columns) {
       this(lane, key, event, columns, Proof.NONE);
     }
 
-    public Known with(Proof other) {
-      return new Known(lane, key, event, columns, other);
-    }
-
     public Known withoutProof() {
-      return with(Proof.NONE);
+      return new Known(lane, key, event, columns);
     }
 
     @Override
@@ -389,7 +382,33 @@ public sealed interface Command {
    */
   record Pending(List<PendingWindow> windows) implements Command {}
 
-  /** What sites have sent to an owner, which noted the last of it in this beat. */
+  /**
+   * What sites have sent to an owner, which noted the last of it in this beat.
+   *
+   * @param keptLong whether it was sent for windows of over an hour
+   * @param marks for events whose values are not here, as those of violations are not
+   */
+  record Block(long beat, boolean keptLong, List<SentEvent> events, List<Mark> marks)
+      implements Command {
+    public static final Block EMPTY = new Block(0, false, List.of(), List.of());
+
+    /** An empty one whose lists can be added to. */
+    public static Block growing(long beat, boolean keptLong) {
+      return new Block(beat, keptLong, new ArrayList<>(1), new ArrayList<>(0));
+    }
+
+    public int size() {
+      return events.size() + marks.size();
+    }
+  }
+
+  /** An event of a stream, of which only these columns are known. The others have no values. */
+  record SentEvent(String stream, Event event, Projection columns) {}
+
+  /** The owner of the alerts that follow in this entry had read so many blocks of the log. */
+  record Fence(long position) implements Command {}
+
+  /** What data format 8 has in place of a {@link Block}. */
   record Sent(long beat, List<Mark> marks) implements Command {}
 
   /**

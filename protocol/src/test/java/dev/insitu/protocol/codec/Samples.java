@@ -283,9 +283,22 @@ final class Samples {
         relevance, flag() ? "+1" : text(), flag() ? "s0" : text(), time(), flag() ? 0 : time());
   }
 
+  private Command.SentEvent sentEvent() {
+    List<Value> values = values();
+    return new Command.SentEvent(
+        flag() ? "calls" : text(),
+        new Event(time(), flag() ? "s0" : text(), values),
+        Projection.of(values));
+  }
+
   Command command() {
     return switch (random.nextInt(15)) {
-      case 14 -> new Command.Sent(number(), few(this::mark));
+      case 14 ->
+          flag()
+              ? new Command.Sent(number(), few(this::mark))
+              : flag()
+                  ? new Command.Fence(lane())
+                  : new Command.Block(number(), flag(), few(this::sentEvent), few(this::mark));
       case 13 ->
           new Command.Checkpoint(
               number(),

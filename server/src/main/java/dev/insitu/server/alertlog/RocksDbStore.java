@@ -41,7 +41,6 @@ import org.rocksdb.RocksIterator;
 import org.rocksdb.RocksObject;
 import org.rocksdb.Slice;
 import org.rocksdb.SstFileReader;
-import org.rocksdb.StringAppendOperator;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 import org.slf4j.Logger;
@@ -118,9 +117,7 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
       format.setBlockSize(16 << 10);
     }
     ColumnFamilyOptions family = own(new ColumnFamilyOptions());
-    if (table == Table.MARKS) {
-      family.setMergeOperator(own(new StringAppendOperator("")));
-    }
+
     return new ColumnFamilyDescriptor(
         table == Table.STATE
             ? RocksDB.DEFAULT_COLUMN_FAMILY
@@ -188,8 +185,7 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
             for (Write write : batch.writes()) {
               if (write instanceof Put put) {
                 atomic.put(handle(put.table()), put.key(), put.value());
-              } else if (write instanceof Append append) {
-                atomic.merge(handle(Table.MARKS), append.key(), append.value());
+
               } else if (write instanceof Delete delete) {
                 atomic.delete(handle(delete.table()), delete.key());
               } else if (write instanceof DeleteRange range) {

@@ -58,7 +58,6 @@ class RocksDbStoreTest {
         Batch batch = new Batch();
         batch.delete(table, Rows.of(key + random.nextInt(3)));
         batch.put(table, Rows.of(key), Rows.of(step));
-        batch.appendToMarks(Rows.of(key), Rows.of(step));
         if (random.nextInt(10) == 0) {
           batch.deleteRange(table, Rows.of(key - 5), Rows.of(key + random.nextInt(2)));
         }

@@ -43,7 +43,8 @@ public final class EntryModel {
     LANE,
     OPEN_FROM,
     OPEN_SINCE,
-    SEATS
+    SEATS,
+    FENCE
   }
 
   private enum Flag {
@@ -51,7 +52,9 @@ public final class EntryModel {
     RESTORED_EXACTLY,
     ALERT,
     SENT,
-    CHECKPOINT
+    CHECKPOINT,
+    BLOCK,
+    FENCE
   }
 
   private final Coder coder;
@@ -63,6 +66,8 @@ public final class EntryModel {
   private final SteadyModel alertSeats;
   private final Lazy<SummaryModel> summaries;
   private final MarkModel marks;
+  private final Lazy<BlockModel> blocks;
+  private long lastFence;
   private long lastBeat;
   private int lastSeats;
   private OpenKey lastOpen = BLANK_KEY;
@@ -77,6 +82,7 @@ public final class EntryModel {
     this.alertSeats = new SteadyModel(coder, 1);
     this.summaries = new Lazy<>(() -> new SummaryModel(coder));
     this.marks = new MarkModel(coder, keys);
+    this.blocks = new Lazy<>(() -> new BlockModel(coder, marks));
   }
 
   /** Takes any bytes, and the decoder none. */
@@ -124,13 +130,27 @@ public final class EntryModel {
       return checkpoint(given instanceof Checkpoint checkpoint ? checkpoint : BLANK_CHECKPOINT);
     }
     // No command is stored in no bytes, so those can stand for a form that level 8 lacks.
-    byte[] bytes = bytes(isSummarized ? new byte[0] : CommandCodec.encode(List.of(given)));
+    boolean isOfLevel9 =
+        isSummarized || given instanceof Command.Block || given instanceof Command.Fence;
+    byte[] bytes = bytes(isOfLevel9 ? new byte[0] : CommandCodec.encode(List.of(given)));
     if (bytes.length == 0) {
-      return summarized(alert);
+      return ofLevel9(given, alert);
     }
     List<Command> stored = CommandCodec.decode(bytes);
     require(stored.size() == 1, "a command is garbled");
     return stored.get(0);
+  }
+
+  private Command ofLevel9(Command given, Command.Alert alert) {
+    if (flag(Flag.BLOCK, given instanceof Command.Block)) {
+      return blocks.get().code(given instanceof Command.Block block ? block : Command.Block.EMPTY);
+    } else if (flag(Flag.FENCE, given instanceof Command.Fence)) {
+      lastFence =
+          number(
+              Field.FENCE, lastFence, given instanceof Command.Fence fence ? fence.position() : 0);
+      return new Command.Fence(lastFence);
+    }
+    return summarized(alert);
   }
 
   private Command.Alert summarized(Command.Alert given) {

@@ -1,4 +1,4 @@
-package dev.insitu.coordinator.marks;
+package dev.insitu.coordinator.sent;
 
 import static dev.insitu.coordinator.log.TestLog.alert;
 import static dev.insitu.coordinator.log.TestLog.settled;
@@ -12,23 +12,20 @@ import dev.insitu.coordinator.log.TestLog;
 import dev.insitu.protocol.catalog.Relevance;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.FeatureLevel;
-import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Command.Mark;
 import dev.insitu.rules.Script;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-class SentMarksTest {
+class Format8RowsTest {
   private static final long WITHIN_MS = 60_000;
   private static final Relevance EACH = Relevance.of(TestLog.SCRIPT.rules().get(0));
 
   private final KeyValueStore store = new InMemoryStore();
-  private final TestLog log = new TestLog(store);
+  private final TestLog log = new TestLog(store, FeatureLevel.V8);
 
   @Test
   void anAlertIsRefusedIfItLeavesOutASiteThatIsMarkedInItsWindow() {
@@ -55,7 +52,7 @@ class SentMarksTest {
     for (long timeMs : timesMs) {
       for (long endMs :
           List.of(timeMs - 1, timeMs, timeMs + 2 * WITHIN_MS - 1, timeMs + 2 * WITHIN_MS)) {
-        assertThat(restarted.isDue(alert("each", "+1", endMs, "s0")))
+        assertThat(restarted.isDue(alert("each", "+1", endMs, "s0"), 0))
             .isEqualTo(
                 LongStream.of(timesMs).noneMatch(it -> it <= endMs && endMs < it + 2 * WITHIN_MS));
       }
@@ -68,60 +65,10 @@ class SentMarksTest {
     assertThat(storedBytes()).isBetween(1L, 64L);
 
     log.apply(settled(1_000_000 + Time.KEPT_MS));
-    assertThat(log.state.isDue(alert("each", "+1", 1_000_000, "s0"))).isFalse();
+    assertThat(log.state.isDue(alert("each", "+1", 1_000_000, "s0"), 0)).isFalse();
 
     log.apply(settled(1_200_000 + Time.KEPT_MS));
     assertThat(storedBytes()).isZero();
-  }
-
-  /** Each restart forgets that the row is busy, so that its marks are appended. */
-  @Test
-  void marksThatWereAppendedToARowOfTheOldFormatAreJoinedWithIt() {
-    write(sent(9, "+1", 1_000, 200_000), FeatureLevel.V8);
-    write(sent(3, "+1", 130_000), FeatureLevel.V9);
-    write(sent(4, "+1", 128, 140_000), FeatureLevel.V9);
-    SentMarks marks = new SentMarks(store);
-    marks.load();
-
-    List<Mark> joined =
-        List.of(
-            new Mark(EACH, "+1", "s0", 128, 1_000), new Mark(EACH, "+1", "s0", 130_000, 200_000));
-    assertThat(marks.of(EACH, "+1", "s0", 0, Time.MAX_TIME)).isEqualTo(joined);
-    assertThat(marks.ofShard(Shards.of("+1"), Map.of("s0", 9L)).next(9, 9)).isEqualTo(joined);
-  }
-
-  @Test
-  void nothingIsAppendedWhileTheReleaseMustBeAbleToReadTheStore() {
-    assertThat(write(sent(0, "+1", 7), FeatureLevel.V8))
-        .allMatch(KeyValueStore.Put.class::isInstance);
-    assertThat(write(sent(0, "+1", 8), FeatureLevel.V9))
-        .anyMatch(KeyValueStore.Append.class::isInstance);
-  }
-
-  private List<KeyValueStore.Write> write(Command.Sent sent, FeatureLevel level) {
-    SentMarks marks = new SentMarks(store);
-    marks.load();
-    KeyValueStore.Batch batch = new KeyValueStore.Batch();
-    marks.add(batch, sent, level);
-    store.write(batch);
-    return batch.writes();
-  }
-
-  @Test
-  void aShardsRecentMarksAreFoundAFewAtATime() {
-    List<String> keys =
-        LongStream.range(0, 2_000).mapToObj(i -> "+" + i).filter(it -> Shards.of(it) == 0).toList();
-    keys.forEach(key -> log.apply(sent(key.endsWith("0") ? 4 : 5, key, 7)));
-
-    List<Mark> found = new ArrayList<>();
-    for (var left = log.state.marks().ofShard(0, Map.of("s0", 5L, "s1", 0L)); !left.isDone(); ) {
-      found.addAll(left.next(4, 3));
-    }
-
-    assertThat(found)
-        .map(Mark::key)
-        .containsExactlyInAnyOrderElementsOf(
-            keys.stream().filter(it -> !it.endsWith("0")).toList());
   }
 
   @Test

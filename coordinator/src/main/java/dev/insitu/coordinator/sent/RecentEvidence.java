@@ -1,5 +1,8 @@
-package dev.insitu.coordinator.alerts;
+package dev.insitu.coordinator.sent;
 
+import dev.insitu.coordinator.alerts.AlertFilter;
+import dev.insitu.coordinator.alerts.AlertPage;
+import dev.insitu.coordinator.alerts.RecordLog;
 import dev.insitu.protocol.message.Command;
 import java.util.ArrayDeque;
 import java.util.Comparator;

@@ -1,8 +1,7 @@
-package dev.insitu.coordinator.marks;
+package dev.insitu.coordinator.revision;
 
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeyEvaluation;
-import dev.insitu.coordinator.revision.CountedEvents;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.protocol.catalog.LaneRule;

@@ -1,4 +1,4 @@
-package dev.insitu.coordinator.alerts;
+package dev.insitu.coordinator.sent;
 
 import static dev.insitu.coordinator.log.TestLog.alert;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -7,6 +7,7 @@ import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.coordinator.log.InMemoryStore;
 import dev.insitu.coordinator.log.KeyValueStore;
 import dev.insitu.coordinator.log.TestLog;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Value;
@@ -19,7 +20,7 @@ class RecentEvidenceTest {
   private static final long WITHIN_MS = 60_000;
 
   private final KeyValueStore store = new InMemoryStore();
-  private final TestLog log = new TestLog(store);
+  private final TestLog log = new TestLog(store, FeatureLevel.V8);
 
   @Test
   void anAlertIsRefusedIfItLeavesOutASiteThatTheLogShowsInItsWindow() {
@@ -40,7 +41,7 @@ class RecentEvidenceTest {
     Command.Alert passing = alert("each", "+1", 101_000, "s0");
     log.apply(showing(100_000, 100_000), passing);
     assertThat(log.state.records().count()).isOne();
-    assertThat(log.state.isDue(passing)).isFalse();
+    assertThat(log.state.isDue(passing, 0)).isFalse();
   }
 
   @Test
@@ -50,12 +51,12 @@ class RecentEvidenceTest {
     for (int other = 1; other < RecentEvidence.RECORDS; other++) {
       log.apply(alert("each", "other", other));
     }
-    assertThat(log.state.isDue(passing)).isFalse();
-    assertThat(restarted().isDue(passing)).isFalse();
+    assertThat(log.state.isDue(passing, 0)).isFalse();
+    assertThat(restarted().isDue(passing, 0)).isFalse();
 
     log.apply(alert("each", "other", 0));
-    assertThat(log.state.isDue(passing)).isTrue();
-    assertThat(restarted().isDue(passing)).isTrue();
+    assertThat(log.state.isDue(passing, 0)).isTrue();
+    assertThat(restarted().isDue(passing, 0)).isTrue();
   }
 
   private AlertLogStateMachine restarted() {

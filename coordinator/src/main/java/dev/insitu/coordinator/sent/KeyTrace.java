@@ -1,0 +1,129 @@
+package dev.insitu.coordinator.sent;
+
+import dev.insitu.coordinator.state.PushedEvent;
+import dev.insitu.protocol.catalog.Lane;
+import dev.insitu.protocol.catalog.LaneRule;
+import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.Shards;
+import dev.insitu.protocol.message.Command.Block;
+import dev.insitu.protocol.message.Command.Mark;
+import dev.insitu.protocol.message.Command.SentEvent;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.WorkBudget;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** What the log has of one key, in a size that is bounded however many events that is. */
+final class KeyTrace {
+  /** Beyond so many events, by {@link PushedEvent#units}, it keeps one in every few seconds. */
+  private static final int MOST_KEPT = 1024;
+
+  /** Events that this does not pay for are not tested, and so may be relevant. */
+  private static final long MOST_TESTING_UNITS = 20 * WorkBudget.UNITS_PER_MILLISECOND;
+
+  private static final int FEW_MARKS = 64;
+
+  final String key;
+  final Set<SentEvent> events = new LinkedHashSet<>();
+
+  /** Those that the log has as such, without their events. */
+  List<Mark> logged = new ArrayList<>();
+
+  /** One for each run of the events that may be relevant to a rule of the lane. */
+  List<Mark> tested = new ArrayList<>();
+
+  private final Lane lane;
+  private final Keying keying;
+  private final Object2IntOpenHashMap<SentIndex.Chunk> entriesRead = new Object2IntOpenHashMap<>(2);
+  private final LongOpenHashSet sampledGrains = new LongOpenHashSet(0);
+  private int units;
+  private int rows;
+
+  KeyTrace(String key, Lane lane, Keying keying, SentLog log) {
+    this.key = key;
+    this.lane = lane;
+    this.keying = keying;
+    log.format8()
+        .forEachKnown(lane.id(), key, known -> keep(keying.sent(known.event(), known.columns())));
+  }
+
+  /**
+   * Whether an event with the rule's key holds its windows. It does unless it is known to be
+   * irrelevant.
+   */
+  private static boolean holds(SentEvent sent, Lane lane, LaneRule rule, WorkBudget work) {
+    // Under that plan a rule is sent all its events, so one that came only for others is not its.
+    boolean isOfOthers =
+        lane.plan() == Plan.CENTRAL
+            && !sent.columns().covers(rule.columns())
+            && !mayPredate(sent.event().time(), lane, rule);
+    return !isOfOthers
+        && rule.rule().covers(sent.event().site())
+        && (work.spent() > MOST_TESTING_UNITS
+            || rule.mayPassTests(sent.event(), sent.columns(), work));
+  }
+
+  /** Whether an event of this instant may have been sent before the rule's tests came. */
+  static boolean mayPredate(long timeMs, Lane lane, LaneRule rule) {
+    return timeMs <= lane.starterOf(rule).fromMs() + Time.EARLIEST_MS;
+  }
+
+  /** How many rows it would take to make it again. */
+  int rows() {
+    return rows;
+  }
+
+  /** Takes in the key's rows in these chunks that it has not read yet. */
+  void readOn(List<IndexView.Followed> chunks, long hash, SentLog log) {
+    WorkBudget work = WorkBudget.of(WorkBudget.MOST_UNCANCELLABLE);
+    int tag = SentIndex.tagOf(hash);
+    int joinedSize = tested.size();
+    for (IndexView.Followed one : chunks) {
+      int from = entriesRead.put(one.chunk, one.entries);
+      for (SentIndex.Place place :
+          one.chunk.placesOf(Shards.ofHash(hash), from, one.entries, other -> other == tag)) {
+        add(log.read(place.row), work);
+        if (tested.size() > FEW_MARKS + 2 * joinedSize) {
+          tested = new ArrayList<>(Mark.joined(tested));
+          joinedSize = tested.size();
+        }
+      }
+    }
+    tested = new ArrayList<>(Mark.joined(tested));
+    logged = new ArrayList<>(Mark.joined(logged));
+  }
+
+  private void add(Block row, WorkBudget work) {
+    rows++;
+    row.marks().stream().filter(mark -> key.equals(keying.keyOf(mark))).forEach(logged::add);
+    for (SentEvent sent : row.events()) {
+      if (key.equals(keying.keyOf(sent))) {
+        keep(sent);
+        addMarks(sent, key, lane, work, tested);
+      }
+    }
+  }
+
+  /** Adds a mark for each rule of a lane whose windows an event of this key holds. */
+  static void addMarks(SentEvent sent, String key, Lane lane, WorkBudget work, List<Mark> marks) {
+    Event event = sent.event();
+    for (LaneRule rule : lane.members()) {
+      if (holds(sent, lane, rule, work)) {
+        marks.add(new Mark(rule.relevance(), key, event.site(), event.time(), event.time()));
+      }
+    }
+  }
+
+  private void keep(SentEvent sent) {
+    int size = PushedEvent.unitsOf(sent.event().values());
+    boolean isWanted =
+        units < MOST_KEPT
+            || (units < 2 * MOST_KEPT && sampledGrains.add(Time.floor(sent.event().time())));
+    units += isWanted && events.add(sent) ? size : 0;
+  }
+}

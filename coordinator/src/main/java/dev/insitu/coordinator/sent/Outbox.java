@@ -1,0 +1,302 @@
+package dev.insitu.coordinator.sent;
+
+import dev.insitu.coordinator.state.KeyStateStore;
+import dev.insitu.coordinator.state.PushedEvent;
+import dev.insitu.coordinator.state.SiteId;
+import dev.insitu.protocol.cluster.Shards;
+import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.message.Command.Block;
+import dev.insitu.protocol.message.Command.Mark;
+import dev.insitu.protocol.message.Command.SentEvent;
+import dev.insitu.rules.Rule;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the sites have sent to this coordinator, and it has yet to see in the log. That gathers for
+ * a beat, and is then sent until the log has it, even if its shard has moved meanwhile, as nobody
+ * else may know of it. Safe for concurrent use.
+ */
+public final class Outbox {
+  /**
+   * With so many bytes that have missed their beat, the log is too slow for what the sites send.
+   */
+  private static final int MANY_BYTES = 1 << 20;
+
+  /** An entry stays small enough to be compressed on its way. */
+  private static final int ENTRY_BYTES = 6 << 10;
+
+  /** About what an ordinary event or a mark takes in an entry. */
+  private static final int ITEM_BYTES = 16;
+
+  /** A flood may lie under very many other keys. */
+  private static final int MOST_OTHERS = 64;
+
+  private enum State {
+    WAITING,
+    IN_FLIGHT,
+    LOGGED
+  }
+
+  /** What one site has sent of one key at once. */
+  static final class Part {
+    private final int shard;
+    private final String key;
+    private final Keying keying;
+    private final SiteId site;
+    private final Block block;
+    private final long sinceBeat;
+    private final boolean isFormat8;
+    private final int bytes;
+    private State state = State.WAITING;
+    private @Nullable CompletableFuture<Void> logged;
+
+    /** A replay from the beat would bring it again. */
+    Part(
+        int shard,
+        String key,
+        Keying keying,
+        SiteId site,
+        Block block,
+        long sinceBeat,
+        boolean isFormat8) {
+      this.shard = shard;
+      this.key = key;
+      this.keying = keying;
+      this.site = site;
+      this.block = block;
+      this.sinceBeat = sinceBeat;
+      this.isFormat8 = isFormat8;
+      int size = ITEM_BYTES * block.size() + key.length() / 2;
+      for (SentEvent sent : block.events()) {
+        size += KeyStateStore.OBJECT_BYTES * (PushedEvent.unitsOf(sent.event().values()) - 1);
+      }
+      this.bytes = size;
+    }
+
+    private long timeMs() {
+      return block.events().isEmpty() ? 0 : block.events().get(0).event().time();
+    }
+  }
+
+  /** The parts that depend on one entry, and the commands that it must begin with. */
+  public record Taken(List<Part> parts, List<Command> commands) {}
+
+  /** What a command tells of: the events of some keys, and some parts of others. */
+  public record Shown(List<String> keys, List<Part> others) {
+    public static Shown of(List<String> keys) {
+      return new Shown(keys, List.of());
+    }
+  }
+
+  private static final Comparator<Part> ORDER =
+      Comparator.<Part>comparingInt(part -> part.site.seat()).thenComparingLong(Part::timeMs);
+
+  /** By shard, the oldest first. Logged parts leave only from the front. */
+  private final List<Deque<Part>> byShard =
+      Stream.<Deque<Part>>generate(ArrayDeque::new).limit(Shards.COUNT).toList();
+
+  // Both may also hold parts that have been taken out of their turn.
+  private final List<Part> gathering = new ArrayList<>();
+  private final Deque<Part> due = new ArrayDeque<>();
+
+  private final Object2IntOpenHashMap<String> partsBySite = new Object2IntOpenHashMap<>();
+  private long bytes;
+  private long bytesInFlight;
+
+  /** A flood is cut up, so that each of its parts fits an entry. */
+  synchronized void add(Part part) {
+    List<SentEvent> events = part.block.events();
+    if (part.bytes > ENTRY_BYTES / 2 && events.size() > 1) {
+      add(piece(part, events.subList(0, events.size() / 2), part.block.marks()));
+      add(piece(part, events.subList(events.size() / 2, events.size()), List.of()));
+      return;
+    }
+    byShard.get(part.shard).add(part);
+    gathering.add(part);
+    partsBySite.addTo(part.site.name(), 1);
+    bytes += part.bytes;
+  }
+
+  private static Part piece(Part of, List<SentEvent> events, List<Mark> marks) {
+    Block block = new Block(of.block.beat(), of.block.keptLong(), events, marks);
+    return new Part(of.shard, of.key, of.keying, of.site, block, of.sinceBeat, of.isFormat8);
+  }
+
+  /** Lets all go that has gathered. It goes site by site, so that each site gets one row of it. */
+  public synchronized void release() {
+    gathering.sort(ORDER);
+    due.addAll(gathering);
+    gathering.clear();
+  }
+
+  /** Completes when the log has all that these keys have here now. That goes first, and at once. */
+  public synchronized CompletableFuture<Void> whenLogged(Collection<String> keys) {
+    List<CompletableFuture<Void>> awaited = new ArrayList<>();
+    for (Part part : partsOf(new HashSet<>(keys))) {
+      if (part.logged == null) {
+        part.logged = new CompletableFuture<>();
+        due.addFirst(part);
+      }
+      awaited.add(part.logged);
+    }
+    return CompletableFuture.allOf(awaited.toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** A replay from this beat would bring all again that the shard has here. */
+  public synchronized long sinceBeat(int shard) {
+    return unlogged(shard).mapToLong(part -> part.sinceBeat).min().orElse(Long.MAX_VALUE);
+  }
+
+  public synchronized boolean isBehind() {
+    return bytes >= MANY_BYTES && !due.isEmpty();
+  }
+
+  /** Adds the heap that a shard's parts take, to an array that is indexed by seat. */
+  public synchronized void addHeldBytes(int shard, long[] bySeat) {
+    unlogged(shard)
+        .filter(part -> part.site.seat() < bySeat.length)
+        .forEach(
+            part ->
+                bySeat[part.site.seat()] +=
+                    part.bytes + (long) KeyStateStore.OBJECT_BYTES * part.block.size());
+  }
+
+  /**
+   * What must reach the log no later than an alert: its key's events, and those of its window that
+   * a site which it leaves out has sent under another key.
+   */
+  public synchronized Shown shownBy(Command.Alert alert, Rule rule) {
+    if (alert.unheard().stream().allMatch(site -> partsBySite.getInt(site) == 0)) {
+      return Shown.of(List.of(alert.key()));
+    }
+    Keying keying = new Keying(rule.stream(), rule.key());
+    Set<String> leftOut = Set.copyOf(alert.unheard());
+    long firstMs = alert.endMs() - rule.withinMs() + 1;
+    return new Shown(
+        List.of(alert.key()),
+        byShard.stream()
+            .flatMap(Deque::stream)
+            .filter(part -> part.state != State.LOGGED && leftOut.contains(part.site.name()))
+            .filter(part -> !part.key.equals(alert.key()))
+            .filter(part -> keying.isIn(part.block, alert.key(), firstMs, alert.endMs()))
+            .limit(MOST_OTHERS)
+            .toList());
+  }
+
+  /** The next entry's worth of what is due, unless so many bytes are in flight already. */
+  public synchronized Taken takeNext(int mostInFlight) {
+    List<Part> taken = new ArrayList<>(0);
+    long untilBytes = bytesInFlight < mostInFlight ? bytesInFlight + ENTRY_BYTES : 0;
+    while (!due.isEmpty() && bytesInFlight < untilBytes) {
+      take(due.remove(), taken);
+    }
+    return new Taken(taken, commandsFor(taken));
+  }
+
+  /**
+   * Takes these keys out of their turn. What is in flight of them comes again, as an earlier entry
+   * may be lost while a later one is not. A flood waits for its turn, and marks stand in for it.
+   */
+  public synchronized Taken takeAll(List<Shown> shown) {
+    Set<String> keys = new HashSet<>();
+    shown.forEach(one -> keys.addAll(one.keys()));
+    Object2IntOpenHashMap<String> bytesByKey = new Object2IntOpenHashMap<>();
+    List<Part> taken = new ArrayList<>();
+    List<Part> sent = new ArrayList<>();
+    for (Part part : partsOf(keys)) {
+      if (bytesByKey.addTo(part.key, part.bytes) < ENTRY_BYTES) {
+        take(part, taken);
+        sent.add(part);
+      } else {
+        List<Mark> marks = new ArrayList<>(part.block.marks());
+        marks.addAll(part.keying.marksOf(part.key, part.block.events()));
+        sent.add(piece(part, List.of(), marks));
+      }
+    }
+    for (Shown one : shown) {
+      one.others().forEach(part -> take(part, taken));
+      sent.addAll(one.others());
+    }
+    return new Taken(taken, commandsFor(sent));
+  }
+
+  /** The entry that took these has been applied here, or else may be lost. */
+  public void finish(Taken taken, boolean applied) {
+    land(taken.parts(), applied).forEach(waiter -> waiter.complete(null));
+  }
+
+  private synchronized List<CompletableFuture<Void>> land(List<Part> parts, boolean applied) {
+    List<CompletableFuture<Void>> waiters = new ArrayList<>(0);
+    for (int i = parts.size() - 1; i >= 0; i--) {
+      Part part = parts.get(i);
+      part.state = applied ? State.LOGGED : State.WAITING;
+      bytesInFlight -= part.bytes;
+      if (applied) {
+        forget(part);
+        Optional.ofNullable(part.logged).ifPresent(waiters::add);
+      } else {
+        due.addFirst(part);
+      }
+    }
+    return waiters;
+  }
+
+  private void forget(Part logged) {
+    bytes -= logged.bytes;
+    partsBySite.addTo(logged.site.name(), -1);
+    Deque<Part> own = byShard.get(logged.shard);
+    while (!own.isEmpty() && own.element().state == State.LOGGED) {
+      own.remove();
+    }
+  }
+
+  private void take(Part part, List<Part> taken) {
+    if (part.state == State.WAITING) {
+      part.state = State.IN_FLIGHT;
+      bytesInFlight += part.bytes;
+      taken.add(part);
+    }
+  }
+
+  private Stream<Part> unlogged(int shard) {
+    return byShard.get(shard).stream().filter(part -> part.state != State.LOGGED);
+  }
+
+  private List<Part> partsOf(Set<String> keys) {
+    return keys.stream()
+        .map(Shards::of)
+        .distinct()
+        .sorted()
+        .flatMap(this::unlogged)
+        .filter(part -> keys.contains(part.key))
+        .toList();
+  }
+
+  /** One block for the parts that are kept long, and one for the others. */
+  private static List<Command> commandsFor(List<Part> parts) {
+    long beat = parts.stream().mapToLong(part -> part.block.beat()).max().orElse(0);
+    List<Block> blocks = List.of(Block.growing(beat, false), Block.growing(beat, true));
+    for (Part part : parts) {
+      Block block = blocks.get(part.block.keptLong() ? 1 : 0);
+      block.events().addAll(part.block.events());
+      block.marks().addAll(part.block.marks());
+    }
+    boolean isFormat8 = parts.stream().allMatch(part -> part.isFormat8);
+    return blocks.stream()
+        .filter(block -> block.size() > 0)
+        .<Command>map(block -> isFormat8 ? new Command.Sent(beat, block.marks()) : block)
+        .toList();
+  }
+}

@@ -1,0 +1,227 @@
+package dev.insitu.coordinator.sent;
+
+import dev.insitu.coordinator.shard.LaneState;
+import dev.insitu.coordinator.shard.OpenKey;
+import dev.insitu.coordinator.shard.ShardBatch;
+import dev.insitu.coordinator.shard.ShardEnvironment;
+import dev.insitu.coordinator.state.PushedEvent;
+import dev.insitu.coordinator.state.SiteId;
+import dev.insitu.coordinator.state.Span;
+import dev.insitu.protocol.bounds.WeightLevel;
+import dev.insitu.protocol.catalog.LaneRule;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.FeatureLevel;
+import dev.insitu.protocol.cluster.Shards;
+import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.message.Command.Block;
+import dev.insitu.protocol.message.Command.Mark;
+import dev.insitu.protocol.message.Command.SentEvent;
+import dev.insitu.protocol.message.Projection;
+import dev.insitu.protocol.message.Statement;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.KeyedHash;
+import dev.insitu.rules.WorkBudget;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * Hands the {@link Outbox} each event that reaches one shard, and each that a site only names as a
+ * violation. It tests none of them, and reads no store.
+ *
+ * <p>An event that is restated is in the log already, unless it was sent since the checkpoint. Its
+ * key is then mentioned in the replay, and stays open until the event is here. So it is enough to
+ * log what a mention finds, and what is restated of undecided windows. {@code tools/sent.pml}
+ * checks that.
+ */
+public final class SentRecorder {
+  /** A site whose clock is lost takes events that are a day ahead. Only a liar's are later. */
+  private static final long FARTHEST_AHEAD_MS = 25 * 3_600_000;
+
+  private static final int MOST_REMEMBERED = 1 << 15;
+
+  /** Of a key with more events, the last so many are logged before it is shown. */
+  private static final int MOST_SHOWN = 1024;
+
+  private final int shard;
+  private final ShardEnvironment environment;
+  private final Collection<LaneState> lanes;
+  private final Set<String> laggards;
+
+  /** The sites that have yet to finish their first replay. */
+  private final Set<SiteId> unreplayed;
+
+  /** Fingerprints of events that were logged lately. A takeover brings each several times. */
+  private final LongOpenHashSet remembered = new LongOpenHashSet(0);
+
+  private boolean isReplaying = true;
+
+  public SentRecorder(
+      int shard,
+      ShardEnvironment environment,
+      Collection<LaneState> lanes,
+      Command.Checkpoint start) {
+    this.shard = shard;
+    this.environment = environment;
+    this.lanes = lanes;
+    this.laggards = start.laggards().keySet();
+    this.unreplayed = new HashSet<>(environment.sites().all());
+  }
+
+  public int shard() {
+    return shard;
+  }
+
+  /** Call it after the statements of each batch. */
+  public void update(ShardBatch.Sites sites) {
+    boolean wasReplaying = isReplaying;
+    isReplaying = Shards.contains(sites.replaying(), shard);
+    if (!isReplaying) {
+      unreplayed.removeIf(site -> sites.positions().get(site.seat()).heard());
+    }
+    if ((wasReplaying && !isReplaying) || remembered.size() > MOST_REMEMBERED) {
+      remembered.clear();
+      remembered.trim();
+    }
+  }
+
+  /** Takes a site's statements on one key, before they are applied. */
+  public void take(LaneState lane, ShardBatch.Statements from, List<Statement.OfKey> own) {
+    boolean isRestated =
+        from.kind() == ShardBatch.Kind.LOADED || from.kind() == ShardBatch.Kind.RESTATED;
+    String key = own.get(0).key();
+    Block part = null;
+    long changedFromMs = Time.MAX_TIME;
+    for (Statement.OfKey statement : own) {
+      if (statement instanceof Statement.Resend head) {
+        changedFromMs = Math.min(changedFromMs, head.changedFromMs());
+      } else if (statement instanceof Statement.Push push) {
+        if (part == null) {
+          part = newPart(lane);
+          changedFromMs =
+              isRestated ? Math.min(changedFromMs, lane.undecidedFromMs(key)) : Time.MIN_TIME;
+        }
+        if (!isRestated || push.timeMs() >= changedFromMs) {
+          Event event = lane.lane().restore(from.site().name(), key, push);
+          add(lane, key, event, push.columns(), isRestated, part);
+        }
+      } else if (statement instanceof Statement.Raise raise
+          && mayCount(raise.violationMs(), lane)) {
+        part = part == null ? newPart(lane) : part;
+        addViolation(lane, from.site(), raise, part);
+      } else if (isMention(from, statement)) {
+        part = part == null ? newPart(lane) : part;
+        Span span = Span.from(statement.raisesFromMs());
+        for (PushedEvent held : lane.peek(key).eventsOf(Set.of(from.site()), span)) {
+          add(lane, key, held.event(), held.columns(), true, part);
+        }
+      }
+    }
+    if (part != null) {
+      long keyBeat =
+          isRestated ? Math.min(lane.undecidedSinceBeat(key), replayBeat()) : OpenKey.NO_BEAT;
+      handOn(lane, key, from.site(), part, Math.min(from.sinceBeat(), keyBeat));
+    }
+  }
+
+  /** A verdict is about to tell of the key's events in a span, perhaps before the replay has. */
+  public void beforeShowing(LaneState lane, String key, Span span) {
+    if (unreplayed.isEmpty()) {
+      return;
+    }
+    List<PushedEvent> held = lane.peek(key).eventsOf(unreplayed, span);
+    Map<SiteId, Block> parts = new LinkedHashMap<>();
+    for (PushedEvent one : held.subList(Math.max(0, held.size() - MOST_SHOWN), held.size())) {
+      Block part = parts.computeIfAbsent(one.site(), unused -> newPart(lane));
+      add(lane, key, one.event(), one.columns(), true, part);
+    }
+    parts.forEach((site, part) -> handOn(lane, key, site, part, replayBeat()));
+  }
+
+  private boolean isMention(ShardBatch.Statements from, Statement.OfKey statement) {
+    return (from.kind() == ShardBatch.Kind.REPLAYED || from.kind() == ShardBatch.Kind.RECENT)
+        && statement instanceof Statement.Claim claim
+        && claim.level() == WeightLevel.NONE
+        && (unreplayed.contains(from.site()) || laggards.contains(from.site().name()));
+  }
+
+  /** A mention that is yet to come will take these events for logged, and hold no checkpoint. */
+  private long replayBeat() {
+    return isReplaying ? environment.alertLog().checkpointOf(shard).beat() : OpenKey.NO_BEAT;
+  }
+
+  private void add(
+      LaneState lane, String key, Event event, Projection columns, boolean isRepeat, Block part) {
+    boolean isNew = !(isRepeat || isReplaying) || remembered.add(fingerprint(key, event, columns));
+    if ((isNew || !isRepeat) && mayCount(event.time(), lane)) {
+      part.events().add(lane.unheardEvents().keying.sent(event, columns));
+    }
+  }
+
+  private static long fingerprint(String key, Event event, Projection columns) {
+    long place = KeyedHash.of(KeyedHash.of(key) + event.time()) + KeyedHash.of(event.site());
+    return place + Objects.hash(List.copyOf(event.values()), columns);
+  }
+
+  /** The site has tested that event itself. */
+  private static void addViolation(LaneState lane, SiteId site, Statement.Raise raise, Block part) {
+    LaneRule rule = lane.lane().member(raise.rule());
+    if (rule != null) {
+      long timeMs = raise.violationMs();
+      part.marks().add(new Mark(rule.relevance().fine(), raise.key(), site.name(), timeMs, timeMs));
+    }
+  }
+
+  private static boolean mayCount(long timeMs, LaneState lane) {
+    long nowMs = lane.context().nowMs();
+    return timeMs < nowMs + FARTHEST_AHEAD_MS
+        && timeMs > nowMs - Time.KEPT_MS - lane.lane().withinMs();
+  }
+
+  private static Block newPart(LaneState lane) {
+    return Block.growing(
+        lane.context().nowMs() / lane.context().beatMs(),
+        lane.lane().withinMs() > SentLog.LONGEST_SHORT_WINDOW_MS);
+  }
+
+  private void handOn(LaneState lane, String key, SiteId site, Block part, long sinceBeat) {
+    boolean isFormat8 = !environment.alertLog().catalog().level().allows(FeatureLevel.V9);
+    Block logged = isFormat8 ? asMarks(part) : part;
+    if (logged.size() > 0) {
+      environment
+          .proposer()
+          .outbox()
+          .add(
+              new Outbox.Part(
+                  shard, key, lane.unheardEvents().keying, site, logged, sinceBeat, isFormat8));
+    }
+  }
+
+  /** Format 8 has only marks, so each event is tested for every rule. */
+  private Block asMarks(Block part) {
+    List<Mark> marks = new ArrayList<>(part.marks());
+    WorkBudget work = WorkBudget.of(WorkBudget.MOST_UNCANCELLABLE);
+    for (LaneState lane : lanes) {
+      Map<String, List<Mark>> byKey = new LinkedHashMap<>();
+      for (SentEvent sent : part.events()) {
+        String key = lane.unheardEvents().keying.keyOf(sent);
+        if (key != null) {
+          KeyTrace.addMarks(
+              sent,
+              key,
+              lane.lane(),
+              work,
+              byKey.computeIfAbsent(key, unused -> new ArrayList<>()));
+        }
+      }
+      byKey.values().forEach(own -> marks.addAll(Mark.joined(own)));
+    }
+    return new Block(part.beat(), part.keptLong(), List.of(), marks);
+  }
+}

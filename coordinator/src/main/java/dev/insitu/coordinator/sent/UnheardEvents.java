@@ -1,0 +1,170 @@
+package dev.insitu.coordinator.sent;
+
+import dev.insitu.coordinator.evaluation.EvaluationContext;
+import dev.insitu.coordinator.evaluation.KeySnapshot;
+import dev.insitu.coordinator.shard.ShardEnvironment;
+import dev.insitu.coordinator.state.KeyState;
+import dev.insitu.coordinator.state.PushedEvent;
+import dev.insitu.coordinator.state.SiteId;
+import dev.insitu.coordinator.state.SiteIds;
+import dev.insitu.coordinator.state.Span;
+import dev.insitu.protocol.catalog.Lane;
+import dev.insitu.protocol.catalog.LaneRule;
+import dev.insitu.protocol.catalog.Overlap;
+import dev.insitu.protocol.catalog.Relevance;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.Shards;
+import dev.insitu.protocol.message.Command.Mark;
+import dev.insitu.protocol.message.Command.SentEvent;
+import dev.insitu.protocol.message.Statement;
+import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the log tells one lane of one shard about the events of unheard sites. An owner that takes
+ * over during a cut can't ask the site, yet must hold the same windows back as the last one. The
+ * log has the events themselves, so it does not matter which rule or key they were sent for.
+ */
+public final class UnheardEvents {
+  /** The traces of a few keys with more rows than this are kept, and only read on. */
+  private static final int MANY_ROWS = 16;
+
+  private static final int MOST_LONG_TRACES = 16;
+
+  final Keying keying;
+  private final int shard;
+  private final SentLog log;
+  private final SiteIds sites;
+  private final Object2ObjectLinkedOpenHashMap<String, KeyTrace> longTraces =
+      new Object2ObjectLinkedOpenHashMap<>(0);
+  private @Nullable KeyTrace lastTrace;
+  private IndexView view;
+
+  public UnheardEvents(int shard, Lane lane, ShardEnvironment environment) {
+    this.shard = shard;
+    this.keying = new Keying(lane.stream(), lane.key());
+    this.log = environment.alertLog().sent();
+    this.sites = environment.sites();
+    this.view = new IndexView(shard, keying, log);
+  }
+
+  /** Call it when the lane's members change. */
+  public void forgetTraces() {
+    longTraces.clear();
+    lastTrace = null;
+  }
+
+  /** Call it about once a second. */
+  public void tick(EvaluationContext context) {
+    follow(Set.of(), Time.MAX_TIME);
+    view.keep(context.unheardNames());
+  }
+
+  /** What the state and the log together know of a key in a span. */
+  public KeySnapshot snapshot(KeyState state, LaneRule rule, Span span, EvaluationContext context) {
+    long position = log.position();
+    KeyTrace trace = traceOf(state.key, span, context);
+    return trace == null
+        ? KeySnapshot.of(state, rule, span, List.of(), context).withMarks(List.of(), position)
+        : KeySnapshot.of(state, rule, span, lacking(trace, state, rule, span, context), context)
+            .withMarks(marksOf(trace, rule, span, context), position);
+  }
+
+  /** Whether an unheard site has sent an event of the key in this span that the rule may read. */
+  public boolean isMarked(String key, LaneRule rule, Span span, EvaluationContext context) {
+    KeyTrace trace = traceOf(key, span, context);
+    return trace != null && !marksOf(trace, rule, span, context).isEmpty();
+  }
+
+  private @Nullable KeyTrace traceOf(String key, Span span, EvaluationContext context) {
+    if (context.unheard().isEmpty()) {
+      return null;
+    }
+    follow(context.unheard(), span.firstMs());
+    long hash = Shards.hash(key);
+    List<IndexView.Followed> chunks = view.chunksWith(SentIndex.tagOf(hash));
+    if (chunks.isEmpty()) {
+      return null;
+    }
+    KeyTrace trace =
+        lastTrace != null && lastTrace.key.equals(key) ? lastTrace : longTraces.get(key);
+    trace = trace != null ? trace : new KeyTrace(key, context.lane(), keying, log);
+    trace.readOn(chunks, hash, log);
+    lastTrace = trace;
+    if (trace.rows() > MANY_ROWS) {
+      longTraces.putAndMoveToLast(key, trace);
+    }
+    if (longTraces.size() > MOST_LONG_TRACES) {
+      longTraces.removeFirst();
+    }
+    return trace;
+  }
+
+  private void follow(Set<SiteId> unheard, long fromMs) {
+    while (!view.follow(unheard, fromMs)) {
+      view = new IndexView(shard, keying, log);
+      forgetTraces();
+    }
+  }
+
+  private List<Mark> marksOf(KeyTrace trace, LaneRule rule, Span span, EvaluationContext context) {
+    return Stream.concat(
+            trace.tested.stream().filter(mark -> mark.relevance().equals(rule.relevance())),
+            trace.logged.stream()
+                .filter(mark -> counts(mark, rule, context.lane()))
+                .flatMap(mark -> Format8Rows.provenBy(mark, rule.relevance().gapMs())))
+        .filter(mark -> mark.meets(span.firstMs(), span.lastMs()))
+        .filter(mark -> unheardSite(mark.site(), context) != null)
+        .toList();
+  }
+
+  /**
+   * A mark for other tests counts if the texts prove that the rule reads all such events. If they
+   * prove nothing, it counts only if the rule came later.
+   */
+  private boolean counts(Mark mark, LaneRule rule, Lane lane) {
+    long digest = mark.relevance().digest();
+    if (digest == rule.relevance().digest() || Relevance.namesNoTests(digest)) {
+      return true;
+    }
+    Overlap overlap = log.overlaps.of(digest, rule);
+    return overlap == Overlap.ALL
+        || (overlap == Overlap.UNKNOWN && KeyTrace.mayPredate(mark.firstMs(), lane, rule));
+  }
+
+  /** The rule's events at unheard sites that the log has, and the state lacks. */
+  private List<PushedEvent> lacking(
+      KeyTrace trace, KeyState state, LaneRule rule, Span span, EvaluationContext context) {
+    List<PushedEvent> lacking = new ArrayList<>();
+    Set<Map.Entry<SiteId, Long>> places = new HashSet<>();
+    for (SentEvent sent : trace.events) {
+      long timeMs = sent.event().time();
+      SiteId site = unheardSite(sent.event().site(), context);
+      // An event may be logged twice, so they are told apart by site and instant alone. To miss a
+      // twin only understates a window, which its mark still holds.
+      if (site != null
+          && span.contains(new Span(timeMs, timeMs))
+          && sent.columns().covers(rule.columns())
+          && places.add(Map.entry(site, timeMs))
+          && PushedEvent.between(state.events(), timeMs, timeMs).stream()
+              .noneMatch(
+                  held -> held.site().equals(site) && held.columns().covers(rule.columns()))) {
+        lacking.add(
+            new PushedEvent(
+                sent.event(), site, PushedEvent.NEVER, Statement.Push.NO_SEQ, sent.columns()));
+      }
+    }
+    return lacking;
+  }
+
+  private @Nullable SiteId unheardSite(String name, EvaluationContext context) {
+    SiteId site = sites.named(name);
+    return site == null || context.hears(site) ? null : site;
+  }
+}
