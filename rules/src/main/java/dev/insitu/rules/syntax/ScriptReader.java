@@ -98,6 +98,7 @@ public final class ScriptReader {
             part ->
                 (part instanceof TestContext test && test.LIST() != null)
                     || part instanceof ChoiceContext
+                    || (part instanceof CreateRuleContext whole && !whole.joined.isEmpty())
                     || (part instanceof PrimaryContext term
                         && List.of("COALESCE", "LENGTH")
                             .contains(ExpressionReader.function(term))));
