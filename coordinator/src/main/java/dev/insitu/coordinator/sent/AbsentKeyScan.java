@@ -10,6 +10,7 @@ import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Command.Block;
 import dev.insitu.protocol.message.Command.SentEvent;
+import dev.insitu.protocol.message.Projection;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
@@ -84,7 +85,8 @@ public final class AbsentKeyScan {
   private void reopen(LaneState lane, Block row) {
     Keying keying = lane.unheardEvents().keying;
     for (SentEvent sent : row.events()) {
-      if (lane.lane().members().stream().anyMatch(rule -> sent.columns().covers(rule.columns()))) {
+      Projection known = keying.asRow(sent).columns();
+      if (lane.lane().members().stream().anyMatch(rule -> known.covers(rule.columns()))) {
         reopen(lane, keying.keyOf(sent), sent.event().time(), sent.event().time());
       }
     }

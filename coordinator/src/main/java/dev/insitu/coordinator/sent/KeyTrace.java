@@ -14,9 +14,9 @@ import dev.insitu.rules.WorkBudget;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 
 /** What the log has of one key, in a size that is bounded however many events that is. */
 final class KeyTrace {
@@ -29,7 +29,9 @@ final class KeyTrace {
   private static final int FEW_MARKS = 64;
 
   final String key;
-  final Set<SentEvent> events = new LinkedHashSet<>();
+
+  /** Each single, with the most copies of it that came together. */
+  final Map<SentEvent, Integer> events = new LinkedHashMap<>();
 
   /** Those that the log has as such, without their events. */
   List<Mark> logged = new ArrayList<>();
@@ -103,8 +105,8 @@ final class KeyTrace {
     row.marks().stream().filter(mark -> key.equals(keying.keyOf(mark))).forEach(logged::add);
     for (SentEvent sent : row.events()) {
       if (key.equals(keying.keyOf(sent))) {
-        keep(sent);
-        addMarks(sent, key, lane, work, tested);
+        keep(keying.asRow(sent));
+        addMarks(keying.asRow(sent), key, lane, work, tested);
       }
     }
   }
@@ -124,6 +126,11 @@ final class KeyTrace {
     boolean isWanted =
         units < MOST_KEPT
             || (units < 2 * MOST_KEPT && sampledGrains.add(Time.floor(sent.event().time())));
-    units += isWanted && events.add(sent) ? size : 0;
+    if (isWanted) {
+      int before = events.getOrDefault(sent.times(1), 0);
+      int copies = Math.max(before, Math.min(sent.copies(), MOST_KEPT));
+      events.put(sent.times(1), copies);
+      units += size * (copies - before);
+    }
   }
 }

@@ -6,8 +6,10 @@ import dev.insitu.protocol.message.Command.Mark;
 import dev.insitu.protocol.message.Command.SentEvent;
 import dev.insitu.protocol.message.Projection;
 import dev.insitu.rules.Event;
+import dev.insitu.rules.Join;
 import dev.insitu.rules.PartitionKey;
 import dev.insitu.rules.Schema;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -17,28 +19,59 @@ final class Keying {
   /** Equal for all rules with the same stream and key. */
   final Relevance relevance;
 
-  private final String stream;
+  private final Schema rows;
   private final PartitionKey key;
   private final Projection columns;
 
-  Keying(Schema stream, PartitionKey key) {
-    this.relevance = Relevance.ofKey(stream, key);
-    this.stream = stream.name();
+  Keying(Schema rows, PartitionKey key) {
+    this.relevance = Relevance.ofKey(rows, key);
+    this.rows = rows;
     this.key = key;
     this.columns = new Projection(key.columns());
   }
 
-  /** An event that was sent under this key, and so is known with the key's columns too. */
-  SentEvent sent(Event event, Projection sentColumns) {
-    return new SentEvent(stream, event, sentColumns.and(columns));
+  /**
+   * An event that was sent under this key, and so is known with the key's columns too. A row of a
+   * join is logged as the event of its stream.
+   */
+  SentEvent sent(Event row, Projection sentColumns) {
+    Projection known = sentColumns.and(columns);
+    Join join = rows.join();
+    Schema source = join == null ? null : join.sourceOf(row).orElse(null);
+    if (join == null || source == null) {
+      return new SentEvent(rows.name(), row, known);
+    }
+    Event event = join.eventOf(source, row);
+    BitSet own = new BitSet();
+    for (int column = 0; column < event.values().size(); column++) {
+      own.set(column, known.columns().get(join.position(source.name(), column)));
+    }
+    return new SentEvent(source.name(), event, new Projection(own));
+  }
+
+  /** The event as this keying's rules read it, if it is of one of their streams. */
+  SentEvent asRow(SentEvent sent) {
+    Join join = rows.join();
+    if (join == null || !rows.reads(sent.stream())) {
+      return sent;
+    }
+    BitSet known = new BitSet();
+    known.set(0, rows.columns().size());
+    int width = Schema.named(sent.stream(), join.sources()).orElseThrow().columns().size();
+    for (int column = 0; column < width; column++) {
+      known.set(join.position(sent.stream(), column), sent.columns().columns().get(column));
+    }
+    return new SentEvent(
+        rows.name(), rows.rowOf(sent.stream(), sent.event()), new Projection(known), sent.copies());
   }
 
   /** Null if it has no such key, or has come without the columns that would tell. */
   @Nullable String keyOf(SentEvent sent) {
-    return sent.stream().equals(stream)
-            && sent.columns().covers(columns)
-            && key.isPresent(sent.event())
-        ? key.of(sent.event())
+    SentEvent row = asRow(sent);
+    return row.stream().equals(rows.name())
+            && row.columns().covers(columns)
+            && key.isPresent(row.event())
+        ? key.of(row.event())
         : null;
   }
 

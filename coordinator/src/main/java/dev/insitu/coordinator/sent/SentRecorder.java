@@ -109,7 +109,7 @@ public final class SentRecorder {
         }
         if (!isRestated || push.timeMs() >= changedFromMs) {
           Event event = lane.lane().restore(from.site().name(), key, push);
-          add(lane, key, event, push.columns(), isRestated, part);
+          add(lane, event, push.columns(), part);
         }
       } else if (statement instanceof Statement.Raise raise
           && mayCount(raise.violationMs(), lane)) {
@@ -119,15 +119,21 @@ public final class SentRecorder {
         part = part == null ? newPart(lane) : part;
         Span span = Span.from(statement.raisesFromMs());
         for (PushedEvent held : lane.peek(key).eventsOf(Set.of(from.site()), span)) {
-          add(lane, key, held.event(), held.columns(), true, part);
+          add(lane, held.event(), held.columns(), part);
         }
       }
     }
-    if (part != null) {
-      long keyBeat =
-          isRestated ? Math.min(lane.undecidedSinceBeat(key), replayBeat()) : OpenKey.NO_BEAT;
-      handOn(lane, key, from.site(), part, Math.min(from.sinceBeat(), keyBeat));
+    if (part == null) {
+      return;
     }
+    long sinceBeat = from.sinceBeat();
+    if (isRestated || isOfReplay(from)) {
+      sinceBeat = Math.min(sinceBeat, Math.min(lane.undecidedSinceBeat(key), replayBeat()));
+      part.events().removeIf(sent -> !remember(key, sent));
+    } else if (isReplaying) {
+      part.events().forEach(sent -> remember(key, sent));
+    }
+    handOn(lane, key, from.site(), part, sinceBeat);
   }
 
   /** A verdict is about to tell of the key's events in a span, perhaps before the replay has. */
@@ -139,13 +145,18 @@ public final class SentRecorder {
     Map<SiteId, Block> parts = new LinkedHashMap<>();
     for (PushedEvent one : held.subList(Math.max(0, held.size() - MOST_SHOWN), held.size())) {
       Block part = parts.computeIfAbsent(one.site(), unused -> newPart(lane));
-      add(lane, key, one.event(), one.columns(), true, part);
+      add(lane, one.event(), one.columns(), part);
     }
+    parts.values().forEach(part -> part.events().removeIf(sent -> !remember(key, sent)));
     parts.forEach((site, part) -> handOn(lane, key, site, part, replayBeat()));
   }
 
+  private static boolean isOfReplay(ShardBatch.Statements from) {
+    return from.kind() == ShardBatch.Kind.REPLAYED || from.kind() == ShardBatch.Kind.RECENT;
+  }
+
   private boolean isMention(ShardBatch.Statements from, Statement.OfKey statement) {
-    return (from.kind() == ShardBatch.Kind.REPLAYED || from.kind() == ShardBatch.Kind.RECENT)
+    return isOfReplay(from)
         && statement instanceof Statement.Claim claim
         && claim.level() == WeightLevel.NONE
         && (unreplayed.contains(from.site()) || laggards.contains(from.site().name()));
@@ -156,17 +167,27 @@ public final class SentRecorder {
     return isReplaying ? environment.alertLog().checkpointOf(shard).beat() : OpenKey.NO_BEAT;
   }
 
-  private void add(
-      LaneState lane, String key, Event event, Projection columns, boolean isRepeat, Block part) {
-    boolean isNew = !(isRepeat || isReplaying) || remembered.add(fingerprint(key, event, columns));
-    if ((isNew || !isRepeat) && mayCount(event.time(), lane)) {
-      part.events().add(lane.unheardEvents().keying.sent(event, columns));
+  private static void add(LaneState lane, Event event, Projection columns, Block part) {
+    if (mayCount(event.time(), lane)) {
+      SentEvent sent = lane.unheardEvents().keying.sent(event, columns);
+      List<SentEvent> events = part.events();
+      int last = events.size() - 1;
+      if (last >= 0 && events.get(last).times(1).equals(sent)) {
+        events.set(last, sent.times(events.get(last).copies() + 1));
+      } else {
+        events.add(sent);
+      }
     }
   }
 
-  private static long fingerprint(String key, Event event, Projection columns) {
+  /** Returns whether it is new. */
+  private boolean remember(String key, SentEvent sent) {
+    Event event = sent.event();
     long place = KeyedHash.of(KeyedHash.of(key) + event.time()) + KeyedHash.of(event.site());
-    return place + Objects.hash(List.copyOf(event.values()), columns);
+    return remembered.add(
+        place
+            + Objects.hash(
+                sent.stream(), List.copyOf(event.values()), sent.columns(), sent.copies()));
   }
 
   /** The site has tested that event itself. */
@@ -208,12 +229,13 @@ public final class SentRecorder {
     List<Mark> marks = new ArrayList<>(part.marks());
     WorkBudget work = WorkBudget.of(WorkBudget.MOST_UNCANCELLABLE);
     for (LaneState lane : lanes) {
+      Keying keying = lane.unheardEvents().keying;
       Map<String, List<Mark>> byKey = new LinkedHashMap<>();
       for (SentEvent sent : part.events()) {
-        String key = lane.unheardEvents().keying.keyOf(sent);
+        String key = keying.keyOf(sent);
         if (key != null) {
           KeyTrace.addMarks(
-              sent,
+              keying.asRow(sent),
               key,
               lane.lane(),
               work,

@@ -15,14 +15,17 @@ import dev.insitu.protocol.catalog.Relevance;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.message.Command.Mark;
-import dev.insitu.protocol.message.Command.SentEvent;
+import dev.insitu.protocol.message.Projection;
 import dev.insitu.protocol.message.Statement;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -141,26 +144,38 @@ public final class UnheardEvents {
   /** The rule's events at unheard sites that the log has, and the state lacks. */
   private List<PushedEvent> lacking(
       KeyTrace trace, KeyState state, LaneRule rule, Span span, EvaluationContext context) {
-    List<PushedEvent> lacking = new ArrayList<>();
-    Set<Map.Entry<SiteId, Long>> places = new HashSet<>();
-    for (SentEvent sent : trace.events) {
-      long timeMs = sent.event().time();
-      SiteId site = unheardSite(sent.event().site(), context);
-      // An event may be logged twice, so they are told apart by site and instant alone. To miss a
-      // twin only understates a window, which its mark still holds.
-      if (site != null
-          && span.contains(new Span(timeMs, timeMs))
-          && sent.columns().covers(rule.columns())
-          && places.add(Map.entry(site, timeMs))
-          && PushedEvent.between(state.events(), timeMs, timeMs).stream()
-              .noneMatch(
-                  held -> held.site().equals(site) && held.columns().covers(rule.columns()))) {
-        lacking.add(
-            new PushedEvent(
-                sent.event(), site, PushedEvent.NEVER, Statement.Push.NO_SEQ, sent.columns()));
-      }
-    }
-    return lacking;
+    record Sending(SiteId site, long timeMs, Projection columns) {}
+    Map<Sending, List<PushedEvent>> sendings = new LinkedHashMap<>();
+    trace.events.forEach(
+        (sent, copies) -> {
+          long timeMs = sent.event().time();
+          SiteId site = unheardSite(sent.event().site(), context);
+          if (site != null
+              && span.contains(new Span(timeMs, timeMs))
+              && sent.columns().covers(rule.columns())
+              && PushedEvent.between(state.events(), timeMs, timeMs).stream()
+                  .noneMatch(
+                      held -> held.site().equals(site) && held.columns().covers(rule.columns()))) {
+            PushedEvent event =
+                new PushedEvent(
+                    sent.event(), site, PushedEvent.NEVER, Statement.Push.NO_SEQ, sent.columns());
+            sendings
+                .computeIfAbsent(
+                    new Sending(site, timeMs, sent.columns()), unused -> new ArrayList<>())
+                .addAll(Collections.nCopies(copies, event));
+          }
+        });
+    // An event may have been sent again with other columns, so only one sending of an instant
+    // counts.
+    // To miss an event only understates a window, which its mark still holds.
+    Map<Map.Entry<SiteId, Long>, List<PushedEvent>> largest = new LinkedHashMap<>();
+    sendings.forEach(
+        (sending, events) ->
+            largest.merge(
+                Map.entry(sending.site(), sending.timeMs()),
+                events,
+                BinaryOperator.maxBy(Comparator.comparingInt(List::size))));
+    return largest.values().stream().flatMap(List::stream).toList();
   }
 
   private @Nullable SiteId unheardSite(String name, EvaluationContext context) {

@@ -75,7 +75,7 @@ public final class CommandCodec {
   private static final int MOST_COLUMNS = 1 << 12;
 
   /** What events of a block have in common. It is spelled once, as a name is. */
-  private record Form(String stream, int width, Projection columns) {}
+  private record Form(String stream, int width, Projection columns, int copies) {}
 
   private CommandCodec() {}
 
@@ -372,12 +372,14 @@ public final class CommandCodec {
     private void sentEvent(Command.SentEvent sent) {
       List<Value> values = sent.event().values();
       Integer known =
-          forms.putIfAbsent(new Form(sent.stream(), values.size(), sent.columns()), forms.size());
+          forms.putIfAbsent(
+              new Form(sent.stream(), values.size(), sent.columns(), sent.copies()), forms.size());
       out.writeVarLong(known == null ? forms.size() - 1 : known);
       if (known == null) {
         name(sent.stream());
         out.writeVarLong(values.size());
         Plain.writeProjection(out, sent.columns());
+        out.writeVarLong(sent.copies());
       }
       time(sent.event().time());
       name(sent.event().site());
@@ -624,7 +626,7 @@ public final class CommandCodec {
       int number = in.readVarInt();
       require(number >= 0 && number <= forms.size(), "unknown form of event");
       if (number == forms.size()) {
-        forms.add(new Form(name(), in.readVarInt(), Plain.readProjection(in)));
+        forms.add(new Form(name(), in.readVarInt(), Plain.readProjection(in), in.readVarInt()));
       }
       Form form = forms.get(number);
       require(
@@ -637,7 +639,7 @@ public final class CommandCodec {
         values[column] = form.columns().columns().get(column) ? in.readValue() : Value.ABSENT;
       }
       return new Command.SentEvent(
-          form.stream(), new Event(timeMs, site, List.of(values)), form.columns());
+          form.stream(), new Event(timeMs, site, List.of(values)), form.columns(), form.copies());
     }
 
     private Command.Mark mark() {

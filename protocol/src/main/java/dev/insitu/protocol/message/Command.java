@@ -402,8 +402,21 @@ public sealed interface Command {
     }
   }
 
-  /** An event of a stream, of which only these columns are known. The others have no values. */
-  record SentEvent(String stream, Event event, Projection columns) {}
+  /**
+   * An event of a stream, of which only these columns are known. The others have no values.
+   *
+   * @param copies how many such events came together. One event may be logged twice, so the copies
+   *     in different places must not be added up.
+   */
+  record SentEvent(String stream, Event event, Projection columns, int copies) {
+    public SentEvent(String stream, Event event, Projection columns) {
+      this(stream, event, columns, 1);
+    }
+
+    public SentEvent times(int count) {
+      return new SentEvent(stream, event, columns, count);
+    }
+  }
 
   /** The owner of the alerts that follow in this entry had read so many blocks of the log. */
   record Fence(long position) implements Command {}

@@ -109,7 +109,7 @@ class PendingListTest {
     assertThat(rows(stage)).isEmpty();
   }
 
-  /** The new owner has only the marks of those calls, and none of their values. */
+  /** The new owner knows those calls only from the log, and they are all alike. */
   @ParameterizedTest
   @ValueSource(longs = {2_000, 30_000, 5 * MINUTE_MS})
   void aMatchThatNeedsTheMarkedEventsIsListed(long ageMs) {

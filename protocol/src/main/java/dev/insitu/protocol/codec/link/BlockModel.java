@@ -25,6 +25,10 @@ final class BlockModel {
 
   private static final int VALUE_BYTES = 32;
 
+  // The numbers that seldom change.
+  private static final int WIDTH = 0;
+  private static final int COPIES = 1;
+
   private enum Field {
     EVENTS,
     TIME_AT_NEW_SITE,
@@ -45,7 +49,7 @@ final class BlockModel {
   /** By column, and by whether the two before it are known. */
   private final FlagModel isKnown;
 
-  private final SteadyModel widths;
+  private final SteadyModel steady;
   private final TextModel streams;
   private final TextModel sites;
   private final List<ColumnModel> columns = new ArrayList<>();
@@ -60,7 +64,7 @@ final class BlockModel {
     this.numbers = new NumberModel(coder, Field.values().length);
     this.flags = new FlagModel(coder, Flag.values().length);
     this.isKnown = new FlagModel(coder, 4 * MAX_COLUMNS);
-    this.widths = new SteadyModel(coder, 1);
+    this.steady = new SteadyModel(coder, COPIES + 1);
     this.streams = new TextModel(coder, 1);
     this.sites = new TextModel(coder, 1);
   }
@@ -87,13 +91,18 @@ final class BlockModel {
             : numbers.near(Field.TIME_AT_NEW_SITE.ordinal(), latestMs, given.event().time());
     BitSet known = new BitSet();
     List<Value> values = values(given, known);
-    before = new SentEvent(stream, new Event(timeMs, site, values), new Projection(known));
+    before =
+        new SentEvent(
+            stream,
+            new Event(timeMs, site, values),
+            new Projection(known),
+            (int) steady.code(COPIES, given.copies()));
     return before;
   }
 
   private List<Value> values(SentEvent given, BitSet known) {
     List<Value> all = given.event().values();
-    int width = coder.allocate(widths.code(0, all.size()), VALUE_BYTES);
+    int width = coder.allocate(steady.code(WIDTH, all.size()), VALUE_BYTES);
     List<Value> values = new ArrayList<>(width);
     for (int i = 0, lastTwo = 0; i < width; i++) {
       int column = Math.min(i, MAX_COLUMNS - 1);
