@@ -2,6 +2,7 @@ package dev.insitu.rules.probability;
 
 import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Event;
+import dev.insitu.rules.EventBlock;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.WorkBudget;
 import java.util.BitSet;
@@ -41,6 +42,11 @@ public final class SequenceEvaluator implements Evaluator {
   @Override
   public boolean isRelevant(Event event) {
     return plain.isRelevant(event);
+  }
+
+  @Override
+  public long relevant(EventBlock block, long rows) {
+    return plain.relevant(block, rows);
   }
 
   @Override

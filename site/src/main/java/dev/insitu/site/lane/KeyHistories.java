@@ -1,22 +1,26 @@
 package dev.insitu.site.lane;
 
+import static dev.insitu.rules.EventBlock.MOST_ROWS;
+import static dev.insitu.rules.EventBlock.first;
+import static dev.insitu.rules.EventBlock.next;
+
 import dev.insitu.protocol.bounds.Terms;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Slots;
 import dev.insitu.protocol.message.Statement;
-import dev.insitu.rules.KeyedHash;
+import dev.insitu.site.index.BlockKeys;
 import dev.insitu.site.index.SeqsByTime;
 import dev.insitu.site.log.Note;
 import dev.insitu.site.store.LaneEvents;
 import dev.insitu.site.store.PagedLog;
 import dev.insitu.site.store.SavedEvent;
-import it.unimi.dsi.fastutil.Hash;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.objects.Object2ObjectOpenCustomHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -36,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Between two moves of the log they may be moved to a {@link HistoryShelf}, and come back as new
  * objects when they are asked for. So nobody may keep a history from one move to the next.
  */
-public final class KeyHistories {
+public final class KeyHistories implements Histories {
   /** Every history sheds what has expired once in so many beats. */
   private static final int SWEEP_BEATS = 256;
 
@@ -67,28 +71,39 @@ public final class KeyHistories {
   /** The histories are also kept in buckets of so many neighbouring {@link Slots}, for scans. */
   public static final int SLOTS_PER_BUCKET = 4096;
 
-  private static final Hash.Strategy<String> KEYED =
-      new Hash.Strategy<>() {
-        @Override
-        public int hashCode(String key) {
-          return (int) KeyedHash.of(key);
-        }
-
-        @Override
-        public boolean equals(@Nullable String one, @Nullable String other) {
-          return Objects.equals(one, other);
-        }
-      };
+  private static final int COMMON_TERMS = 1024;
 
   /** Knowing when its keys were last mentioned lets a scan for mentions pass over most buckets. */
   private static final class Bucket {
     final List<KeyHistory> histories = new ArrayList<>(2);
     long mentionedMs = Time.MIN_TIME;
+
+    /** Those of the histories. A search of these would miss the cache at each step. */
+    private final IntArrayList slots = new IntArrayList(2);
+
+    void add(KeyHistory history) {
+      int place = placeOf(history);
+      histories.add(place, history);
+      slots.add(place, history.slot);
+    }
+
+    void remove(KeyHistory history) {
+      int place = placeOf(history);
+      histories.remove(place);
+      slots.removeInt(place);
+    }
+
+    private int placeOf(KeyHistory history) {
+      int found = Arrays.binarySearch(slots.elements(), 0, slots.size(), history.slot);
+      found = found < 0 ? found : Collections.binarySearch(histories, history, BY_SLOT);
+      return found < 0 ? -found - 1 : found;
+    }
   }
 
   private final LaneEvents store;
   private final PagedLog tape;
-  private final Map<String, KeyHistory> histories = new Object2ObjectOpenCustomHashMap<>(KEYED);
+  private final HistoryTable histories = new HistoryTable();
+  private final Map<Terms, Terms> commonTerms = new HashMap<>();
   private final Int2ObjectMap<Bucket> buckets = new Int2ObjectOpenHashMap<>();
   private final ArrayDeque<KeyHistory> sweep = new ArrayDeque<>();
   private final Map<KeyHistory.Sent, KeyHistory.Sent> waysSent = new HashMap<>();
@@ -105,7 +120,8 @@ public final class KeyHistories {
     this.tape = tape;
   }
 
-  @Nullable KeyHistory get(String key) {
+  @Override
+  public @Nullable KeyHistory get(String key) {
     KeyHistory history = histories.get(key);
     if (history != null || shelf == null) {
       return history;
@@ -115,11 +131,31 @@ public final class KeyHistories {
     return histories.get(key);
   }
 
+  @Override
+  public void getAll(BlockKeys keys, long rows, @Nullable KeyHistory[] found) {
+    histories.getAll(keys, rows, found);
+    long shelved = shelf == null ? 0 : rows;
+    for (int row = first(shelved); row < MOST_ROWS; row = next(shelved, row)) {
+      found[row] = found[row] != null ? found[row] : get(keys.text(row));
+    }
+  }
+
+  /** The keys that were first claimed at about one time share their terms, which so stay cached. */
+  @Override
+  public void setTerms(KeyHistory history, Terms terms) {
+    if (commonTerms.size() == COMMON_TERMS) {
+      commonTerms.clear();
+    }
+    history.terms =
+        terms.isOneClaim() ? commonTerms.computeIfAbsent(terms, Function.identity()) : terms;
+  }
+
+  @Override
   public int size() {
     return histories.size() + shelvedKeys;
   }
 
-  /** Every key that has a history now, and keeps it until its turn. Later ones may come too. */
+  @Override
   public Iterator<String> keys() {
     return shelf == null
         ? sweep.stream().map(history -> history.key).toList().iterator()
@@ -130,15 +166,13 @@ public final class KeyHistories {
             .iterator();
   }
 
-  void forgetLoads() {
+  @Override
+  public void forgetLoads() {
     sweep.forEach(history -> history.load = null);
   }
 
-  /**
-   * The histories in this slot's bucket, by slot and key, if any was mentioned since an instant.
-   * They are only to be read.
-   */
-  List<KeyHistory> bucketOf(int slot, long sinceMs) {
+  @Override
+  public List<KeyHistory> bucketOf(int slot, long sinceMs) {
     int number = slot / SLOTS_PER_BUCKET;
     Bucket bucket = buckets.get(number);
     List<KeyHistory> inHeap =
@@ -151,16 +185,16 @@ public final class KeyHistories {
         .toList();
   }
 
-  /** Notes that a report bears on the key's windows that end from {@code fromMs} on. */
-  void mention(KeyHistory history, long nowMs, long fromMs) {
+  @Override
+  public void mention(KeyHistory history, long nowMs, long fromMs) {
     history.mention(nowMs, fromMs);
     Bucket bucket = bucketOf(history);
     bucket.mentionedMs = Math.max(bucket.mentionedMs, nowMs);
     recount(history);
   }
 
-  /** Must follow any change that makes a history larger. A character may take two bytes. */
-  void recount(KeyHistory history) {
+  @Override
+  public void recount(KeyHistory history) {
     long bytes =
         HISTORY_BYTES
             + (long) Character.BYTES * history.key.length()
@@ -177,23 +211,24 @@ public final class KeyHistories {
     return buckets.computeIfAbsent(history.slot / SLOTS_PER_BUCKET, unused -> new Bucket());
   }
 
+  @Override
   public long heldBytes() {
     return historyBytes + (shelf == null ? 0 : shelf.heldBytes());
   }
 
-  /** What the histories on the shelf would take in the heap. */
+  @Override
   public long shelvedBytes() {
     return shelvedBytes;
   }
 
-  /** What the tape must keep. */
+  @Override
   public long firstShelvedPosition() {
     return shelf == null ? Long.MAX_VALUE : shelf.firstPosition();
   }
 
-  /** Moves all histories out of the heap. */
+  @Override
   public void shelve() {
-    if (histories.isEmpty()) {
+    if (histories.size() == 0) {
       return;
     }
     HistoryShelf target = shelf != null ? shelf : new HistoryShelf(tape, this::canonical);
@@ -209,7 +244,7 @@ public final class KeyHistories {
         historyBytes -= history.countedBytes;
         shelvedBytes += history.countedBytes;
         shelvedKeys++;
-        histories.remove(history.key);
+        histories.remove(history);
       }
       if (!all.isEmpty()) {
         target.add(number, all);
@@ -222,7 +257,7 @@ public final class KeyHistories {
   private List<KeyHistory> shelved(int bucket, IntPredicate slots) {
     return shelf == null
         ? List.of()
-        : shelf.read(bucket, slots).stream().filter(it -> !histories.containsKey(it.key)).toList();
+        : shelf.read(bucket, slots).stream().filter(it -> histories.get(it.key) == null).toList();
   }
 
   private void unshelve(int bucket) {
@@ -243,7 +278,8 @@ public final class KeyHistories {
     return waysSent.computeIfAbsent(how, Function.identity());
   }
 
-  KeyHistory markPushed(String key, SavedEvent saved, Note.Pushed pushed, long nowMs) {
+  @Override
+  public KeyHistory markPushed(String key, SavedEvent saved, Note.Pushed pushed, long nowMs) {
     KeyHistory.Sent how = new KeyHistory.Sent(pushed.columns(), pushed.exhibit());
     KeyHistory history = open(key, saved.event().time());
     history.markSent(saved.seq(), saved.event().time(), canonical(how));
@@ -263,8 +299,8 @@ public final class KeyHistories {
     return history;
   }
 
-  /** Takes back the pushes of the events from one instant until just before another. */
-  void markUnsent(KeyHistory history, long fromMs, long untilMs) {
+  @Override
+  public void markUnsent(KeyHistory history, long fromMs, long untilMs) {
     history.markUnsent(
         seq -> {
           long timeMs = store.timeOf(seq);
@@ -272,7 +308,8 @@ public final class KeyHistories {
         });
   }
 
-  List<Note> restate(Lane lane, String key, long[] seqs) {
+  @Override
+  public List<Note> restate(Lane lane, String key, long[] seqs) {
     KeyHistory history = get(key);
     List<Note> notes = new ArrayList<>();
     if (history == null) {
@@ -292,7 +329,8 @@ public final class KeyHistories {
     return notes;
   }
 
-  void sweep(Lane lane, long floorMs, long nowMs) {
+  @Override
+  public void sweep(Lane lane, long floorMs, long nowMs) {
     sweepShelf(lane, floorMs, nowMs);
     sweepCredit += sweep.size();
     for (; sweepCredit >= SWEEP_BEATS && !sweep.isEmpty(); sweepCredit -= SWEEP_BEATS) {
@@ -318,28 +356,30 @@ public final class KeyHistories {
       }
     }
     if (anyGone) {
-      sweep.removeIf(history -> history.isBlank() && !histories.containsKey(history.key));
+      sweep.removeIf(history -> history.isBlank() && histories.get(history.key) == null);
     }
     shelf = shelf.firstPosition() == Long.MAX_VALUE ? null : shelf;
   }
 
   /** Returns whether the history is gone. A blank one stays while it may hide an older copy. */
   private boolean shed(KeyHistory history, Lane lane, long floorMs, long nowMs) {
-    history.forgetBefore(store.firstSeq(), floorMs, lane);
+    history.forgetBefore(store.firstSeq());
+    if (!history.terms.own().isEmpty() || history.terms.shared().end(0) <= floorMs) {
+      setTerms(history, history.terms.forgetBefore(floorMs, lane));
+    }
     history.load = history.lastSeenMs < nowMs - lane.withinMs() ? null : history.load;
     if (!history.isBlank() || shelf != null && shelf.has(history.slot / SLOTS_PER_BUCKET)) {
       recount(history);
       return false;
     }
-    histories.remove(history.key);
-    List<KeyHistory> sorted = bucketOf(history).histories;
-    sorted.remove(Collections.binarySearch(sorted, history, BY_SLOT));
+    histories.remove(history);
+    bucketOf(history).remove(history);
     historyBytes -= history.countedBytes;
     return true;
   }
 
-  /** The key's history, which is begun if it has none. */
-  KeyHistory open(String key, long seenMs) {
+  @Override
+  public KeyHistory open(String key, long seenMs) {
     KeyHistory history = get(key);
     if (history == null) {
       history = new KeyHistory(key, seenMs);
@@ -349,9 +389,8 @@ public final class KeyHistories {
   }
 
   private void add(KeyHistory history) {
-    histories.put(history.key, history);
-    List<KeyHistory> sorted = bucketOf(history).histories;
-    sorted.add(-Collections.binarySearch(sorted, history, BY_SLOT) - 1, history);
+    histories.add(history);
+    bucketOf(history).add(history);
     recount(history);
     sweep.add(history);
   }
