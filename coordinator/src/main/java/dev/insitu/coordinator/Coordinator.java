@@ -166,7 +166,9 @@ public final class Coordinator {
     overload = new OverloadDetector(memory.bytes(), topology, sites);
     pauser = new RulePauser(proposer);
     stalledRules = new StalledRules(topology, streams);
-    recovery = new RecoveryScheduler(node, topology, alertLog, streams, dispatcher);
+    recovery =
+        new RecoveryScheduler(
+            node, topology, alertLog, streams, dispatcher, (site, scan) -> router.send(site, scan));
     checkpointer = new Checkpointer(topology, proposer, streams, dispatcher);
     receiver =
         new ReportReceiver(
@@ -348,7 +350,6 @@ public final class Coordinator {
     } else if (message instanceof Message.KeyQuery query) {
       queryServer.receive(from, query, nowMs);
     } else if (message instanceof Message.PendingQuery query) {
-      recovery.onPendingAsked(nowMs);
 
       queryServer.receive(from, query, nowMs);
     }
@@ -383,7 +384,7 @@ public final class Coordinator {
     gateway.witness().poll(proposer);
     receiver.updateHeard(gateway.unreachable(), view.unheard());
     receiver.poll();
-    recovery.passOnProgress();
+    recovery.passOnProgress(nowMs);
     overload.onDelay(dispatcher.delayMs(nowMs));
     dispatcher.poll(nowMs);
     queryClient.poll(view.assignment(), knowsWhoIsHeard(view, nowMs), nowMs);
@@ -408,8 +409,8 @@ public final class Coordinator {
           timeConfirmed && isActive() && view.assignment().lead().equals(node), nowMs);
     }
     router.flush();
-    recovery.poll(router::send, nowMs);
-    propose(nowMs);
+recovery.poll(nowMs);
+propose(nowMs);
     liveness.report(
         new MemberStatus.Ingress(
             heardBeat(), gateway.overdue(), List.copyOf(gateway.unreachable()), streams.unheard()));
@@ -564,8 +565,7 @@ public final class Coordinator {
       recovery.putFirst(held.slot());
     } else if (output instanceof ShardOutput.Replay replay) {
       checkpointer.abandon();
-      recovery.replayAfterReturn(
-          Shards.only(replay.shard()) & dispatcher.owned(), replay.sinceBeat());
+      recovery.replay(Shards.only(replay.shard()) & dispatcher.owned(), replay.sinceBeat());
     } else {
       checkpointer.take((ShardOutput.Checkpointed) output);
     }

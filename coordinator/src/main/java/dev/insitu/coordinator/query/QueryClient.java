@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Asks the owners of shards, again and again until they answer or the question is given up. */
 public final class QueryClient {
@@ -26,6 +27,7 @@ public final class QueryClient {
     final long sinceMs;
     long unanswered;
     long askedMs = Time.MIN_TIME;
+    @Nullable Assignment askedUnder;
 
     Question(Message query, long shards, long sinceMs) {
       this.query = query;
@@ -121,7 +123,10 @@ public final class QueryClient {
           new IllegalStateException("no active coordinator answered"));
       return true;
     }
-    if (mayAsk && nowMs - question.askedMs >= 3 * Timeouts.ROUND_TRIP_MS) {
+    if (mayAsk
+        && (nowMs - question.askedMs >= 3 * Timeouts.ROUND_TRIP_MS
+            || !assignment.equals(question.askedUnder))) {
+      question.askedUnder = assignment;
       question.askedMs = nowMs;
       assignment.members().stream()
           .filter(member -> (assignment.shardsOf(member) & question.unanswered) != 0)
