@@ -49,8 +49,8 @@ class GoldenFoldersTest {
 
   private static void givesTheSameAnswers(GoldenCluster cluster) throws Exception {
     // The answers were given while s0 was heard, and it may start later than the coordinators.
-Caller.await(() -> !cluster.caller("c0").get("/v1/pending").contains("\"s0\""));
-for (JsonNode earlier : cluster.read("answers.ndjson")) {
+    Caller.await(() -> !cluster.caller("c0").get("/v1/pending").contains("\"s0\""));
+    for (JsonNode earlier : cluster.read("answers.ndjson")) {
       String path = earlier.get("path").asText();
       Caller node = cluster.caller(earlier.get("node").asText());
       node.get("/ready");

@@ -409,8 +409,8 @@ public final class Coordinator {
           timeConfirmed && isActive() && view.assignment().lead().equals(node), nowMs);
     }
     router.flush();
-recovery.poll(nowMs);
-propose(nowMs);
+    recovery.poll(nowMs);
+    propose(nowMs);
     liveness.report(
         new MemberStatus.Ingress(
             heardBeat(), gateway.overdue(), List.copyOf(gateway.unreachable()), streams.unheard()));

@@ -216,7 +216,7 @@ final class ShardProcessor {
     for (WorkClass workClass : WorkClass.values()) {
       scheduler.add(workClass, () -> hasDue(workClass), () -> evaluateNext(workClass));
     }
-scheduler.add(WorkClass.LIVE, queries::hasDue, () -> STEP_UNITS * queries.advanceNext());
+    scheduler.add(WorkClass.LIVE, queries::hasDue, () -> STEP_UNITS * queries.advanceNext());
 
     scheduler.add(WorkClass.OVERDUE, revisions::hasDue, () -> step(revisions::advanceNext));
     scheduler.add(WorkClass.OVERDUE, this::hasUnlisted, this::listNext);
