@@ -20,29 +20,24 @@ public final class SiteStream {
 
   public final SiteId site;
 
-  /** Messages that wait for the alert log to reach their catalog, or for room in the heap. */
+  /** Messages that wait for the alert log to reach their catalog. */
   public final ArrayDeque<Message> early = new ArrayDeque<>();
 
   /** What those take, by {@link SiteQuota#bytesToKeep}. */
   long earlyBytes;
 
-  /** What the first of them needs of the quota, or 0 until that has been worked out. */
-  long neededBytes;
+  /** What its reports have taken since the {@link SiteQuota} last had room for it. */
+  long overdraftBytes;
 
-  /** Whether a report has been dropped for want of room, and no later one has shown the gap yet. */
-  boolean hasDropped;
-
-  /** Whether it is among the {@link RefusedReports}. */
+  /** Whether the quota has dropped a message of it, which it has yet to make up for. */
   public boolean isRefused;
 
   /** For the last few beats of a new shard, or for lost reports. The watermark waits for it. */
   public final ScanCursor recent = new ScanCursor(this, Scan.Scope.MENTIONS, Map.of());
 
-  public final ScanCursor suspects = new ScanCursor(this, Scan.Scope.SUSPECTS, Map.of());
-
-  /** It runs beside the suspects if those are many, and nothing waits for it. */
+  // The three passes of a replay, each of which names the mentions above a lower weight.
   public final ScanCursor heavySuspects = new ScanCursor(this, Scan.Scope.HEAVY_SUSPECTS, Map.of());
-
+  public final ScanCursor suspects = new ScanCursor(this, Scan.Scope.SUSPECTS, Map.of());
   public final ScanCursor replay = new ScanCursor(this, Scan.Scope.MENTIONS, Map.of());
 
   // The three passes of a snapshot. Before V9 the second is the only one, and brings all.
@@ -53,14 +48,13 @@ public final class SiteStream {
   /** No page of the near keys shows the site as it was before this beat. */
   public long nearKeysBeat = Long.MAX_VALUE;
 
-  /** Whether its replay has had a first claim, which the shard can only defer. */
+  /** Whether its replay has had a first claim, which only the snapshots can decide. */
   public boolean replaysFirstClaims;
 
   public final LinePace pace = new LinePace();
 
   private final List<ScanCursor> scans =
       List.of(recent, suspects, heavySuspects, replay, nearKeys, snapshot, events);
-  private final List<ScanCursor> bulkScans = List.of(suspects, replay, nearKeys, snapshot, events);
 
   /** The next report wanted. */
   public long cursor = Message.Subscribe.LATEST;
@@ -107,31 +101,6 @@ public final class SiteStream {
   /** The shards of which it has yet to restate some terms. */
   public long loading() {
     return nearKeys.shards() | snapshot.shards();
-  }
-
-  /**
-   * The bulk scan that is to go on. The scans that name keys come first, since matches may be
-   * overdue. A site that keeps coming and going sets them back until its snapshot is in, so they
-   * then take turns with that.
-   *
-   * @param takesTurns whether they do so in any case
-   * @param byShard whether each shard is to be loaded before it is replayed
-   */
-  public ScanCursor bulk(boolean takesTurns, boolean byShard) {
-    for (ScanCursor cursor : bulkScans) {
-      if (cursor.isAsked()) {
-        return cursor;
-      }
-    }
-    long shard = byShard && suspects.isDone() ? replay.firstShard() : Shards.NONE;
-    if ((loading() & shard) != Shards.NONE) {
-      return (nearKeys.shards() & shard) != Shards.NONE ? nearKeys : snapshot;
-    }
-    ScanCursor naming = suspects.isDone() ? replay : suspects;
-    ScanCursor loading = !nearKeys.isDone() ? nearKeys : !snapshot.isDone() ? snapshot : events;
-    boolean isLoadingsTurn =
-        (takesTurns || naming.wasSetBack()) && loading.askedMs() < naming.askedMs();
-    return naming.isDone() || isLoadingsTurn && !loading.isDone() ? loading : naming;
   }
 
   boolean hasStarted() {

@@ -72,8 +72,10 @@ class ReportReceiverTest implements Workers {
           new ShardEnvironment(
               SITES, log, proposer, this, new MemoryBudget(Long.MAX_VALUE), output -> {}),
           streams);
+  private final List<Message> scans = new ArrayList<>();
   private final RecoveryScheduler recovery =
-      new RecoveryScheduler("c0", TOPOLOGY, log, streams, dispatcher);
+      new RecoveryScheduler(
+          "c0", TOPOLOGY, log, streams, dispatcher, (site, scan) -> scans.add(scan));
   private final GapTracker gaps = new GapTracker(TOPOLOGY, log, proposer, streams);
   private final ReportReceiver receiver =
       new ReportReceiver(
@@ -159,6 +161,30 @@ class ReportReceiverTest implements Workers {
     assertThat(proposed).hasAtLeastOneElementOfType(Command.Gap.class);
   }
 
+  @Test
+  void aSiteThatHasJustReturnedIsLeftOutOnceItsReportHasWaitedHalfASecondForCredit() {
+    long dueMs = TOPOLOGY.timeOf(FIRST_BEAT + 3);
+    streams.setHeard(streams.of(SITE), true, dueMs - 1_000);
+
+    assertThat(isHeardAfterWaitingForCreditAt(dueMs + 400)).isTrue();
+    assertThat(isHeardAfterWaitingForCreditAt(dueMs + 501)).isFalse();
+  }
+
+  @Test
+  void aSiteThatWasNeverAwayOrReturnedLongAgoIsNot() {
+    long dueMs = TOPOLOGY.timeOf(FIRST_BEAT + 3);
+    assertThat(isHeardAfterWaitingForCreditAt(dueMs + 2_000)).isTrue();
+
+    streams.setHeard(streams.of(SITE), true, dueMs - 50_000);
+    assertThat(isHeardAfterWaitingForCreditAt(dueMs + 2_000)).isTrue();
+  }
+
+  private boolean isHeardAfterWaitingForCreditAt(long nowMs) {
+    receiver.setTime(nowMs);
+    receiver.receive(SITE, new Message.OutOfCredit());
+    return streams.of(SITE).heard;
+  }
+
   private void standBy() {
     dispatcher.retain(Shards.NONE, false);
     receiver.reset();
@@ -190,12 +216,13 @@ class ReportReceiverTest implements Workers {
             Shards.ALL, false, first, next, beat, 0, catalog, false, List.of(statements)));
     for (long nowMs = TOPOLOGY.timeOf(beat); nowMs < TOPOLOGY.timeOf(beat + 1); nowMs += 10) {
       receiver.setTime(nowMs);
-      recovery.poll(
-          (site, scan) ->
-              receiver.receive(
-                  site, new Message.Restatements(next, beat, catalog, wholeOf(scan), List.of())),
-          nowMs);
-      recovery.passOnProgress();
+      recovery.poll(nowMs);
+      for (Message scan : scans) {
+        receiver.receive(
+            SITE, new Message.Restatements(next, beat, catalog, wholeOf(scan), List.of()));
+      }
+      scans.clear();
+      recovery.passOnProgress(nowMs);
       dispatcher.poll(nowMs);
       while (!turns.isEmpty()) {
         turns.remove().run();
