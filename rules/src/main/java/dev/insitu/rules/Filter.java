@@ -91,6 +91,20 @@ public interface Filter {
     return mayHit(known, Unseen.of(unseen), work);
   }
 
+  /**
+   * A quick test, of the filter's own total alone. No hit can be made of the known events, unseen
+   * ones of this weight at all sites together, and further ones whose {@link #chance}s add up to
+   * less than the result. So 0 rules nothing out.
+   */
+  default double headroom(List<Event> known, double unseenWeight, WorkBudget work) {
+    return 0;
+  }
+
+  /** How much of a {@link #headroom} a relevant event uses up. */
+  default double chance(Event event) {
+    return 1;
+  }
+
   /** The condition in words and numbers, for people. */
   String describe();
 }

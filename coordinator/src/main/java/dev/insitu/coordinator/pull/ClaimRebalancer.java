@@ -1,4 +1,5 @@
 package dev.insitu.coordinator.pull;
+import java.util.ArrayList;
 
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.shard.ShardOutput;
@@ -21,7 +22,7 @@ public final class ClaimRebalancer {
   /** Claims are shrunk before they add up to so much that they alone would call for a pull. */
   private static final double CROWDED = 0.7;
 
-  public static final int CROWD = 5;
+  private static final int CROWD  = 5;
   private static final double AFTER_SHRINKING = 0.45;
 
   /** A key with this many events in a window is worth leaving alone while an alert stands. */
@@ -33,7 +34,7 @@ public final class ClaimRebalancer {
   private final Map<String, Long> shrunkMs = new LinkedHashMap<>();
   private final Map<String, Long> restedMs = new LinkedHashMap<>();
 
-  ClaimRebalancer(Consumer<ShardOutput> output) {
+  public ClaimRebalancer(Consumer<ShardOutput> output) {
     this.output = output;
   }
 
@@ -64,14 +65,18 @@ public final class ClaimRebalancer {
   }
 
   /** Asks all but the newest of a crowd of claimants to make room. */
-  void shrinkClaims(KeyState state, EvaluationContext context) {
+  public void shrinkClaims(KeyState state, EvaluationContext context) {
     if (state.parties().size() < CROWD) {
       return;
     }
-    List<KeyState.Party> claimants =
-        state.parties().stream().filter(party -> standingClaim(party) > WeightLevel.NONE).toList();
-    double claimed =
-        claimants.stream().mapToDouble(party -> WeightLevel.weight(standingClaim(party))).sum();
+    List<KeyState.Party> claimants = new ArrayList<>();
+    double claimed = 0;
+    for (KeyState.Party party : state.parties()) {
+      if (standingClaim(party) > WeightLevel.NONE) {
+        claimants.add(party);
+        claimed += WeightLevel.weight(standingClaim(party));
+      }
+    }
     if (claimants.size() < CROWD
         || claimed < CROWDED
         || isRecent(shrunkMs, state.key, 2 * Request.LINGER_MS, context.nowMs())) {

@@ -28,7 +28,7 @@ public final class SiteRequests {
   public SiteRequests(LaneState state, Consumer<ShardOutput> output) {
     this.state = state;
     this.output = output;
-    this.rebalancer = new ClaimRebalancer(output);
+    this.rebalancer = state.rebalancer();
   }
 
   public Map<Integer, Long> pulls() {

@@ -1,4 +1,6 @@
 package dev.insitu.coordinator.shard;
+import java.util.function.Supplier;
+import dev.insitu.rules.WorkBudget;
 
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeySnapshot;
@@ -25,7 +27,15 @@ import org.jspecify.annotations.Nullable;
 /** One lane in one shard: what is known of each key, and how statements change that. */
 public final class LaneState {
 
+  /** A key of more sites and events is weighed once in its turn, and not for each statement. */
+  private static final int MOST_WEIGHED_AT_ONCE = 128;
+
+  /** So is one whose weighing takes longer than this, as nothing can pass it in the mailbox. */
+  private static final long UNITS_AT_ONCE = WorkBudget.UNITS_PER_MILLISECOND / 25;
+
   private final KeyStateStore store;
+  private final MemoryBudget memory;
+  private final ClaimRebalancer rebalancer;
   private final RecoveredEvents recovered;
   private final KeyCoverage coverage;
   private final OpenKeys open;
@@ -42,11 +52,12 @@ public final class LaneState {
 
   LaneState(
       EvaluationContext context,
-      KeyStateStore store,
-      RecoveredEvents recovered,
+      ShardEnvironment environment, RecoveredEvents recovered,
       KeyCoverage coverage) {
     this.context = context;
-    this.store = store;
+    this.memory = environment.memory();
+this.store = new KeyStateStore(environment.sites(), memory.spillArea());
+this.rebalancer = new ClaimRebalancer(environment.output());
     this.recovered = recovered;
     this.coverage = coverage;
     this.open = new OpenKeys(this, store);
@@ -78,6 +89,10 @@ public final class LaneState {
       marker.onLaneChanged();
       recovered.onLaneChanged();
     }
+  }
+
+  public ClaimRebalancer rebalancer() {
+    return rebalancer;
   }
 
   LeftoverEvictor leftovers() {
@@ -151,7 +166,7 @@ public final class LaneState {
     if (from.kind() == ShardBatch.Kind.OUT_OF_TURN) {
       return;
     } else if (from.kind() != ShardBatch.Kind.LOADED) {
-      own.forEach(statement -> apply(from, statement));
+      take(from, own, key);
     } else if (!coverage.wasLookedUp(own.get(0).key())) {
       load(from.site(), own);
     }
@@ -184,46 +199,75 @@ public final class LaneState {
     }
   }
 
-  private void apply(ShardBatch.Statements from, Statement.OfKey statement) {
-    SiteId site = from.site();
-    ShardBatch.Kind kind = from.kind();
-    OpenKey key = open.get(statement.key());
-    KeyState state = key != null ? key.state : store.open(statement.key());
-    state.apply(lane(), site, statement);
-    if (key == null
-        && statement instanceof Statement.Claim claim
-        && isHarmless(state, claim, from)) {
-      store.close(state, evictBeforeMs());
-      return;
-    }
-    open.onStatement(from, statement);
-    if (statement instanceof Statement.Push push) {
-      if (kind == ShardBatch.Kind.RESTATED) {
-        // An old event that was just fetched must not be evicted before it is used.
-        noteLateness((context.nowMs() - push.timeMs()) / 2 - lane().withinMs());
-      } else if (kind != ShardBatch.Kind.ANSWERS || key == null || !key.isWaiting()) {
-        noteLateness(push.savedBeat() * context.beatMs() - push.timeMs());
+  private void take(ShardBatch.Statements from, List<Statement.OfKey> own, @Nullable OpenKey key) {
+    KeyState state = key != null ? key.state : store.open(own.get(0).key());
+    for (Statement.OfKey statement : own) {
+      state.apply(lane(), from.site(), statement);
+      if (statement instanceof Statement.Push push) {
+        if (from.kind() == ShardBatch.Kind.RESTATED) {
+          // An old event that was just fetched must not be evicted before it is used.
+          noteLateness((context.nowMs() - push.timeMs()) / 2 - lane().withinMs());
+        } else if (from.kind() != ShardBatch.Kind.ANSWERS || key == null || !key.isWaiting()) {
+          noteLateness(push.savedBeat() * context.beatMs() - push.timeMs());
+        }
       }
+    }
+    if (key == null && areHarmless(state, own, from)) {
+      rebalancer.shrinkClaims(state, context);
+      store.close(state, evictBeforeMs());
+    } else {
+      own.forEach(statement -> open.onStatement(from, statement));
     }
   }
 
   /**
-   * Whether a claim leaves nothing to evaluate. Most do, and a cold start brings one for every key
-   * at once, so they are spared the queue of due keys. While the shard loads, that is only known
-   * for now, and the claim is noted among the {@link DeferredClaims}.
+   * Whether statements leave nothing to evaluate. Most do, so they are spared the queue of due
+   * keys. While the shard loads, that is only known for now, and only of a claim, which is noted
+   * among the {@link DeferredClaims}.
    */
-  private boolean isHarmless(KeyState state, Statement.Claim claim, ShardBatch.Statements from) {
-    Span ends = Span.from(claim.raisesFromMs()).within(context.horizonMs(), Time.MAX_TIME - 1);
+  private boolean areHarmless(
+      KeyState state, List<Statement.OfKey> own, ShardBatch.Statements from) {
+    Statement.Claim claim =
+        own.size() == 1 && own.get(0) instanceof Statement.Claim lone ? lone : null;
+    boolean isNews = from.kind() == ShardBatch.Kind.NEWS || from.kind() == ShardBatch.Kind.ANSWERS;
     boolean isComplete = coverage.isComplete(state.key);
-    boolean harmless =
-        state.parties().size() < ClaimRebalancer.CROWD
-            && !ends.isEmpty()
-            && (isComplete || DeferredClaims.isLight(claim, state.parties().size(), context))
-            && rulesInDoubt(state, ends).isEmpty();
-    if (harmless && !isComplete) {
+    int sites = state.parties().size();
+    boolean mayBe =
+        claim != null
+            ? isComplete || DeferredClaims.isLight(claim, sites, context)
+            : isComplete && isNews && state.parked == null;
+    if (!mayBe || sites + state.heldEvents() > MOST_WEIGHED_AT_ONCE || memory.isLarge(state)) {
+      return false;
+    }
+    Span ends = null;
+    for (Statement.OfKey statement : own) {
+      Span its = endsOf(statement);
+      ends = its.firstMs() < Time.MAX_TIME ? its.hull(ends) : ends;
+    }
+    if (ends != null) {
+      ends = ends.within(context.horizonMs(), Time.MAX_TIME - 1);
+      WorkBudget work = WorkBudget.of(UNITS_AT_ONCE);
+      if (ends.isEmpty() || !rulesInDoubt(state, ends, lane().members(), () -> work).isEmpty()) {
+        return false;
+      }
+    }
+    if (claim != null && !isComplete) {
       coverage.deferred().add(claim, from);
     }
-    return harmless;
+    return true;
+  }
+
+  /** The window ends that a statement bears on. They begin at {@link Time#MAX_TIME} if none. */
+  Span endsOf(Statement.OfKey statement) {
+    if (statement instanceof Statement.Push push) {
+      return endsHolding(push.timeMs());
+    } else if (statement instanceof Statement.Lift lift) {
+      return new Span(lift.fromMs(), lift.untilMs() + lane().withinMs());
+    }
+    return Span.from(
+        statement instanceof Statement.Resend resend
+            ? resend.changedFromMs()
+            : statement.raisesFromMs());
   }
 
   /** Has the key's windows with these ends evaluated. A replay from the beat would do the same. */
@@ -305,6 +349,11 @@ public final class LaneState {
   }
 
   List<LaneRule> rulesInDoubt(KeyState state, Span ends, List<LaneRule> rules) {
+    return rulesInDoubt(state, ends, rules, () -> WorkBudget.of(KeyState.WEIGHING_UNITS));
+  }
+
+  private List<LaneRule> rulesInDoubt(
+      KeyState state, Span ends, List<LaneRule> rules, Supplier<WorkBudget> budgets) {
     Span span = ends.events(lane().withinMs());
     boolean traced = recovered.mayHaveEvents(context, state.key);
     boolean told = traced && !recovered.of(context, state, span).isEmpty();
@@ -314,7 +363,7 @@ public final class LaneState {
     for (LaneRule rule : rules) {
       Span own = ends.within(rule.fromMs(), rule.untilMs() - 1);
       if (!own.isEmpty()
-          && (!state.isPlainlyClear(lane(), rule, own, context.allowedPartOfHit(rule))
+          && (!isPlainlyClear(state, rule, own, budgets.get())
               || told
               || mayBeMarked && isMarked(state.key, rule, own.events(rule.withinMs())))) {
         doubted.add(rule);
@@ -345,6 +394,22 @@ public final class LaneState {
       context.unheard().stream()
           .min(Comparator.comparingInt(SiteId::seat))
           .ifPresent(state::addParty);
+    }
+  }
+
+  private boolean isPlainlyClear(KeyState state, LaneRule rule, Span ends, WorkBudget work) {
+    double allowed = context.allowedPartOfHit(rule);
+    for (int i = 0; i < state.parties().size() && !context.unheard().isEmpty(); i++) {
+      KeyState.Party party = state.parties().get(i);
+      if (party.hasEvents() && !context.hears(party.site)) {
+        // A site that is cut off can't push what passes its ceiling, so it may hold a few more.
+        allowed += rule.partOfHit(rule.roomForAFew());
+      }
+    }
+    try {
+      return state.isPlainlyClear(lane(), rule, ends, allowed, work);
+    } catch (WorkBudget.Exceeded overrun) {
+      return false;
     }
   }
 

@@ -96,18 +96,12 @@ public final class OpenKeys {
   }
 
   private void addNews(OpenKey key, ShardBatch.Statements from, Statement.OfKey statement) {
-    if (statement instanceof Statement.Push push) {
-      Span ends = lane.endsHolding(push.timeMs());
-      if (from.kind() == ShardBatch.Kind.ANSWERS && key.isWaiting()) {
+    Span ends = lane.endsOf(statement);
+    if (statement instanceof Statement.Push && from.kind() == ShardBatch.Kind.ANSWERS && key.isWaiting()) {
         key.recheckSinceMs = key.recheck == null ? lane.context().nowMs() : key.recheckSinceMs;
         key.recheck = ends.hull(key.recheck);
-      } else {
-        addFresh(key, ends);
-      }
-    } else if (statement instanceof Statement.Lift lift) {
-      addFresh(key, new Span(lift.fromMs(), lift.untilMs() + lane.lane().withinMs()));
     } else {
-      addFresh(key, Span.from(statement.raisesFromMs()));
+      addFresh(key, ends);
       Obligation owed = statement instanceof Statement.Limit limit ? key.of(limit.rule()) : null;
       if (owed != null && owed.pull != null) {
         owed.pull.requests.answeredBy(from.site());

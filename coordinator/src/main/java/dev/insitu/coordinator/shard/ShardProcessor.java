@@ -475,7 +475,7 @@ final class ShardProcessor {
     LaneState state =
         new LaneState(
             context.forShard(id),
-            new KeyStateStore(environment.sites(), environment.memory().spillArea()),
+            environment,
             recovered,
             coverage);
 

@@ -22,13 +22,19 @@ import org.jspecify.annotations.Nullable;
 /** All that this coordinator knows of one key in one lane. It belongs to its shard's thread. */
 public final class KeyState {
   /** What a hit needs, less a margin for rounding. */
-  private static final double WHOLE = 1 - 1e-9;
+  static final double WHOLE = 1 - 1e-9;
 
   /** More events than this are weighed only by an evaluation, which has a budget. */
   private static final int MOST_WEIGHED = 1024;
 
-  /** Nor may weighing them take longer than this. */
-  private static final long WEIGHING_UNITS = WorkBudget.UNITS_PER_MILLISECOND / 2;
+  /** A key keeps its old events until it has so many, since evicting a few saves nothing. */
+  private static final int LEAST_EVICTED = 8;
+
+  /** So few events are weighed again in less time than it takes to keep their distance. */
+  private static final int FEW_WEIGHED = 32;
+
+  /** The most that weighing a key under one rule may take. */
+  public static final long WEIGHING_UNITS = WorkBudget.UNITS_PER_MILLISECOND / 2;
 
   /** About so many of a site's events stay when most are evicted, and at most one in so many. */
   private static final int KEPT_ON_EVICTION = 32;
@@ -68,6 +74,10 @@ public final class KeyState {
 
     public boolean contributes() {
       return contributes;
+    }
+
+    public boolean hasEvents() {
+      return eventUnits > 0;
     }
 
     private long units() {
@@ -126,8 +136,20 @@ public final class KeyState {
 
   final List<Party> parties = new ArrayList<>(2);
 
-  /** Of a paged key, only those that have yet to be added to the pages. */
-  final ArrayList<PushedEvent> events = new ArrayList<>(0);
+  /** But for the {@link #older} ones. Of a paged key, those that have yet to join the pages. */
+  private final ArrayList<PushedEvent> events = new ArrayList<>(0);
+
+  /** Those that were never unpacked. They go on from the first of the list, which must stay so. */
+  @Nullable PackedEvents older;
+
+  /** What {@link #crowdedMs} was when the key was packed. */
+  long packedCrowdedMs;
+
+  /** None of its events was saved after this beat. */
+  long lastBeat;
+
+  /** At most one for each rule. They are not packed. */
+  private final List<Distance> distances = new ArrayList<>(0);
 
   /** Null unless the key has had too many events for the heap. */
   private @Nullable PagedEvents pages;
@@ -147,7 +169,7 @@ public final class KeyState {
   private int unmerged;
 
   /** As how many ordinary events all of the parties' count. It has no meaning for a paged key. */
-  private long eventUnits;
+  long eventUnits;
 
   /** The one that has brought the most. Null until it is asked for, and after any has shrunk. */
   private @Nullable Party heaviest;
@@ -178,6 +200,30 @@ public final class KeyState {
   public List<PushedEvent> events() {
     settle();
     return pages == null ? events : pages.list();
+  }
+
+  /** The same, but of those before an instant it may lack all but the last. */
+  List<PushedEvent> eventsFrom(long fromMs) {
+    settleFrom(fromMs);
+    return pages == null ? events : pages.list();
+  }
+
+  int eventCount() {
+    return eventsFrom(Time.MAX_TIME).size() + (older == null ? 0 : older.unread());
+  }
+
+  boolean hasEvents() {
+    return eventCount() > 0;
+  }
+
+  /** The time by which it has enough events to evict, or {@link Time#MAX_TIME}. */
+  long crowdedMs() {
+    List<PushedEvent> newer = eventsFrom(Time.MAX_TIME);
+    int position = LEAST_EVICTED - 1 - (older == null ? 0 : older.unread());
+    if (position < 0) {
+      return packedCrowdedMs;
+    }
+    return position < newer.size() ? newer.get(position).timeMs() : Time.MAX_TIME;
   }
 
   /** Whether its events lie in a {@link PageStore}, or are on their way there. */
@@ -217,9 +263,11 @@ public final class KeyState {
     if (pages != null) {
       return pages.countBySite(span).keySet();
     }
-    return PushedEvent.between(events, span.firstMs(), span.lastMs()).stream()
-        .map(PushedEvent::site)
-        .collect(Collectors.toCollection(LinkedHashSet::new));
+    Set<SiteId> sites = new LinkedHashSet<>();
+    for (PushedEvent event : PushedEvent.between(events, span.firstMs(), span.lastMs())) {
+      sites.add(event.site());
+    }
+    return sites;
   }
 
   /** The events of these sites in a span. Of a paged key they are a few for every few seconds. */
@@ -236,8 +284,20 @@ public final class KeyState {
         .toList();
   }
 
-  /** Puts the events that have come in their places. */
   private void settle() {
+    settleFrom(Long.MIN_VALUE);
+  }
+
+  private void unpackFrom(long fromMs) {
+    if (older != null && (events.isEmpty() || events.get(0).timeMs() >= fromMs)) {
+      events.addAll(0, older.readBackTo(fromMs));
+      older = older.unread() == 0 ? null : older;
+    }
+  }
+
+  /** Puts the events that have come in their places. */
+  private void settleFrom(long fromMs) {
+    unpackFrom(fromMs);
     if (unmerged > 0) {
       merge();
     }
@@ -288,7 +348,7 @@ public final class KeyState {
   }
 
   /** Counts what each party has anew. The events in pages count as ordinary ones. */
-  void recount() {
+  private void recount() {
     onShrunk();
     eventUnits = 0;
     parties.forEach(party -> party.eventUnits = 0);
@@ -314,14 +374,7 @@ public final class KeyState {
     stretch.removeIf(chosen);
   }
 
-  /** The last beat in which one of its events was saved, or 0 if it has none. */
-  long lastBeat() {
-    long beat = 0;
-    for (PushedEvent event : events) {
-      beat = Math.max(beat, event.savedBeat());
-    }
-    return beat;
-  }
+  
 
   /** Compares only the late events, so that it takes little longer for a key that has many. */
   private void merge() {
@@ -351,6 +404,11 @@ public final class KeyState {
               push.savedBeat(),
               push.seq(),
               push.columns());
+      unpackFrom(push.timeMs());
+      lastBeat = Math.max(lastBeat, push.savedBeat());
+      if (!distances.isEmpty()) {
+        distances.removeIf(distance -> distance.add(pushed) > MOST_WEIGHED);
+      }
       if (push.replaces() == null || !replace(pushed, push.replaces())) {
         if (unmerged > 0
             || !events.isEmpty() && events.get(events.size() - 1).timeMs() > push.timeMs()) {
@@ -426,14 +484,51 @@ public final class KeyState {
   }
 
   /**
-   * Whether the key's weight alone rules out a hit in these windows.
+   * Whether the key's {@link Distance} rules out a hit in these windows.
    *
-   * @param allowed what the sites' allowances give toward a hit
+   * @param allowed what the sites may give toward a hit beside their claims and pushed events
+   * @throws WorkBudget.Exceeded if the budget runs out
    */
-  public boolean isPlainlyClear(Lane lane, LaneRule rule, Span ends, double allowed) {
-    double part = partOfHit(rule, ends.events(rule.withinMs()));
-    notable |= part + lane.allowances() >= WHOLE;
-    return part + allowed < WHOLE;
+  public boolean isPlainlyClear(
+      Lane lane, LaneRule rule, Span ends, double allowed, WorkBudget work) {
+    Span span = ends.events(rule.withinMs());
+    double claimed = claimedPartOfHit(rule, span);
+    boolean wasNotable = notable || claimed + lane.allowances() >= WHOLE;
+    if (!hasEvents()) {
+      notable = wasNotable;
+      return claimed + allowed < WHOLE;
+    }
+    notable = true;
+    Distance distance = claimed + allowed < WHOLE ? distance(rule, span, claimed + allowed, work) : null;
+    if (distance == null) {
+      return false;
+    }
+    notable = wasNotable || claimed + distance.part() + lane.allowances() >= WHOLE;
+    return distance.rulesOut(rule, claimed + allowed, work);
+  }
+
+  /** Null if the events are too many. */
+  private @Nullable Distance distance(LaneRule rule, Span span, double unseen, WorkBudget work) {
+    for (int i = 0; i < distances.size(); i++) {
+      Distance kept = distances.get(i);
+      if (kept.rule == rule.id()
+          && kept.fromMs <= span.firstMs()
+          && kept.rulesOut(rule, unseen, work)) {
+        return kept;
+      }
+    }
+    List<PushedEvent> newer = eventsFrom(span.firstMs());
+    List<PushedEvent> pushed = PushedEvent.between(newer, span.firstMs(), span.lastMs());
+    if (pushed.size() > MOST_WEIGHED) {
+      return null;
+    }
+    Distance distance = Distance.of(rule, span.firstMs(), pushed, unseen, work);
+    if (pushed.size() > FEW_WEIGHED
+        && PushedEvent.indexOf(newer, span.lastMs() + 1) == newer.size()) {
+      distances.removeIf(kept -> kept.rule == rule.id());
+      distances.add(distance);
+    }
+    return distance;
   }
 
   /** Notes whether the claims that all rules share are too many for a rule that may yet join. */
@@ -445,8 +540,8 @@ public final class KeyState {
     notable |= weight >= WHOLE;
   }
 
-  /** The most that the pushed events and the claims in a span give toward a hit, or at least 1. */
-  private double partOfHit(LaneRule rule, Span span) {
+  /** The most that the claims in a span give toward a hit, or at least 1. */
+  private double claimedPartOfHit(LaneRule rule, Span span) {
     double part = 0;
     for (Party party : parties) {
       Terms.OfRule terms = party.terms.of(rule.id());
@@ -457,6 +552,15 @@ public final class KeyState {
                   Math.min(
                       terms.claimed().highest(span.firstMs(), span.lastMs()),
                       terms.limit().highest(span.firstMs(), span.lastMs())));
+    }
+    return part;
+  }
+
+  /** The same with the pushed events. */
+  private double partOfHit(LaneRule rule, Span span) {
+    double part = claimedPartOfHit(rule, span);
+    if (!hasEvents()) {
+      return part;
     }
     List<PushedEvent> pushed = PushedEvent.between(events(), span.firstMs(), span.lastMs());
     part += pushed.size() > MOST_WEIGHED ? 1 : 0;

@@ -1,4 +1,5 @@
 package dev.insitu.coordinator.state;
+import dev.insitu.protocol.bounds.Steps;
 
 import dev.insitu.protocol.bounds.Terms;
 import dev.insitu.protocol.clock.Time;
@@ -33,11 +34,12 @@ final class KeyStateCodec {
   private static final int PLAIN_CLAIM = 0;
   private static final int CONTRIBUTOR = 1;
   private static final int BYSTANDER = 2;
+private static final int FORMS = 4;
 
   /** Most parties and events take no more. */
   private static final int USUAL_BYTES = 24;
 
-  private static final Projection NO_COLUMNS = Projection.of(List.of());
+  
 
   private KeyStateCodec() {}
 
@@ -86,12 +88,12 @@ final class KeyStateCodec {
   }
 
   static int flagsOf(KeyState state) {
-    boolean permanent = state.events().isEmpty() && !state.notable;
+    boolean permanent = !state.hasEvents() && !state.notable;
     for (KeyState.Party party : state.parties) {
-      permanent = permanent && plainClaim(party) != null;
+      permanent = permanent && isPlainClaim(party);
     }
     return (state.notable ? NOTABLE : 0)
-        | (state.events().isEmpty() ? 0 : HAS_EVENTS)
+        | (state.hasEvents() ? HAS_EVENTS : 0)
         | (permanent ? PERMANENT : 0)
         | (state.parked == null ? 0 : PARKED)
         | (state.parked != null && state.parked.awaited() == KeyState.Parked.Awaited.VERDICT
@@ -103,48 +105,26 @@ final class KeyStateCodec {
     ByteWriter out =
         new ByteWriter(
             state.name.prefix.length
-                + USUAL_BYTES * (1 + state.parties.size() + state.events.size()));
+                + USUAL_BYTES * (1 + state.parties.size() + state.heldEvents()));
     out.writeRaw(state.name.prefix, 0, state.name.prefix.length);
     if (state.parties.isEmpty()) {
       return out.toByteArray();
     }
     out.writeByte(flagsOf(state));
-    long beat = state.lastBeat();
-    out.writeSignedLong(beat);
+    out.writeSignedLong(state.hasEvents() ? state.lastBeat : 0);
     out.writeVarLong(state.parties.size());
     if (state.parties.size() > 1) {
       out.writeVarLong(state.chargedSite().seat());
     }
     state.parties.forEach(party -> writeParty(out, party));
-    writeEvents(out, state.key, beat, state.events());
     if (state.parked != null) {
       writeParked(out, state.parked);
     }
-    return out.toByteArray();
-  }
-
-  /** The first event's beat is written as its distance from the given one. */
-  static void writeEvents(ByteWriter out, String name, long nearBeat, List<PushedEvent> events) {
-    out.writeVarLong(events.size());
-    long beat = nearBeat;
-    long timeMs = 0;
-    Projection columns = NO_COLUMNS;
-    Value key = new Value.Text(name);
-    for (PushedEvent pushed : events) {
-      out.writeVarLong(pushed.site().seat());
-      out.writeSignedLong(pushed.timeMs() - timeMs);
-      out.writeSignedLong(pushed.savedBeat() - beat);
-      out.writeSignedLong(pushed.seq());
-      boolean differs = !pushed.columns().equals(columns);
-      out.writeVarLong(2L * pushed.units() + (differs ? 1 : 0));
-      if (differs) {
-        Plain.writeProjection(out, pushed.columns());
-      }
-      out.writeBytes(PackedValues.pack(key, pushed.event().values()));
-      columns = pushed.columns();
-      timeMs = pushed.timeMs();
-      beat = pushed.savedBeat();
+    if (state.hasEvents()) {
+      out.writeSignedLong(state.crowdedMs());
+      PackedEvents.write(out, state.key, state.eventsFrom(Time.MAX_TIME), state.older);
     }
+    return out.toByteArray();
   }
 
   /** What a site that this coordinator does not know has said is left out. */
@@ -157,8 +137,8 @@ final class KeyStateCodec {
     ByteReader in = new ByteReader(packed, state.name.prefix.length);
     int flags = in.readByte();
     state.notable = (flags & NOTABLE) != 0;
-    long beat = in.readSignedLong();
-    int parties = in.readCount();
+    state.lastBeat = in.readSignedLong();
+ int parties = in.readCount();
     if (parties > 1) {
       in.readVarInt();
     }
@@ -167,37 +147,15 @@ final class KeyStateCodec {
       KeyState.Party party =
           site == null ? new KeyState.Party(new SiteId(0, "")) : state.partyOf(site);
       readParty(in, party);
+state.eventUnits += site == null ? 0 : party.eventUnits;
     }
-    readEvents(in, state.key, beat, sites::atSeat, state.events);
-    state.recount();
     state.parked = (flags & PARKED) == 0 ? null : readParked(in);
-    return state;
-  }
-
-  /** Adds the events of the sites that the function knows by their seats to a list. */
-  static void readEvents(
-      ByteReader in,
-      String key,
-      long nearBeat,
-      IntFunction<@Nullable SiteId> sites,
-      List<PushedEvent> events) {
-    long beat = nearBeat;
-    long timeMs = 0;
-    Projection columns = NO_COLUMNS;
-    Value keyValue = new Value.Text(key);
-    for (int left = in.readCount(); left > 0; left--) {
-      SiteId site = sites.apply(in.readVarInt());
-      timeMs += in.readSignedLong();
-      beat += in.readSignedLong();
-      long seq = in.readSignedLong();
-      int unitsAndFlag = in.readVarInt();
-      columns = unitsAndFlag % 2 == 1 ? Plain.readProjection(in) : columns;
-      List<Value> values = new PackedValues(keyValue, in.readBytes(), unitsAndFlag / 2);
-      if (site != null) {
-        events.add(
-            new PushedEvent(new Event(timeMs, site.name(), values), site, beat, seq, columns));
-      }
+    if ((flags & HAS_EVENTS) != 0) {
+      state.packedCrowdedMs = in.readSignedLong();
+      state.older = new PackedEvents(state.key, packed, in.position(), sites::atSeat);
+      state.eventsFrom(Time.MAX_TIME);
     }
+    return state;
   }
 
   private static void writeParked(ByteWriter out, KeyState.Parked parked) {
@@ -228,25 +186,26 @@ final class KeyStateCodec {
 
   private static void writeParty(ByteWriter out, KeyState.Party party) {
     out.writeVarLong(party.site.seat());
-    Statement.Claim claim = plainClaim(party);
-    if (claim != null) {
-      out.writeByte(PLAIN_CLAIM);
-      out.writeSignedLong(claim.fromMs());
-      out.writeByte(claim.level());
+    if (isPlainClaim(party)) {
+      Steps claim = party.terms.shared();
+      out.writeVarLong(FORMS * party.eventUnits + PLAIN_CLAIM);
+      out.writeSignedLong(claim.start(claim.size() - 1));
+      out.writeByte(claim.last());
     } else {
-      out.writeByte(party.contributes ? CONTRIBUTOR : BYSTANDER);
+      out.writeVarLong(FORMS * party.eventUnits + (party.contributes ? CONTRIBUTOR : BYSTANDER));
       out.writeSignedLong(party.knownFromMs == Time.MIN_TIME ? 0 : 2 * party.knownFromMs + 1);
       Plain.writeTerms(out, party.terms);
     }
   }
 
   private static void readParty(ByteReader in, KeyState.Party party) {
-    int form = in.readByte();
+    long unitsAndForm = in.readVarLong();
+long form = unitsAndForm % FORMS;
+party.eventUnits = unitsAndForm / FORMS;
     party.contributes = form != BYSTANDER;
     if (form == PLAIN_CLAIM) {
       party.terms =
-          Terms.SILENT.after(
-              new Statement.Claim(0, "", Statement.ALL_RULES, in.readSignedLong(), in.readByte()));
+          new Terms(Steps.NONE.set(in.readSignedLong(), Time.MAX_TIME, in.readByte()), List.of());
     } else {
 
       long known = in.readSignedLong();
@@ -255,7 +214,7 @@ final class KeyStateCodec {
     }
   }
 
-  private static Statement.@Nullable Claim plainClaim(KeyState.Party party) {
-    return party.knownFromMs == Time.MIN_TIME ? party.terms.asClaim(0, "") : null;
+  private static boolean isPlainClaim(KeyState.Party party) {
+return party.knownFromMs == Time.MIN_TIME && party.terms.isOneClaim();
   }
 }

@@ -23,8 +23,7 @@ public final class KeyStateStore {
    */
   private static final int MOST_PACKED = 256;
 
-  /** A key keeps its old events until it has so many, since evicting a few saves nothing. */
-  private static final int LEAST_EVICTED = 8;
+  
 
   /** About what an event or a party takes as objects. */
   public static final int OBJECT_BYTES = 256;
@@ -143,7 +142,7 @@ public final class KeyStateStore {
 
   /** Puts a key away. Its events before an instant may be evicted. */
   public void close(KeyState state, long evictBeforeMs) {
-    if (PushedEvent.indexOf(state.events(), evictBeforeMs) >= LEAST_EVICTED) {
+    if (state.crowdedMs() < evictBeforeMs) {
       state.evictBefore(Time.floor(evictBeforeMs));
     }
     if (isSmall(state) || spilled.isTaken(state.key)) {
@@ -214,7 +213,7 @@ public final class KeyStateStore {
       if (freed < bytes
           && !state.parties.isEmpty()
           && !state.isPaged()
-          && state.lastBeat() < wanted.beforeBeat()
+          && state.lastBeat < wanted.beforeBeat()
           && spilled.add(KeyStateCodec.pack(state))) {
         objects.remove(state);
         freed += state.heapBytes();
@@ -244,7 +243,7 @@ public final class KeyStateStore {
   }
 
   private static boolean isSmall(KeyState state) {
-    return !state.isPaged() && state.events.size() + state.parties.size() <= MOST_PACKED;
+    return !state.isPaged() && state.eventCount() + state.parties.size() <= MOST_PACKED;
   }
 
   private KeyState read(String key, KeyName name, byte @Nullable [] bytes) {

@@ -67,7 +67,7 @@ final class PushedPage {
   List<PushedEvent> events() {
     List<PushedEvent> events = new ArrayList<>(size);
     if (!writtenBySite.isEmpty()) {
-      KeyStateCodec.readEvents(new ByteReader(written.get()), key, 0, this::siteAt, events);
+      events.addAll(new PackedEvents(key, written.get(), 0, this::siteAt).readBackTo(Long.MIN_VALUE));
     }
     if (events.addAll(held)) {
       events.sort(Comparator.comparingLong(PushedEvent::timeMs));
@@ -114,7 +114,7 @@ final class PushedPage {
   /** The same page with nothing held, or null if the store has no room. */
   @Nullable PushedPage writeTo(PageStore store) {
     ByteWriter out = new ByteWriter();
-    KeyStateCodec.writeEvents(out, key, 0, events());
+    PackedEvents.write(out, key, events(), null);
     Supplier<byte[]> bytes = store.write(out.toByteArray());
     return bytes == null
         ? null

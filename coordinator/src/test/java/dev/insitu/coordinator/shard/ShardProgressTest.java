@@ -148,7 +148,7 @@ class ShardProgressTest {
     dispatcher.followCatalog();
     return new LaneState(
         dispatcher.contexts(0).get(0),
-        new KeyStateStore(SITES),
+        environment,
         new RecoveredEvents(environment, List.of()),
         new KeyCoverage(output::add));
   }

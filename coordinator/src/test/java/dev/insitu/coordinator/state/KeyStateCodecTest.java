@@ -1,4 +1,5 @@
 package dev.insitu.coordinator.state;
+import org.junit.jupiter.api.Test;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -72,6 +73,24 @@ class KeyStateCodecTest {
     KeyState unpacked = KeyStateCodec.unpack("k", KeyStateCodec.pack(state), SITES);
 
     assertThat(unpacked.partyOf(site).knownFromMs).isEqualTo(knownFromMs);
+  }
+
+  @Test
+  void eventsThatAreNeverUnpackedSurviveAnyNumberOfPackings() {
+    for (int round = 0; round < 200; round++) {
+      KeyState plain = new KeyState("k");
+      KeyState packed = new KeyState("k");
+      for (int step = 0; step < 60; step++) {
+        Consumer<KeyState> change = change("k");
+        change.accept(plain);
+        change.accept(packed);
+        byte[] bytes = KeyStateCodec.pack(packed);
+        packed = KeyStateCodec.isBlank(bytes) ? packed : KeyStateCodec.unpack("k", bytes, SITES);
+        assertThat(packed.heldEvents()).isEqualTo(plain.heldEvents());
+        assertThat(packed.crowdedMs()).isEqualTo(plain.crowdedMs());
+      }
+      assertThat(describe(packed)).isEqualTo(describe(plain));
+    }
   }
 
   private Consumer<KeyState> change(String key) {

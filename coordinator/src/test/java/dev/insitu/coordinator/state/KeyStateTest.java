@@ -1,4 +1,6 @@
 package dev.insitu.coordinator.state;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.util.function.BooleanSupplier;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -101,9 +103,10 @@ class KeyStateTest {
         new Statement.Push(0, "k", 5, 1, Statement.Push.NO_SEQ, row, lane.allColumns(), null);
 
     state.apply(lane, new SiteId(0, "s0"), push);
-    assertThat(state.isPlainlyClear(lane, lane.members().get(0), Span.from(0), 0)).isTrue();
+    BooleanSupplier isClear = () -> state.isPlainlyClear(lane, lane.members().get(0), Span.from(0), 0, WorkBudget.of(KeyState.WEIGHING_UNITS));
+assertThat(isClear.getAsBoolean()).isTrue();
     IntStream.range(0, 500).forEach(i -> state.apply(lane, new SiteId(0, "s0"), push));
-    assertThat(state.isPlainlyClear(lane, lane.members().get(0), Span.from(0), 0)).isFalse();
+    assertThatThrownBy(isClear::getAsBoolean).isInstanceOf(WorkBudget.Exceeded.class);
   }
 
   @Test

@@ -65,6 +65,32 @@ class FilterSoundnessTest {
     }
   }
 
+  @Property
+  void theEventsThatCompleteAHitUseUpTheHeadroomOfTheOthers(@ForAll long seed) {
+    Trial trial = Trial.of(seed, 12);
+    List<Event> window = trial.relevant();
+    for (Filter filter : Filter.of(barelyHit(trial, window))) {
+      for (int split = 0; split < 16; split++) {
+        List<Event> known = new ArrayList<>();
+        List<Event> hidden = new ArrayList<>();
+        double further = 0;
+        for (Event event : window) {
+          if (trial.random().nextInt(8) < split / 4) {
+            hidden.add(event);
+          } else if (trial.random().nextInt(8) < split % 4) {
+            further += filter.chance(event);
+          } else {
+            known.add(event);
+          }
+        }
+        double unseen = weightsBySite(filter, hidden).values().stream().mapToDouble(it -> it).sum();
+        assertThat(filter.headroom(known, unseen, ample()))
+            .as("%s: %s on %s and %s", trial.rule().text(), filter.describe(), known, unseen)
+            .isBetween(0.0, further);
+      }
+    }
+  }
+
   @Property(tries = 1000)
   void withNothingUnseenMayHitIsIsHit(@ForAll long seed) {
     Trial trial = Trial.of(seed, 12);

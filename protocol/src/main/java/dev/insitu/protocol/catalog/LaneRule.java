@@ -265,6 +265,16 @@ public final class LaneRule {
     return inUse().weight(event);
   }
 
+  /** See {@link Filter#headroom}. The unseen events give so much toward a hit. */
+  public double headroom(List<Event> known, double unseenPart, WorkBudget work) {
+    return inUse().headroom(known, unseenPart, work);
+  }
+
+  /** How much of a {@link #headroom} a relevant event uses up. */
+  public double chance(Event event) {
+    return inUse().chance(event);
+  }
+
   /** False only if the known events, and unseen ones under these ceilings, can't make a hit. */
   public boolean mayHit(List<Event> known, List<Unseen> unseen, WorkBudget work) {
     int tried = unseen.isEmpty() ? 1 : filters.size();

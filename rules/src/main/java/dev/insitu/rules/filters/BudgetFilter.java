@@ -134,6 +134,17 @@ final class BudgetFilter implements Filter {
     return true;
   }
 
+  @Override
+  public double headroom(List<Event> known, double unseenWeight, WorkBudget work) {
+    return own.roughTally(known, work)
+        .headroom(threshold, unseenWeight * budget * (1 + ROUNDING), work);
+  }
+
+  @Override
+  public double chance(Event event) {
+    return own.chance(event);
+  }
+
   private boolean mayReach(Measure measure, List<Event> known, double unseenMean, WorkBudget work) {
     double least = Budgets.of(measure, threshold);
     if (unseenMean >= least) {

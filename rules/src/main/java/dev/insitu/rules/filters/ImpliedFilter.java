@@ -94,6 +94,16 @@ final class ImpliedFilter implements Filter {
   }
 
   @Override
+  public double headroom(List<Event> known, double unseenWeight, WorkBudget work) {
+    return only == null ? 0 : only.headroom(known, unseenWeight, work);
+  }
+
+  @Override
+  public double chance(Event event) {
+    return only == null ? 1 : only.chance(event);
+  }
+
+  @Override
   public String describe() {
     return "a hit needs %s, so %s%s"
         .formatted(

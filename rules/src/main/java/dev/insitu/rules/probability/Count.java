@@ -122,6 +122,16 @@ public final class Count implements Measure {
   }
 
   @Override
+  public RoughTally roughTally(List<Event> events, WorkBudget work) {
+    return new RoughTally(total, events, work);
+  }
+
+  @Override
+  public double chance(Event event) {
+    return odds.chance(event);
+  }
+
+  @Override
   public String name() {
     return name;
   }

@@ -9,6 +9,8 @@ import dev.insitu.rules.WorkBudget;
  */
 final class Envelope {
   private static final long CELL_UNITS = 8;
+  private static final int CHORDS = 6;
+  private static final double CLOSE_ENOUGH = 1e-3;
 
   private Envelope() {}
 
@@ -40,5 +42,44 @@ final class Envelope {
       }
     }
     return false;
+  }
+
+  /**
+   * The envelope's height at x. Any line above all steps of f bounds it, so the best chord across x
+   * is sought from both ends in turn, and then raised until it clears them all.
+   *
+   * @param mass the distribution of K under the need, in units
+   */
+  static double at(double[] mass, double reached, int unit, int need, double x) {
+    double slope = (1 - reached) / need;
+    double bound = x == 0 ? reached : 1;
+    for (int round = 0; round < CHORDS && x > 0; round++) {
+      // On each side of x, the step that lies highest above a line of this slope through (x, 0).
+      double left = reached + slope * x;
+      double leftAt = 0;
+      double right = Double.NEGATIVE_INFINITY;
+      double rightAt = need;
+      double height = reached;
+      for (int cell = mass.length - 1; cell >= 0; cell--) {
+        if (mass[cell] > 0 || cell == 0) {
+          height += mass[cell];
+          double r = need - (double) cell * unit;
+          double above = height - slope * (r - x);
+          if (r <= x && above > left) {
+            left = above;
+            leftAt = r;
+          } else if (r > x && above > right) {
+            right = above;
+            rightAt = r;
+          }
+        }
+      }
+      bound = Math.min(bound, Math.max(left, right));
+      if (Math.abs(right - left) < CLOSE_ENOUGH) {
+        break;
+      }
+      slope = Math.max(0, slope + (right - left) / (rightAt - leftAt));
+    }
+    return bound;
   }
 }

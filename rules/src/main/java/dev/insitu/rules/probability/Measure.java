@@ -42,6 +42,12 @@ public sealed interface Measure permits Count, Sum {
   /** The total over these events. */
   Tally tally(List<Event> events, WorkBudget work);
 
+  /** A total over these events that is never less. */
+  RoughTally roughTally(List<Event> events, WorkBudget work);
+
+  /** The chance that the event adds anything. */
+  double chance(Event event);
+
   /** What is totalled, in the words of the rule. */
   String name();
 }

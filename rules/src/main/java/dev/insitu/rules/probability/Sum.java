@@ -42,6 +42,16 @@ public final class Sum implements Measure {
   }
 
   @Override
+  public RoughTally roughTally(List<Event> events, WorkBudget work) {
+    return new RoughTally(total, events, work);
+  }
+
+  @Override
+  public double chance(Event event) {
+    return odds.chance(event);
+  }
+
+  @Override
   public String name() {
     return name;
   }

@@ -1,0 +1,74 @@
+package dev.insitu.coordinator.state;
+
+import dev.insitu.protocol.catalog.LaneRule;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.WorkBudget;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * How far some of a key's events are from a hit under one rule. It stays true as long as it is told
+ * of every further event, so a key with many events takes a light one without a look at the others.
+ */
+final class Distance {
+  final int rule;
+
+  /** It counts no event before this instant. */
+  final long fromMs;
+
+  private List<PushedEvent> uncounted = new ArrayList<>(0);
+
+  /** What the events give toward a hit, which needs 1. It stops growing there. */
+  private double part;
+
+  /** See {@link LaneRule#headroom}. It holds while unseen events give no more than they did. */
+  private double headroom;
+
+  private double unseenPart;
+
+  private Distance(int rule, long fromMs) {
+    this.rule = rule;
+    this.fromMs = fromMs;
+  }
+
+  static Distance of(
+      LaneRule rule, long fromMs, List<PushedEvent> events, double unseenPart, WorkBudget work) {
+    Distance distance = new Distance(rule.id(), fromMs);
+    List<Event> known = new ArrayList<>(events.size());
+    for (PushedEvent pushed : events) {
+      if (pushed.countsFor(rule, work)) {
+        known.add(pushed.event());
+        distance.part += distance.part < 1 ? rule.partOfHit(pushed.event()) : 0;
+      }
+    }
+    if (distance.part + unseenPart >= KeyState.WHOLE) {
+      distance.unseenPart = unseenPart;
+      distance.headroom = rule.headroom(known, unseenPart, work);
+    }
+    return distance;
+  }
+
+  /** Returns how many events wait to be counted. */
+  int add(PushedEvent pushed) {
+    uncounted.add(pushed);
+    return uncounted.size();
+  }
+
+  double part() {
+    return part;
+  }
+
+  /** An overrun leaves it true, as an event that is counted twice only shortens it. */
+  boolean rulesOut(LaneRule member, double unseenNow, WorkBudget work) {
+    if (!uncounted.isEmpty()) {
+      for (PushedEvent pushed : uncounted) {
+        if (pushed.timeMs() >= fromMs && pushed.countsFor(member, work)) {
+          part += member.partOfHit(pushed.event());
+          headroom -= member.chance(pushed.event());
+        }
+      }
+      uncounted = new ArrayList<>(0);
+    }
+    return part + unseenNow < KeyState.WHOLE || headroom > 0 && unseenNow <= unseenPart;
+  }
+}
