@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Value;
-import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -25,18 +25,20 @@ class RowLayoutTest {
     RowLayout.write(out, events);
 
     ByteReader in = new ByteReader(out.toByteArray());
-    RowLayout layout = RowLayout.read(in);
+    RowLayout layout = new RowLayout().load(in);
     byte[] body = in.readBytes();
     int from = random.nextInt(events.size() + 1);
     int until = random.nextInt(from, events.size() + 1);
 
-    assertThat(
-            layout.events(
-                (offset, length) -> Arrays.copyOfRange(body, offset, offset + length),
-                from,
-                until,
-                "s0"))
-        .containsExactlyElementsOf(events.subList(from, until));
+    PackedEvents table = new PackedEvents("s0", kinds.length, 0);
+    layout.unpack(
+        (offset, target, length) -> System.arraycopy(body, offset, target, 0, length),
+        from,
+        until,
+        BitSet.valueOf(new long[] {-1}),
+        table);
+
+    assertThat(table).containsExactlyElementsOf(events.subList(from, until));
   }
 
   /** A column whose kind is out of range mixes all kinds. */
