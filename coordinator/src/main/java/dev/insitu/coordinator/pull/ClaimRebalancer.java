@@ -1,5 +1,4 @@
 package dev.insitu.coordinator.pull;
-import java.util.ArrayList;
 
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.shard.ShardOutput;
@@ -11,6 +10,7 @@ import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.Request;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,7 +22,7 @@ public final class ClaimRebalancer {
   /** Claims are shrunk before they add up to so much that they alone would call for a pull. */
   private static final double CROWDED = 0.7;
 
-  private static final int CROWD  = 5;
+  private static final int CROWD = 5;
   private static final double AFTER_SHRINKING = 0.45;
 
   /** A key with this many events in a window is worth leaving alone while an alert stands. */

@@ -1,6 +1,4 @@
 package dev.insitu.coordinator.shard;
-import java.util.function.Supplier;
-import dev.insitu.rules.WorkBudget;
 
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeySnapshot;
@@ -19,9 +17,11 @@ import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.message.Statement;
+import dev.insitu.rules.WorkBudget;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One lane in one shard: what is known of each key, and how statements change that. */
@@ -52,12 +52,13 @@ public final class LaneState {
 
   LaneState(
       EvaluationContext context,
-      ShardEnvironment environment, RecoveredEvents recovered,
+      ShardEnvironment environment,
+      RecoveredEvents recovered,
       KeyCoverage coverage) {
     this.context = context;
     this.memory = environment.memory();
-this.store = new KeyStateStore(environment.sites(), memory.spillArea());
-this.rebalancer = new ClaimRebalancer(environment.output());
+    this.store = new KeyStateStore(environment.sites(), memory.spillArea());
+    this.rebalancer = new ClaimRebalancer(environment.output());
     this.recovered = recovered;
     this.coverage = coverage;
     this.open = new OpenKeys(this, store);

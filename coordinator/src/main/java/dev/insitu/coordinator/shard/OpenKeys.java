@@ -97,9 +97,11 @@ public final class OpenKeys {
 
   private void addNews(OpenKey key, ShardBatch.Statements from, Statement.OfKey statement) {
     Span ends = lane.endsOf(statement);
-    if (statement instanceof Statement.Push && from.kind() == ShardBatch.Kind.ANSWERS && key.isWaiting()) {
-        key.recheckSinceMs = key.recheck == null ? lane.context().nowMs() : key.recheckSinceMs;
-        key.recheck = ends.hull(key.recheck);
+    if (statement instanceof Statement.Push
+        && from.kind() == ShardBatch.Kind.ANSWERS
+        && key.isWaiting()) {
+      key.recheckSinceMs = key.recheck == null ? lane.context().nowMs() : key.recheckSinceMs;
+      key.recheck = ends.hull(key.recheck);
     } else {
       addFresh(key, ends);
       Obligation owed = statement instanceof Statement.Limit limit ? key.of(limit.rule()) : null;

@@ -472,12 +472,7 @@ final class ShardProcessor {
   }
 
   private LaneEvaluator addLane(EvaluationContext context) {
-    LaneState state =
-        new LaneState(
-            context.forShard(id),
-            environment,
-            recovered,
-            coverage);
+    LaneState state = new LaneState(context.forShard(id), environment, recovered, coverage);
 
     LaneEvaluator evaluator =
         new LaneEvaluator(state, environment, mailbox, workByRule, evaluators.values(), listed);

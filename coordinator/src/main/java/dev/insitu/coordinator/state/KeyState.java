@@ -374,8 +374,6 @@ public final class KeyState {
     stretch.removeIf(chosen);
   }
 
-  
-
   /** Compares only the late events, so that it takes little longer for a key that has many. */
   private void merge() {
     List<PushedEvent> tail = events.subList(events.size() - unmerged, events.size());
@@ -499,7 +497,8 @@ public final class KeyState {
       return claimed + allowed < WHOLE;
     }
     notable = true;
-    Distance distance = claimed + allowed < WHOLE ? distance(rule, span, claimed + allowed, work) : null;
+    Distance distance =
+        claimed + allowed < WHOLE ? distance(rule, span, claimed + allowed, work) : null;
     if (distance == null) {
       return false;
     }

@@ -1,20 +1,14 @@
 package dev.insitu.coordinator.state;
-import dev.insitu.protocol.bounds.Steps;
 
+import dev.insitu.protocol.bounds.Steps;
 import dev.insitu.protocol.bounds.Terms;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.codec.ByteReader;
 import dev.insitu.protocol.codec.ByteWriter;
 import dev.insitu.protocol.codec.Plain;
-import dev.insitu.protocol.message.Projection;
-import dev.insitu.protocol.message.Statement;
-import dev.insitu.rules.Event;
-import dev.insitu.rules.Value;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntFunction;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Packs a {@link KeyState} into bytes: the key, its flags, its last beat, its parties and its
@@ -34,12 +28,10 @@ final class KeyStateCodec {
   private static final int PLAIN_CLAIM = 0;
   private static final int CONTRIBUTOR = 1;
   private static final int BYSTANDER = 2;
-private static final int FORMS = 4;
+  private static final int FORMS = 4;
 
   /** Most parties and events take no more. */
   private static final int USUAL_BYTES = 24;
-
-  
 
   private KeyStateCodec() {}
 
@@ -138,7 +130,7 @@ private static final int FORMS = 4;
     int flags = in.readByte();
     state.notable = (flags & NOTABLE) != 0;
     state.lastBeat = in.readSignedLong();
- int parties = in.readCount();
+    int parties = in.readCount();
     if (parties > 1) {
       in.readVarInt();
     }
@@ -147,7 +139,7 @@ private static final int FORMS = 4;
       KeyState.Party party =
           site == null ? new KeyState.Party(new SiteId(0, "")) : state.partyOf(site);
       readParty(in, party);
-state.eventUnits += site == null ? 0 : party.eventUnits;
+      state.eventUnits += site == null ? 0 : party.eventUnits;
     }
     state.parked = (flags & PARKED) == 0 ? null : readParked(in);
     if ((flags & HAS_EVENTS) != 0) {
@@ -200,8 +192,8 @@ state.eventUnits += site == null ? 0 : party.eventUnits;
 
   private static void readParty(ByteReader in, KeyState.Party party) {
     long unitsAndForm = in.readVarLong();
-long form = unitsAndForm % FORMS;
-party.eventUnits = unitsAndForm / FORMS;
+    long form = unitsAndForm % FORMS;
+    party.eventUnits = unitsAndForm / FORMS;
     party.contributes = form != BYSTANDER;
     if (form == PLAIN_CLAIM) {
       party.terms =
@@ -215,6 +207,6 @@ party.eventUnits = unitsAndForm / FORMS;
   }
 
   private static boolean isPlainClaim(KeyState.Party party) {
-return party.knownFromMs == Time.MIN_TIME && party.terms.isOneClaim();
+    return party.knownFromMs == Time.MIN_TIME && party.terms.isOneClaim();
   }
 }

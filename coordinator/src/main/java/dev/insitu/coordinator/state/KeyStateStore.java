@@ -23,8 +23,6 @@ public final class KeyStateStore {
    */
   private static final int MOST_PACKED = 256;
 
-  
-
   /** About what an event or a party takes as objects. */
   public static final int OBJECT_BYTES = 256;
 

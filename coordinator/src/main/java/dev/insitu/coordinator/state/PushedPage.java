@@ -1,6 +1,5 @@
 package dev.insitu.coordinator.state;
 
-import dev.insitu.protocol.codec.ByteReader;
 import dev.insitu.protocol.codec.ByteWriter;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -67,7 +66,8 @@ final class PushedPage {
   List<PushedEvent> events() {
     List<PushedEvent> events = new ArrayList<>(size);
     if (!writtenBySite.isEmpty()) {
-      events.addAll(new PackedEvents(key, written.get(), 0, this::siteAt).readBackTo(Long.MIN_VALUE));
+      events.addAll(
+          new PackedEvents(key, written.get(), 0, this::siteAt).readBackTo(Long.MIN_VALUE));
     }
     if (events.addAll(held)) {
       events.sort(Comparator.comparingLong(PushedEvent::timeMs));

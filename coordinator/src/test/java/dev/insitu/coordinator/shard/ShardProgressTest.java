@@ -11,7 +11,6 @@ import dev.insitu.coordinator.log.AlertProposer;
 import dev.insitu.coordinator.log.InMemoryStore;
 import dev.insitu.coordinator.marks.RecoveredEvents;
 import dev.insitu.coordinator.memory.MemoryBudget;
-import dev.insitu.coordinator.state.KeyStateStore;
 import dev.insitu.coordinator.state.SiteIds;
 import dev.insitu.coordinator.state.Span;
 import dev.insitu.protocol.catalog.Plan;

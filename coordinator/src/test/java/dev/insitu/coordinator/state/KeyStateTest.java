@@ -1,8 +1,7 @@
 package dev.insitu.coordinator.state;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.util.function.BooleanSupplier;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneSpec;
@@ -15,6 +14,7 @@ import dev.insitu.rules.WorkBudget;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -103,8 +103,15 @@ class KeyStateTest {
         new Statement.Push(0, "k", 5, 1, Statement.Push.NO_SEQ, row, lane.allColumns(), null);
 
     state.apply(lane, new SiteId(0, "s0"), push);
-    BooleanSupplier isClear = () -> state.isPlainlyClear(lane, lane.members().get(0), Span.from(0), 0, WorkBudget.of(KeyState.WEIGHING_UNITS));
-assertThat(isClear.getAsBoolean()).isTrue();
+    BooleanSupplier isClear =
+        () ->
+            state.isPlainlyClear(
+                lane,
+                lane.members().get(0),
+                Span.from(0),
+                0,
+                WorkBudget.of(KeyState.WEIGHING_UNITS));
+    assertThat(isClear.getAsBoolean()).isTrue();
     IntStream.range(0, 500).forEach(i -> state.apply(lane, new SiteId(0, "s0"), push));
     assertThatThrownBy(isClear::getAsBoolean).isInstanceOf(WorkBudget.Exceeded.class);
   }
