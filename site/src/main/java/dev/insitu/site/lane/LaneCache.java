@@ -11,6 +11,7 @@ import dev.insitu.protocol.message.Statement;
 import dev.insitu.rules.Event;
 import dev.insitu.site.filter.EventWeigher;
 import dev.insitu.site.filter.KeyLoad;
+import dev.insitu.site.index.EventIndex;
 import dev.insitu.site.index.KeyEvents;
 import dev.insitu.site.index.KeyIndex;
 import dev.insitu.site.index.LaneIndex;
@@ -50,9 +51,9 @@ public final class LaneCache {
   private static final int FEW_COLUMNS = 32;
 
   private final LaneEvents store;
-  private final LaneIndex index;
+  private final EventIndex index;
   private final Map<Integer, RuleState> rules = new TreeMap<>();
-  private final KeyHistories histories;
+  private final Histories histories;
   private final FloodingKeys floods;
   private final Map<String, LongList> unchecked = new LinkedHashMap<>();
   private List<RuleState> ruleList = List.of();
@@ -153,7 +154,7 @@ public final class LaneCache {
     return floods;
   }
 
-  public LaneIndex index() {
+  public EventIndex index() {
     return index;
   }
 
@@ -186,7 +187,7 @@ public final class LaneCache {
     return index.heldBytes() + histories.heldBytes();
   }
 
-  public KeyHistories histories() {
+  public Histories histories() {
     return histories;
   }
 
