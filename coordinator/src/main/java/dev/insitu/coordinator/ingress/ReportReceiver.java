@@ -354,7 +354,7 @@ public final class ReportReceiver implements SiteGateway.Owner {
                 && reports.closedBeat() == stream.closedBeat
             ? ShardBatch.Kind.ANSWERS
             : ShardBatch.Kind.NEWS);
-    recovery.onReports(reports.answers() ? 0 : news.size());
+    recovery.onReports(news.size());
     overload.onReports(stream.site, reports.statements().size(), stream.closedBeat, nowMs);
     stream.cursor = reports.next();
     stream.closedBeat = reports.closedBeat();
@@ -400,12 +400,9 @@ public final class ReportReceiver implements SiteGateway.Owner {
     if (!scan.receive(page, inPlace && (stream.heard || recent), nowMs)) {
       return;
     }
-    if (scan.scope() == Scan.Scope.LOOKUP) {
-      recovery.onLookupPage(stream, scan, restated.statements().size());
-    } else if (scan == stream.replay) {
-      stream.replaysFirstClaims =
-          stream.replaysFirstClaims
-              || restated.statements().stream().anyMatch(SiteQuota::isFirstClaim);
+    recovery.onPage(stream, scan, restated);
+    if (scan == stream.replay) {
+      stream.replaysFirstClaims |= restated.statements().stream().anyMatch(SiteQuota::isFirstClaim);
     } else if (scan == stream.nearKeys) {
       stream.nearKeysBeat = Math.min(stream.nearKeysBeat, restated.closedBeat());
     }
