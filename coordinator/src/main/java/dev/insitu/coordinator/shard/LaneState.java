@@ -35,7 +35,7 @@ public final class LaneState {
   private final KeyStateStore store;
   private final MemoryBudget memory;
   private final ClaimRebalancer rebalancer;
-  
+
   private final SentRecorder recorder;
   private final UnheardEvents unheardEvents;
   private final KeyCoverage coverage;
@@ -55,13 +55,14 @@ public final class LaneState {
 
   LaneState(
       EvaluationContext context,
-      ShardEnvironment environment, SentRecorder recorder,
+      ShardEnvironment environment,
+      SentRecorder recorder,
       UnheardEvents unheardEvents,
       KeyCoverage coverage) {
     this.context = context;
     this.memory = environment.memory();
-this.store = new KeyStateStore(environment.sites(), memory.spillArea());
-this.rebalancer = new ClaimRebalancer(environment.output());
+    this.store = new KeyStateStore(environment.sites(), memory.spillArea());
+    this.rebalancer = new ClaimRebalancer(environment.output());
     this.recorder = recorder;
     this.unheardEvents = unheardEvents;
     this.coverage = coverage;
@@ -200,7 +201,7 @@ this.rebalancer = new ClaimRebalancer(environment.output());
   }
 
   private void take(ShardBatch.Statements from, List<Statement.OfKey> own) {
-OpenKey key = open.get(own.get(0).key());
+    OpenKey key = open.get(own.get(0).key());
     KeyState state = key != null ? key.state : store.open(own.get(0).key());
     for (Statement.OfKey statement : own) {
       state.apply(lane(), from.site(), statement);
@@ -360,7 +361,8 @@ OpenKey key = open.get(own.get(0).key());
     for (LaneRule rule : rules) {
       Span own = ends.within(rule.fromMs(), rule.untilMs() - 1);
       if (!own.isEmpty()
-&& (!isPlainlyClear(state, rule, own, budgets.get()) || lacksAnUnheardSite && isMarked(state.key, rule, own.events(rule.withinMs())))) {
+          && (!isPlainlyClear(state, rule, own, budgets.get())
+              || lacksAnUnheardSite && isMarked(state.key, rule, own.events(rule.withinMs())))) {
         doubted.add(rule);
       }
     }

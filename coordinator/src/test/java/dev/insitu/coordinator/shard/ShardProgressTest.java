@@ -12,7 +12,6 @@ import dev.insitu.coordinator.log.InMemoryStore;
 import dev.insitu.coordinator.memory.MemoryBudget;
 import dev.insitu.coordinator.sent.SentRecorder;
 import dev.insitu.coordinator.sent.UnheardEvents;
-import dev.insitu.coordinator.state.KeyStateStore;
 import dev.insitu.coordinator.state.SiteIds;
 import dev.insitu.coordinator.state.Span;
 import dev.insitu.protocol.catalog.Plan;
