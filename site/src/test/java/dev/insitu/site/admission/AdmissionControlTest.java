@@ -7,6 +7,7 @@ import dev.insitu.protocol.message.Message;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -125,6 +126,23 @@ class AdmissionControlTest {
     run(600, this::offerWhileMemoryIsShort);
     assertThat(pushed).containsOnlyKeys("light");
     assertThat(refused).containsOnlyKeys("flood");
+  }
+
+  @Test
+  void aSourceThatIsSlowedDownCannotRetryUntilItsSampleHasNoPush() {
+    SplittableRandom samples = new SplittableRandom(1);
+    int[] admitted = {0};
+    IntConsumer sendBatchesOfFourPushes =
+        tick -> {
+          member.receive(new Message.Backpressure(40));
+          admitted[0] += offer("switch", new Load(0, samples.nextBoolean() ? 8 : 0)) ? 1 : 0;
+        };
+    run(30, sendBatchesOfFourPushes);
+    admitted[0] = 0;
+
+    run(100, sendBatchesOfFourPushes);
+
+    assertThat(4 * admitted[0] / 100).isBetween(30, 50);
   }
 
   @Test
