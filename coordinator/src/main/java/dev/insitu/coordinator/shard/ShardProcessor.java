@@ -416,7 +416,7 @@ final class ShardProcessor {
     LaneState state =
         new LaneState(
             context.forShard(id),
-            new KeyStateStore(environment.sites(), environment.memory().spillArea()),
+            environment,
             recorder,
             new UnheardEvents(id, context.lane(), environment),
             coverage);

@@ -12,7 +12,6 @@ import dev.insitu.coordinator.log.InMemoryStore;
 import dev.insitu.coordinator.memory.MemoryBudget;
 import dev.insitu.coordinator.sent.SentRecorder;
 import dev.insitu.coordinator.sent.UnheardEvents;
-import dev.insitu.coordinator.state.KeyStateStore;
 import dev.insitu.coordinator.state.SiteIds;
 import dev.insitu.coordinator.state.Span;
 import dev.insitu.protocol.catalog.Plan;
@@ -149,7 +148,7 @@ class ShardProgressTest {
     dispatcher.followCatalog();
     return new LaneState(
         dispatcher.contexts(0).get(0),
-        new KeyStateStore(SITES),
+        environment,
         new SentRecorder(0, environment, List.of(), RECEIVED),
         new UnheardEvents(0, dispatcher.contexts(0).get(0).lane(), environment),
         new KeyCoverage(output::add));
