@@ -1,6 +1,5 @@
 package dev.insitu.coordinator.state;
 
-import dev.insitu.protocol.codec.ByteReader;
 import dev.insitu.protocol.codec.ByteWriter;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -67,7 +66,8 @@ final class PushedPage {
   List<PushedEvent> events() {
     List<PushedEvent> events = new ArrayList<>(size);
     if (!writtenBySite.isEmpty()) {
-      KeyStateCodec.readEvents(new ByteReader(written.get()), key, 0, this::siteAt, events);
+      events.addAll(
+          new PackedEvents(key, written.get(), 0, this::siteAt).readBackTo(Long.MIN_VALUE));
     }
     if (events.addAll(held)) {
       events.sort(Comparator.comparingLong(PushedEvent::timeMs));
@@ -114,7 +114,7 @@ final class PushedPage {
   /** The same page with nothing held, or null if the store has no room. */
   @Nullable PushedPage writeTo(PageStore store) {
     ByteWriter out = new ByteWriter();
-    KeyStateCodec.writeEvents(out, key, 0, events());
+    PackedEvents.write(out, key, events(), null);
     Supplier<byte[]> bytes = store.write(out.toByteArray());
     return bytes == null
         ? null

@@ -28,13 +28,12 @@ public final class Lane {
   public static final int STANDARD_CLAIM = WeightLevel.atMost(1.0 / 8);
 
   /** What the allowances of all sites may weigh together, for one rule, under the adaptive plan. */
-  private static final double ALLOWANCES = 0.4;
+  public static final double ALLOWANCES = 0.4;
 
   private final LaneSpec spec;
 
   private final List<LaneRule> members;
   private final Map<Integer, LaneRule> byId = new HashMap<>();
-  private final Map<Long, LaneRule> firstReaders = new HashMap<>();
   private final Map<Integer, LaneRule> runStarters = new HashMap<>();
   private final long withinMs;
   private final long untilMs;
@@ -64,10 +63,6 @@ public final class Lane {
       }
       all.add(rule);
       byId.put(member.id(), rule);
-      firstReaders.merge(
-          rule.relevance().digest(),
-          rule,
-          (one, other) -> other.fromMs() < one.fromMs() ? other : one);
     }
     this.members = List.copyOf(all);
     findRuns();
@@ -188,11 +183,6 @@ public final class Lane {
   /** The member with this id, unless it has expired. */
   public @Nullable LaneRule member(int id) {
     return byId.get(id);
-  }
-
-  /** The member that began first, among those whose {@link Relevance} has this digest. */
-  public @Nullable LaneRule firstReaderOf(long digest) {
-    return firstReaders.get(digest);
   }
 
   /**
