@@ -1,5 +1,12 @@
 package dev.insitu.benchmarks;
 
+import dev.insitu.server.site.ArchiveStore;
+import java.util.stream.Stream;
+import java.util.SplittableRandom;
+import dev.insitu.host.Folders;
+import dev.insitu.rules.Value;
+import dev.insitu.rules.Evaluator;
+import dev.insitu.protocol.clock.Time;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.management.ThreadMXBean;
@@ -51,6 +58,9 @@ public final class Soak implements Network, Callable<Integer> {
   /** Until then, the compiler has more to do with the length of a task than the site has. */
   private static final long WARM_MS = 60_000;
 
+  private static final String LONG_RULE =
+      "CREATE RULE month ON calls PARTITION BY caller WITHIN 30 DAYS WHERE duration > 900 HAVING SUM(duration) > 100000000 QUIET 1 DAY;";
+
   enum Format {
     CSV,
     NDJSON,
@@ -76,10 +86,13 @@ public final class Soak implements Network, Callable<Integer> {
   @Option(names = "--rules", description = "So many random rules instead of the examples.")
   private int randomRules;
 
+  @Option(names = "--days", description = "Adds a rule of 30 days that reads 1%% of the calls, and first gives it so many days of those.")
+  private int days = -1;
+
   private final Queue<byte[]> log = new ArrayDeque<>();
   private final Meter parsing = new Meter();
   private final Meter core = new Meter();
-  private long index;
+  private long index; private long trimIndex; private long startMs; 
   private long statements;
 
   /** The processor time and the allocation of some tasks. */
@@ -116,19 +129,28 @@ public final class Soak implements Network, Callable<Integer> {
     Path folder = Files.createTempDirectory("soak");
     Path file = Files.createTempFile("soak", ".log");
     long pageBytes = Runtime.getRuntime().maxMemory() / 16;
-    try (var pages = new ScratchPages(folder, pageBytes);
-        var out = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(file)))) {
-      play(site(pages), out);
+    Path copy = Files.createTempDirectory("soak");
+    Path archive = Files.createTempDirectory("soak");
+    try (var pages = new ScratchPages(folder, pageBytes); var archives = new ArchiveStore(archive); var out = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(file)))) {
+      Site site = site(pages, archives);
+      play(site, out);
+      trimIndex = site.trimIndex();
+      archives.saveCopy(copy);
+      System.out.printf("archive: %,d bytes%n", archives.bytes());
     }
     try (var pages = new ScratchPages(folder, pageBytes);
-        var in = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
-      replay(site(pages), in);
-    }
+        var archives = new ArchiveStore(archive); var in = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
+      if (days >= 0) {
+        core.time(() -> archives.loadCopy(copy));
+      }
+      replay(site(pages, archives), in); }
+    Folders.delete(copy);
+    Folders.delete(archive);
     Files.delete(file);
     return 0;
   }
 
-  private Site site(ScratchPages pages) {
+  private Site site(ScratchPages pages, ArchiveStore archives) {
     Topology topology =
         new Topology(
             IntStream.range(0, 400)
@@ -139,8 +161,7 @@ public final class Soak implements Network, Callable<Integer> {
     Site site =
         new Site(
             "s0a", topology, pages, this, entry -> CompletableFuture.completedFuture(log.add(entry)));
-    site.limitIndexes(Runtime.getRuntime().maxMemory() / 4);
-    return site;
+    site.limitIndexes(Runtime.getRuntime().maxMemory() / 4); site.keepArchivesIn(archives); return site;
   }
 
   private Message.Catalog catalog() throws IOException {
@@ -151,6 +172,10 @@ public final class Soak implements Network, Callable<Integer> {
     List<LaneSpec> lanes = new ArrayList<>();
     for (List<Rule> group : Lane.group(script.rules())) {
       lanes.add(LaneSpec.of(lanes.size(), Plan.ADAPTIVE, group));
+    }
+    if (days >= 0) {
+      List<Rule> month = List.of(Script.parseRule(LONG_RULE, script.streams()));
+      lanes.add(LaneSpec.of(lanes.size(), Plan.ADAPTIVE, month).keeping(new LaneSpec.Keep(LONG_RULE, Time.MIN_TIME)));
     }
     return new Message.Catalog(1, 0, script.streams(), lanes);
   }
@@ -163,8 +188,7 @@ public final class Soak implements Network, Callable<Integer> {
     applyAll(site, out);
     site.receive(
         "c0", new Message.Subscribe(Message.Subscribe.Action.TRY, 0, Message.Subscribe.LATEST));
-    Iterator<Event> calls = Flood.calls(rate);
-    StringBuilder text = new StringBuilder();
+    fillArchive(site, out); Iterator<Event> calls = Flood.calls(rate); StringBuilder text = new StringBuilder();
     long nowMs = 0;
     for (long lineMs = 1000L * lineSeconds; nowMs < 60_000L * minutes; lineMs += 1000L * lineSeconds) {
       long events = 0;
@@ -176,7 +200,7 @@ public final class Soak implements Network, Callable<Integer> {
           nowMs = call.time() + 1;
           Flood.appendValues(text.append(format == Format.CSV ? "" : "{"), call, format != Format.CSV);
         }
-        save(site, text.toString(), nowMs, out);
+        save(site, text.toString(), startMs + nowMs, out);
         core.longestNanos = nowMs < WARM_MS && lineMs > WARM_MS ? 0 : core.longestNanos;
       }
       System.gc();
@@ -192,6 +216,35 @@ public final class Soak implements Network, Callable<Integer> {
           core.take(events),
           core.longestNanos / 1_000_000);
     }
+  }
+
+  /** Saves only the calls that the long rule reads, ten minutes of them in each beat that it plays. */
+  private void fillArchive(Site site, DataOutputStream out) throws IOException {
+    if (days <= 0) {
+      return;
+    }
+    Evaluator month = Evaluator.of(Script.parseRule(LONG_RULE, List.of(Traffic.CALLS)));
+    Iterator<Event> calls = Flood.calls(rate);
+    List<Event> sample = Stream.generate(calls::next).limit(60L * rate).toList();
+    List<Event> relevant = sample.stream().filter(month::isRelevant).toList();
+    SplittableRandom random = new SplittableRandom(1);
+    for (startMs = 600_000; startMs <= 86_400_000L * days; startMs += 600_000) {
+      List<Event> events = new ArrayList<>();
+      for (int left = 10 * relevant.size(); left > 0; left--) {
+        List<Value> values = new ArrayList<>(relevant.get(random.nextInt(relevant.size())).values());
+        values.set(0, sample.get(random.nextInt(sample.size())).value(0));
+        events.add(new Event(startMs - random.nextInt(500), "s0", values));
+      }
+      log.add(site.entryFor(List.of(BatchCodec.encode(new Batch(Traffic.CALLS, null, 0, events))), startMs));
+      for (int beat = 1; beat <= 2; beat++) {
+        applyAll(site, out);
+        while (site.catchUp()) {}
+        site.poll(startMs + 501L * beat);
+      }
+      applyAll(site, out);
+    }
+    System.out.printf("%,d events archived, which are %.2f%% of the calls%n", site.savedEvents(), 100.0 * relevant.size() / sample.size());
+    core.take(1);
   }
 
   private void save(Site site, String text, long nowMs, DataOutputStream out) throws IOException {
@@ -241,9 +294,9 @@ public final class Soak implements Network, Callable<Integer> {
     for (long next = 0; next < index; next++) {
       byte[] entry = in.readNBytes(in.readInt());
       long at = next;
-      core.time(() -> site.apply(at, entry));
+      if (at >= trimIndex) { core.time(() -> site.apply(at, entry)); }
     }
-    String applying = core.take(site.savedEvents());
+    String applying = core.take(site.heldEvents());
     while (!site.isReady()) {
       core.time(site::catchUp);
     }

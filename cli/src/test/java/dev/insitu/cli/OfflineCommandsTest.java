@@ -1,5 +1,6 @@
 package dev.insitu.cli;
 
+import java.util.List;
 import static dev.insitu.cli.Run.insitu;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,7 +19,7 @@ class OfflineCommandsTest {
   @TempDir Path folder;
 
   @ParameterizedTest
-  @ValueSource(strings = {"rules", "wangiri", "sim_box", "cards", "roaming", "hot_ranges"})
+  @ValueSource(strings = {"rules", "wangiri", "sim_box", "cards", "roaming", "hot_ranges", "takeovers"})
   void theExamplesPassTheirTests(String name) {
     Run run = insitu("rules", "test", EXAMPLES.resolve(name + ".test.yaml"));
 
@@ -110,6 +111,23 @@ class OfflineCommandsTest {
     assertThat(explained.at("/shares_with/0").asText()).isEqualTo("probe_then_pump");
     assertThat(100 * explained.get("allowance").asDouble()).isStrictlyBetween(0.0, 1.0);
     assertThat(insitu("explain", "nothing").err()).contains("choose from [premium_roaming");
+  }
+
+  @Test
+  void aPatternOnTwoStreamsIsFoundInAFileForEach() throws IOException {
+    Path rules = EXAMPLES.resolve("takeovers.sql");
+    String ports = "ports=" + Files.writeString(folder.resolve("ports.csv"), "time,site,customer,channel\n1000,s0,ana,web\n");
+    String transfers = "transfers=" + Files.writeString(folder.resolve("transfers.csv"),
+        "time,site,customer,device,payee,amount\n500,s1,ana,d,p,3000\n9000,s1,ana,d,p,2000.50\n");
+
+    for (String command : List.of("reference", "simulate")) {
+      assertThat(insitu(command, "--rules", rules, ports, transfers).out().replace('"', '\''))
+          .hasLineCount(1)
+          .contains("'stream':'ports','time':1000,'customer':'ana','channel':'web'}")
+          .contains("'stream':'transfers','time':9000,'customer':'ana','device':'d','payee':'p','amount':2000.50}");
+    }
+    Run explained = insitu("explain", "ported_then_drained", "--rules", rules, "--trace", ports, "--trace", transfers);
+    assertThat(explained.out()).as(explained.toString()).contains("Disk", "transfers.amount", "for 3 events");
   }
 
   private Path wangiriTestWith(String original, String replacement) throws IOException {

@@ -188,7 +188,40 @@ class StorageTest {
   }
 
   @Test
-  void aSnapshotRefillsAnEmptyMemberShortensARestartAndIsChecked() throws Exception {
+  void whatIsCarriedOverATrimOutlivesRestartsRotAndTheLossOfEachDisk() throws Exception {
+    try (Group group = new Group(root, 3)) {
+      group.startAll();
+      group.writeSeries(group.leader(), "trimmed", 20, MEGABYTE);
+      long oldest = group.write(group.leader(), "oldest");
+      List<String> kept = group.writeSeries(group.leader(), "kept", 5, 100);
+      for (String name : group.names) {
+        group.log(name).barrier().join();
+        group.tape(name).carried = "the archive";
+        group.log(name).trimBefore(oldest);
+        await("a trim", () -> list(folder(group, name), FIRST_SEGMENT).isEmpty());
+      }
+
+      group.stop("m0");
+      Files.writeString(folder(group, "m0").snapshots().resolve("snapshot_" + (oldest - 1)).resolve("carried"), "the arcHive");
+      group.start("m0");
+      group.awaitCaughtUp(group.names);
+      await("a sound copy", () -> group.tape("m0").carried.equals("the archive"));
+      for (String name : group.names) {
+        group.awaitCaughtUp(group.names);
+        group.stop(name);
+        group.wipeDisk(name);
+        group.start(name);
+      }
+      group.awaitCaughtUp(group.names);
+      group.stopAll();
+      group.startAll();
+
+      group.assertAllHold(kept);
+      assertThat(group.names).allMatch(name -> group.tape(name).carried.equals("the archive"));
+    }
+  }
+
+  @Test void aSnapshotRefillsAnEmptyMemberShortensARestartAndIsChecked() throws Exception {
     try (Group group = new Group(root, 3)) {
       group.startAll();
       List<String> texts = new ArrayList<>(group.writeSeries("m0", "early", 10, MEGABYTE));

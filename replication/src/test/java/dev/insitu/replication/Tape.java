@@ -43,7 +43,10 @@ final class Tape implements ReplicatedLog.Replica {
   /** What it says of itself as a site does. */
   volatile Optional<Message.Incarnation> incarnation = Optional.empty();
 
-  volatile boolean leading;
+  /** What it keeps of trimmed entries. */
+ volatile String carried = "";
+
+ volatile boolean leading;
   BiConsumer<Long, String> onApply = (index, text) -> {};
 
   @Override
@@ -65,7 +68,7 @@ final class Tape implements ReplicatedLog.Replica {
   @Override
   public void reset() {
     entries.clear();
-    resets.incrementAndGet();
+    carried = ""; resets.incrementAndGet();
   }
 
   @Override
@@ -112,7 +115,22 @@ final class Tape implements ReplicatedLog.Replica {
   }
 
   @Override
-  public void loadSnapshot(long index, Path folder) {
+  public void saveCarried(Path folder) throws IOException {
+    if (!carried.isEmpty()) {
+      Files.writeString(folder.resolve("carried"), carried);
+    }
+  }
+
+  @Override
+  public void loadCarried(Path folder) {
+    try {
+      carried = Files.readString(folder.resolve("carried"));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override public void loadSnapshot(long index, Path folder) {
     entries.clear();
     loads.incrementAndGet();
     try {

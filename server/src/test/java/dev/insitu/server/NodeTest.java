@@ -238,6 +238,28 @@ class NodeTest {
   }
 
   /** Returns the first window end that the new version answers for. */
+  @Test
+  void aPatternOverTwoStreamsAndSomeDaysOutlivesARestart() throws Exception {
+    call("x", "PUT", "/v1/streams/ports", "CREATE STREAM ports (caller TEXT, channel TEXT)");
+    putAndAwait("y", "ported", "CREATE RULE ported ON ports, calls PARTITION BY caller WITHIN 3 DAYS FROM NOW PATTERN (port call)"
+        + " DEFINE port ON ports AS channel = 'web', call ON calls AS premium WITH PROBABILITY >= 0.5");
+    call("a", "POST", "/v1/streams/ports/events", "caller,channel\nana,web");
+    NAMES.forEach(name -> nodes.remove(name).close());
+    startAll(NAMES);
+    save("b", "ana,5,0.75");
+
+    JsonNode alert = call("z", "GET", "/v1/alerts?wait=60000", "").at("/records/0");
+    assertThat(alert.get("probability").asDouble()).isEqualTo(0.75);
+    assertThat(alert.findValuesAsText("stream")).containsExactly("ports", "calls");
+    assertThat(call("x", "GET", "/v1/rules", "").findValues("counts_from")).containsExactly(alert.get("counts_from"));
+    JsonNode both = call("x", "GET", "/v1/streams/ports,calls/events?column=caller&value=ana", "");
+    assertThat(both.findValuesAsText("stream")).containsExactly("ports", "calls");
+    assertThat(both.at("/rules/0/status").asText()).isEqualTo("match");
+    JsonNode ports = call("x", "GET", "/v1/streams/ports/events?column=caller&value=ana", "");
+    assertThat(ports.get("events").findValuesAsText("time")).hasSize(1);
+    assertThat(ports.at("/events/0/channel").asText()).isEqualTo("web");
+  }
+
   private long putAndAwait(String node, String name, String text) throws Exception {
     JsonNode version = call(node, "PUT", "/v1/rules/" + name, text).get("version");
     while (true) {

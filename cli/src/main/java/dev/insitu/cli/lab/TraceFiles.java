@@ -14,7 +14,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 /** The files that make a trace, for any command to mix in. */
-final class TraceFiles {
+public final class TraceFiles {
   @Mixin FileFormOptions form;
 
   @Parameters(
@@ -30,7 +30,8 @@ final class TraceFiles {
         arguments.stream().map(argument -> part(argument, script)).toList(), form.form(), notes);
   }
 
-  private static Trace.Part part(String argument, Script script) {
+  /** Reads {@code FILE} or {@code STREAM=FILE}. */
+ public static Trace.Part part(String argument, Script script) {
     for (Schema stream : script.streams()) {
       if (argument.startsWith(stream.name() + "=")) {
         return new Trace.Part(

@@ -52,11 +52,9 @@ public final class ExplainCommand implements Callable<Integer> {
   Plan plan = Plan.ADAPTIVE;
 
   @Option(
-      names = "--trace",
-      paramLabel = "FILE",
+      names = "--trace", paramLabel = "[STREAM=]FILE",
       description =
-          "Simulates the rules on this trace, alone and together, and adds each one's share of the bytes.")
-  @Nullable Path trace;
+          "Simulates the rules on this trace, alone and together, and adds each one's share of the bytes. Repeat it for several streams.") @Nullable List<String> trace;
 
   @Mixin TimeUnitOption timeUnit;
 

@@ -1,5 +1,7 @@
 package dev.insitu.cli.rules;
 
+import dev.insitu.reference.trace.FileForm;
+import dev.insitu.cli.lab.TraceFiles;
 import dev.insitu.cli.RulesFile;
 import dev.insitu.cli.TimeUnitOption;
 import dev.insitu.cli.lab.SimulationRuns;
@@ -37,24 +39,23 @@ final class TraceCosts {
   private final Script script;
   private final Lists lists;
   private final Plan plan;
-  private final Path file;
+  private final List<Trace.Part> parts;
   private final TimeUnitOption timeUnit;
-  private final Schema stream;
+  
   private final List<String> sites;
   private final Map<List<Rule>, Usage> usages = new ConcurrentHashMap<>();
 
-  TraceCosts(Script script, Lists lists, Plan plan, Path file, TimeUnitOption timeUnit)
+  TraceCosts(Script script, Lists lists, Plan plan, List<String> files, TimeUnitOption timeUnit)
       throws IOException {
     this.script = script;
     this.lists = lists;
     this.plan = plan;
-    this.file = file;
+    this.parts = files.stream().map(file -> TraceFiles.part(file, script)).toList();
     this.timeUnit = timeUnit;
-    this.stream = RulesFile.onlyStream(script);
+    for (Path file : parts.stream().map(Trace.Part::file).toList()) {
     if (Files.exists(file) && !Files.isRegularFile(file)) {
-      throw new IllegalArgumentException(file + " has to be read twice, so it can't be a pipe");
-    }
-    try (Trace trace = Trace.open(file, stream, timeUnit.newColumn(), note -> {})) {
+      throw new IllegalArgumentException(file + " has to be read twice, so it can't be a pipe"); } }
+    try (Trace trace = Trace.open(parts, FileForm.of(timeUnit.newColumn()), note -> {})) {
       this.sites = trace.sites();
     }
   }
@@ -93,14 +94,13 @@ final class TraceCosts {
     Replay.Settings settings = Replay.Settings.of(plan).on(threads);
     Replay replay =
         new Replay(
-                new Script(script.streams(), book, script.lists()),
-                stream,
+                new Script(script.streams(), book, script.lists()), script.streams().get(0),
                 sites,
                 settings,
                 record -> {})
             .fill(lists);
-    try (Trace trace = Trace.open(file, stream, timeUnit.newColumn(), notes)) {
-      Usage usage = Usage.sum(replay.play(trace).minutes());
+    try (Trace trace = Trace.open(parts, FileForm.of(timeUnit.newColumn()), notes)) {
+      Usage usage = Usage.sum(replay.playStreams(Stream.generate(() -> trace).takeWhile(Trace::hasNext).map(Trace::nextWithStream).iterator()).minutes());
       usages.put(book, usage);
       return usage;
     } catch (IOException unreadable) {

@@ -1,5 +1,7 @@
 package dev.insitu.lab.simulator;
 
+import java.util.Collections;
+import dev.insitu.rules.Value;
 import dev.insitu.coordinator.list.ListHandler;
 import dev.insitu.coordinator.list.ListRows;
 import dev.insitu.lab.history.History;
@@ -239,11 +241,21 @@ final class ListChanges {
     for (Command.Exhibit shown : alert.evidence()) {
       Schema stream = join == null ? rows : join.sourceOf(shown.event()).orElseThrow();
       Event own = join == null ? shown.event() : join.eventOf(stream, shown.event());
-      Event whole =
-          answered(stream, shown.seq(), padding.padded(stream.name(), declared(stream, own)));
+      Event whole = isArchived(stream, own) ? widened(stream, own) : answered(stream, shown.seq(), padding.padded(stream.name(), declared(stream, own)));
       exhibits.add(new Command.Exhibit(shown.seq(), rows.rowOf(stream.name(), whole)));
     }
     return alert.withEvidence(exhibits);
+  }
+
+  /** Such an event may lack the columns that its answers came from, so those are taken as shown. */
+  private static boolean isArchived(Schema stream, Event shown) {
+    return IntStream.range(0, shown.values().size()).anyMatch(i -> stream.columns().get(i).isRequired() && shown.value(i) instanceof Value.Absent);
+  }
+
+  private static Event widened(Schema stream, Event shown) {
+    List<Value> values = new ArrayList<>(shown.values());
+    values.addAll(Collections.nCopies(stream.columns().size() - values.size(), Value.ABSENT));
+    return new Event(shown.time(), shown.site(), values);
   }
 
   private Event declared(Schema stream, Event shown) {
