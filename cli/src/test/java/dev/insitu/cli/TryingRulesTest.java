@@ -46,13 +46,21 @@ class TryingRulesTest {
     }
   }
 
-  @Test
+  @Test @Order(2)
+void aShadowRunsBesideItsRuleUntilItIsPromoted() throws Exception {
+  try (Browser browser = signedIn()) {
+    ShadowTour tour = new ShadowTour(cluster, browser);
+    tour.runAShadowInTheConsole(); tour.promoteItAndRollBack(); tour.runAndStopTheShadowOfANewRule();
+  }
+}
+
+@Test
   @Order(3)
   void allOfItWorksThroughAFailover() throws Exception {
     try (Browser browser = signedIn()) {
       BacktestTour tour = new BacktestTour(cluster, browser);
-      tour.loseTheCoordinatorAndAMember();
-      tour.beMovedToAnotherCoordinator();
+      ShadowTour shadows = new ShadowTour(cluster, browser); shadows.runAShadowOnTheCommandLine(); tour.loseTheCoordinatorAndAMember();
+      tour.beMovedToAnotherCoordinator(); shadows.promoteItAfterAFailover(); shadows.findNoTraceOfThemInTheAlertLog();
     }
   }
 

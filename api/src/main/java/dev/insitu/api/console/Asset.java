@@ -46,6 +46,7 @@ public record Asset(String name, String mediaType, byte[] content) {
                 "search.js",
                 "sites.js",
                 "traffic.js",
+                "versions.js",
                 "watch.js",
                 "openapi.yaml")
             .map(name -> load("", name));

@@ -4,6 +4,7 @@ import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Network;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
+import dev.insitu.rules.Shadow;
 import dev.insitu.rules.WorkBudget;
 import dev.insitu.rules.probability.Cost;
 import dev.insitu.site.Site;
@@ -99,6 +100,7 @@ public final class SiteStatsReporter implements Network {
   private static double centralBytesPerEvent(Site site, long newEvents) {
     long firstSeq = site.nextSeq() - Math.min(newEvents, SAMPLE);
     return site.rules().stream()
+        .filter(rule -> !Shadow.isShadow(rule.name()))
         .collect(Collectors.groupingBy(rule -> rule.stream().name()))
         .values()
         .stream()

@@ -46,6 +46,15 @@ public record Request(
     return query.getOrDefault(name, List.of()).stream().findFirst();
   }
 
+  /** A parameter that is false unless it is given. */
+  public boolean flag(String name) {
+    String text = parameter(name).orElse("false");
+    if (!text.equals("true") && !text.equals("false")) {
+      throw Problem.badRequest(name + " must be true or false");
+    }
+    return text.equals("true");
+  }
+
   public long number(String name, long otherwise) {
     return parameter(name).map(text -> number(name, text)).orElse(otherwise);
   }

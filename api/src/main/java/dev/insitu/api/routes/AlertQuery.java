@@ -17,7 +17,7 @@ final class AlertQuery {
   /** Their names, and those of a call's own. */
   static String[] and(String... own) {
     Stream<String> filters =
-        Stream.of("rule", "key", "since", "until", "min_probability", "max_probability");
+        Stream.of("rule", "key", "since", "until", "min_probability", "max_probability", "shadow");
     return Stream.concat(Stream.of(own), filters).toArray(String[]::new);
   }
 
@@ -34,7 +34,13 @@ final class AlertQuery {
     }
     String rule = request.parameter("rule").orElse(null);
     String key = request.parameter("key").orElse(null);
-    return new AlertFilter(rule, key, sinceMs, untilMs, true).withProbabilities(least, most);
+    return inLogOf(
+        request, new AlertFilter(rule, key, sinceMs, untilMs, true).withProbabilities(least, most));
+  }
+
+  /** The filter for the log that the request names. */
+  static AlertFilter inLogOf(Request request, AlertFilter filter) {
+    return request.flag("shadow") ? filter.amongShadows() : filter;
   }
 
   /** The same filter, with the ways in which the present rules spell its key. */

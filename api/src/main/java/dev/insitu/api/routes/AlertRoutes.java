@@ -11,6 +11,7 @@ import dev.insitu.coordinator.alerts.AlertFilter;
 import dev.insitu.coordinator.alerts.AlertPage;
 import dev.insitu.ingest.Json;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +58,7 @@ final class AlertRoutes {
 
   private CompletableFuture<Reply> readAsWitness(Request request) {
     return Seen.of(request)
+        .filter(seen -> !request.flag("shadow"))
         .map(seen -> coordinator.witness(seen).thenCompose(held -> read(request)))
         .orElseGet(() -> read(request));
   }
@@ -77,7 +79,7 @@ final class AlertRoutes {
           .records(filter, resumed, 1, 0)
           .thenApply(unused -> new Reply.Endless(EVENT_STREAM, new EventStream(filter, resumed)));
     }
-    return records(filter, offset, limit, waitMs).thenApply(this::reply);
+    return records(filter, offset, limit, waitMs).thenApply(page -> reply(filter, page));
   }
 
   /** A rule that is put while a reader waits may spell the key in a new way. */
@@ -101,7 +103,12 @@ final class AlertRoutes {
             });
   }
 
-  private Reply reply(AlertPage page) {
+  /** Readers are witnesses only of the alert log itself. */
+  private Optional<Seen> seenBefore(AlertFilter filter, long offset) {
+    return filter.shadow() ? Optional.empty() : coordinator.seenBefore(offset);
+  }
+
+  private Reply reply(AlertFilter filter, AlertPage page) {
     return Reply.json(
         json -> {
           int count = 0;
@@ -114,7 +121,7 @@ final class AlertRoutes {
           }
           json.writeEndArray();
           json.writeNumberField("next", page.nextAfter(count));
-          Seen.write(json, coordinator.seenBefore(page.nextAfter(count)));
+          Seen.write(json, seenBefore(filter, page.nextAfter(count)));
         });
   }
 
@@ -182,8 +189,7 @@ final class AlertRoutes {
         text.append(page.next() > from ? "id: " + (page.next() - 1) : ": idle").append("\n\n");
       }
       if (page.nextAfter(count) > from) {
-        coordinator
-            .seenBefore(page.nextAfter(count))
+        seenBefore(filter, page.nextAfter(count))
             .ifPresent(seen -> text.append(": seen ").append(seen.text()).append("\n\n"));
       }
       return new Chunk(text.toString().getBytes(UTF_8), page.nextAfter(count), count > 0);

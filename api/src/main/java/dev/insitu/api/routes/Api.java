@@ -26,6 +26,7 @@ public final class Api {
     routes.addAll(new OneAlertRoutes(coordinator).routes());
     KeyQuestionPacer pacer = new KeyQuestionPacer(coordinator);
     routes.addAll(new RuleRoutes(coordinator, pacer).routes());
+    routes.addAll(new VersionRoutes(coordinator).routes());
     routes.addAll(new BacktestRoutes(coordinator).routes());
     routes.add(StreamRoutes.forChanging(coordinator));
     routes.addAll(new ListRoutes(coordinator).routes());

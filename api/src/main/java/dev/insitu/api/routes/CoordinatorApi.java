@@ -9,6 +9,7 @@ import dev.insitu.coordinator.alerts.AlertCounts;
 import dev.insitu.coordinator.alerts.AlertFilter;
 import dev.insitu.coordinator.alerts.AlertPage;
 import dev.insitu.coordinator.alerts.OlderPage;
+import dev.insitu.coordinator.catalog.RuleHistory;
 import dev.insitu.coordinator.catalog.RuleStatus;
 import dev.insitu.coordinator.investigation.EventSearch;
 import dev.insitu.coordinator.investigation.Findings;
@@ -112,6 +113,9 @@ public interface CoordinatorApi extends NodeApi {
   long nextOffset();
 
   CompletableFuture<List<RuleStatus>> rules();
+
+  /** See {@link RuleHistory#versionsOf}. It reads the store, on any thread. */
+  List<RuleHistory.Recorded> versionsOf(String name);
 
   /** Creates a stream or adds columns to it, and gives the stream as it then is. */
   CompletableFuture<Schema> putStream(Schema stream);

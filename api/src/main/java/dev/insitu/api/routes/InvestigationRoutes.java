@@ -17,6 +17,7 @@ import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.FoundEvent;
 import dev.insitu.rules.Schema;
+import dev.insitu.rules.Shadow;
 import dev.insitu.rules.WorkBudget;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -226,6 +227,7 @@ final class InvestigationRoutes {
 
   private static Stream<LaneRule> inForce(Lane lane, long nowMs) {
     return lane.members().stream()
+        .filter(it -> !Shadow.isShadow(it.rule().name()))
         .filter(it -> !it.isPreparing() && it.fromMs() <= nowMs && nowMs < it.untilMs());
   }
 

@@ -14,6 +14,7 @@ import dev.insitu.coordinator.alerts.OlderPage;
 import dev.insitu.ingest.Json;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.rules.Rule;
+import dev.insitu.rules.Shadow;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -41,21 +42,24 @@ final class OneAlertRoutes {
 
   List<Route> routes() {
     return List.of(
-        new Route("GET", "/v1/alerts/{offset}", Route.Access.READ, this::describe),
-        new Route("GET", "/v1/alerts/{offset}/rise", Route.Access.READ, this::rise));
+        new Route("GET", "/v1/alerts/{offset}", Route.Access.READ, this::describe)
+            .withQuery("shadow"),
+        new Route("GET", "/v1/alerts/{offset}/rise", Route.Access.READ, this::rise)
+            .withQuery("shadow"));
   }
 
   private CompletableFuture<Found> find(Request request) {
     long offset = Request.number("the offset", request.arguments().get(0));
+    AlertFilter all = AlertQuery.inLogOf(request, AlertFilter.ALL);
     return coordinator
-        .records(AlertFilter.ALL, offset, 1, 0)
+        .records(all, offset, 1, 0)
         .thenCompose(
             page ->
                 // Another coordinator may have served the alert already.
                 page.items().isEmpty()
                     ? coordinator
                         .catchUp()
-                        .thenCompose(done -> coordinator.records(AlertFilter.ALL, offset, 1, 0))
+                        .thenCompose(done -> coordinator.records(all, offset, 1, 0))
                     : completedFuture(page))
         .thenApply(
             page -> {
@@ -68,15 +72,15 @@ final class OneAlertRoutes {
   }
 
   private CompletableFuture<Reply> describe(Request request) {
-    return find(request).thenCompose(this::describe);
+    return find(request).thenCompose(found -> describe(request, found));
   }
 
-  private CompletableFuture<Reply> describe(Found found) {
+  private CompletableFuture<Reply> describe(Request request, Found found) {
     Command.Alert alert = found.alert();
     AlertFilter sameWindow =
-        new AlertFilter(alert.rule(), alert.key(), alert.endMs(), alert.endMs());
+        new AlertFilter(Shadow.plainName(alert.rule()), alert.key(), alert.endMs(), alert.endMs());
     return coordinator
-        .newestRecords(sameWindow, Long.MAX_VALUE, MOST_REVISIONS)
+        .newestRecords(AlertQuery.inLogOf(request, sameWindow), Long.MAX_VALUE, MOST_REVISIONS)
         .thenCombine(
             coordinator.ruleOf(alert).handle((rule, forgotten) -> Optional.ofNullable(rule)),
             (same, rule) -> Reply.json(json -> write(json, found, same, rule)));
@@ -124,7 +128,7 @@ final class OneAlertRoutes {
   private static Reply reply(ProbabilityTimeline rise) {
     return Reply.json(
         json -> {
-          json.writeStringField("text", rise.rule().text());
+          json.writeStringField("text", Shadow.plainText(rise.rule().text()));
           json.writeStringField("stream", rise.rule().stream().label());
           json.writeNumberField("threshold", rise.rule().threshold());
           json.writeBooleanField("complete", rise.complete());

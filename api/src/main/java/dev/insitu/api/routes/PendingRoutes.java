@@ -10,6 +10,7 @@ import dev.insitu.ingest.Json;
 import dev.insitu.protocol.message.PendingPage;
 import dev.insitu.protocol.message.PendingWindow;
 import dev.insitu.protocol.message.PendingWindow.Cursor;
+import dev.insitu.rules.Shadow;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -41,12 +42,13 @@ final class PendingRoutes {
   List<Route> routes() {
     return List.of(
         new Route("GET", "/v1/pending", Route.Access.READ, this::list)
-            .withQuery("key", "after", "limit"));
+            .withQuery("key", "after", "limit", "shadow"));
   }
 
   private CompletableFuture<Reply> list(Request request) {
     int limit = request.limit(MAX_PAGE, MAX_PAGE);
     Cursor after = request.parameter("after").map(PendingRoutes::decode).orElse(Cursor.START);
+    boolean shadow = request.flag("shadow");
     String key = request.parameter("key").orElse("");
     Set<String> keys =
         key.isEmpty() ? Set.of(key) : KeySpelling.all(coordinator.heldRules(), null, key);
@@ -54,7 +56,7 @@ final class PendingRoutes {
     // One more than is shown tells whether another page follows.
     Supplier<CompletableFuture<PendingPage>> question = () -> windowsOf(keys, after, limit + 1);
     return (carried.isEmpty() ? question.get() : pacer.ask(request, carried, question))
-        .thenApplyAsync(page -> reply(page, limit), request.thread());
+        .thenApplyAsync(page -> reply(page, limit, shadow), request.thread());
   }
 
   /** The first windows of each of these keys, in the order of the list. */
@@ -66,14 +68,17 @@ final class PendingRoutes {
         .orElseThrow();
   }
 
-  private static Reply reply(PendingPage page, int limit) {
+  private static Reply reply(PendingPage page, int limit, boolean shadow) {
     List<PendingWindow> windows = page.windows();
     return Reply.json(
         json -> {
           json.writeArrayFieldStart("windows");
           for (PendingWindow window : windows.subList(0, Math.min(limit, windows.size()))) {
+            if (Shadow.isShadow(window.rule()) != shadow) {
+              continue;
+            }
             json.writeStartObject();
-            json.writeStringField("rule", window.rule());
+            json.writeStringField("rule", Shadow.plainName(window.rule()));
             json.writeStringField("key", window.key());
             json.writeNumberField("end", window.endMs());
             json.writeNumberField("at_least", window.atLeast());

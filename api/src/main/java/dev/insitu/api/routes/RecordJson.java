@@ -11,6 +11,7 @@ import dev.insitu.protocol.message.Command;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Join;
 import dev.insitu.rules.Schema;
+import dev.insitu.rules.Shadow;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -91,13 +92,16 @@ public final class RecordJson {
 
   void writeFields(JsonGenerator json, long offset, Command.Published record) throws IOException {
     json.writeNumberField("offset", offset);
+    if (Shadow.isShadow(record.rule())) {
+      json.writeBooleanField("shadow", true);
+    }
     if (record instanceof Command.Alert alert) {
       writeAlert(json, alert);
     } else if (record instanceof Command.Gap gap) {
       json.writeStringField("type", "gap");
       json.writeStringField("site", gap.site());
       if (!gap.rule().isEmpty()) {
-        json.writeStringField("rule", gap.rule());
+        json.writeStringField("rule", Shadow.plainName(gap.rule()));
       }
       json.writeNumberField("from", gap.fromMs());
       json.writeNumberField("until", gap.untilMs());
@@ -108,7 +112,7 @@ public final class RecordJson {
   private void writeAlert(JsonGenerator json, Command.Alert alert) throws IOException {
     json.writeStringField("type", alert.revision() ? "revision" : "alert");
     json.writeStringField("id", alert.id());
-    json.writeStringField("rule", alert.rule());
+    json.writeStringField("rule", Shadow.plainName(alert.rule()));
     json.writeNumberField("version", alert.version());
     json.writeStringField("key", alert.key());
     json.writeNumberField("end", alert.endMs());

@@ -19,6 +19,7 @@ import dev.insitu.protocol.proto.ChangeSetId;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.RuleException;
 import dev.insitu.rules.Script;
+import dev.insitu.rules.Shadow;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
@@ -51,17 +52,37 @@ final class RuleRoutes {
 
   List<Route> routes() {
     return List.of(
-        new Route("GET", "/v1/rules", Route.Access.READ, this::list),
+        new Route("GET", "/v1/rules", Route.Access.READ, this::list).withQuery("shadow"),
         new Route("POST", "/v1/explain", Route.Access.READ, this::explain),
-        new Route("GET", "/v1/rules/{name}", Route.Access.READ, this::get),
-        new Route("PUT", "/v1/rules/{name}", Route.Access.ADMINISTER, this::put),
-        new Route("DELETE", "/v1/rules/{name}", Route.Access.ADMINISTER, this::delete),
-        new Route("GET", "/v1/rules/{name}/keys/{key}", Route.Access.READ, this::keyStatus));
+        new Route("GET", "/v1/rules/{name}", Route.Access.READ, this::get).withQuery("shadow"),
+        new Route("PUT", "/v1/rules/{name}", Route.Access.ADMINISTER, this::put)
+            .withQuery("shadow"),
+        new Route("DELETE", "/v1/rules/{name}", Route.Access.ADMINISTER, this::delete)
+            .withQuery("shadow"),
+        new Route("GET", "/v1/rules/{name}/keys/{key}", Route.Access.READ, this::keyStatus)
+            .withQuery("shadow"));
   }
 
   private CompletableFuture<Reply> list(Request request) {
     boolean latest = request.header("Cache-Control").orElse("").contains("no-cache");
-    return (latest ? latestRules() : coordinator.rules()).thenApply(RuleRoutes::listing);
+    boolean shadow = request.flag("shadow");
+    return (latest ? latestRules() : coordinator.rules())
+        .thenApply(
+            all ->
+                listing(all.stream().filter(it -> Shadow.isShadow(it.name()) == shadow).toList()));
+  }
+
+  /** The name of the rule in the path, or of its shadow. */
+  static String nameIn(Request request) {
+    String name = request.arguments().get(0);
+    return request.flag("shadow") ? Shadow.nameOf(name) : name;
+  }
+
+  static void writeName(JsonGenerator json, String name) throws IOException {
+    json.writeStringField("name", Shadow.plainName(name));
+    if (Shadow.isShadow(name)) {
+      json.writeBooleanField("shadow", true);
+    }
   }
 
   private CompletableFuture<List<RuleStatus>> latestRules() {
@@ -69,7 +90,7 @@ final class RuleRoutes {
   }
 
   private CompletableFuture<Reply> get(Request request) {
-    String name = request.arguments().get(0);
+    String name = nameIn(request);
     return latestRules()
         .thenApply(
             rules -> {
@@ -103,7 +124,7 @@ final class RuleRoutes {
   private static void write(JsonGenerator json, RuleStatus rule) throws IOException {
     RuleStatus.Version live = rule.live();
     RuleStatus.Version next = rule.next();
-    json.writeStringField("name", rule.name());
+    writeName(json, rule.name());
     json.writeStringField("status", rule.state().name().toLowerCase(Locale.ROOT));
     Json.writeNames(json, "unreachable", rule.unreachable());
     write(json, Objects.requireNonNull(live != null ? live : next));
@@ -134,7 +155,7 @@ final class RuleRoutes {
 
   private static void write(JsonGenerator json, RuleStatus.Version version) throws IOException {
     json.writeNumberField("version", version.number());
-    json.writeStringField("text", version.rule().text());
+    json.writeStringField("text", Shadow.plainText(version.rule().text()));
   }
 
   /**
@@ -142,17 +163,27 @@ final class RuleRoutes {
    */
   private CompletableFuture<Reply> put(Request request) {
     String name = request.arguments().get(0);
+    boolean shadow = request.flag("shadow");
     byte[] text = request.body();
     CoordinatorApi.Asked asked = asked(request);
     return coordinator
         .catchUp()
-        .thenComposeAsync(current -> put(name, parse(coordinator, text), asked));
+        .thenComposeAsync(
+            current -> {
+              if (shadow) {
+                coordinator.requireLevel(FeatureLevel.V9, "shadows");
+              }
+              Rule rule = parse(coordinator, text);
+              if (!rule.name().equals(name)) {
+                throw Problem.badRequest(
+                    "the text creates " + rule.name() + ", but the path names " + name);
+              }
+              return put(coordinator, shadow ? Shadow.of(rule) : rule, asked);
+            });
   }
 
-  private CompletableFuture<Reply> put(String name, Rule rule, CoordinatorApi.Asked asked) {
-    if (!rule.name().equals(name)) {
-      throw Problem.badRequest("the text creates " + rule.name() + ", but the path names " + name);
-    }
+  static CompletableFuture<Reply> put(
+      CoordinatorApi coordinator, Rule rule, CoordinatorApi.Asked asked) {
     return coordinator
         .putRule(rule, asked)
         .thenApply(
@@ -161,14 +192,14 @@ final class RuleRoutes {
               return tagged(
                   tag,
                   json -> {
-                    json.writeStringField("name", name);
+                    writeName(json, rule.name());
                     json.writeNumberField("version", version);
                     json.writeStringField("etag", tag);
                   });
             });
   }
 
-  private static CoordinatorApi.Asked asked(Request request) {
+  static CoordinatorApi.Asked asked(Request request) {
     return new CoordinatorApi.Asked(
         request.arrival(),
         request.header("Asked-At").stream()
@@ -236,21 +267,21 @@ final class RuleRoutes {
   }
 
   private CompletableFuture<Reply> delete(Request request) {
-    String name = request.arguments().get(0);
+    String name = nameIn(request);
     return coordinator.deleteRule(name, asked(request)).thenApply(change -> deleted(name, change));
   }
 
   private static Reply deleted(String name, CoordinatorApi.Deletion change) {
     return Reply.json(
         json -> {
-          json.writeStringField("name", name);
+          writeName(json, name);
           json.writeNumberField("version", change.version());
           json.writeNumberField("effective_at", change.fromMs());
         });
   }
 
   private CompletableFuture<Reply> keyStatus(Request request) {
-    String rule = request.arguments().get(0);
+    String rule = nameIn(request);
     String key = request.arguments().get(1);
     return pacer
         .ask(request, key, () -> coordinator.keyStatus(rule, key))

@@ -12,6 +12,7 @@ import dev.insitu.coordinator.alerts.AlertCounts;
 import dev.insitu.coordinator.alerts.AlertFilter;
 import dev.insitu.coordinator.alerts.AlertPage;
 import dev.insitu.coordinator.alerts.OlderPage;
+import dev.insitu.rules.Shadow;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -93,7 +94,7 @@ final class SearchRoutes {
     json.writeArrayFieldStart("rules");
     for (Map.Entry<String, long[]> rule : counts.byRule().entrySet()) {
       json.writeStartObject();
-      json.writeStringField("name", rule.getKey());
+      json.writeStringField("name", Shadow.plainName(rule.getKey()));
       json.writeNumberField("total", LongStream.of(rule.getValue()).sum());
       json.writeFieldName("counts");
       json.writeArray(rule.getValue(), 0, rule.getValue().length);

@@ -116,9 +116,10 @@ function sweep({ of, points }) {
 function showDetails(own) {
   const { rule, since, until, result } = own.status;
   if (result.listed > 0) showAlerts(own, 0);
-  load(byId("backtest-live"), () => get(address("v1/alerts/counts", { rule, since, until })).then(
-    ({ rules }) => `In that span, ${rule} really raised ${count(rules[0]?.total ?? 0, "alert")}.`,
-    (problem) => problem.status !== 404 && Promise.reject(problem)));
+  load(byId("backtest-live"), async () => {
+    const live = (await get(address("v1/alerts/counts", { since, until }))).rules.find(({ name }) => name === rule);
+    return Boolean(live) && `In that span, ${rule} really raised ${count(live.total, "alert")}.`;
+  });
 }
 
 function showAlerts(own, from) {

@@ -1,11 +1,12 @@
 // The page of rules, and their editor. It changes only the version of a rule that its user has seen.
 
-import { address, call, exchange, get, patiently } from "./api.js";
+import { address, call, exchange, get, isPassing, patiently } from "./api.js";
 import { backtest, forgetBacktest, isTried, noteText, startBacktests } from "./backtest.js";
 import { button, byId, html, remember, show } from "./dom.js";
 import { drafts } from "./drafts.js";
 import { amount, dateTime, duration } from "./format.js";
-import { onRules, ruleRow, sentEvents } from "./rules.js";
+import { onRules, pathOf, ruleRow, sentEvents } from "./rules.js";
+import { allShadows, shadowOf, showVersions, startVersions } from "./versions.js";
 
 const CHECK_AFTER_MS = 250;
 // A list that was asked for before a save does not have the new version yet.
@@ -26,7 +27,8 @@ let changing = false;
 // The version that was saved here, until it is live or will never be.
 let awaited;
 
-const pathOf = (rule) => `v1/rules/${encodeURIComponent(rule)}`;
+const shadowPath = (rule) => address(pathOf(rule), { shadow: true });
+const listed = (wanted) => rules.find((rule) => rule.name === wanted);
 
 export const rulesPage = {
   name: "rules",
@@ -36,6 +38,8 @@ export const rulesPage = {
     show(byId("streams"), streams.map((stream) => stream.text).join("\n\n"));
     editor.addEventListener("input", () => edit({ ...draft, text: editor.value }));
     startBacktests(showActions);
+    startVersions(main, VERSION_ACTIONS);
+    byId("shadow-rule").addEventListener("click", runAsShadow);
     byId("try-rule").addEventListener("click", () => backtest(editor.value, Number(byId("try-span").value)));
     byId("save-rule").addEventListener("click", () => {
       if (isTried(editor.value) || confirm(UNTRIED)) change("PUT", checked.rule, checked.rule === name && draft.etag);
@@ -68,10 +72,12 @@ QUIET 10 MINUTES;`;
 }
 
 function showList() {
-  show(byId("rule-list"), rules.map((rule) => {
+  showVersions(name, listed(name));
+  show(byId("rule-list"), [...rules, ...allShadows().filter((shadow) => !listed(shadow.name))].map((rule) => {
     const row = ruleRow(rule, address("#rules", { name: rule.name }),
       sentEvents(rule),
       workMs.has(rule.name) && `has taken ${duration(workMs.get(rule.name))} of the coordinators' time`,
+      !rule.shadow && shadowOf(rule.name) && "has a shadow",
       drafts.get(rule.name) && "you have an unsaved draft");
     row.firstChild.ariaCurrent = rule.name === name || null;
     return row;
@@ -97,7 +103,7 @@ async function open(wanted) {
   edit(known || undefined);
   if (known) return;
   try {
-    const rule = await fetchRule(wanted);
+    const rule = (await fetchRule(wanted)) ?? (await get(shadowPath(wanted)).then(({ text }) => ({ base: text }), () => {}));
     if (name !== wanted || draft) return;
     if (rule) edit({ ...rule, text: rule.base });
     else showProblem({ detail: `There is no rule named ${wanted}.` });
@@ -165,6 +171,7 @@ function showActions() {
   const unsaved = Boolean(draft) && draft.text !== draft.base;
   noteText(editor.value);
   byId("try-rule").disabled = !checked;
+  byId("shadow-rule").disabled = !checked;
   byId("try-rule").classList.toggle("primary", !isTried(editor.value));
   byId("save-rule").classList.toggle("primary", isTried(editor.value));
   byId("save-rule").disabled = !checked || changing;
@@ -175,7 +182,12 @@ function showActions() {
   showList();
 }
 
-/** Without a tag, it succeeds only if there is no rule of that name. */
+/** A change that is held up on its way must undo no later one. Without a tag, it succeeds only if there is no such rule. */
+async function send(method, path, text, etag) {
+  const { now } = await get("v1/streams");
+  return exchange(method, path, text, undefined, { ...(now && { "Asked-At": now }), ...(etag ? { "If-Match": etag } : { "If-None-Match": "*" }) });
+}
+
 async function change(method, target, etag) {
   if (changing) return;
   const [opened, text] = [name, method === "PUT" ? editor.value : undefined];
@@ -184,10 +196,7 @@ async function change(method, target, etag) {
   showActions();
   show(byId("rule-conflict"));
   try {
-    // A change that is held up on its way must undo no later one.
-    const { now } = await get("v1/streams");
-    const headers = { ...(now && { "Asked-At": now }), ...(etag ? { "If-Match": etag } : { "If-None-Match": "*" }) };
-    const answer = await exchange(method, pathOf(target), text, undefined, headers);
+    const answer = await send(method, pathOf(target), text, etag);
     if (stays()) onChanged(target, text, JSON.parse(answer.text), answer.headers.get("ETag"));
     else if (name === opened && target === name) edit({ ...draft, base: text, etag: answer.headers.get("ETag") });
   } catch (problem) {
@@ -199,6 +208,49 @@ async function change(method, target, etag) {
     showActions();
   }
 }
+
+/** Changes a shadow, or puts a text in force that the cluster has already. */
+async function changeVersion(request, onDone) {
+  const opened = name;
+  try {
+    const answer = await send(...request);
+    if (name === opened) onDone(JSON.parse(answer.text));
+  } catch (problem) {
+    if (name === opened) showProblem(problem, isPassing(problem) ? () => changeVersion(request, onDone) : undefined);
+  }
+  byId("rule-outcome").parentNode.scrollIntoView({ block: "nearest" });
+}
+
+function putInForce(how, { version, text }, etag) {
+  changeVersion(["POST", address(`${pathOf(name)}/${how}`, { version }), undefined, etag], (done) => {
+    const hasOwnDraft = Boolean(draft) && draft.text !== draft.base;
+    edit({ text: hasOwnDraft ? draft.text : text, base: text, etag: done.etag });
+    awaited = { ...done, unlisted: 0 };
+    show(byId("rule-outcome"), `Version ${done.version} is saved.`);
+  });
+}
+
+function runAsShadow() {
+  const [target, text] = [checked.rule, editor.value];
+  changeVersion(["PUT", shadowPath(target), text, shadowOf(target)?.etag], (done) => {
+    if (target !== name) {
+      drafts.drop(name);
+      name = target;
+      remember("rules", { name });
+      edit({ text: editor.value, base: text });
+    }
+    show(byId("rule-outcome"), `Shadow version ${done.version} is saved.`);
+  });
+}
+
+const VERSION_ACTIONS = {
+  onShadows: showList,
+  edit: (text) => (!draft || draft.text === draft.base || confirm("Replace your unsaved draft?")) && edit({ ...draft, text }),
+  promote: (shadow) => confirm(`Put this shadow in force as ${name}? Its alerts will then reach the connectors.`) &&
+    putInForce("promote", shadow, listed(name)?.etag),
+  rollBack: (old, etag) => confirm(`Put the text of version ${old.version} in force again?`) && putInForce("rollback", old, etag),
+  stop: (shadow) => changeVersion(["DELETE", shadowPath(name), undefined, shadow.etag], () => show(byId("rule-outcome"), "The shadow has stopped.")),
+};
 
 function onChanged(target, text, done, etag) {
   drafts.drop(name);

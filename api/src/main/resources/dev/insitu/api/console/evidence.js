@@ -1,6 +1,6 @@
 // One alert: why it was raised, its events by site and time, and its revisions.
 
-import { get, isPassing } from "./api.js";
+import { address, get, isPassing } from "./api.js";
 import { byId, html, link, span, svg } from "./dom.js";
 import { LEFT, columnsOf, eventTable, isMet, scale, scoresOf, timeAxis, timeline, totalBars, widthOf } from "./events.js";
 import { count, dateTime, duration, percent, some } from "./format.js";
@@ -11,16 +11,16 @@ const LEAST_SHOWN = 0.001;
 
 export const alertPage = {
   name: "alert",
-  open: (params) => showEvidence(byId("alert-evidence"), params.get("offset")),
+  open: (params) => showEvidence(byId("alert-evidence"), params.get("offset"), params.get("shadow")),
 };
 
-export function showEvidence(card, offset) {
+export function showEvidence(card, offset, shadow) {
   const path = `v1/alerts/${encodeURIComponent(offset)}`;
   load(card, async () => {
     const [{ record: alert, history, window }, rise, { streams }] = await Promise.all([
-      get(path),
+      get(address(path, { shadow })),
       // An alert can outlive its rule's text.
-      get(`${path}/rise`).catch((problem) => (isPassing(problem) ? Promise.reject(problem) : undefined)),
+      get(address(`${path}/rise`, { shadow })).catch((problem) => (isPassing(problem) ? Promise.reject(problem) : undefined)),
       get("v1/streams"),
     ]);
     const columns = columnsOf(window?.stream, streams) ?? columnsIn(alert.events);
@@ -35,7 +35,7 @@ export const columnsIn = (events) =>
 function heading(alert, window) {
   const { stream, column } = window ?? {};
   return [
-    html("h2", {}, span("key", alert.key), span("pill", `${alert.rule} v${alert.version}`),
+    html("h2", {}, span("key", alert.key), span("pill", `${alert.rule}${alert.shadow ? " shadow" : ""} v${alert.version}`),
       span("aside", percent(alert.probability))),
     html("p", { class: "note" },
       `${alert.type === "revision" ? "Revised" : "Raised"} ${dateTime(alert.raised_at)}, ` +
@@ -46,7 +46,7 @@ function heading(alert, window) {
         link("investigate", { ...window, value: alert.key }, "All events of this window"),
       ],
       link("search", { key: alert.key }, "Its other alerts"),
-      link("alert", { offset: alert.offset }, "Link to this alert")),
+      link("alert", { offset: alert.offset, shadow: alert.shadow }, "Link to this alert")),
   ];
 }
 

@@ -154,6 +154,7 @@ paths:
         - $ref: "#/components/parameters/until"
         - $ref: "#/components/parameters/min_probability"
         - $ref: "#/components/parameters/max_probability"
+        - $ref: "#/components/parameters/shadow"
         - {name: Last-Event-ID, in: header, schema: {type: integer}, description: Resumes an event stream.}
       responses:
         "200":
@@ -176,6 +177,7 @@ paths:
         - $ref: "#/components/parameters/until"
         - $ref: "#/components/parameters/min_probability"
         - $ref: "#/components/parameters/max_probability"
+        - $ref: "#/components/parameters/shadow"
       responses:
         "200":
           description: A page. As CSV, only the first has the heading, and next is in the header Next.
@@ -201,6 +203,7 @@ paths:
         - $ref: "#/components/parameters/until"
         - $ref: "#/components/parameters/min_probability"
         - $ref: "#/components/parameters/max_probability"
+        - $ref: "#/components/parameters/shadow"
       responses:
         "200":
           description: At most 128 periods. Revisions and gaps are not counted.
@@ -211,7 +214,9 @@ paths:
       summary: One alert or revision, with the other records of its match and the span of its window
       tags: [coordinator]
       security: [{token: [read]}]
-      parameters: [{name: offset, in: path, required: true, schema: {type: integer}}]
+      parameters:
+        - $ref: "#/components/parameters/shadow"
+        - {name: offset, in: path, required: true, schema: {type: integer}}
       responses:
         "200":
           description: The record. There is no window if its rule is no longer known.
@@ -222,7 +227,9 @@ paths:
       summary: How an alert's probability rose, computed from its evidence
       tags: [coordinator]
       security: [{token: [read]}]
-      parameters: [{name: offset, in: path, required: true, schema: {type: integer}}]
+      parameters:
+        - $ref: "#/components/parameters/shadow"
+        - {name: offset, in: path, required: true, schema: {type: integer}}
       responses:
         "200":
           description: A lower bound after each event of the evidence.
@@ -233,6 +240,8 @@ paths:
       summary: The rules that are in force, preparing or refused, each with its status
       tags: [coordinator]
       security: [{token: [read]}]
+      parameters:
+        - $ref: "#/components/parameters/shadow"
       responses:
         "200":
           description: All rules.
@@ -249,6 +258,8 @@ paths:
       summary: One rule, with its ETag
       tags: [coordinator]
       security: [{token: [read]}]
+      parameters:
+        - $ref: "#/components/parameters/shadow"
       responses:
         "200":
           description: The rule, as the list has it.
@@ -259,21 +270,18 @@ paths:
       summary: Begin to prepare a new rule, or a new version of one
       tags: [coordinator]
       security: [{token: [administer]}]
+      parameters:
+        - $ref: "#/components/parameters/shadow"
       requestBody: {$ref: "#/components/requestBodies/Rule"}
       responses:
-        "200":
-          description: The version with this text. The list of rules shows when it is live.
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [name, version]
-                properties: {name: {type: string}, version: {type: integer}, etag: {type: string}}
+        "200": {$ref: "#/components/responses/Put"}
         default: {$ref: "#/components/responses/Problem"}
     delete:
       summary: Delete a rule
       tags: [coordinator]
       security: [{token: [administer]}]
+      parameters:
+        - $ref: "#/components/parameters/shadow"
       responses:
         "200": {$ref: "#/components/responses/Deletion"}
         default: {$ref: "#/components/responses/Problem"}
@@ -283,12 +291,72 @@ paths:
       tags: [coordinator]
       security: [{token: [read]}]
       parameters:
+        - $ref: "#/components/parameters/shadow"
         - $ref: "#/components/parameters/name"
         - {name: key, in: path, required: true, schema: {type: string}}
       responses:
         "200":
           description: The verdict.
           content: {application/json: {schema: {$ref: "#/components/schemas/Verdict"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/rules/{name}/history:
+    get:
+      summary: A rule's versions, newest first
+      tags: [coordinator]
+      security: [{token: [read]}]
+      parameters:
+        - $ref: "#/components/parameters/name"
+        - $ref: "#/components/parameters/shadow"
+        - $ref: "#/components/parameters/limit"
+        - {name: before, in: query, schema: {type: integer}, description: The last page's next.}
+      responses:
+        "200":
+          description: A page. Versions that ended below feature level 9 have no times.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [name, versions]
+                properties:
+                  name: {type: string}
+                  shadow: {type: boolean}
+                  etag: {type: string, description: Left out if the rule was deleted.}
+                  next: {type: integer}
+                  versions:
+                    type: array
+                    items:
+                      type: object
+                      required: [version, status, text]
+                      properties:
+                        version: {type: integer}
+                        status: {enum: [preparing, refused, live, ended]}
+                        live_from: {type: integer}
+                        live_until: {type: integer}
+                        text: {type: string}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/rules/{name}/rollback:
+    post:
+      summary: Put the text of an earlier version as a new one
+      description: It takes the headers of a put.
+      tags: [coordinator]
+      security: [{token: [administer]}]
+      parameters:
+        - $ref: "#/components/parameters/name"
+        - {name: version, in: query, required: true, schema: {type: integer}, description: The one to go back to.}
+      responses:
+        "200": {$ref: "#/components/responses/Put"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/rules/{name}/promote:
+    post:
+      summary: Put the text of a rule's shadow, which ends when that is live
+      description: It takes the headers of a put.
+      tags: [coordinator]
+      security: [{token: [administer]}]
+      parameters:
+        - $ref: "#/components/parameters/name"
+        - {name: version, in: query, required: true, schema: {type: integer}, description: The shadow's.}
+      responses:
+        "200": {$ref: "#/components/responses/Put"}
         default: {$ref: "#/components/responses/Problem"}
   /v1/backtests/{id}:
     parameters:
@@ -416,6 +484,7 @@ paths:
       tags: [coordinator]
       security: [{token: [read]}]
       parameters:
+        - $ref: "#/components/parameters/shadow"
         - $ref: "#/components/parameters/limit"
         - {name: key, in: query, schema: {type: string}}
         - {name: after, in: query, schema: {type: string}, description: The last page's next.}
@@ -501,6 +570,7 @@ components:
   securitySchemes:
     token: {type: http, scheme: bearer}
   parameters:
+    shadow: {name: shadow, in: query, schema: {type: boolean, default: false}, description: "For shadows in place of the rules in force. Their records have offsets of their own."}
     from: {name: from, in: query, schema: {type: integer, minimum: 0}}
     id: {name: id, in: path, required: true, schema: {type: string}, description: "Chosen by the client: up to 64 letters, digits, dots and dashes."}
     limit: {name: limit, in: query, schema: {type: integer, minimum: 1}}
@@ -514,6 +584,14 @@ components:
   requestBodies:
     Rule: {description: One CREATE RULE statement., required: true, content: {text/plain: {}}}
   responses:
+    Put:
+      description: The version with this text. The list of rules shows when it is live.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [name, version]
+            properties: {name: {type: string}, version: {type: integer}, etag: {type: string}}
     Backtest:
       description: The backtest as it stands.
       content: {application/json: {schema: {$ref: "#/components/schemas/Backtest"}}}
@@ -695,6 +773,7 @@ components:
       properties:
         offset: {type: integer}
         type: {enum: [alert, revision, gap]}
+        shadow: {type: boolean, description: Only in the records of a shadow.}
         raised_at: {type: integer}
         id: {type: string}
         rule: {type: string}
@@ -776,6 +855,7 @@ components:
             required: [name, status, unreachable, version, text, live_from]
             properties:
               name: {type: string}
+              shadow: {type: boolean, description: Only for a shadow.}
               etag: {type: string, description: "For If-Match. It changes with each put or deletion."}
               status:
                 description: The first of these that holds.

@@ -17,6 +17,7 @@ export function markRow(list, offset) {
 
 function alertRow(alert, beside, open) {
   const remarks = [
+    alert.shadow && "of a shadow",
     alert.type === "revision" && "revises an earlier alert",
     alert.unheard.length > 0 && `without ${some(alert.unheard)}`,
   ].filter(Boolean);
@@ -28,7 +29,7 @@ function alertRow(alert, beside, open) {
   };
   return html(
     "a",
-    { class: "row", href: address("#alert", { offset: alert.offset }), "data-offset": alert.offset, onclick },
+    { class: "row", href: address("#alert", { offset: alert.offset, shadow: alert.shadow }), "data-offset": alert.offset, onclick },
     span("key", alert.key),
     span("", percent(alert.probability)),
     span("note", alert.rule),

@@ -9,6 +9,8 @@ const EVERY_MS = 1000;
 const listeners = [];
 let rules = [];
 
+export const pathOf = (rule) => `v1/rules/${encodeURIComponent(rule)}`;
+
 /** The listener also learns whether the list is current. */
 export const onRules = (listener) => listeners.push(listener);
 
@@ -29,7 +31,7 @@ export function followRules() {
 function stateOf(rule) {
   if (rule.status === "unknown") return "unknown";
   if (rule.live_from === null) return "refused" in rule ? "refused" : "preparing";
-  return rule.status === "pending" ? "pending" : "lag_ms" in rule ? "lagging" : "live";
+  return rule.status === "pending" ? "pending" : "lag_ms" in rule ? "lagging" : rule.shadow ? "running" : "live";
 }
 
 export function ruleRow(rule, href, ...more) {
@@ -42,7 +44,7 @@ export function ruleRow(rule, href, ...more) {
     ...more,
   ];
   return html("li", {}, html("a", { class: "row", href },
-    span("", rule.name, span("note", ` v${rule.version}`)),
+    span("", rule.name, span("note", `${rule.shadow ? " shadow" : ""} v${rule.version}`)),
     span(`pill ${state}`, state),
     notes.filter(Boolean).map((note) => span("note whole", note))));
 }

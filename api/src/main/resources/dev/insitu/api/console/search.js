@@ -34,8 +34,8 @@ export const searchPage = {
     load(byId("charts"), () => charts(filters));
     load(byId("found"), () => results(filters, params.get("before"), params.get("alert")));
     if (!params.has("alert")) unload(evidence);
-    else if (evidence.checkVisibility()) showEvidence(evidence, params.get("alert"));
-    else location.replace(address("#alert", { offset: params.get("alert") }));
+    else if (evidence.checkVisibility()) showEvidence(evidence, params.get("alert"), filters.shadow);
+    else location.replace(address("#alert", { offset: params.get("alert"), shadow: filters.shadow }));
   },
 };
 
@@ -44,7 +44,7 @@ async function results(asked, before, chosen) {
   const choose = (offset) => {
     remember("search", { ...asked, before, alert: offset });
     markRow(list, offset);
-    showEvidence(evidence, offset);
+    showEvidence(evidence, offset, asked.shadow);
   };
   const list = html("ol", { class: "list", "data-empty": "No alert matches." },
     records.map((record) => recordRow(record, evidence, choose)));

@@ -11,6 +11,7 @@ import dev.insitu.coordinator.alerts.AlertCounts;
 import dev.insitu.coordinator.alerts.AlertFilter;
 import dev.insitu.coordinator.alerts.AlertPage;
 import dev.insitu.coordinator.alerts.OlderPage;
+import dev.insitu.coordinator.catalog.RuleHistory;
 import dev.insitu.coordinator.catalog.RuleStatus;
 import dev.insitu.coordinator.investigation.EventCursor;
 import dev.insitu.coordinator.investigation.EventSearch;
@@ -90,6 +91,12 @@ public class FakeCoordinator extends FakeNode implements CoordinatorApi {
   @Override
   public BacktestsApi backtests() {
     return backtests;
+  }
+
+  @Override
+  public List<RuleHistory.Recorded> versionsOf(String name) {
+    return List.of(
+        new RuleHistory.Recorded(7, TWO_PREMIUM_CALLS, OptionalLong.of(1), OptionalLong.of(2)));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.insitu.cli.alerts;
 
+import dev.insitu.cli.ShadowOption;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -24,10 +25,11 @@ public final class AlertCommand implements Callable<Integer> {
   @Mixin Target target;
 
   @Mixin Output output;
+@Mixin ShadowOption shadow;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    JsonNode answer = target.coordinators().get("/v1/alerts/" + offset);
+    JsonNode answer = target.coordinators().get(shadow.query().on("/v1/alerts/" + offset));
     output.result(answer, () -> print(answer.get("record"), answer.get("history")));
     return 0;
   }

@@ -1,5 +1,6 @@
 package dev.insitu.cli.alerts;
 
+import dev.insitu.cli.ShadowOption;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.insitu.cli.Output;
 import dev.insitu.cli.TimeRangeOptions;
@@ -20,6 +21,7 @@ public final class AlertsCommand implements Callable<Integer> {
   @Mixin Target target;
 
   @Mixin Output output;
+@Mixin ShadowOption shadow;
 
   // Shows each alert as it comes. It is off because the command then never ends, so turn it on to
   // watch a cluster. The gain was not measured. See
@@ -106,7 +108,7 @@ public final class AlertsCommand implements Callable<Integer> {
 
   private Query filters() {
     return times
-        .addTo(Query.NONE)
+        .addTo(shadow.query())
         .with("rule", rule)
         .with("key", key)
         .with("min_probability", leastProbability)

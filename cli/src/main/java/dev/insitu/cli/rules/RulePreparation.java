@@ -18,10 +18,11 @@ final class RulePreparation {
   private final Output output;
   private final String name;
   private final String text;
-  private int version;
+  private final boolean shadow;
+private int version;
 
   RulePreparation(Nodes coordinators, Output output, JsonNode put, String text) {
-    this.text = text;
+    this.text = text; this.shadow = put.has("shadow");
     this.coordinators = coordinators;
     this.output = output;
     this.name = put.get("name").asText();
@@ -56,7 +57,7 @@ final class RulePreparation {
 
   private JsonNode fetch() throws IOException, InterruptedException {
     return coordinators
-        .get("/v1/rules")
+        .get(shadow ? "/v1/rules?shadow=true" : "/v1/rules")
         .get("rules")
         .valueStream()
         .filter(rule -> rule.get("name").asText().equals(name))
@@ -76,7 +77,7 @@ final class RulePreparation {
   }
 
   private String title() {
-    return "version %d of %s ".formatted(version, name);
+    return "%sversion %d of %s ".formatted(shadow ? "shadow " : "", version, name);
   }
 
   private static String describeLive(JsonNode rule) {

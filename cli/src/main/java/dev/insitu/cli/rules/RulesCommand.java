@@ -1,5 +1,7 @@
 package dev.insitu.cli.rules;
 
+import dev.insitu.cli.ShadowOption;
+import dev.insitu.rules.Shadow;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.insitu.cli.Failures;
 import dev.insitu.cli.Output;
@@ -31,13 +33,13 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "rules",
     description = "Checks and tests rules, and changes those of a running cluster.",
-    subcommands = {RulesTestCommand.class, BacktestCommand.class})
+    subcommands = {RulesTestCommand.class, BacktestCommand.class, VersionCommands.Promote.class, VersionCommands.History.class, VersionCommands.Rollback.class})
 public final class RulesCommand {
-  private static final Pattern TAG_LINE = Pattern.compile("(?m)^-- etag of (\\w+): (\\S+)");
+  private static final Pattern TAG_LINE = Pattern.compile("(?m)^-- etag of (\\S+): (\\S+)");
 
   @Command(description = "Lists a cluster's rules, each with its status and the reason for it.")
-  void list(@Mixin Target target, @Mixin Output output) throws IOException, InterruptedException {
-    JsonNode answer = target.coordinators().get("/v1/rules");
+  void list(@Mixin Target target, @Mixin Output output, @Mixin ShadowOption shadow) throws IOException, InterruptedException {
+    JsonNode answer = target.coordinators().get(shadow.query().on("/v1/rules"));
     output.result(answer, () -> output.table(rows(answer.get("rules"))));
   }
 
@@ -46,7 +48,7 @@ public final class RulesCommand {
           "Creates or replaces the rules of a file in a running cluster, all or none, and waits until they are live. Exits with 3 if they are refused.")
   int put(
       @Mixin Target target,
-      @Mixin Output output,
+      @Mixin Output output, @Mixin ShadowOption shadow,
       // Saves waiting for the preparation, which takes up to a minute. It is off because a refusal
       // then goes unnoticed. Turn it on in a script that checks the rules' status itself. The gain
       // was not measured. See journal/lagging-rules.md for the preparation.
@@ -60,16 +62,15 @@ public final class RulesCommand {
     List<Schema> streams = StreamsCommand.fetch(coordinators);
     List<Rule> rules = chosen(streams, file, name);
     requireRoom(rules, file);
-    RulesUpdate update = new RulesUpdate(coordinators, output);
+    RulesUpdate update = new RulesUpdate(coordinators, output, shadow.query());
     Map<String, String> tags = new HashMap<>();
     TAG_LINE
         .matcher(TextFile.readWhole(file))
         .results()
         .forEach(line -> tags.put(line.group(1), line.group(2)));
     for (Rule rule : rules) {
-      if (tags.containsKey(rule.name())) {
-        update.requireUnchanged(rule, tags.get(rule.name()));
-      }
+      String tag = tags.get(taggedName(rule.name(), shadow));
+if (tag != null) { update.requireUnchanged(rule, tag); }
     }
     if (RulesFile.declaresStreams(file)) {
       for (String list : new Script(streams, rules).lists()) {
@@ -125,22 +126,22 @@ public final class RulesCommand {
   @Command(
       description =
           "Prints a rule to edit. 'rules put' refuses that file if the rule has changed meanwhile.")
-  void get(@Mixin Target target, @Mixin Output output, @Parameters(paramLabel = "NAME") String name)
+  void get(@Mixin Target target, @Mixin Output output, @Mixin ShadowOption shadow, @Parameters(paramLabel = "NAME") String name)
       throws IOException, InterruptedException {
-    JsonNode rule = target.coordinators().get(path(name));
+    JsonNode rule = target.coordinators().get(shadow.query().on(path(name)));
     String text = (rule.has("preparing") ? rule.get("preparing") : rule).get("text").asText();
     output.result(
         rule,
         () ->
-            output.file("-- etag of %s: %s\n%s".formatted(name, rule.get("etag").asText(), text)));
+            output.file("-- etag of %s: %s\n%s".formatted(taggedName(name, shadow), rule.get("etag").asText(), text)));
   }
 
   @Command(description = "Deletes a rule from a running cluster. Its alerts stay.")
   void delete(
-      @Mixin Target target, @Mixin Output output, @Parameters(paramLabel = "NAME") String name)
+      @Mixin Target target, @Mixin Output output, @Mixin ShadowOption shadow, @Parameters(paramLabel = "NAME") String name)
       throws IOException, InterruptedException {
     Nodes coordinators = target.coordinators();
-    JsonNode deletion = coordinators.call("DELETE", path(name), "", askedAt(coordinators));
+    JsonNode deletion = coordinators.call("DELETE", shadow.query().on(path(name)), "", askedAt(coordinators));
     String from = Output.time(deletion.get("effective_at").asLong());
     output.result(deletion, () -> output.line(title(deletion) + " no longer applies from " + from));
   }
@@ -231,11 +232,14 @@ public final class RulesCommand {
     return nowMs == null ? new String[0] : new String[] {"Asked-At", nowMs.asText()};
   }
 
-  static String path(String rule) {
+  /** A file that was made from the version in force says nothing of its shadow, and the other way round. */
+private static String taggedName(String rule, ShadowOption shadow) { return shadow.isOn() ? Shadow.nameOf(rule) : rule; }
+
+static String path(String rule) {
     return "/v1/rules/" + Nodes.segment(rule);
   }
 
   private static String title(JsonNode change) {
-    return "version %s of %s".formatted(change.get("version"), change.get("name").asText());
+    return "%sversion %s of %s".formatted(change.has("shadow") ? "shadow " : "", change.get("version"), change.get("name").asText());
   }
 }

@@ -3,6 +3,7 @@ package dev.insitu.coordinator.alerts;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.rules.Rule;
+import dev.insitu.rules.Shadow;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param withGaps whether to select the gaps whose spans overlap the bounds. A gap may hide a match
  *     of any key, and of any rule unless it names one.
  * @param spellings other ways in which rules write the key, whose records are selected too
+ * @param shadow whether it is meant for the {@link ShadowLog}
  */
 public record AlertFilter(
     @Nullable String rule,
@@ -21,13 +23,14 @@ public record AlertFilter(
     boolean withGaps,
     Set<String> spellings,
     double leastProbability,
-    double mostProbability) {
+    double mostProbability,
+    boolean shadow) {
   public static final AlertFilter ALL =
       new AlertFilter(null, null, Time.MIN_TIME, Time.MAX_TIME, true);
 
   public AlertFilter(
       @Nullable String rule, @Nullable String key, long sinceMs, long untilMs, boolean withGaps) {
-    this(rule, key, sinceMs, untilMs, withGaps, Set.of(), 0, 1);
+    this(rule, key, sinceMs, untilMs, withGaps, Set.of(), 0, 1, false);
   }
 
   /** Selects only alerts and revisions. */
@@ -37,11 +40,25 @@ public record AlertFilter(
 
   public AlertFilter withSpellings(Set<String> others) {
     return new AlertFilter(
-        rule, key, sinceMs, untilMs, withGaps, others, leastProbability, mostProbability);
+        rule, key, sinceMs, untilMs, withGaps, others, leastProbability, mostProbability, shadow);
   }
 
   public AlertFilter withProbabilities(double least, double most) {
-    return new AlertFilter(rule, key, sinceMs, untilMs, withGaps, spellings, least, most);
+    return new AlertFilter(rule, key, sinceMs, untilMs, withGaps, spellings, least, most, shadow);
+  }
+
+  /** The same in the {@link ShadowLog}, where its rule stands for that rule's shadow. */
+  public AlertFilter amongShadows() {
+    return new AlertFilter(
+        rule == null ? null : Shadow.nameOf(rule),
+        key,
+        sinceMs,
+        untilMs,
+        withGaps,
+        spellings,
+        leastProbability,
+        mostProbability,
+        true);
   }
 
   public boolean matches(Command.Published record) {

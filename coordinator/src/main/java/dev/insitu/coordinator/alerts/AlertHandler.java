@@ -16,6 +16,7 @@ import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.rules.Rule;
+import dev.insitu.rules.Shadow;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -144,7 +145,14 @@ public final class AlertHandler implements StateHandler {
   private void add(Batch batch, Command.Alert alert) {
     if (sites.knowsAllSites(alert.seats())
         && (alert.revision() ? unrevised.removeIfRevised(batch, alert) : addIfNew(batch, alert))) {
-      publish(batch, alert.withSeats(Command.Alert.ANY_SEATS));
+      Command.Alert record = alert.withSeats(Command.Alert.ANY_SEATS);
+      if (Shadow.isShadow(alert.rule())) {
+        // It is never revised, and no verdict rests on its evidence.
+        catalog.rulebook().noteAlerted(batch, record);
+        records.append(batch, record);
+      } else {
+        publish(batch, record);
+      }
     }
   }
 

@@ -12,10 +12,13 @@ import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.rules.KeyedHash;
+import dev.insitu.rules.Shadow;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The records that clients read, with their indexes. Any thread may read it.
@@ -52,6 +55,10 @@ public final class RecordLog {
   }
 
   private final KeyValueStore store;
+
+  /** Null if this is their log. */
+  private final @Nullable ShadowLog shadows;
+
   private Bounds written = Bounds.EMPTY;
   private volatile Bounds visible = written;
 
@@ -59,7 +66,17 @@ public final class RecordLog {
   private long columnsUntil;
 
   public RecordLog(KeyValueStore store) {
+    this(store, new ShadowLog(store));
+  }
+
+  RecordLog(KeyValueStore store, @Nullable ShadowLog shadows) {
     this.store = store;
+    this.shadows = shadows;
+  }
+
+  /** Where the records of shadows go instead. */
+  public ShadowLog shadows() {
+    return Objects.requireNonNull(shadows);
   }
 
   /** The oldest offset that retention has left. */
@@ -198,7 +215,18 @@ public final class RecordLog {
     publish();
   }
 
+  /** A gap that concerns all rules goes to the shadows' log too. */
   public void append(Batch batch, Command.Published record) {
+    String rule = record.rule();
+    if (shadows != null && (Shadow.isShadow(rule) || (rule.isEmpty() && shadows.hasBegun()))) {
+      shadows.change(batch, (log, own) -> log.appendHere(own, record));
+    }
+    if (!Shadow.isShadow(rule)) {
+      appendHere(batch, record);
+    }
+  }
+
+  private void appendHere(Batch batch, Command.Published record) {
     long offset = written.next;
     byte[] encoded = CommandCodec.encode(List.of(record));
     batch.put(RECORDS, Rows.of(offset), Rows.of(encoded, written.bytes));
@@ -226,6 +254,9 @@ public final class RecordLog {
 
   /** Gives the next record this offset, unless the log is already further on. */
   public void skipTo(Batch batch, long offset) {
+    if (shadows != null && shadows.hasBegun()) {
+      shadows.change(batch, (log, own) -> log.skipTo(own, offset));
+    }
     Bounds old = written;
     if (offset > old.next) {
       SkippedOffsets skipped = old.skipped.with(batch, old.next, offset);

@@ -17,11 +17,13 @@ import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -41,6 +43,8 @@ public final class RuleHistory {
   private static final String ANSWERED = "rule answered/";
   private static final String DELETED = "rule deleted/";
   private static final String SET = "rule set/";
+  private static final String VERSIONS = "rule version/";
+  private static final String TENURES = "rule tenure/";
   private static final byte[] FORGOTTEN = {};
 
   /** Two coordinators' readings of cluster time are closer than this. */
@@ -53,6 +57,9 @@ public final class RuleHistory {
   private static final long LONGEST_HOLDUP_MS = 60_000;
 
   record VersionId(String name, int version) {}
+
+  /** A version, and the span in which it was in force if that has ended at feature level 9. */
+  public record Recorded(int version, String text, OptionalLong fromMs, OptionalLong untilMs) {}
 
   /**
    * @param lastVersion 0 if no rule has had this name
@@ -110,6 +117,54 @@ public final class RuleHistory {
     unwritten.put(
         NAMES + rule.name(),
         Rows.of(Math.max(old.lastVersion(), version), old.requestedMs(), old.changedMs(), reachMs));
+  }
+
+  void noteEnded(RuleVersion version, long untilMs) {
+    unwritten.put(
+        TENURES + version.version() + "/" + version.rule().name(),
+        Rows.of(version.fromMs(), untilMs));
+  }
+
+  /**
+   * Those that have been live, and any that is preparing or was just refused, newest first. It goes
+   * through the versions of all rules.
+   */
+  public List<Recorded> versionsOf(String name) {
+    List<Recorded> versions = new ArrayList<>();
+    scan(
+        VERSIONS,
+        (key, row) -> {
+          if (key.endsWith("/" + name) && !name.contains("/")) {
+            int version = Integer.parseInt(key.split("/", -1)[1]);
+            ByteReader in = new ByteReader(row);
+            in.readString();
+            byte[] tenure = get(TENURES + version + "/" + name);
+            versions.add(
+                new Recorded(
+                    version,
+                    in.readString(),
+                    tenure == null ? OptionalLong.empty() : OptionalLong.of(Rows.number(tenure, 2)),
+                    tenure == null
+                        ? OptionalLong.empty()
+                        : OptionalLong.of(Rows.number(tenure, 1))));
+          }
+        });
+    versions.sort(Comparator.comparingInt(Recorded::version).reversed());
+    return versions;
+  }
+
+  private void scan(String prefix, BiConsumer<String, byte[]> reader) {
+    byte[] from = Rows.of(prefix);
+    byte[] until = from.clone();
+    until[until.length - 1]++;
+    store.scan(
+        STATE,
+        from,
+        until,
+        (key, row) -> {
+          reader.accept(new String(key, UTF_8), row);
+          return true;
+        });
   }
 
   /** Only for a version that was never live, and so has raised no alert. Its number stays used. */
@@ -237,17 +292,7 @@ public final class RuleHistory {
             stamps.put(stamp.getName(), stamp);
           }
         };
-    byte[] from = Rows.of(NAMES);
-    byte[] until = from.clone();
-    until[until.length - 1]++;
-    store.scan(
-        STATE,
-        from,
-        until,
-        (key, row) -> {
-          read.accept(new String(key, UTF_8), row);
-          return true;
-        });
+    scan(NAMES, read);
     unwritten.forEach(read);
     return stamps;
   }
@@ -299,7 +344,7 @@ public final class RuleHistory {
   }
 
   private static String versionRow(String name, int version) {
-    return "rule version/" + version + "/" + name;
+    return VERSIONS + version + "/" + name;
   }
 
   private static String catalogRow(long version) {

@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -40,6 +41,7 @@ final class RuleTable {
   private final LaneTable lanes;
   private final Function<String, Optional<Rule>> parser;
   private final Supplier<Plan> plan;
+  private final BooleanSupplier notesEnds;
 
   /**
    * Spares parsing a lane's rules for each one that joins. Only their keys and windows are read.
@@ -50,11 +52,13 @@ final class RuleTable {
       RuleHistory history,
       LaneTable lanes,
       Function<String, Optional<Rule>> parser,
-      Supplier<Plan> plan) {
+      Supplier<Plan> plan,
+      BooleanSupplier notesEnds) {
     this.history = history;
     this.lanes = lanes;
     this.parser = parser;
     this.plan = plan;
+    this.notesEnds = notesEnds;
   }
 
   /** A copy, by name and in the order in which the names came. */
@@ -330,6 +334,9 @@ final class RuleTable {
   private void endCurrent(String name, long untilMs) {
     NamedRule rule = named(name);
     lanes.change(member -> rule.hasCurrent(member.text()), member -> member.endingBy(untilMs));
+    if (rule.current() != null && notesEnds.getAsBoolean()) {
+      history.noteEnded(rule.current(), untilMs);
+    }
   }
 
   private void forgetOldRefusals() {

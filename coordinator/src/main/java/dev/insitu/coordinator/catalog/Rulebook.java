@@ -17,6 +17,7 @@ import dev.insitu.rules.RuleException;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.SchemaEvolution;
 import dev.insitu.rules.Script;
+import dev.insitu.rules.Shadow;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -60,7 +61,7 @@ public final class Rulebook {
   /** Starts from what the store holds. */
   public Rulebook(KeyValueStore store) {
     history = new RuleHistory(store);
-    rules = new RuleTable(history, lanes, this::parse, () -> plan);
+    rules = new RuleTable(history, lanes, this::parse, () -> plan, () -> extras.getLevel() > 0);
     StoredRulebook.read(store, history).ifPresent(this::restore);
   }
 
@@ -252,7 +253,13 @@ public final class Rulebook {
     NamedRule rule = rules.named(activate.name());
     ChangeSetMember member = history.setMemberOf(rule).orElse(null);
     if (member == null) {
-      rules.activate(rule.name(), activate.version(), activate.fromMs()).ifPresent(this::publish);
+      rules
+          .activate(rule.name(), activate.version(), activate.fromMs())
+          .ifPresent(
+              fromMs -> {
+                publish(fromMs);
+                endPromotedShadow(rule.name(), fromMs);
+              });
     } else if (member.getVersion() == activate.version()) {
       history.putSetMember(rule.name(), member.toBuilder().setReady(true).build());
       activateSetOf(rule, activate.fromMs());
@@ -266,7 +273,27 @@ public final class Rulebook {
       for (ChangeSet.Member member : set.members()) {
         rules.activate(member.rule().name(), member.row().getVersion(), fromMs).ifPresent(liveMs);
       }
-      liveMs.build().max().ifPresent(this::publish);
+      liveMs
+          .build()
+          .max()
+          .ifPresent(
+              lastMs -> {
+                publish(lastMs);
+                set.members().forEach(member -> endPromotedShadow(member.rule().name(), lastMs));
+              });
+    }
+  }
+
+  /** A shadow runs until its text is in force, so a promotion that is refused loses nothing. */
+  private void endPromotedShadow(String name, long fromMs) {
+    NamedRule shadow = rules.named(Shadow.nameOf(name));
+    RuleVersion current = rules.named(name).current();
+    RuleVersion wanted = shadow.preparing() != null ? shadow.preparing() : shadow.current();
+    if (current != null
+        && wanted != null
+        && Shadow.plainText(wanted.rule().text()).equals(current.rule().text())) {
+      long askedMs = history.lastAskedMs(shadow.name());
+      delete(new Command.DeleteRule(shadow.name(), fromMs, askedMs, askedMs));
     }
   }
 

@@ -80,6 +80,7 @@ public final class AlertLogStateMachine {
   public AlertLogStateMachine(Topology topology, KeyValueStore store) {
     this.store = store;
     records = new RecordLog(store);
+    add(records.shadows());
     catalog = new CatalogState(store);
     sites = new SiteTable(maps);
     settled = new SettledBeats(topology, store, maps);

@@ -26,6 +26,9 @@ public sealed interface Command {
   /** A command that, once accepted, is a record of the alert log. */
   sealed interface Published extends Command {
     long raisedAtMs();
+
+    /** It is empty for a gap that concerns all rules. */
+    String rule();
   }
 
   /**

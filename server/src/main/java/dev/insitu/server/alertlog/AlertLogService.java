@@ -54,6 +54,7 @@ public final class AlertLogService implements Webhook.Progress {
   private final AlertLogReplica replica;
   private final AlertProposer proposer;
   private final AlertReader reader;
+private final AlertReader shadowReader;
   private final Executor searchers =
       SideThreads.of("alert-search", 2, 64, "too many searches of the alert log are waiting");
   private final Retention retention;
@@ -85,7 +86,8 @@ public final class AlertLogService implements Webhook.Progress {
             entry -> runtime.appends().watch(runtime.log().append(entry)),
             config.group().members().size());
     reader = new AlertReader(state.records(), () -> runtime.askUpToDate(() -> true));
-    retention =
+    shadowReader = new AlertReader(shadowRecords(), () -> runtime.askUpToDate(() -> true));
+retention =
         Retention.byRunningTime(
             state, proposer, config.retention().age().toMillis(), config.retention().bytes());
     witnesses = new LogWitnesses(state, proposer, runtime.links());
@@ -125,7 +127,9 @@ public final class AlertLogService implements Webhook.Progress {
     return state;
   }
 
-  public AlertProposer proposer() {
+  private RecordLog shadowRecords() { return state.records().shadows().records(); }
+
+public AlertProposer proposer() {
     return proposer;
   }
 
@@ -204,7 +208,7 @@ public final class AlertLogService implements Webhook.Progress {
 
   private void writeColumns() {
     if (state.catalog().level().allows(FeatureLevel.V9)) {
-      state.records().writeNextColumns();
+      state.records().writeNextColumns(); shadowRecords().writeNextColumns();
     }
   }
 
@@ -214,7 +218,7 @@ public final class AlertLogService implements Webhook.Progress {
     ledMs = trouble.isEmpty() ? nowMs : ledMs;
     cutOff = trouble.filter(lasting -> nowMs - ledMs > LEADERLESS_MS);
     if (cutOff.isPresent()) {
-      reader.endWaits();
+      reader.endWaits(); shadowReader.endWaits();
     }
   }
 
@@ -233,7 +237,7 @@ public final class AlertLogService implements Webhook.Progress {
    */
   public CompletableFuture<AlertPage> read(
       AlertFilter filter, long offset, int limit, long waitMs) {
-    return readHere(filter, () -> reader.read(filter, offset, limit, waitMs))
+    return readHere(filter, () -> (filter.shadow() ? shadowReader : reader).read(filter, offset, limit, waitMs))
         .thenApply(
             page -> {
               Optional<String> reason = cutOff;
@@ -252,12 +256,12 @@ public final class AlertLogService implements Webhook.Progress {
             () ->
                 readHere(
                     filter,
-                    () -> CompletableFuture.supplyAsync(() -> searchHere(search), searchers)));
+                    () -> CompletableFuture.supplyAsync(() -> searchHere(filter, search), searchers)));
   }
 
-  private <T> T searchHere(Function<RecordLog, T> search) {
+  private <T> T searchHere(AlertFilter filter, Function<RecordLog, T> search) {
     try {
-      return search.apply(state.records());
+      return search.apply(filter.shadow() ? shadowRecords() : state.records());
     } catch (UncheckedIOException storeFailure) {
       throw Problem.unavailable("this node's alert store has failed");
     }
@@ -328,7 +332,7 @@ public final class AlertLogService implements Webhook.Progress {
     applyThread.close();
     witnessThread.close();
     scrubThread.close();
-    reader.close();
+    reader.close(); shadowReader.close();
     replica.close();
   }
 
@@ -337,7 +341,7 @@ public final class AlertLogService implements Webhook.Progress {
     public void onApplied(byte[] entry) {
       ownMark.onChange();
       proposer.onApplied(entry);
-      reader.wake();
+      reader.wake(); shadowReader.wake();
       mirroring.ifPresent(Mirroring::onApplied);
       ReplicatedLog log = runtime.log();
       if (log.isCaughtUp() && log.leader().equals(Optional.of(runtime.config().name()))) {
@@ -349,7 +353,7 @@ public final class AlertLogService implements Webhook.Progress {
     public void onSnapshotLoaded() {
       ownMark.onChange();
       proposer.onSnapshotLoaded();
-      reader.wake();
+      reader.wake(); shadowReader.wake();
     }
 
     @Override

@@ -1,5 +1,7 @@
 package dev.insitu.server.coordinator;
 
+import dev.insitu.coordinator.catalog.RuleHistory;
+import dev.insitu.rules.Shadow;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.insitu.api.console.Explanation;
@@ -165,8 +167,8 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
 
   private void sampleLags() {
     long nowMs = runtime.nowMs();
-    List<String> rules = logService.state().rules().stream().map(it -> it.rule().name()).toList();
-    lags.sample(coordinator.progress(nowMs), coordinator.stats(), rules, nowMs);
+    List<String> rules = logService.state().rules().stream().map(it -> it.rule().name()).filter(name -> !Shadow.isShadow(name)).toList();
+lags.sample(coordinator.progress(nowMs), coordinator.stats(), rules, nowMs);
   }
 
   private Coordinator newCoordinator() throws IOException {
@@ -460,6 +462,8 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   public BacktestsApi backtests() {
     return backtests;
   }
+
+@Override public List<RuleHistory.Recorded> versionsOf(String name) { return logService.state().ruleSet().history().versionsOf(name); }
 
   @Override
   public void checkSites(Rule rule) {
