@@ -355,8 +355,7 @@ public final class KeyFilter {
     if (level <= ceiling) {
       return;
     }
-    // Where one event is late, others are: reach back as far again, rather than claim for each.
-    long fromMs = Time.floor(timeMs - Math.max(0, nowMs - timeMs - Time.GRAIN_MS));
+    long fromMs = claimedFromMs(timeMs, nowMs);
     int shared = Math.min(level, Lane.STANDARD_CLAIM);
     // A rule whose claim was cut apart from the others must not raise theirs, nor they its.
     if (terms.shared().at(timeMs) < shared
@@ -368,6 +367,11 @@ public final class KeyFilter {
       say(new Statement.Claim(lane.id(), history.key, rule.id(), fromMs, level, timeMs));
     }
     addClaimant(rule, window.weight());
+  }
+
+  /** Where one event is late, others are: reach back as far again, rather than claim for each. */
+  static long claimedFromMs(long eventMs, long nowMs) {
+    return Time.floor(eventMs - Math.max(0, nowMs - eventMs - Time.GRAIN_MS));
   }
 
   /**

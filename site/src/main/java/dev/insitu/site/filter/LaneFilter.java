@@ -54,7 +54,7 @@ public final class LaneFilter {
   private static final int SAMPLED_EVENTS = 256;
 
   /** Filtering a key takes as long as reading so many events, besides its own. */
-  private static final int READS_PER_KEY = 6;
+  private static final long READS_PER_KEY = 6;
 
   /** A report holds at most so many keys of a withdrawal, as each may have events to push. */
   private static final int WITHDRAWN_KEYS = 512;
@@ -170,15 +170,21 @@ public final class LaneFilter {
   }
 
   private void filterNewEvents(WorkSlice checks, List<Note> notes) {
-    Iterator<String> doubted = cache.unchecked().keySet().iterator();
+    Iterator<Map.Entry<String, LongList>> doubted = cache.unchecked().entrySet().iterator();
     for (int done = 0; done < filtered; done++) {
       doubted.next();
     }
     for (; doubted.hasNext() && !checks.isOver(); filtered++) {
-      KeyFilter key = filterOf(doubted.next());
+      Map.Entry<String, LongList> next = doubted.next();
+      if (!keys.containsKey(next.getKey())
+          && FirstClaim.make(cache, enforced, together, next.getKey(), next.getValue(), state.closedMs(), notes)) {
+        checks.charge(WorkSlice.READ_UNITS * (READS_PER_KEY + next.getValue().size()));
+        continue;
+      }
+      KeyFilter key = filterOf(next.getKey());
       keys.remove(key.history().key);
       finish(key, notes);
-      checks.charge((long) WorkSlice.READ_UNITS * (READS_PER_KEY + key.events().size()));
+      checks.charge(WorkSlice.READ_UNITS * (READS_PER_KEY + key.events().size()));
     }
   }
 

@@ -283,7 +283,14 @@ public final class LaneCache {
 
   /** Those of these events that have not expired. */
   public List<SavedEvent> read(LongList seqs) {
-    return seqs.longStream().mapToObj(this::read).filter(Objects::nonNull).toList();
+    List<SavedEvent> events = new ArrayList<>(seqs.size());
+    for (int i = 0; i < seqs.size(); i++) {
+      SavedEvent saved = read(seqs.getLong(i));
+      if (saved != null) {
+        events.add(saved);
+      }
+    }
+    return events;
   }
 
   public void keepLoad(String key, KeyLoad load, long nowMs) {

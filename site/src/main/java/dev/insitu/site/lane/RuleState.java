@@ -119,7 +119,7 @@ public final class RuleState {
   }
 
   /** Whether a {@code KeyIndex.Weight} holds for this rule, and is under a ceiling. */
-  boolean fits(int ceiling, long timeMs, double total, long firstSeq) {
+  public boolean fits(int ceiling, long timeMs, double total, long firstSeq) {
     return ceiling == WeightLevel.UNLIMITED
         || (ceiling > WeightLevel.NONE
             && firstSeq >= weighedFromSeq
