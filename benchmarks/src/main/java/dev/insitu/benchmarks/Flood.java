@@ -1,5 +1,13 @@
 package dev.insitu.benchmarks;
 
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.Socket;
+import java.util.Deque;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.insitu.lab.client.Sender;
@@ -9,21 +17,16 @@ import dev.insitu.lab.traffic.TrafficSpec;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Value;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
-import java.util.UUID;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
@@ -41,12 +44,12 @@ public final class Flood implements Callable<Integer> {
   static final String HEADER = "caller,callee,duration,premium,abroad\n";
 
   private static final int IN_FLIGHT = 64;
-  private static final Body END = new Body(Long.MAX_VALUE, new byte[0]);
+  private static final Body END = new Body(0, Long.MAX_VALUE, new byte[0]);
 
-  private record Body(long dueMs, byte[] bytes) {}
+  private record Body(long number, long dueMs, byte[] bytes) {}
 
   @Option(names = "--url", required = true, hidden = true)
-  private String url = "";
+  private URI url = URI.create("");
 
   @Option(names = "--token", required = true, hidden = true)
   private String token = "";
@@ -75,8 +78,9 @@ public final class Flood implements Callable<Integer> {
   @Option(names = "--every", description = "The seconds that each line covers.")
   private int lineSeconds = 10;
 
-  private final HttpClient client =
-      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).executor(Runnable::run).build();
+  private final ExecutorService senders = Executors.newCachedThreadPool();
+  private final Deque<Socket> idle = new ConcurrentLinkedDeque<>();
+  private final long run = System.nanoTime();
   private final Semaphore slots = new Semaphore(IN_FLIGHT);
   private final Recorder waitsMs = new Recorder(3);
   private final AtomicLong refused = new AtomicLong();
@@ -95,7 +99,7 @@ public final class Flood implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException {
     long fillMs = 60_000L * fillMinutes;
-    BlockingQueue<Body> bodies = new ArrayBlockingQueue<>(10 + 20 * rate / batchEvents);
+    BlockingQueue<Body> bodies = new ArrayBlockingQueue<>(10 + 33 * rate / batchEvents);
     // Without a past, the rows have no time, and so can be written before the start is known.
     zeroMs = System.currentTimeMillis() - fillMs;
     Thread writer = new Thread(() -> write(bodies));
@@ -111,7 +115,7 @@ public final class Flood implements Callable<Integer> {
     if (fillMs > 0) {
       for (; body.dueMs() < nowMs(); body = bodies.take()) {
         slots.acquire();
-        send(request(body), nowMs(), true);
+        send(body, nowMs(), true);
       }
       print("fill");
     }
@@ -120,7 +124,7 @@ public final class Flood implements Callable<Integer> {
       for (; body.dueMs() < startMs + 1000L * line; body = bodies.take()) {
         Thread.sleep(Math.max(0, body.dueMs() - nowMs()));
         slots.acquire();
-        send(request(body), body.dueMs(), false);
+        send(body, body.dueMs(), false);
       }
       if (line + lineSeconds > seconds) {
         slots.acquire(IN_FLIGHT);
@@ -135,41 +139,59 @@ public final class Flood implements Callable<Integer> {
   }
 
   private boolean isReady() {
-    return status(HttpRequest.newBuilder(URI.create(url + "/ready")).build()).join() == 200;
+    return exchange("GET /ready HTTP/1.1\r\n", new byte[0]) == 200;
   }
 
-  private CompletableFuture<Integer> status(HttpRequest request) {
-    return client
-        .sendAsync(request, HttpResponse.BodyHandlers.discarding())
-        .handle((response, failure) -> failure == null ? response.statusCode() : 0);
+  /** Returns the status, or 0. The JDK's client would take more time for a batch than a site does. */
+  private int exchange(String head, byte[] body) {
+    try {
+      Socket socket = idle.poll();
+      if (socket == null) {
+        socket = new Socket(url.getHost(), url.getPort());
+        socket.setTcpNoDelay(true);
+      }
+      OutputStream out = new BufferedOutputStream(socket.getOutputStream(), 512 + body.length);
+      out.write((head + "Host: site\r\nContent-Length: " + body.length + "\r\n\r\n").getBytes(UTF_8));
+      out.write(body);
+      out.flush();
+      // Each of these answers is short, and is written at once.
+      byte[] answer = new byte[4096];
+      int length = socket.getInputStream().read(answer);
+      int status = length < 12 ? 0 : Integer.parseInt(new String(answer, 9, 3, UTF_8));
+      if (status == 200 && head.startsWith("POST")) {
+        idle.add(socket);
+      } else {
+        socket.close();
+      }
+      return status;
+    } catch (IOException failure) {
+      return 0;
+    }
   }
 
-  private HttpRequest request(Body body) {
-    return HttpRequest.newBuilder(URI.create(url + Sender.PATH))
-        .header("Authorization", "Bearer " + token)
-        .header("Content-Type", ndjson ? "application/x-ndjson" : "text/csv")
-        .header("Idempotency-Key", UUID.randomUUID().toString())
-        .POST(HttpRequest.BodyPublishers.ofByteArray(body.bytes()))
-        .build();
+  private int post(Body body) {
+    String head =
+        ("POST " + Sender.PATH + " HTTP/1.1\r\nAuthorization: Bearer " + token)
+            + ("\r\nContent-Type: " + (ndjson ? "application/x-ndjson" : "text/csv"))
+            + ("\r\nIdempotency-Key: " + run + "-" + body.number() + "\r\n");
+    return exchange(head, body.bytes());
   }
 
-  private void send(HttpRequest request, long dueMs, boolean insists) {
-    var unused =
-        status(request)
-            .thenAccept(
-                status -> {
-                  if (status == 200) {
-                    waitsMs.recordValue(Math.max(0, nowMs() - dueMs));
-                  } else {
-                    refused.incrementAndGet();
-                  }
-                  if (insists && (status == 429 || status == 503)) {
-                    CompletableFuture.delayedExecutor(200, TimeUnit.MILLISECONDS)
-                        .execute(() -> send(request, dueMs, true));
-                  } else {
-                    slots.release();
-                  }
-                });
+  private void send(Body body, long dueMs, boolean insists) {
+    senders.execute(
+        () -> {
+          int status = post(body);
+          for (; insists && (status == 0 || status == 429 || status == 503); status = post(body)) {
+            refused.incrementAndGet();
+            LockSupport.parkNanos(200_000_000);
+          }
+          if (status == 200) {
+            waitsMs.recordValue(Math.max(0, nowMs() - dueMs));
+          } else {
+            refused.incrementAndGet();
+          }
+          slots.release();
+        });
   }
 
   private void print(String label) {
@@ -229,15 +251,19 @@ public final class Flood implements Callable<Integer> {
     StringBuilder text = new StringBuilder();
     try {
       int rows = 0;
+      long batches = 0;
       double credit = 0;
       for (Iterator<Event> calls = calls(rate); calls.hasNext(); ) {
         Event call = calls.next();
+        if (fillMinutes == 0 && call.time() > 1000L * seconds) {
+          break;
+        }
         credit += Math.min(1, (call.time() + 1) / (1e3 * rampSeconds));
         if (credit >= 1) {
           credit--;
           append(text.append(rows == 0 && !ndjson ? header : ""), call);
           if (++rows == batchEvents) {
-            bodies.put(new Body(call.time(), text.toString().getBytes(UTF_8)));
+            bodies.put(new Body(batches++, call.time(), text.toString().getBytes(UTF_8)));
             text.setLength(0);
             rows = 0;
           }

@@ -1,31 +1,32 @@
 package dev.insitu.ingest;
 
 /** A parser's current cell or token, which is read where it lies. */
-final class Characters implements CharSequence {
-  private char[] array = {};
-  private int offset;
+final class Characters {
+  char[] array = {};
+  int offset;
   private int length;
 
-  Characters of(char[] buffer, int from, int count) {
+  static Characters of(String text) {
+    return new Characters().set(text.toCharArray(), 0, text.length());
+  }
+
+  Characters set(char[] buffer, int from, int count) {
     array = buffer;
     offset = from;
     length = count;
     return this;
   }
 
-  @Override
-  public int length() {
+  int length() {
     return length;
   }
 
-  @Override
-  public char charAt(int index) {
-    return array[offset + index];
+  boolean isEmpty() {
+    return length == 0;
   }
 
-  @Override
-  public CharSequence subSequence(int from, int until) {
-    return new String(array, offset + from, until - from);
+  char charAt(int index) {
+    return array[offset + index];
   }
 
   @Override

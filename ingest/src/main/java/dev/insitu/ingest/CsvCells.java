@@ -15,7 +15,7 @@ final class CsvCells {
     this.jsonCells = jsonCells;
   }
 
-  void read(int column, CharSequence cell) {
+  void read(int column, Characters cell) {
     Schema.Type type = row.column(column).type();
     switch (type) {
       case BOOLEAN, DECIMAL -> row.setExact(column, cell.toString());
@@ -50,7 +50,7 @@ final class CsvCells {
    * The value of a text such as 0.0371, which nearly every score is, or else -1. With at most 15
    * digits both sides of the division are exact, so its result is the correctly rounded one.
    */
-  static double shortFraction(CharSequence cell) {
+  static double shortFraction(Characters cell) {
     if (cell.length() < 3 || cell.length() > 17 || cell.charAt(0) != '0' || cell.charAt(1) != '.') {
       return -1;
     }

@@ -64,9 +64,9 @@ final class CsvDecoder extends AbstractBaseCsvCallbackHandler<CsvDecoder> {
     return this;
   }
 
-  private @Nullable CharSequence cell(int index) {
+  private @Nullable Characters cell(int index) {
     char[] text = arrays[index];
-    return text == null ? null : cell.of(text, places[2 * index], places[2 * index + 1]);
+    return text == null ? null : cell.set(text, places[2 * index], places[2 * index + 1]);
   }
 
   private int[] readHeader() {
@@ -91,9 +91,9 @@ final class CsvDecoder extends AbstractBaseCsvCallbackHandler<CsvDecoder> {
       throw events.bad(cells + " cells, but the header has " + columns.length);
     }
     for (int i = 0; i < columns.length; i++) {
-      CharSequence cell = cell(i);
+      Characters cell = cell(i);
       if (columns[i] != EventBuilder.TIME) {
-        events.row().setCell(columns[i], cell);
+        events.row().readCell(columns[i], cell);
       } else if (cell != null && !cell.isEmpty()) {
         events.setTime(RowReader.wholeNumber("time", cell));
       }

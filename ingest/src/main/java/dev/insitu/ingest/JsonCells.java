@@ -54,8 +54,8 @@ final class JsonCells {
     return json.getLongValue();
   }
 
-  private CharSequence token(JsonParser json) throws IOException {
-    return token.of(json.getTextCharacters(), json.getTextOffset(), json.getTextLength());
+  private Characters token(JsonParser json) throws IOException {
+    return token.set(json.getTextCharacters(), json.getTextOffset(), json.getTextLength());
   }
 
   /** Takes a number's own digits, so that it never passes through a double. */
@@ -97,7 +97,7 @@ final class JsonCells {
       }
       String name = json.currentName();
       if (!numbers) {
-        row.checkText(column, name);
+        row.checkText(column, Characters.of(name));
       }
       Value value =
           numbers

@@ -24,6 +24,9 @@ public final class RowReader {
 
   private static final int OUTCOME_BYTES = 16;
 
+  /** So many digits never overflow. */
+  private static final int SAFE_DIGITS = 18;
+
   /** How far from 1 the probabilities of a column's outcomes may sum. */
   private static final double SUM_TOLERANCE = 1e-9;
 
@@ -49,7 +52,11 @@ public final class RowReader {
   }
 
   /** Takes a CSV cell, which is null if the value is missing. */
-  public void setCell(int column, @Nullable CharSequence cell) {
+  public void setCell(int column, @Nullable String cell) {
+    readCell(column, cell == null ? null : Characters.of(cell));
+  }
+
+  void readCell(int column, @Nullable Characters cell) {
     if (cell != null) {
       csvCells.read(column, cell);
     }
@@ -124,16 +131,16 @@ public final class RowReader {
     table.setChance(column, probability);
   }
 
-  void setText(int column, CharSequence text) {
+  void setText(int column, Characters text) {
     checkText(column, text);
-    table.setText(column, text);
+    table.setText(column, text.array, text.offset, text.length());
   }
 
-  void checkText(int column, CharSequence text) {
+  void checkText(int column, Characters text) {
     int bytes = text.length();
     for (int i = 0; i < text.length(); i++) {
       if (text.charAt(i) >= 0x80) {
-        int point = Character.codePointAt(text, i);
+        int point = Character.codePointAt(text.array, text.offset + i, text.offset + text.length());
         if (point >= Character.MIN_SURROGATE && point <= Character.MAX_SURROGATE) {
           throw bad(column, "holds half of a surrogate pair");
         }
@@ -148,20 +155,27 @@ public final class RowReader {
   }
 
   /** Reads ASCII digits after an optional minus, where Java would take those of any script. */
-  public static long wholeNumber(String name, CharSequence text) {
-    boolean plain = true;
-    for (int i = !text.isEmpty() && text.charAt(0) == '-' ? 1 : 0; i < text.length(); i++) {
-      plain &= text.charAt(i) >= '0' && text.charAt(i) <= '9';
+  public static long wholeNumber(String name, String text) {
+    return wholeNumber(name, Characters.of(text));
+  }
+
+  static long wholeNumber(String name, Characters text) {
+    int sign = !text.isEmpty() && text.charAt(0) == '-' ? 1 : 0;
+    boolean plain = text.length() > sign;
+    long number = 0;
+    for (int i = sign; i < text.length(); i++) {
+      int digit = text.charAt(i) - '0';
+      plain &= digit >= 0 && digit <= 9;
+      number = 10 * number + digit;
     }
     try {
       if (plain) {
-        return Long.parseLong(text, 0, text.length(), 10);
+        return text.length() > SAFE_DIGITS ? Long.parseLong(text.toString()) : sign == 0 ? number : -number;
       }
-    } catch (NumberFormatException emptyOrTooLong) {
+    } catch (NumberFormatException tooLong) {
       // Reported below, like any other text that is no number.
     }
-    throw new BadValue(
-        name + " must be a whole number of at most 64 bits, not " + quote(text.toString()));
+    throw new BadValue(name + " must be a whole number of at most 64 bits, not " + quote(text.toString()));
   }
 
   /** Reads a BOOLEAN or a DECIMAL. Nothing is rounded. */

@@ -26,21 +26,25 @@ public record Numeral(int shape, long number) {
   }
 
   public static Numeral ofCode(long code) {
-    return new Numeral(shapeOf(code), numberOf(code));
+    int shape = shapeOf(code);
+    return new Numeral(shape, numberOf(code, shape));
   }
 
   /**
    * A positive number that no other text has: the digits after a leading 1, and a bit for the sign.
    */
-  public static long codeOf(CharSequence text) {
-    int length = text.length();
-    int sign = length > 0 && text.charAt(0) == '+' ? 1 : 0;
+  public static long codeOf(String text) {
+    return text.length() > 1 + MAX_DIGITS ? NO_CODE : codeOf(text.toCharArray(), 0, text.length());
+  }
+
+  static long codeOf(char[] text, int offset, int length) {
+    int sign = length > 0 && text[offset] == '+' ? 1 : 0;
     if (length == sign || length - sign > MAX_DIGITS) {
       return NO_CODE;
     }
     long number = 1;
     for (int i = sign; i < length; i++) {
-      int digit = text.charAt(i) - '0';
+      int digit = text[offset + i] - '0';
       if (digit < 0 || digit > 9) {
         return NO_CODE;
       }
@@ -62,8 +66,8 @@ public record Numeral(int shape, long number) {
     return 2 * (digits(code >> 1) - 1) + (int) (code & 1);
   }
 
-  static long numberOf(long code) {
-    return (code >> 1) - TENS[digits(code >> 1) - 1];
+  static long numberOf(long code, int shape) {
+    return (code >> 1) - TENS[shape >> 1];
   }
 
   private static int digits(long number) {

@@ -63,24 +63,27 @@ public final class PackedEvents extends AbstractList<Event> implements RandomAcc
   }
 
   public void setValue(int column, Value value) {
-    if (value instanceof Value.Text text) {
-      setText(column, text.text());
-    } else if (value instanceof Value.Int whole) {
+    if (value instanceof Value.Int whole) {
       setNumber(column, whole.number());
     } else if (value instanceof Value.Chance chance) {
       setChance(column, chance.probability());
-    } else {
+    } else if (!(value instanceof Value.Text text && setNumeral(column, Numeral.codeOf(text.text())))) {
       setOther(cell(column), value);
     }
   }
 
-  public void setText(int column, CharSequence text) {
-    long code = Numeral.codeOf(text);
-    if (code == Numeral.NO_CODE) {
-      setOther(cell(column), new Value.Text(text.toString()));
-    } else {
-      put(cell(column), NUMERAL + Numeral.shapeOf(code), Numeral.numberOf(code));
+  public void setText(int column, char[] text, int offset, int length) {
+    if (!setNumeral(column, Numeral.codeOf(text, offset, length))) {
+      setOther(cell(column), new Value.Text(new String(text, offset, length)));
     }
+  }
+
+  private boolean setNumeral(int column, long code) {
+    if (code != Numeral.NO_CODE) {
+      int shape = Numeral.shapeOf(code);
+      put(cell(column), NUMERAL + shape, Numeral.numberOf(code, shape));
+    }
+    return code != Numeral.NO_CODE;
   }
 
   public void setNumber(int column, long number) {
