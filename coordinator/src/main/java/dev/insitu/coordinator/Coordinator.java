@@ -118,6 +118,7 @@ public final class Coordinator {
   private PieceLimits limits = PieceLimits.USUAL;
   private ClusterView view;
   private LongConsumer alertLatencies = latencyMs -> {};
+  private long blockBeat;
   private long round;
   private boolean ready;
   private boolean timeConfirmed = true;
@@ -165,7 +166,9 @@ public final class Coordinator {
     overload = new OverloadDetector(memory.bytes(), topology, sites);
     pauser = new RulePauser(proposer);
     stalledRules = new StalledRules(topology, streams);
-    recovery = new RecoveryScheduler(node, topology, alertLog, streams, dispatcher);
+    recovery =
+        new RecoveryScheduler(
+            node, topology, alertLog, streams, dispatcher, (site, scan) -> router.send(site, scan));
     checkpointer = new Checkpointer(topology, proposer, streams, dispatcher);
     receiver =
         new ReportReceiver(
@@ -347,7 +350,6 @@ public final class Coordinator {
     } else if (message instanceof Message.KeyQuery query) {
       queryServer.receive(from, query, nowMs);
     } else if (message instanceof Message.PendingQuery query) {
-      recovery.onPendingAsked(nowMs);
 
       queryServer.receive(from, query, nowMs);
     }
@@ -382,7 +384,7 @@ public final class Coordinator {
     gateway.witness().poll(proposer);
     receiver.updateHeard(gateway.unreachable(), view.unheard());
     receiver.poll();
-    recovery.passOnProgress();
+    recovery.passOnProgress(nowMs);
     overload.onDelay(dispatcher.delayMs(nowMs));
     dispatcher.poll(nowMs);
     queryClient.poll(view.assignment(), knowsWhoIsHeard(view, nowMs), nowMs);
@@ -407,8 +409,8 @@ public final class Coordinator {
           timeConfirmed && isActive() && view.assignment().lead().equals(node), nowMs);
     }
     router.flush();
-    recovery.poll(router::send, nowMs);
-    proposer.flush();
+    recovery.poll(nowMs);
+    propose(nowMs);
     liveness.report(
         new MemberStatus.Ingress(
             heardBeat(), gateway.overdue(), List.copyOf(gateway.unreachable()), streams.unheard()));
@@ -485,6 +487,17 @@ public final class Coordinator {
     recovery.assign(assignment.owned(), nowMs);
   }
 
+  /** A beat's reports and their answers are in when most of it is over, and make one block. */
+  private void propose(long nowMs) {
+    long beat = Math.floorDiv(nowMs + topology.beatMs() / 3, topology.beatMs());
+    if (beat == blockBeat) {
+      proposer.poll();
+    } else {
+      blockBeat = beat;
+      proposer.flush();
+    }
+  }
+
   private void startRound(long nowMs) {
     Assignment assignment = view.assignment();
     boolean lead =
@@ -501,7 +514,7 @@ public final class Coordinator {
     }
     planner.poll(lead, dispatcher, router, nowMs);
     boolean alertsWait =
-        proposer.marks().areMany()
+        proposer.outbox().isBehind()
             || alertLog.rules().stream().anyMatch(rule -> proposer.isFull(rule.rule().name()));
     memory.update(dispatcher.stats());
     OverloadDetector.Overload load =
@@ -552,8 +565,7 @@ public final class Coordinator {
       recovery.putFirst(held.slot());
     } else if (output instanceof ShardOutput.Replay replay) {
       checkpointer.abandon();
-      recovery.replayAfterReturn(
-          Shards.only(replay.shard()) & dispatcher.owned(), replay.sinceBeat());
+      recovery.replay(Shards.only(replay.shard()) & dispatcher.owned(), replay.sinceBeat());
     } else {
       checkpointer.take((ShardOutput.Checkpointed) output);
     }

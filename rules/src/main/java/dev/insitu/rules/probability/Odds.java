@@ -7,6 +7,7 @@ import static dev.insitu.rules.EventBlock.next;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.EventBlock;
 import dev.insitu.rules.Expressions;
+import dev.insitu.rules.Join;
 import dev.insitu.rules.Numbers;
 import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Rule;
@@ -176,11 +177,22 @@ final class Odds {
 
   /** The most work that reading any event with short texts takes. */
   double mostUnits(Schema stream) {
-    return units(
+    IntUnaryOperator outcomes =
         column ->
             stream.columns().get(column).type() == Schema.Type.UNCERTAIN_BOOLEAN
                 ? 2
-                : Value.Choice.MOST_OUTCOMES);
+                : Value.Choice.MOST_OUTCOMES;
+    Join join = stream.join();
+    return join == null
+        ? units(outcomes)
+        : join.sources().stream()
+            .mapToDouble(
+                source ->
+                    units(
+                        column ->
+                            join.mayHold(source.name(), column) ? outcomes.applyAsInt(column) : 1))
+            .max()
+            .orElseThrow();
   }
 
   private double units(IntUnaryOperator outcomes) {
