@@ -203,7 +203,7 @@ public final class LaneIndex implements EventIndex {
   @Override
   public void sweep(long nowMs) {
     index.forgetBefore(store.firstSeq());
-    index.shelveBefore(nowMs - lane.withinMs() - Time.EARLIEST_MS);
+    index.shelveBefore(Math.min(nowMs, newestMs()) - lane.withinMs() - Time.EARLIEST_MS);
   }
 
   @Override
