@@ -57,6 +57,12 @@ public final class ScratchPages implements Pages, AutoCloseable {
 
   private boolean failing;
 
+  // The blocks that were last read from a file. A read that goes on from them takes the page's rest.
+  private final ByteBuffer loaded = ByteBuffer.allocate(BLOCKS_PER_PAGE * STORED_BLOCK_BYTES);
+  private long loadedPage = -1;
+  private int loadedFrom;
+  private int loadedUntil;
+
   public ScratchPages(Path folder, long memoryBytes) {
     this.folder = folder;
     this.memoryBytes = memoryBytes;
@@ -87,27 +93,39 @@ public final class ScratchPages implements Pages, AutoCloseable {
       newest.read(page, offset, target, targetOffset, length);
       return;
     }
-    FileChannel file = Objects.requireNonNull(files.get(page / PAGES_PER_FILE));
     int firstBlock = offset / BLOCK_BYTES;
-    int blocks = Math.floorDiv(offset + length - 1, BLOCK_BYTES) + 1 - firstBlock;
-    ByteBuffer stored = ByteBuffer.allocate(blocks * STORED_BLOCK_BYTES);
+    int endBlock = Math.floorDiv(offset + length - 1, BLOCK_BYTES) + 1;
+    boolean goesOn = page == loadedPage && firstBlock >= loadedFrom && firstBlock <= loadedUntil;
+    if (!goesOn || endBlock > loadedUntil) {
+      load(page, firstBlock, goesOn ? BLOCKS_PER_PAGE : endBlock);
+    }
+    for (int done = 0; done < length; ) {
+      int skipped = (offset + done) % BLOCK_BYTES;
+      int count = Math.min(length - done, BLOCK_BYTES - skipped);
+      int start = ((offset + done) / BLOCK_BYTES - loadedFrom) * STORED_BLOCK_BYTES;
+      loaded.get(start + skipped, target, targetOffset + done, count);
+      done += count;
+    }
+  }
+
+  private void load(long page, int fromBlock, int untilBlock) {
+    FileChannel file = Objects.requireNonNull(files.get(page / PAGES_PER_FILE));
+    loadedPage = -1;
+    loaded.clear().limit((untilBlock - fromBlock) * STORED_BLOCK_BYTES);
     try {
-      while (stored.hasRemaining()) {
-        if (file.read(stored, placeOf(page, firstBlock) + stored.position()) < 0) {
+      while (loaded.hasRemaining()) {
+        if (file.read(loaded, placeOf(page, fromBlock) + loaded.position()) < 0) {
           throw new EOFException("it has been cut short");
         }
       }
-      for (int block = 0, done = 0; block < blocks; block++) {
-        int start = block * STORED_BLOCK_BYTES;
-        if (stored.getInt(start + BLOCK_BYTES)
-            != checksum(page, firstBlock + block, stored.array(), start)) {
+      for (int block = fromBlock, start = 0; block < untilBlock; block++, start += STORED_BLOCK_BYTES) {
+        if (loaded.getInt(start + BLOCK_BYTES) != checksum(page, block, loaded.array(), start)) {
           throw new IOException("its checksum is wrong");
         }
-        int skipped = (offset + done) % BLOCK_BYTES;
-        int count = Math.min(length - done, BLOCK_BYTES - skipped);
-        stored.get(start + skipped, target, targetOffset + done, count);
-        done += count;
       }
+      loadedPage = page;
+      loadedFrom = fromBlock;
+      loadedUntil = untilBlock;
     } catch (IOException e) {
       throw new UncheckedIOException(
           "can't read %s: %s. A restart rebuilds it from the log"
