@@ -170,12 +170,15 @@ public final class RowReader {
     }
     try {
       if (plain) {
-        return text.length() > SAFE_DIGITS ? Long.parseLong(text.toString()) : sign == 0 ? number : -number;
+        return text.length() > SAFE_DIGITS
+            ? Long.parseLong(text.toString())
+            : sign == 0 ? number : -number;
       }
     } catch (NumberFormatException tooLong) {
       // Reported below, like any other text that is no number.
     }
-    throw new BadValue(name + " must be a whole number of at most 64 bits, not " + quote(text.toString()));
+    throw new BadValue(
+        name + " must be a whole number of at most 64 bits, not " + quote(text.toString()));
   }
 
   /** Reads a BOOLEAN or a DECIMAL. Nothing is rounded. */

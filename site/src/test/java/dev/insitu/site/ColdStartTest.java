@@ -1,5 +1,7 @@
 package dev.insitu.site;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Statement;
 import dev.insitu.rules.Event;
@@ -8,7 +10,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** A beat in which every key is new must not keep the site's thread from its saves. */
 class ColdStartTest {
@@ -18,8 +19,12 @@ class ColdStartTest {
 
   ColdStartTest() {
     leader.pass(1_000);
-    leader.append(leader.entry(null,
-        IntStream.range(0, KEYS).mapToObj(key -> SiteTest.call(leader.nowMs, "+" + key, 0.2)).toArray(Event[]::new)));
+    leader.append(
+        leader.entry(
+            null,
+            IntStream.range(0, KEYS)
+                .mapToObj(key -> SiteTest.call(leader.nowMs, "+" + key, 0.2))
+                .toArray(Event[]::new)));
     leader.sent.clear();
     leader.nowMs += 500;
   }

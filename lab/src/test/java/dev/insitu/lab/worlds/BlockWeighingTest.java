@@ -1,10 +1,17 @@
 package dev.insitu.lab.worlds;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import dev.insitu.protocol.codec.Numeral;
 import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Event;
+import dev.insitu.rules.Filter;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
+import dev.insitu.site.log.Batch;
 import dev.insitu.site.log.BatchCodec;
+import dev.insitu.site.store.EventStore;
 import dev.insitu.site.store.HeapPages;
 import dev.insitu.site.store.PagedLog;
 import dev.insitu.site.store.SavedBlock;
@@ -17,13 +24,6 @@ import java.util.stream.LongStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.within;
-
-import dev.insitu.protocol.codec.Numeral;
-import dev.insitu.rules.Filter;
-import dev.insitu.site.store.EventStore;
-import dev.insitu.site.log.Batch;
 
 /** What a site finds for packed rows, a column at a time, is what holds for each event alone. */
 class BlockWeighingTest {
@@ -32,10 +32,16 @@ class BlockWeighingTest {
     Trial trial = Trial.of(seed, 100);
     Rule rule = trial.rule();
     // As a plain stream, so that joined and hidden columns are packed too.
-    Schema rows = new Schema("rows", IntStream.range(0, rule.stream().columns().size())
-        .mapToObj(column -> new Schema.Column("c" + column, Schema.Type.TEXT)).toList());
+    Schema rows =
+        new Schema(
+            "rows",
+            IntStream.range(0, rule.stream().columns().size())
+                .mapToObj(column -> new Schema.Column("c" + column, Schema.Type.TEXT))
+                .toList());
     List<Event> events =
-        trial.events().stream().map(event -> new Event(event.time(), "s1", event.values())).toList();
+        trial.events().stream()
+            .map(event -> new Event(event.time(), "s1", event.values()))
+            .toList();
     EventStore store = new EventStore("s1", new PagedLog(new HeapPages()), 0, 0, List.of());
     for (int from = 0, until; from < events.size(); from = until) {
       until = trial.random().nextInt(from, events.size()) + 1;
@@ -45,7 +51,11 @@ class BlockWeighingTest {
     read.or(rule.key().columns());
 
     List<Long> seen = new ArrayList<>();
-    store.scanBlocks(rows, read, 0, events.size(),
+    store.scanBlocks(
+        rows,
+        read,
+        0,
+        events.size(),
         block -> {
           check(rule, block, trial.random().nextLong(), events.subList(seen.size(), events.size()));
           IntStream.range(0, block.size()).forEach(row -> seen.add(block.seq(row)));
@@ -77,7 +87,9 @@ class BlockWeighingTest {
       filter.weigh(block, relevant, weights);
       for (int row = 0; row < weights.length; row++) {
         double alone = (relevant >>> row & 1) == 0 ? -1 : filter.weight(events.get(row));
-        assertThat(weights[row]).as(rule.text()).isCloseTo(alone, within(Math.abs(alone) * 1e-13 + 1e-300));
+        assertThat(weights[row])
+            .as(rule.text())
+            .isCloseTo(alone, within(Math.abs(alone) * 1e-13 + 1e-300));
       }
     }
   }

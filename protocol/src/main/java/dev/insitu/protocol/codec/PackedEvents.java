@@ -67,7 +67,8 @@ public final class PackedEvents extends AbstractList<Event> implements RandomAcc
       setNumber(column, whole.number());
     } else if (value instanceof Value.Chance chance) {
       setChance(column, chance.probability());
-    } else if (!(value instanceof Value.Text text && setNumeral(column, Numeral.codeOf(text.text())))) {
+    } else if (!(value instanceof Value.Text text
+        && setNumeral(column, Numeral.codeOf(text.text())))) {
       setOther(cell(column), value);
     }
   }

@@ -57,7 +57,8 @@ public final class ScratchPages implements Pages, AutoCloseable {
 
   private boolean failing;
 
-  // The blocks that were last read from a file. A read that goes on from them takes the page's rest.
+  // The blocks that were last read from a file. A read that goes on from them takes the page's
+  // rest.
   private final ByteBuffer loaded = ByteBuffer.allocate(BLOCKS_PER_PAGE * STORED_BLOCK_BYTES);
   private long loadedPage = -1;
   private int loadedFrom;
@@ -118,7 +119,9 @@ public final class ScratchPages implements Pages, AutoCloseable {
           throw new EOFException("it has been cut short");
         }
       }
-      for (int block = fromBlock, start = 0; block < untilBlock; block++, start += STORED_BLOCK_BYTES) {
+      for (int block = fromBlock, start = 0;
+          block < untilBlock;
+          block++, start += STORED_BLOCK_BYTES) {
         if (loaded.getInt(start + BLOCK_BYTES) != checksum(page, block, loaded.array(), start)) {
           throw new IOException("its checksum is wrong");
         }

@@ -16,15 +16,21 @@ import java.util.List;
 
 /**
  * The short way for a key of which nothing has been said, whose new events have no allowance, and
- * whose bucket fits the standard claim. That is every key in a cold start. A {@link KeyFilter} would
- * make the same claim, but only after it had searched for the key's earlier events.
+ * whose bucket fits the standard claim. That is every key in a cold start. A {@link KeyFilter}
+ * would make the same claim, but only after it had searched for the key's earlier events.
  */
 final class FirstClaim {
   private FirstClaim() {}
 
   /** Returns false, and says nothing, if the key needs a closer look. */
   static boolean make(
-      LaneCache cache, List<RuleFilter> rules, FilterStrategy together, String key, LongList seqs, long nowMs, List<Note> notes) {
+      LaneCache cache,
+      List<RuleFilter> rules,
+      FilterStrategy together,
+      String key,
+      LongList seqs,
+      long nowMs,
+      List<Note> notes) {
     if (cache.lane().plan() != Plan.ADAPTIVE || cache.find(key) != null) {
       return false;
     }
@@ -44,7 +50,8 @@ final class FirstClaim {
       }
       boolean claims = rule.allowance().at(firstMs) == WeightLevel.NONE;
       int ceiling = claims ? Lane.STANDARD_CLAIM : rule.allowance().lowestFrom(firstMs);
-      if (rule.pushesAll() || !rule.state().fits(ceiling, firstMs, around.total(), around.firstSeq())) {
+      if (rule.pushesAll()
+          || !rule.state().fits(ceiling, firstMs, around.total(), around.firstSeq())) {
         return false;
       } else if (claims) {
         claimants.add(rule);
@@ -56,7 +63,10 @@ final class FirstClaim {
     }
 
     long fromMs = KeyFilter.claimedFromMs(firstMs, nowMs);
-    notes.add(new Note.Said(new Statement.Claim(cache.lane().id(), key, Statement.ALL_RULES, fromMs, Lane.STANDARD_CLAIM)));
+    notes.add(
+        new Note.Said(
+            new Statement.Claim(
+                cache.lane().id(), key, Statement.ALL_RULES, fromMs, Lane.STANDARD_CLAIM)));
     for (RuleFilter rule : claimants) {
       rule.chargeClaim(1.0 / claimants.size(), light);
     }

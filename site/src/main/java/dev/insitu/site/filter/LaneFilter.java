@@ -177,7 +177,8 @@ public final class LaneFilter {
     for (; doubted.hasNext() && !checks.isOver(); filtered++) {
       Map.Entry<String, LongList> next = doubted.next();
       if (!keys.containsKey(next.getKey())
-          && FirstClaim.make(cache, enforced, together, next.getKey(), next.getValue(), state.closedMs(), notes)) {
+          && FirstClaim.make(
+              cache, enforced, together, next.getKey(), next.getValue(), state.closedMs(), notes)) {
         checks.charge(WorkSlice.READ_UNITS * (READS_PER_KEY + next.getValue().size()));
         continue;
       }

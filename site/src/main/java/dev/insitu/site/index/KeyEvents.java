@@ -205,9 +205,13 @@ public final class KeyEvents {
     }
   }
 
-  /** Where one event is late, others are, so a new load reaches back as far again. A backlog that comes in order is not late in that sense. */
+  /**
+   * Where one event is late, others are, so a new load reaches back as far again. A backlog that
+   * comes in order is not late in that sense.
+   */
   private KeyLoad loadFrom(long firstEndMs) {
-    long fromMs = firstEndMs - SLACK_MS - Math.max(0, Math.min(nowMs, cache.index().newestMs()) - firstEndMs);
+    long fromMs =
+        firstEndMs - SLACK_MS - Math.max(0, Math.min(nowMs, cache.index().newestMs()) - firstEndMs);
     if (load == null || load.fromMs() > firstEndMs) {
       load = new KeyLoad(fromMs);
       summedSpanMs = 0;

@@ -1,14 +1,16 @@
 package dev.insitu.site.lane;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class HistoryTableTest {
-  private static final List<String> PREFIXES = List.of("", "+", "0", "+00", "-", "k", "9".repeat(16));
+  private static final List<String> PREFIXES =
+      List.of("", "+", "0", "+00", "-", "k", "9".repeat(16));
 
   @Test
   void itFindsWhatAMapFindsWhileItGrowsAndShrinks() {
