@@ -8,6 +8,7 @@ import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Filter;
 import dev.insitu.rules.Rule;
+import dev.insitu.rules.Shadow;
 import dev.insitu.rules.Unseen;
 import dev.insitu.rules.WorkBudget;
 import dev.insitu.rules.probability.PatternEvidence;
@@ -69,6 +70,11 @@ public final class LaneRule {
     this.relevance = Relevance.of(rule);
   }
 
+  /** A rule that is evaluated outside any lane. */
+  public static LaneRule alone(Rule rule) {
+    return new LaneRule(LaneSpec.of(0, Plan.ADAPTIVE, List.of(rule)).members().get(0), rule);
+  }
+
   public LaneSpec.Member spec() {
     return spec;
   }
@@ -107,10 +113,10 @@ public final class LaneRule {
   /**
    * Whether it falls behind if it costs too much. Once a rule has run for an hour, a sudden cost is
    * laid on the source whose traffic has changed instead. A small edit does not begin that hour
-   * anew.
+   * anew. A shadow always gives way.
    */
   public boolean mayLag(long nowMs) {
-    return triedSinceMs > nowMs - Time.LATEST_MS;
+    return triedSinceMs > nowMs - Time.LATEST_MS || Shadow.isShadow(rule.name());
   }
 
   /** The first window end that it no longer answers for. */
@@ -271,6 +277,16 @@ public final class LaneRule {
   /** The most that a relevant event gives toward a hit, which needs 1. */
   public double partOfHit(Event event) {
     return inUse().weight(event);
+  }
+
+  /** See {@link Filter#headroom}. The unseen events give so much toward a hit. */
+  public double headroom(List<Event> known, double unseenPart, WorkBudget work) {
+    return inUse().headroom(known, unseenPart, work);
+  }
+
+  /** How much of a {@link #headroom} a relevant event uses up. */
+  public double chance(Event event) {
+    return inUse().chance(event);
   }
 
   /** False only if the known events, and unseen ones under these ceilings, can't make a hit. */
