@@ -1,14 +1,15 @@
 package dev.insitu.cli;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import java.nio.file.Path;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.concurrent.Callable;
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
 import com.microsoft.playwright.Page;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
 
 /** Runs a lower bound as a shadow, promotes it, and goes back. */
 final class ShadowTour {
@@ -23,7 +24,8 @@ final class ShadowTour {
   }
 
   private static String rule(String name, int bound) {
-    return "CREATE RULE %s ON calls\nPARTITION BY caller WITHIN 1 MINUTE\nWHERE callee = '%s'\nHAVING SUM(duration) > %d;".formatted(name, name, bound);
+    return "CREATE RULE %s ON calls\nPARTITION BY caller WITHIN 1 MINUTE\nWHERE callee = '%s'\nHAVING SUM(duration) > %d;"
+        .formatted(name, name, bound);
   }
 
   private void call(String rule, String caller, int duration) throws IOException {
@@ -39,7 +41,8 @@ final class ShadowTour {
     assertThat(page.locator("#shadow .pill")).hasText("running");
     call("seen", "short", 100);
     call("seen", "long", 1_000);
-    assertThat(page.locator("#shadow-counts")).containsText("raised 2 alerts, and the rule in force 1 alert.");
+    assertThat(page.locator("#shadow-counts"))
+        .containsText("raised 2 alerts, and the rule in force 1 alert.");
     assertThat(page.locator("#rule-list li:has-text('seen')")).containsText("has a shadow");
     photographBoth("shadow");
 
@@ -81,14 +84,18 @@ final class ShadowTour {
 
   void runAShadowOnTheCommandLine() throws Exception {
     cluster.run("rules", "put", cluster.file("typed.sql", rule("typed", 900)));
-    Path edited = cluster.file("typed.sql", cluster.run("rules", "get", "typed").out().replace("> 900", "> 90"));
-    assertThat(cluster.run("rules", "put", "--shadow", edited).out()).contains("shadow version 1 of typed applies");
+    Path edited =
+        cluster.file(
+            "typed.sql", cluster.run("rules", "get", "typed").out().replace("> 900", "> 90"));
+    assertThat(cluster.run("rules", "put", "--shadow", edited).out())
+        .contains("shadow version 1 of typed applies");
     call("typed", "before", 100);
 
     assertThat(awaitKeys(1, "--shadow")).containsExactly("before");
     assertThat(cluster.run("rules", "list", "--shadow").out()).contains("typed");
     assertThat(cluster.run("rules", "get", "typed").out()).contains("> 900");
-    assertThat(cluster.attempt("rules", "promote", "hot_number").err()).contains("has had no shadow");
+    assertThat(cluster.attempt("rules", "promote", "hot_number").err())
+        .contains("has had no shadow");
     assertThat(cluster.attempt("rules", "rollback", "typed").err()).contains("no earlier version");
   }
 
@@ -96,29 +103,41 @@ final class ShadowTour {
     call("typed", "after", 100);
     assertThat(awaitKeys(2, "--shadow")).containsExactly("before", "after");
 
-    assertThat(cluster.run("rules", "promote", "typed").out()).contains("version 2 of typed applies");
+    assertThat(cluster.run("rules", "promote", "typed").out())
+        .contains("version 2 of typed applies");
     call("typed", "promoted", 100);
     assertThat(awaitKeys(1, "--from=0")).containsExactly("promoted");
     assertThat(cluster.run("rules", "list", "--shadow").out()).doesNotContain("typed");
 
     cluster.run("rules", "rollback", "typed");
     assertThat(cluster.run("rules", "history", "typed").out())
-        .containsSubsequence("version 3 (live), from", "> 900;", "version 2 (ended), from", " until ", "> 90;", "version 1 (ended)");
+        .containsSubsequence(
+            "version 3 (live), from",
+            "> 900;",
+            "version 2 (ended), from",
+            " until ",
+            "> 90;",
+            "version 1 (ended)");
     cluster.run("rules", "put", "--shadow", cluster.file("typed.sql", rule("typed", 900)));
-    assertThat(cluster.run("rules", "promote", "typed").out()).contains("version 3 of typed applies");
+    assertThat(cluster.run("rules", "promote", "typed").out())
+        .contains("version 3 of typed applies");
     assertThat(cluster.run("rules", "list", "--shadow").out()).doesNotContain("typed");
     cluster.run("rules", "delete", "typed");
-    assertThat(cluster.run("rules", "rollback", "typed", 2).out()).contains("version 4 of typed applies");
+    assertThat(cluster.run("rules", "rollback", "typed", 2).out())
+        .contains("version 4 of typed applies");
   }
 
   void findNoTraceOfThemInTheAlertLog() throws IOException {
     List<JsonNode> records = cluster.run("alerts", "--json").lines();
-    assertThat(records).map(it -> it.get("offset").asInt()).isEqualTo(IntStream.range(0, records.size()).boxed().toList());
+    assertThat(records)
+        .map(it -> it.get("offset").asInt())
+        .isEqualTo(IntStream.range(0, records.size()).boxed().toList());
     assertThat(records.toString()).doesNotContain("shadow", "short", "before", "after");
   }
 
   private List<String> awaitKeys(int count, String option) throws Exception {
-    Callable<List<JsonNode>> read = () -> cluster.run("alerts", "--rule", "typed", "--json", option).lines();
+    Callable<List<JsonNode>> read =
+        () -> cluster.run("alerts", "--rule", "typed", "--json", option).lines();
     TestCluster.await(() -> read.call().size() >= count);
     return read.call().stream().map(it -> it.get("key").asText()).toList();
   }

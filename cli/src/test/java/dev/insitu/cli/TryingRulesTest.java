@@ -46,21 +46,28 @@ class TryingRulesTest {
     }
   }
 
-  @Test @Order(2)
-void aShadowRunsBesideItsRuleUntilItIsPromoted() throws Exception {
-  try (Browser browser = signedIn()) {
-    ShadowTour tour = new ShadowTour(cluster, browser);
-    tour.runAShadowInTheConsole(); tour.promoteItAndRollBack(); tour.runAndStopTheShadowOfANewRule();
+  @Test
+  @Order(2)
+  void aShadowRunsBesideItsRuleUntilItIsPromoted() throws Exception {
+    try (Browser browser = signedIn()) {
+      ShadowTour tour = new ShadowTour(cluster, browser);
+      tour.runAShadowInTheConsole();
+      tour.promoteItAndRollBack();
+      tour.runAndStopTheShadowOfANewRule();
+    }
   }
-}
 
-@Test
+  @Test
   @Order(3)
   void allOfItWorksThroughAFailover() throws Exception {
     try (Browser browser = signedIn()) {
       BacktestTour tour = new BacktestTour(cluster, browser);
-      ShadowTour shadows = new ShadowTour(cluster, browser); shadows.runAShadowOnTheCommandLine(); tour.loseTheCoordinatorAndAMember();
-      tour.beMovedToAnotherCoordinator(); shadows.promoteItAfterAFailover(); shadows.findNoTraceOfThemInTheAlertLog();
+      ShadowTour shadows = new ShadowTour(cluster, browser);
+      shadows.runAShadowOnTheCommandLine();
+      tour.loseTheCoordinatorAndAMember();
+      tour.beMovedToAnotherCoordinator();
+      shadows.promoteItAfterAFailover();
+      shadows.findNoTraceOfThemInTheAlertLog();
     }
   }
 

@@ -1,6 +1,5 @@
 package dev.insitu.cli.alerts;
 
-import dev.insitu.cli.ShadowOption;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -8,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.insitu.api.csv.RecordCsv;
 import dev.insitu.cli.EventTable;
 import dev.insitu.cli.Output;
+import dev.insitu.cli.ShadowOption;
 import dev.insitu.cli.client.Target;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -25,7 +25,7 @@ public final class AlertCommand implements Callable<Integer> {
   @Mixin Target target;
 
   @Mixin Output output;
-@Mixin ShadowOption shadow;
+  @Mixin ShadowOption shadow;
 
   @Override
   public Integer call() throws IOException, InterruptedException {

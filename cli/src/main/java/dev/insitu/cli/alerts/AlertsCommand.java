@@ -1,8 +1,8 @@
 package dev.insitu.cli.alerts;
 
-import dev.insitu.cli.ShadowOption;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.insitu.cli.Output;
+import dev.insitu.cli.ShadowOption;
 import dev.insitu.cli.TimeRangeOptions;
 import dev.insitu.cli.client.Nodes;
 import dev.insitu.cli.client.Query;
@@ -21,7 +21,7 @@ public final class AlertsCommand implements Callable<Integer> {
   @Mixin Target target;
 
   @Mixin Output output;
-@Mixin ShadowOption shadow;
+  @Mixin ShadowOption shadow;
 
   // Shows each alert as it comes. It is off because the command then never ends, so turn it on to
   // watch a cluster. The gain was not measured. See

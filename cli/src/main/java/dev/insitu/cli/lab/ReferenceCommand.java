@@ -4,11 +4,21 @@ import dev.insitu.api.routes.RecordJson;
 import dev.insitu.cli.ListFiles;
 import dev.insitu.cli.Progress;
 import dev.insitu.cli.RulesFile;
+import dev.insitu.coordinator.alerts.Evidence;
+import dev.insitu.protocol.catalog.LaneRule;
+import dev.insitu.protocol.message.AlertSummary;
+import dev.insitu.protocol.message.Command.Alert;
+import dev.insitu.protocol.message.Command.Exhibit;
 import dev.insitu.reference.Match;
 import dev.insitu.reference.RulebookMatcher;
 import dev.insitu.reference.trace.Trace;
+import dev.insitu.rules.Event;
 import dev.insitu.rules.Script;
+import dev.insitu.rules.WorkBudget;
 import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import picocli.CommandLine.Command;
@@ -27,6 +37,7 @@ public final class ReferenceCommand implements Callable<Integer> {
 
   @Mixin TraceFiles files;
 
+  private final Map<String, LaneRule> compiled = new HashMap<>();
   private long alerts;
 
   @Override
@@ -34,7 +45,7 @@ public final class ReferenceCommand implements Callable<Integer> {
     Script script = rules.parse();
     RecordJson json = new RecordJson(script::streams);
     Consumer<Match> print =
-        match -> command.commandLine().getOut().println(json.render(alerts++, match.toAlert()));
+        match -> command.commandLine().getOut().println(json.render(alerts++, recordOf(match)));
     RulebookMatcher matcher =
         new RulebookMatcher(
             script.rules(), lists.read(script, command.commandLine().getErr()::println), print);
@@ -50,5 +61,21 @@ public final class ReferenceCommand implements Callable<Integer> {
     RulesFile.warnOfAbsentSites(script, matcher.sites(), command.commandLine().getErr());
     command.commandLine().getErr().printf("%,d events, %,d alerts%n", events, alerts);
     return 0;
+  }
+
+  /** The engine's code describes a match, and has no part in finding it or in its probability. */
+  private Alert recordOf(Match match) {
+    LaneRule rule =
+        compiled.computeIfAbsent(match.rule().name(), unused -> LaneRule.alone(match.rule()));
+    Alert alert = match.toAlert();
+    List<Event> events = match.events().stream().map(Exhibit::event).toList();
+    WorkBudget work = WorkBudget.of(WorkBudget.MOST_UNCANCELLABLE);
+    try {
+      List<String> steps = Evidence.stepsOf(rule, alert.evidence(), work);
+      return alert.withSummary(
+          rule.summarizer().of(events, true, steps, WorkBudget.MOST_UNCANCELLABLE / 2, work));
+    } catch (WorkBudget.Exceeded tooCostly) {
+      return alert.withSummary(new AlertSummary(events.size(), false, List.of(), List.of()));
+    }
   }
 }

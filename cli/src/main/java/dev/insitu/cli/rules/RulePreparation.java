@@ -19,10 +19,11 @@ final class RulePreparation {
   private final String name;
   private final String text;
   private final boolean shadow;
-private int version;
+  private int version;
 
   RulePreparation(Nodes coordinators, Output output, JsonNode put, String text) {
-    this.text = text; this.shadow = put.has("shadow");
+    this.text = text;
+    this.shadow = put.has("shadow");
     this.coordinators = coordinators;
     this.output = output;
     this.name = put.get("name").asText();

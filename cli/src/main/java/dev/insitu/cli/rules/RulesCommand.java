@@ -1,11 +1,10 @@
 package dev.insitu.cli.rules;
 
-import dev.insitu.cli.ShadowOption;
-import dev.insitu.rules.Shadow;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.insitu.cli.Failures;
 import dev.insitu.cli.Output;
 import dev.insitu.cli.RulesFile;
+import dev.insitu.cli.ShadowOption;
 import dev.insitu.cli.client.Nodes;
 import dev.insitu.cli.client.Target;
 import dev.insitu.coordinator.catalog.HeldRules;
@@ -16,6 +15,7 @@ import dev.insitu.rules.RuleNotes;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.SchemaEvolution;
 import dev.insitu.rules.Script;
+import dev.insitu.rules.Shadow;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -33,12 +33,19 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "rules",
     description = "Checks and tests rules, and changes those of a running cluster.",
-    subcommands = {RulesTestCommand.class, BacktestCommand.class, VersionCommands.Promote.class, VersionCommands.History.class, VersionCommands.Rollback.class})
+    subcommands = {
+      RulesTestCommand.class,
+      BacktestCommand.class,
+      VersionCommands.Promote.class,
+      VersionCommands.History.class,
+      VersionCommands.Rollback.class
+    })
 public final class RulesCommand {
   private static final Pattern TAG_LINE = Pattern.compile("(?m)^-- etag of (\\S+): (\\S+)");
 
   @Command(description = "Lists a cluster's rules, each with its status and the reason for it.")
-  void list(@Mixin Target target, @Mixin Output output, @Mixin ShadowOption shadow) throws IOException, InterruptedException {
+  void list(@Mixin Target target, @Mixin Output output, @Mixin ShadowOption shadow)
+      throws IOException, InterruptedException {
     JsonNode answer = target.coordinators().get(shadow.query().on("/v1/rules"));
     output.result(answer, () -> output.table(rows(answer.get("rules"))));
   }
@@ -48,7 +55,8 @@ public final class RulesCommand {
           "Creates or replaces the rules of a file in a running cluster, all or none, and waits until they are live. Exits with 3 if they are refused.")
   int put(
       @Mixin Target target,
-      @Mixin Output output, @Mixin ShadowOption shadow,
+      @Mixin Output output,
+      @Mixin ShadowOption shadow,
       // Saves waiting for the preparation, which takes up to a minute. It is off because a refusal
       // then goes unnoticed. Turn it on in a script that checks the rules' status itself. The gain
       // was not measured. See journal/lagging-rules.md for the preparation.
@@ -70,7 +78,9 @@ public final class RulesCommand {
         .forEach(line -> tags.put(line.group(1), line.group(2)));
     for (Rule rule : rules) {
       String tag = tags.get(taggedName(rule.name(), shadow));
-if (tag != null) { update.requireUnchanged(rule, tag); }
+      if (tag != null) {
+        update.requireUnchanged(rule, tag);
+      }
     }
     if (RulesFile.declaresStreams(file)) {
       for (String list : new Script(streams, rules).lists()) {
@@ -126,22 +136,32 @@ if (tag != null) { update.requireUnchanged(rule, tag); }
   @Command(
       description =
           "Prints a rule to edit. 'rules put' refuses that file if the rule has changed meanwhile.")
-  void get(@Mixin Target target, @Mixin Output output, @Mixin ShadowOption shadow, @Parameters(paramLabel = "NAME") String name)
+  void get(
+      @Mixin Target target,
+      @Mixin Output output,
+      @Mixin ShadowOption shadow,
+      @Parameters(paramLabel = "NAME") String name)
       throws IOException, InterruptedException {
     JsonNode rule = target.coordinators().get(shadow.query().on(path(name)));
     String text = (rule.has("preparing") ? rule.get("preparing") : rule).get("text").asText();
     output.result(
         rule,
         () ->
-            output.file("-- etag of %s: %s\n%s".formatted(taggedName(name, shadow), rule.get("etag").asText(), text)));
+            output.file(
+                "-- etag of %s: %s\n%s"
+                    .formatted(taggedName(name, shadow), rule.get("etag").asText(), text)));
   }
 
   @Command(description = "Deletes a rule from a running cluster. Its alerts stay.")
   void delete(
-      @Mixin Target target, @Mixin Output output, @Mixin ShadowOption shadow, @Parameters(paramLabel = "NAME") String name)
+      @Mixin Target target,
+      @Mixin Output output,
+      @Mixin ShadowOption shadow,
+      @Parameters(paramLabel = "NAME") String name)
       throws IOException, InterruptedException {
     Nodes coordinators = target.coordinators();
-    JsonNode deletion = coordinators.call("DELETE", shadow.query().on(path(name)), "", askedAt(coordinators));
+    JsonNode deletion =
+        coordinators.call("DELETE", shadow.query().on(path(name)), "", askedAt(coordinators));
     String from = Output.time(deletion.get("effective_at").asLong());
     output.result(deletion, () -> output.line(title(deletion) + " no longer applies from " + from));
   }
@@ -232,14 +252,23 @@ if (tag != null) { update.requireUnchanged(rule, tag); }
     return nowMs == null ? new String[0] : new String[] {"Asked-At", nowMs.asText()};
   }
 
-  /** A file that was made from the version in force says nothing of its shadow, and the other way round. */
-private static String taggedName(String rule, ShadowOption shadow) { return shadow.isOn() ? Shadow.nameOf(rule) : rule; }
+  /**
+   * A file that was made from the version in force says nothing of its shadow, and the other way
+   * round.
+   */
+  private static String taggedName(String rule, ShadowOption shadow) {
+    return shadow.isOn() ? Shadow.nameOf(rule) : rule;
+  }
 
-static String path(String rule) {
+  static String path(String rule) {
     return "/v1/rules/" + Nodes.segment(rule);
   }
 
   private static String title(JsonNode change) {
-    return "%sversion %s of %s".formatted(change.has("shadow") ? "shadow " : "", change.get("version"), change.get("name").asText());
+    return "%sversion %s of %s"
+        .formatted(
+            change.has("shadow") ? "shadow " : "",
+            change.get("version"),
+            change.get("name").asText());
   }
 }

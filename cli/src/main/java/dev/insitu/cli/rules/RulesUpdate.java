@@ -1,10 +1,10 @@
 package dev.insitu.cli.rules;
 
-import dev.insitu.cli.client.Query;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.insitu.cli.Output;
 import dev.insitu.cli.client.Nodes;
+import dev.insitu.cli.client.Query;
 import dev.insitu.rules.Rule;
 import java.io.IOException;
 import java.time.Duration;
@@ -24,17 +24,21 @@ final class RulesUpdate {
 
   private final Nodes coordinators;
   private final Output output;
-private final Query scope;
+  private final Query scope;
   private final List<String> askedAt;
   private final Map<String, JsonNode> before = new HashMap<>();
 
   /** The scope says whether they are put as shadows. */
-RulesUpdate(Nodes coordinators, Output output, Query scope) throws IOException, InterruptedException { this.scope = scope;
+  RulesUpdate(Nodes coordinators, Output output, Query scope)
+      throws IOException, InterruptedException {
+    this.scope = scope;
     this.coordinators = coordinators;
     this.output = output;
     askedAt = List.of(RulesCommand.askedAt(coordinators));
     for (JsonNode rule :
-        coordinators.call("GET", scope.on("/v1/rules"), "", "Cache-Control", "no-cache").get("rules")) {
+        coordinators
+            .call("GET", scope.on("/v1/rules"), "", "Cache-Control", "no-cache")
+            .get("rules")) {
       before.put(rule.get("name").asText(), rule);
     }
   }
@@ -90,7 +94,8 @@ RulesUpdate(Nodes coordinators, Output output, Query scope) throws IOException, 
     long startNanos = System.nanoTime();
     while (true) {
       try {
-        return coordinators.call("PUT", scope.on(RulesCommand.path(rule.name())), rule.text(), headers);
+        return coordinators.call(
+            "PUT", scope.on(RulesCommand.path(rule.name())), rule.text(), headers);
       } catch (IOException failure) {
         if (!(failure.getCause() instanceof Nodes.Overloaded)
             || System.nanoTime() - startNanos > LONGEST_WAIT_FOR_ROOM.toNanos()) {
@@ -109,7 +114,8 @@ RulesUpdate(Nodes coordinators, Output output, Query scope) throws IOException, 
       try {
         coordinators.call(
             earlier.isEmpty() ? "DELETE" : "PUT",
-            scope.on(RulesCommand.path(rule.name())), earlier,
+            scope.on(RulesCommand.path(rule.name())),
+            earlier,
             "If-Match",
             tag.asText("*"));
       } catch (Nodes.Refused refused) {

@@ -1,20 +1,20 @@
 package dev.insitu.cli.rules;
 
-import java.util.concurrent.Callable;
-import dev.insitu.cli.client.Nodes;
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.ArrayList;
-import dev.insitu.cli.client.Target;
-import dev.insitu.cli.Output;
-import org.jspecify.annotations.Nullable;
-import dev.insitu.cli.client.Query;
-import dev.insitu.cli.Failures;
-import java.util.Optional;
-import java.io.IOException;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.util.List;
+import dev.insitu.cli.Failures;
+import dev.insitu.cli.Output;
 import dev.insitu.cli.ShadowOption;
+import dev.insitu.cli.client.Nodes;
+import dev.insitu.cli.client.Query;
+import dev.insitu.cli.client.Target;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -23,7 +23,10 @@ import picocli.CommandLine.Parameters;
 final class VersionCommands {
   private VersionCommands() {}
 
-  @Command(name = "promote", description = "Puts a rule's shadow in force, and waits until it is live. The shadow then ends. Exits with 3 if it is refused.")
+  @Command(
+      name = "promote",
+      description =
+          "Puts a rule's shadow in force, and waits until it is live. The shadow then ends. Exits with 3 if it is refused.")
   static final class Promote implements Callable<Integer> {
     @Mixin Target target;
     @Mixin Output output;
@@ -35,13 +38,19 @@ final class VersionCommands {
     public Integer call() throws IOException, InterruptedException {
       Nodes coordinators = target.coordinators();
       List<String> headers = List.of(RulesCommand.askedAt(coordinators));
-      JsonNode running = first(history(coordinators, name, Query.NONE.with("shadow", true)), it -> hasStatus(it, "live"))
-          .orElseThrow(() -> new IllegalArgumentException(name + " has no shadow that is running"));
+      JsonNode running =
+          first(
+                  history(coordinators, name, Query.NONE.with("shadow", true)),
+                  it -> hasStatus(it, "live"))
+              .orElseThrow(
+                  () -> new IllegalArgumentException(name + " has no shadow that is running"));
       return putInForce(coordinators, output, name, "promote", running, headers);
     }
   }
 
-  @Command(name = "history", description = "Lists the versions of a rule, newest first, even if it was deleted.")
+  @Command(
+      name = "history",
+      description = "Lists the versions of a rule, newest first, even if it was deleted.")
   static final class History implements Callable<Integer> {
     @Mixin Target target;
     @Mixin Output output;
@@ -59,14 +68,23 @@ final class VersionCommands {
 
     private void print(JsonNode version) {
       long fromMs = version.path("live_from").asLong(-1);
-      output.file("-- version %s (%s)%s%s\n%s\n".formatted(version.get("version"), version.get("status").asText(),
-          fromMs < 0 ? "" : ", from " + (fromMs == 0 ? "the start" : Output.time(fromMs)),
-          version.has("live_until") ? " until " + Output.time(version.get("live_until").asLong()) : "",
-          version.get("text").asText()));
+      output.file(
+          "-- version %s (%s)%s%s\n%s\n"
+              .formatted(
+                  version.get("version"),
+                  version.get("status").asText(),
+                  fromMs < 0 ? "" : ", from " + (fromMs == 0 ? "the start" : Output.time(fromMs)),
+                  version.has("live_until")
+                      ? " until " + Output.time(version.get("live_until").asLong())
+                      : "",
+                  version.get("text").asText()));
     }
   }
 
-  @Command(name = "rollback", description = "Puts an earlier text of a rule in force as a new version, and waits until it is live. Exits with 3 if it is refused.")
+  @Command(
+      name = "rollback",
+      description =
+          "Puts an earlier text of a rule in force as a new version, and waits until it is live. Exits with 3 if it is refused.")
   static final class Rollback implements Callable<Integer> {
     @Mixin Target target;
     @Mixin Output output;
@@ -74,7 +92,11 @@ final class VersionCommands {
     @Parameters(index = "0", paramLabel = "NAME")
     String name;
 
-    @Parameters(index = "1", paramLabel = "VERSION", arity = "0..1", description = "By default the last one that has ended.")
+    @Parameters(
+        index = "1",
+        paramLabel = "VERSION",
+        arity = "0..1",
+        description = "By default the last one that has ended.")
     private @Nullable Integer version;
 
     @Override
@@ -82,16 +104,32 @@ final class VersionCommands {
       Nodes coordinators = target.coordinators();
       List<String> headers = new ArrayList<>(List.of(RulesCommand.askedAt(coordinators)));
       JsonNode history = history(coordinators, name, Query.NONE);
-      JsonNode chosen = first(history, it -> version == null ? hasStatus(it, "ended") : it.get("version").asInt() == version)
-          .orElseThrow(() -> new IllegalArgumentException(name + (version == null ? " has no earlier version" : " has no version " + version)));
-      headers.addAll(history.has("etag") ? List.of("If-Match", history.get("etag").asText()) : List.of("If-None-Match", "*"));
+      JsonNode chosen =
+          first(
+                  history,
+                  it ->
+                      version == null
+                          ? hasStatus(it, "ended")
+                          : it.get("version").asInt() == version)
+              .orElseThrow(
+                  () ->
+                      new IllegalArgumentException(
+                          name
+                              + (version == null
+                                  ? " has no earlier version"
+                                  : " has no version " + version)));
+      headers.addAll(
+          history.has("etag")
+              ? List.of("If-Match", history.get("etag").asText())
+              : List.of("If-None-Match", "*"));
       output.note("going back to the text of version " + chosen.get("version"));
       return putInForce(coordinators, output, name, "rollback", chosen, headers);
     }
   }
 
   /** The first page, with the versions of all. */
-  private static JsonNode history(Nodes coordinators, String name, Query scope) throws IOException, InterruptedException {
+  private static JsonNode history(Nodes coordinators, String name, Query scope)
+      throws IOException, InterruptedException {
     String path = RulesCommand.path(name) + "/history";
     ObjectNode all = (ObjectNode) coordinators.get(scope.on(path));
     for (JsonNode next = all.remove("next"); next != null; ) {
@@ -110,10 +148,19 @@ final class VersionCommands {
     return version.get("status").asText().equals(status);
   }
 
-  private static int putInForce(Nodes coordinators, Output output, String name, String how, JsonNode version, List<String> headers)
+  private static int putInForce(
+      Nodes coordinators,
+      Output output,
+      String name,
+      String how,
+      JsonNode version,
+      List<String> headers)
       throws IOException, InterruptedException {
-    String path = Query.NONE.with("version", version.get("version")).on(RulesCommand.path(name) + "/" + how);
+    String path =
+        Query.NONE.with("version", version.get("version")).on(RulesCommand.path(name) + "/" + how);
     JsonNode put = coordinators.call("POST", path, "", headers.toArray(String[]::new));
-    return new RulePreparation(coordinators, output, put, version.get("text").asText()).await() ? 0 : Failures.FOUND_WANTING;
+    return new RulePreparation(coordinators, output, put, version.get("text").asText()).await()
+        ? 0
+        : Failures.FOUND_WANTING;
   }
 }

@@ -46,10 +46,31 @@ public final class Evidence {
         pattern.matchAmongFirst(pattern.steps(), exhibits, Command.Exhibit::event, work).stream()
             .limit(Math.max(MOST_EVENTS, pattern.steps()))
             .toList();
+    List<Command.Exhibit> chosen = fitting(ranked.stream(), pattern.steps());
+    return new Shown(chosen, stepsOf(rule, chosen, ranked));
+  }
+
+  /**
+   * The step that each of some events plays, which are in time order and hold a match. There are
+   * none unless the rule is a pattern.
+   */
+  public static List<String> stepsOf(
+      LaneRule rule, List<Command.Exhibit> exhibits, WorkBudget work) {
+    PatternEvidence pattern = rule.patternEvidence();
+    if (pattern == null) {
+      return List.of();
+    }
+    return stepsOf(
+        rule,
+        exhibits,
+        pattern.matchAmongFirst(pattern.steps(), exhibits, Command.Exhibit::event, work));
+  }
+
+  private static List<String> stepsOf(
+      LaneRule rule, List<Command.Exhibit> shown, List<Command.Exhibit> ranked) {
     List<String> steps =
         rule.summarizer().stepsOf(ranked.stream().map(Command.Exhibit::event).toList());
-    List<Command.Exhibit> chosen = fitting(ranked.stream(), pattern.steps());
-    return new Shown(chosen, chosen.stream().map(it -> steps.get(placeOf(it, ranked))).toList());
+    return shown.stream().map(it -> steps.get(placeOf(it, ranked))).toList();
   }
 
   /** It goes by the event's name, since one that was chosen may have lost columns. */

@@ -1,15 +1,17 @@
 package dev.insitu.coordinator.alerts;
 
-import dev.insitu.rules.Rule;
-import dev.insitu.protocol.message.Command;
-import dev.insitu.coordinator.log.InMemoryStore;
-import dev.insitu.rules.Script;
-import dev.insitu.coordinator.log.TestLog;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.insitu.coordinator.log.AlertLogStateMachine;
-import org.junit.jupiter.api.Test;
+import dev.insitu.coordinator.log.InMemoryStore;
+import dev.insitu.coordinator.log.TestLog;
+import dev.insitu.protocol.message.Command;
+import dev.insitu.rules.Rule;
+import dev.insitu.rules.Script;
 import dev.insitu.rules.Shadow;
 import java.util.stream.Stream;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Test;
+
 class ShadowLogTest {
   private static final String SHADOW = Shadow.nameOf("each");
 
@@ -27,13 +29,18 @@ class ShadowLogTest {
     for (int i = 0; i < 3_000; i++) {
       assertThat(log.apply(TestLog.alert(SHADOW, "+" + i, 10 + i))).isFalse();
     }
-    assertThat(log.apply(TestLog.alert("each", "+7", 17), TestLog.alert(SHADOW, "+7", 17))).isTrue();
+    assertThat(log.apply(TestLog.alert("each", "+7", 17), TestLog.alert(SHADOW, "+7", 17)))
+        .isTrue();
     assertThat(shadows.writeNextColumns()).isTrue();
 
     RecordLog reopened = new AlertLogStateMachine(TestLog.TOPOLOGY, store).records();
     AlertFilter seven = new AlertFilter("each", "+7", 0, 100);
-    assertThat(reopened.newest(seven, Long.MAX_VALUE, 5).items()).map(AlertPage.Item::offset).containsExactly(0L);
-    assertThat(reopened.shadows().records().newest(seven.amongShadows(), Long.MAX_VALUE, 5).items()).map(AlertPage.Item::offset).containsExactly(7L);
+    assertThat(reopened.newest(seven, Long.MAX_VALUE, 5).items())
+        .map(AlertPage.Item::offset)
+        .containsExactly(0L);
+    assertThat(reopened.shadows().records().newest(seven.amongShadows(), Long.MAX_VALUE, 5).items())
+        .map(AlertPage.Item::offset)
+        .containsExactly(7L);
     assertThat(reopened.shadows().records().nextOffset()).isEqualTo(3_000);
   }
 
@@ -57,15 +64,20 @@ class ShadowLogTest {
 
   @Test
   void aRefusedPromotionLeavesTheShadowAndTheHistoryHasTheSpanOfEachEndedVersion() {
-    Rule other = Script.parseRule(TestLog.SCRIPT.rules().get(0).text().replace(">= 2", ">= 5"), TestLog.SCRIPT.streams());
-    log.apply(new Command.PutRule(Shadow.of(other).text(), 10), new Command.ActivateRule(SHADOW, 2, 20));
+    Rule other =
+        Script.parseRule(
+            TestLog.SCRIPT.rules().get(0).text().replace(">= 2", ">= 5"), TestLog.SCRIPT.streams());
+    log.apply(
+        new Command.PutRule(Shadow.of(other).text(), 10), new Command.ActivateRule(SHADOW, 2, 20));
     log.apply(new Command.PutRule(other.text(), 30), new Command.RefuseRule("each", 2, "no", 40));
     assertThat(log.state.ruleSet().named()).containsKey(SHADOW);
 
     log.apply(new Command.PutRule(other.text(), 50), new Command.ActivateRule("each", 3, 60));
 
     assertThat(log.state.ruleSet().named()).doesNotContainKey(SHADOW);
-    assertThat(Stream.of("each", SHADOW).flatMap(name -> log.state.ruleSet().history().versionsOf(name).stream()))
+    assertThat(
+            Stream.of("each", SHADOW)
+                .flatMap(name -> log.state.ruleSet().history().versionsOf(name).stream()))
         .map(it -> it.version() + " until " + it.untilMs().orElse(0))
         .containsExactly("3 until 0", "1 until 60", "2 until 60", "1 until 20");
   }

@@ -38,7 +38,13 @@ public final class Summarizer {
    */
   public AlertSummary of(
       List<Event> counted, boolean complete, List<String> names, WorkBudget work) {
-    ExpectedTotals.Result result = totals.over(counted, LEAST_UNITS + work.spent(), work);
+    return of(counted, complete, names, LEAST_UNITS + work.spent(), work);
+  }
+
+  /** The same with any limit on the work for the totals. */
+  public AlertSummary of(
+      List<Event> counted, boolean complete, List<String> names, long mostUnits, WorkBudget work) {
+    ExpectedTotals.Result result = totals.over(counted, mostUnits, work);
     List<AlertSummary.Total> shown = new ArrayList<>();
     for (Total total : rule.totals()) {
       double mean = result.means().get(shown.size());

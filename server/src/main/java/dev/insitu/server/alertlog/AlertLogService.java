@@ -54,7 +54,7 @@ public final class AlertLogService implements Webhook.Progress {
   private final AlertLogReplica replica;
   private final AlertProposer proposer;
   private final AlertReader reader;
-private final AlertReader shadowReader;
+  private final AlertReader shadowReader;
   private final Executor searchers =
       SideThreads.of("alert-search", 2, 64, "too many searches of the alert log are waiting");
   private final Retention retention;
@@ -87,7 +87,7 @@ private final AlertReader shadowReader;
             config.group().members().size());
     reader = new AlertReader(state.records(), () -> runtime.askUpToDate(() -> true));
     shadowReader = new AlertReader(shadowRecords(), () -> runtime.askUpToDate(() -> true));
-retention =
+    retention =
         Retention.byRunningTime(
             state, proposer, config.retention().age().toMillis(), config.retention().bytes());
     witnesses = new LogWitnesses(state, proposer, runtime.links());
@@ -127,9 +127,11 @@ retention =
     return state;
   }
 
-  private RecordLog shadowRecords() { return state.records().shadows().records(); }
+  private RecordLog shadowRecords() {
+    return state.records().shadows().records();
+  }
 
-public AlertProposer proposer() {
+  public AlertProposer proposer() {
     return proposer;
   }
 
@@ -208,7 +210,8 @@ public AlertProposer proposer() {
 
   private void writeColumns() {
     if (state.catalog().level().allows(FeatureLevel.V9)) {
-      state.records().writeNextColumns(); shadowRecords().writeNextColumns();
+      state.records().writeNextColumns();
+      shadowRecords().writeNextColumns();
     }
   }
 
@@ -218,7 +221,8 @@ public AlertProposer proposer() {
     ledMs = trouble.isEmpty() ? nowMs : ledMs;
     cutOff = trouble.filter(lasting -> nowMs - ledMs > LEADERLESS_MS);
     if (cutOff.isPresent()) {
-      reader.endWaits(); shadowReader.endWaits();
+      reader.endWaits();
+      shadowReader.endWaits();
     }
   }
 
@@ -237,7 +241,9 @@ public AlertProposer proposer() {
    */
   public CompletableFuture<AlertPage> read(
       AlertFilter filter, long offset, int limit, long waitMs) {
-    return readHere(filter, () -> (filter.shadow() ? shadowReader : reader).read(filter, offset, limit, waitMs))
+    return readHere(
+            filter,
+            () -> (filter.shadow() ? shadowReader : reader).read(filter, offset, limit, waitMs))
         .thenApply(
             page -> {
               Optional<String> reason = cutOff;
@@ -256,7 +262,9 @@ public AlertProposer proposer() {
             () ->
                 readHere(
                     filter,
-                    () -> CompletableFuture.supplyAsync(() -> searchHere(filter, search), searchers)));
+                    () ->
+                        CompletableFuture.supplyAsync(
+                            () -> searchHere(filter, search), searchers)));
   }
 
   private <T> T searchHere(AlertFilter filter, Function<RecordLog, T> search) {
@@ -332,7 +340,8 @@ public AlertProposer proposer() {
     applyThread.close();
     witnessThread.close();
     scrubThread.close();
-    reader.close(); shadowReader.close();
+    reader.close();
+    shadowReader.close();
     replica.close();
   }
 
@@ -341,7 +350,8 @@ public AlertProposer proposer() {
     public void onApplied(byte[] entry) {
       ownMark.onChange();
       proposer.onApplied(entry);
-      reader.wake(); shadowReader.wake();
+      reader.wake();
+      shadowReader.wake();
       mirroring.ifPresent(Mirroring::onApplied);
       ReplicatedLog log = runtime.log();
       if (log.isCaughtUp() && log.leader().equals(Optional.of(runtime.config().name()))) {
@@ -353,7 +363,8 @@ public AlertProposer proposer() {
     public void onSnapshotLoaded() {
       ownMark.onChange();
       proposer.onSnapshotLoaded();
-      reader.wake(); shadowReader.wake();
+      reader.wake();
+      shadowReader.wake();
     }
 
     @Override

@@ -1,7 +1,5 @@
 package dev.insitu.server.coordinator;
 
-import dev.insitu.coordinator.catalog.RuleHistory;
-import dev.insitu.rules.Shadow;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.insitu.api.console.Explanation;
@@ -26,6 +24,7 @@ import dev.insitu.coordinator.alerts.AlertPage;
 import dev.insitu.coordinator.alerts.OlderPage;
 import dev.insitu.coordinator.backtest.TaskCourier;
 import dev.insitu.coordinator.catalog.HeldRules;
+import dev.insitu.coordinator.catalog.RuleHistory;
 import dev.insitu.coordinator.catalog.RuleSet;
 import dev.insitu.coordinator.catalog.RuleStatus;
 import dev.insitu.coordinator.investigation.EventSearch;
@@ -52,6 +51,7 @@ import dev.insitu.protocol.message.PendingWindow;
 import dev.insitu.replication.ReplicatedLog;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
+import dev.insitu.rules.Shadow;
 import dev.insitu.server.alertlog.AlertLogService;
 import dev.insitu.server.list.ListService;
 import dev.insitu.server.runtime.CoreThread;
@@ -167,8 +167,12 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
 
   private void sampleLags() {
     long nowMs = runtime.nowMs();
-    List<String> rules = logService.state().rules().stream().map(it -> it.rule().name()).filter(name -> !Shadow.isShadow(name)).toList();
-lags.sample(coordinator.progress(nowMs), coordinator.stats(), rules, nowMs);
+    List<String> rules =
+        logService.state().rules().stream()
+            .map(it -> it.rule().name())
+            .filter(name -> !Shadow.isShadow(name))
+            .toList();
+    lags.sample(coordinator.progress(nowMs), coordinator.stats(), rules, nowMs);
   }
 
   private Coordinator newCoordinator() throws IOException {
@@ -463,7 +467,10 @@ lags.sample(coordinator.progress(nowMs), coordinator.stats(), rules, nowMs);
     return backtests;
   }
 
-@Override public List<RuleHistory.Recorded> versionsOf(String name) { return logService.state().ruleSet().history().versionsOf(name); }
+  @Override
+  public List<RuleHistory.Recorded> versionsOf(String name) {
+    return logService.state().ruleSet().history().versionsOf(name);
+  }
 
   @Override
   public void checkSites(Rule rule) {

@@ -1,16 +1,17 @@
 package dev.insitu.lab.promises.rules;
 
-import dev.insitu.protocol.message.Command;
-import dev.insitu.lab.promises.Stage;
-import dev.insitu.coordinator.alerts.AlertFilter;
-import dev.insitu.rules.Script;
-import dev.insitu.protocol.codec.CommandCodec;
-import java.util.List;
-import org.junit.jupiter.api.Test;
-import dev.insitu.rules.Shadow;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
+
+import dev.insitu.coordinator.alerts.AlertFilter;
+import dev.insitu.lab.promises.Stage;
+import dev.insitu.protocol.codec.CommandCodec;
+import dev.insitu.protocol.message.Command;
+import dev.insitu.rules.Script;
+import dev.insitu.rules.Shadow;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 
 /** A shadow with a lower threshold runs beside its rule, through faults. */
 class ShadowTest {
@@ -47,9 +48,13 @@ class ShadowTest {
     stage.pass(60_000);
 
     assertThat(stage.alerts()).extracting(Command.Alert::revision).containsExactly(false, true);
-    assertThat(shadowAlerts()).extracting(Command.Alert::revision, Command.Alert::unheard).containsExactly(tuple(false, List.of("s2")));
-    assertThat(stage.world.alertLog.entries().stream().flatMap(it -> CommandCodec.decode(it).stream()))
-        .filteredOn(Command.Alert.class::isInstance).hasSize(3);
+    assertThat(shadowAlerts())
+        .extracting(Command.Alert::revision, Command.Alert::unheard)
+        .containsExactly(tuple(false, List.of("s2")));
+    assertThat(
+            stage.world.alertLog.entries().stream().flatMap(it -> CommandCodec.decode(it).stream()))
+        .filteredOn(Command.Alert.class::isInstance)
+        .hasSize(3);
   }
 
   @Test
@@ -64,7 +69,10 @@ class ShadowTest {
     stage.pass(3_000);
 
     assertThat(shadowAlerts()).hasSizeBetween(10, 90);
-    assertThat(Stream.concat(shadowAlerts().stream(), stage.alerts().stream())).extracting(Command.Alert::key).doesNotHaveDuplicates().hasSize(100);
+    assertThat(Stream.concat(shadowAlerts().stream(), stage.alerts().stream()))
+        .extracting(Command.Alert::key)
+        .doesNotHaveDuplicates()
+        .hasSize(100);
     assertThat(stage.active().coordinator().alertLog().ruleSet().named()).containsOnlyKeys("busy");
   }
 
@@ -85,11 +93,24 @@ class ShadowTest {
   }
 
   private void append(String text) {
-    var unused = stage.world.alertLog.append(stage.active(), CommandCodec.encode(List.of(new Command.PutRule(text, stage.active().nowMs()))));
+    var unused =
+        stage.world.alertLog.append(
+            stage.active(),
+            CommandCodec.encode(List.of(new Command.PutRule(text, stage.active().nowMs()))));
   }
 
   private List<Command.Alert> shadowAlerts() {
-    return stage.active().coordinator().alertLog().records().shadows().records().read(AlertFilter.ALL, 0, 1_000).items().stream()
-        .map(it -> (Command.Alert) it.record()).toList();
+    return stage
+        .active()
+        .coordinator()
+        .alertLog()
+        .records()
+        .shadows()
+        .records()
+        .read(AlertFilter.ALL, 0, 1_000)
+        .items()
+        .stream()
+        .map(it -> (Command.Alert) it.record())
+        .toList();
   }
 }
