@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -41,7 +42,8 @@ final class RuleTable {
   private final RuleHistory history;
   private final LaneTable lanes;
   private final Function<String, Optional<Rule>> parser;
-  private final Supplier<Plan> plan; private final BooleanSupplier hasLongLanes;
+  private final Supplier<Plan> plan;
+  private final BooleanSupplier isAtLevel9;
 
   /**
    * Spares parsing a lane's rules for each one that joins. Only their keys and windows are read.
@@ -52,11 +54,13 @@ final class RuleTable {
       RuleHistory history,
       LaneTable lanes,
       Function<String, Optional<Rule>> parser,
-      Supplier<Plan> plan, BooleanSupplier hasLongLanes) { this.hasLongLanes = hasLongLanes;
+      Supplier<Plan> plan,
+      BooleanSupplier isAtLevel9) {
     this.history = history;
     this.lanes = lanes;
     this.parser = parser;
     this.plan = plan;
+    this.isAtLevel9 = isAtLevel9;
   }
 
   /** A copy, by name and in the order in which the names came. */
@@ -76,7 +80,7 @@ final class RuleTable {
 for (LaneSpec.Member member : lane.members()) { all.add(new HeldRules.Held(lane.id(), ruleOf(member), member.untilMs(), member.preparing(), kept));
       }
     }
-    return new HeldRules(all, hasLongLanes.getAsBoolean());
+    return new HeldRules(all, isAtLevel9.getAsBoolean());
   }
 
   Rule ruleOf(LaneSpec.Member member) {
@@ -333,6 +337,9 @@ for (LaneSpec.Member member : lane.members()) { all.add(new HeldRules.Held(lane.
   private void endCurrent(String name, long untilMs) {
     NamedRule rule = named(name);
     lanes.change(member -> rule.hasCurrent(member.text()), member -> member.endingBy(untilMs));
+    if (rule.current() != null && isAtLevel9.getAsBoolean()) {
+      history.noteEnded(rule.current(), untilMs);
+    }
   }
 
   private void forgetOldRefusals() {
