@@ -107,7 +107,11 @@ public final class RulesFile {
 
   public static Schema onlyStream(Script script) {
     List<Schema> streams =
-        script.rules().stream().flatMap(rule -> rule.stream().sources().stream()).map(Schema::declared).distinct().toList();
+        script.rules().stream()
+            .flatMap(rule -> rule.stream().sources().stream())
+            .map(Schema::declared)
+            .distinct()
+            .toList();
     if (streams.size() != 1) {
       throw new IllegalArgumentException(
           "a file holds one stream, but the rules are on %d; give reference or simulate each file as STREAM=FILE"

@@ -1,6 +1,5 @@
 package dev.insitu.cli;
 
-import java.util.List;
 import static dev.insitu.cli.Run.insitu;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,7 +19,8 @@ class OfflineCommandsTest {
   @TempDir Path folder;
 
   @ParameterizedTest
-  @ValueSource(strings = {"rules", "wangiri", "sim_box", "cards", "roaming", "hot_ranges", "takeovers"})
+  @ValueSource(
+      strings = {"rules", "wangiri", "sim_box", "cards", "roaming", "hot_ranges", "takeovers"})
   void theExamplesPassTheirTests(String name) {
     Run run = insitu("rules", "test", EXAMPLES.resolve(name + ".test.yaml"));
 
@@ -116,18 +117,36 @@ class OfflineCommandsTest {
   @Test
   void aPatternOnTwoStreamsIsFoundInAFileForEach() throws IOException {
     Path rules = EXAMPLES.resolve("takeovers.sql");
-    String ports = "ports=" + Files.writeString(folder.resolve("ports.csv"), "time,site,customer,channel\n1000,s0,ana,web\n");
-    String transfers = "transfers=" + Files.writeString(folder.resolve("transfers.csv"),
-        "time,site,customer,device,payee,amount\n500,s1,ana,d,p,3000\n9000,s1,ana,d,p,2000.50\n");
+    String ports =
+        "ports="
+            + Files.writeString(
+                folder.resolve("ports.csv"), "time,site,customer,channel\n1000,s0,ana,web\n");
+    String transfers =
+        "transfers="
+            + Files.writeString(
+                folder.resolve("transfers.csv"),
+                "time,site,customer,device,payee,amount\n500,s1,ana,d,p,3000\n9000,s1,ana,d,p,2000.50\n");
 
     for (String command : List.of("reference", "simulate")) {
       assertThat(insitu(command, "--rules", rules, ports, transfers).out().replace('"', '\''))
           .hasLineCount(1)
           .contains("'stream':'ports','time':1000,'customer':'ana','channel':'web'}")
-          .contains("'stream':'transfers','time':9000,'customer':'ana','device':'d','payee':'p','amount':2000.50}");
+          .contains(
+              "'stream':'transfers','time':9000,'customer':'ana','device':'d','payee':'p','amount':2000.50}");
     }
-    Run explained = insitu("explain", "ported_then_drained", "--rules", rules, "--trace", ports, "--trace", transfers);
-    assertThat(explained.out()).as(explained.toString()).contains("Disk", "transfers.amount", "for 3 events");
+    Run explained =
+        insitu(
+            "explain",
+            "ported_then_drained",
+            "--rules",
+            rules,
+            "--trace",
+            ports,
+            "--trace",
+            transfers);
+    assertThat(explained.out())
+        .as(explained.toString())
+        .contains("Disk", "transfers.amount", "for 3 events");
   }
 
   private Path wangiriTestWith(String original, String replacement) throws IOException {

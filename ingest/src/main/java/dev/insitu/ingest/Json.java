@@ -82,7 +82,9 @@ public final class Json {
         column < Math.min(stream.columns().size(), event.values().size());
         column++) {
       // A column that can't be missing has not been kept, or not been sent.
-      boolean isLeftOut = event.values().get(column) instanceof Value.Absent && !Value.ABSENT.equals(stream.columns().get(column).fallback());
+      boolean isLeftOut =
+          event.values().get(column) instanceof Value.Absent
+              && !Value.ABSENT.equals(stream.columns().get(column).fallback());
       if (!stream.columns().get(column).isHidden() && !isLeftOut) {
         json.writeFieldName(stream.columns().get(column).name());
         writeValue(json, stream.columns().get(column), event.values().get(column));

@@ -73,7 +73,9 @@ public final class RulebookMatcher {
                       next ->
                           worker
                               .matcher()
-                              .accept(next.seq(), lists.rowOf(worker.stream(), next.stream(), next.event())));
+                              .accept(
+                                  next.seq(),
+                                  lists.rowOf(worker.stream(), next.stream(), next.event())));
               if (last) {
                 worker.matcher().finish();
               }

@@ -211,7 +211,8 @@ public final class ApplyQueue {
       unanswered.add(loaded);
     }
     resumeAfter(markerIndex);
-    call(() -> {
+    call(
+        () -> {
           replica.loadCarried(carried);
           loaded.complete(true);
         });

@@ -27,7 +27,8 @@ public interface ReplicatedLog extends AutoCloseable {
 
   /**
    * Lets the log forget the entries before this index. This is for a replica whose state is
-   * whatever the remaining entries give, with what it {@linkplain Replica#saveCarried carries} over. Any other calls {@link #snapshot} instead.
+   * whatever the remaining entries give, with what it {@linkplain Replica#saveCarried carries}
+   * over. Any other calls {@link #snapshot} instead.
    */
   void trimBefore(long index);
 
@@ -171,14 +172,15 @@ public interface ReplicatedLog extends AutoCloseable {
     }
 
     /**
-     * Writes what it has kept of the entries that are about to be trimmed, as {@link #saveSnapshot} writes
-     * its files. They may also show later entries. This call comes on any thread, and may block.
+     * Writes what it has kept of the entries that are about to be trimmed, as {@link #saveSnapshot}
+     * writes its files. They may also show later entries. This call comes on any thread, and may
+     * block.
      */
     default void saveCarried(Path folder) throws IOException {}
 
     /**
-     * Takes what some member has {@linkplain #saveCarried carried} over, before the entries that remain.
-     * The folder is as in {@link #loadSnapshot}. It is not called if there were no files.
+     * Takes what some member has {@linkplain #saveCarried carried} over, before the entries that
+     * remain. The folder is as in {@link #loadSnapshot}. It is not called if there were no files.
      */
     default void loadCarried(Path folder) {}
 

@@ -202,7 +202,9 @@ class StorageTest {
       }
 
       group.stop("m0");
-      Files.writeString(folder(group, "m0").snapshots().resolve("snapshot_" + (oldest - 1)).resolve("carried"), "the arcHive");
+      Files.writeString(
+          folder(group, "m0").snapshots().resolve("snapshot_" + (oldest - 1)).resolve("carried"),
+          "the arcHive");
       group.start("m0");
       group.awaitCaughtUp(group.names);
       await("a sound copy", () -> group.tape("m0").carried.equals("the archive"));
@@ -221,7 +223,8 @@ class StorageTest {
     }
   }
 
-  @Test void aSnapshotRefillsAnEmptyMemberShortensARestartAndIsChecked() throws Exception {
+  @Test
+  void aSnapshotRefillsAnEmptyMemberShortensARestartAndIsChecked() throws Exception {
     try (Group group = new Group(root, 3)) {
       group.startAll();
       List<String> texts = new ArrayList<>(group.writeSeries("m0", "early", 10, MEGABYTE));

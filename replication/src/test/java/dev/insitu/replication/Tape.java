@@ -44,9 +44,9 @@ final class Tape implements ReplicatedLog.Replica {
   volatile Optional<Message.Incarnation> incarnation = Optional.empty();
 
   /** What it keeps of trimmed entries. */
- volatile String carried = "";
+  volatile String carried = "";
 
- volatile boolean leading;
+  volatile boolean leading;
   BiConsumer<Long, String> onApply = (index, text) -> {};
 
   @Override
@@ -68,7 +68,8 @@ final class Tape implements ReplicatedLog.Replica {
   @Override
   public void reset() {
     entries.clear();
-    carried = ""; resets.incrementAndGet();
+    carried = "";
+    resets.incrementAndGet();
   }
 
   @Override
@@ -130,7 +131,8 @@ final class Tape implements ReplicatedLog.Replica {
     }
   }
 
-  @Override public void loadSnapshot(long index, Path folder) {
+  @Override
+  public void loadSnapshot(long index, Path folder) {
     entries.clear();
     loads.incrementAndGet();
     try {

@@ -41,7 +41,8 @@ public record Rule(
     long quietMs,
     boolean waitsForAllSites,
     String text,
-    List<Total> totals, boolean fromNow) {
+    List<Total> totals,
+    boolean fromNow) {
 
   /** A rule that is only evaluated, and never shown. */
   public Rule(
@@ -65,7 +66,9 @@ public record Rule(
         threshold,
         quietMs,
         waitsForAllSites,
-        text, List.of(), false);
+        text,
+        List.of(),
+        false);
   }
 
   /** A window is a hit if its probability falls short of the threshold by no more than this. */
@@ -186,7 +189,8 @@ public record Rule(
                     quietMs,
                     waitsForAllSites,
                     text,
-                    totals, fromNow));
+                    totals,
+                    fromNow));
   }
 
   private static boolean hasOnlyGrown(Schema old, List<Schema> streams) {
@@ -206,7 +210,9 @@ public record Rule(
         threshold,
         quietMs,
         waitsForAllSites,
-        otherText, totals, fromNow);
+        otherText,
+        totals,
+        fromNow);
   }
 
   /** A short name for the text, for the parts of a rule that would each keep a copy of it. */

@@ -1,21 +1,27 @@
 package dev.insitu.rules;
 
-import java.util.List;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class JoinTest {
   private static final List<Schema> STREAMS =
-      Script.parse("CREATE STREAM s (k TEXT, n INT, a INT); CREATE STREAM t (n TEXT, k TEXT)").streams();
+      Script.parse("CREATE STREAM s (k TEXT, n INT, a INT); CREATE STREAM t (n TEXT, k TEXT)")
+          .streams();
   private static final String RULE =
       "CREATE RULE r ON s, t PARTITION BY k WITHIN 1 HOUR PATTERN (x y) DEFINE x ON s AS a > 1, y ON t AS n = 'b'";
 
   /** A ^ marks the place of the mistake. */
   @ParameterizedTest
-  @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
           s, t         | s, ^s                    | already reads s
           BY k         | BY ^a                    | stream t has no column a
           BY k         | BY ^n                    | the same name and type

@@ -52,12 +52,8 @@ class ScriptTest {
                     new Total("COUNT(*)", Total.Kind.COUNT, PREMIUM, site, ">", 1),
                     new Total("SUM(duration)", Total.Kind.SUM, PREMIUM, duration, ">=", 60),
                     new Total(
-                        "COUNT(distinct SITE)",
-                        Total.Kind.COUNT_DISTINCT,
-                        PREMIUM,
-                        site,
-                        ">",
-                        -5)), false));
+                        "COUNT(distinct SITE)", Total.Kind.COUNT_DISTINCT, PREMIUM, site, ">", -5)),
+                false));
   }
 
   @Test

@@ -241,8 +241,11 @@ class NodeTest {
   @Test
   void aPatternOverTwoStreamsAndSomeDaysOutlivesARestart() throws Exception {
     call("x", "PUT", "/v1/streams/ports", "CREATE STREAM ports (caller TEXT, channel TEXT)");
-    putAndAwait("y", "ported", "CREATE RULE ported ON ports, calls PARTITION BY caller WITHIN 3 DAYS FROM NOW PATTERN (port call)"
-        + " DEFINE port ON ports AS channel = 'web', call ON calls AS premium WITH PROBABILITY >= 0.5");
+    putAndAwait(
+        "y",
+        "ported",
+        "CREATE RULE ported ON ports, calls PARTITION BY caller WITHIN 3 DAYS FROM NOW PATTERN (port call)"
+            + " DEFINE port ON ports AS channel = 'web', call ON calls AS premium WITH PROBABILITY >= 0.5");
     call("a", "POST", "/v1/streams/ports/events", "caller,channel\nana,web");
     NAMES.forEach(name -> nodes.remove(name).close());
     startAll(NAMES);
@@ -251,7 +254,8 @@ class NodeTest {
     JsonNode alert = call("z", "GET", "/v1/alerts?wait=60000", "").at("/records/0");
     assertThat(alert.get("probability").asDouble()).isEqualTo(0.75);
     assertThat(alert.findValuesAsText("stream")).containsExactly("ports", "calls");
-    assertThat(call("x", "GET", "/v1/rules", "").findValues("counts_from")).containsExactly(alert.get("counts_from"));
+    assertThat(call("x", "GET", "/v1/rules", "").findValues("counts_from"))
+        .containsExactly(alert.get("counts_from"));
     JsonNode both = call("x", "GET", "/v1/streams/ports,calls/events?column=caller&value=ana", "");
     assertThat(both.findValuesAsText("stream")).containsExactly("ports", "calls");
     assertThat(both.at("/rules/0/status").asText()).isEqualTo("match");

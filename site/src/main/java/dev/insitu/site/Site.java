@@ -1,7 +1,5 @@
 package dev.insitu.site;
 
-import dev.insitu.site.archive.SortedStore;
-import dev.insitu.site.archive.HeapStore;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.ClusterClock;
 import dev.insitu.protocol.clock.Time;
@@ -20,6 +18,8 @@ import dev.insitu.rules.Schema;
 import dev.insitu.site.admission.AdmissionControl;
 import dev.insitu.site.admission.LoadEstimate;
 import dev.insitu.site.admission.LoadEstimator;
+import dev.insitu.site.archive.HeapStore;
+import dev.insitu.site.archive.SortedStore;
 import dev.insitu.site.filter.InvariantAudit;
 import dev.insitu.site.lane.FloodLimits;
 import dev.insitu.site.lane.LaneCache;
@@ -90,7 +90,8 @@ public final class Site {
   /** Null until the first checkpoint: a trimmed log starts with entries that no longer matter. */
   private @Nullable SiteState state;
 
-  private SiteLists lists; private SortedStore archived = new HeapStore();
+  private SiteLists lists;
+  private SortedStore archived = new HeapStore();
   private @Nullable ListKeeper listKeeper;
 
   private WorkLimits limits = WorkLimits.USUAL;
@@ -375,7 +376,13 @@ public final class Site {
       forgetState();
       state =
           new SiteState(
-              topology.sites().get(position).name(), topology, floodLimits, tape, lists, archived, start);
+              topology.sites().get(position).name(),
+              topology,
+              floodLimits,
+              tape,
+              lists,
+              archived,
+              start);
       state.indexer().setBudget(indexBudgetBytes);
       state.setLimits(limits);
       inTurn = true;
@@ -495,7 +502,8 @@ public final class Site {
   /** Forgets everything, because the log will be replayed from a later place. */
   public void reset() {
     forgetState();
-    lists = lists.cleared(); archived.clear();
+    lists = lists.cleared();
+    archived.clear();
   }
 
   private void forgetState() {
@@ -513,7 +521,9 @@ public final class Site {
     standDown();
   }
 
-  /** The entries before this index are no longer needed, given a copy of the archives from now on. */
+  /**
+   * The entries before this index are no longer needed, given a copy of the archives from now on.
+   */
   public long trimIndex() {
     return state == null ? 0 : trimPoints.latest(state.store().firstSeq());
   }

@@ -1,25 +1,25 @@
 package dev.insitu.api.console;
 
-import dev.insitu.rules.Schema;
-import dev.insitu.protocol.catalog.Selection;
-import java.time.Duration;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.protocol.catalog.Selection;
+import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Roster;
 import dev.insitu.rules.Filter;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.RuleNotes;
+import dev.insitu.rules.Schema;
 import java.math.BigDecimal;
 import java.math.MathContext;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * How a rule is watched, in words and numbers. The numbers are weights, of which a hit needs 1, and
@@ -89,8 +89,10 @@ public record Explanation(
               "Each site looks its events up in its own copy of %s, and sends only the answers. A change of a list sends no event and makes no new version of the rule."
                   .formatted(String.join(" and ", lane.lists()))));
     }
-    if (Selection.isNeededBy(parsed)) { text.add(new Paragraph("Disk", disk(parsed))); }
- if (allowance > 0) {
+    if (Selection.isNeededBy(parsed)) {
+      text.add(new Paragraph("Disk", disk(parsed)));
+    }
+    if (allowance > 0) {
       text.add(new Paragraph("Allowance", allowanceOfEach(key, lane)));
     }
     if (lane.plan() == Plan.ADAPTIVE) {
@@ -124,13 +126,16 @@ public record Explanation(
   }
 
   private static String disk(Rule rule) {
-    List<Schema.Column> kept = rule.columns().stream().mapToObj(rule.stream().columns()::get).toList();
+    List<Schema.Column> kept =
+        rule.columns().stream().mapToObj(rule.stream().columns()::get).toList();
     int bytes = ARCHIVED_EVENT_BYTES + ARCHIVED_COLUMN_BYTES * kept.size();
     return ("Each member of a site archives the relevant events, with only %s, in about %d bytes each if their texts are short."
             + " That comes to %s MB for every relevant event a second. No other event is kept longer for this rule.")
         .formatted(
-            Stream.concat(Stream.of("their time"), kept.stream().map(Schema.Column::name)).collect(Collectors.joining(", ")),
-            bytes, rounded(bytes * (rule.withinMs() + Time.KEPT_MS) / 1e9));
+            Stream.concat(Stream.of("their time"), kept.stream().map(Schema.Column::name))
+                .collect(Collectors.joining(", ")),
+            bytes,
+            rounded(bytes * (rule.withinMs() + Time.KEPT_MS) / 1e9));
   }
 
   private String allowanceOfEach(String key, Lane lane) {
@@ -168,7 +173,11 @@ public record Explanation(
   }
 
   private static String span(long ms) {
-    if (ms > 3_600_000 && ms % 3_600_000 == 0) { long hours = Duration.ofMillis(ms).toHours(); return hours > 24 && hours % 24 == 0 ? hours / 24 + " days" : hours + " h"; } return ms % 60_000 == 0 ? ms / 60_000 + " min" : rounded(ms / 1000.0) + " s";
+    if (ms > 3_600_000 && ms % 3_600_000 == 0) {
+      long hours = Duration.ofMillis(ms).toHours();
+      return hours > 24 && hours % 24 == 0 ? hours / 24 + " days" : hours + " h";
+    }
+    return ms % 60_000 == 0 ? ms / 60_000 + " min" : rounded(ms / 1000.0) + " s";
   }
 
   private static String rounded(double number) {

@@ -208,7 +208,13 @@ final class InvestigationRoutes {
     for (LaneRule rule : rules) {
       WorkBudget work = WorkBudget.of(Math.min(RULE_UNITS, unitsLeft));
       standings.add(
-          KeyStanding.of(lanes.stream().filter(lane -> lane.members().contains(rule)).findAny().orElseThrow(), rule, search, findings, Math.min(nowMs, search.untilMs()), work));
+          KeyStanding.of(
+              lanes.stream().filter(lane -> lane.members().contains(rule)).findAny().orElseThrow(),
+              rule,
+              search,
+              findings,
+              Math.min(nowMs, search.untilMs()),
+              work));
       unitsLeft -= work.spent();
     }
     return standings;

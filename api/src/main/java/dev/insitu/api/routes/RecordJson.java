@@ -154,7 +154,10 @@ public final class RecordJson {
       json.writeEndObject();
     }
     json.writeEndArray();
-    json.writeBooleanField("complete", summary.complete()); if (summary.countsFromMs() >= 0) { json.writeNumberField("counts_from", summary.countsFromMs()); }
+    json.writeBooleanField("complete", summary.complete());
+    if (summary.countsFromMs() >= 0) {
+      json.writeNumberField("counts_from", summary.countsFromMs());
+    }
   }
 
   private static void writeFinite(JsonGenerator json, String name, double number)

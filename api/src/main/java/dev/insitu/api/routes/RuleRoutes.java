@@ -155,7 +155,10 @@ final class RuleRoutes {
 
   private static void write(JsonGenerator json, RuleStatus.Version version) throws IOException {
     json.writeNumberField("version", version.number());
-    json.writeStringField("text", Shadow.plainText(version.rule().text())); if (version.countsFromMs() >= 0) { json.writeNumberField("counts_from", version.countsFromMs()); }
+    json.writeStringField("text", Shadow.plainText(version.rule().text()));
+    if (version.countsFromMs() >= 0) {
+      json.writeNumberField("counts_from", version.countsFromMs());
+    }
   }
 
   /**
@@ -243,7 +246,8 @@ final class RuleRoutes {
                     statement, StreamRoutes.known(coordinator), coordinator.listNames()));
     if (Script.needsLevel9(rule)) {
       coordinator.requireLevel(
-          FeatureLevel.V9, "lists, several streams, windows over a day, FROM NOW, CASE, COALESCE and LENGTH");
+          FeatureLevel.V9,
+          "lists, several streams, windows over a day, FROM NOW, CASE, COALESCE and LENGTH");
     }
     return rule;
   }

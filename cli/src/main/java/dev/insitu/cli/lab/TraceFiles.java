@@ -31,7 +31,7 @@ public final class TraceFiles {
   }
 
   /** Reads {@code FILE} or {@code STREAM=FILE}. */
- public static Trace.Part part(String argument, Script script) {
+  public static Trace.Part part(String argument, Script script) {
     for (Schema stream : script.streams()) {
       if (argument.startsWith(stream.name() + "=")) {
         return new Trace.Part(

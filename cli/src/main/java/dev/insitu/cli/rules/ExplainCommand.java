@@ -52,9 +52,11 @@ public final class ExplainCommand implements Callable<Integer> {
   Plan plan = Plan.ADAPTIVE;
 
   @Option(
-      names = "--trace", paramLabel = "[STREAM=]FILE",
+      names = "--trace",
+      paramLabel = "[STREAM=]FILE",
       description =
-          "Simulates the rules on this trace, alone and together, and adds each one's share of the bytes. Repeat it for several streams.") @Nullable List<String> trace;
+          "Simulates the rules on this trace, alone and together, and adds each one's share of the bytes. Repeat it for several streams.")
+  @Nullable List<String> trace;
 
   @Mixin TimeUnitOption timeUnit;
 

@@ -1,18 +1,16 @@
 package dev.insitu.cli.rules;
 
-import dev.insitu.reference.trace.FileForm;
-import dev.insitu.cli.lab.TraceFiles;
-import dev.insitu.cli.RulesFile;
 import dev.insitu.cli.TimeUnitOption;
 import dev.insitu.cli.lab.SimulationRuns;
+import dev.insitu.cli.lab.TraceFiles;
 import dev.insitu.lab.simulator.Replay;
 import dev.insitu.lab.simulator.Usage;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.reference.Lists;
+import dev.insitu.reference.trace.FileForm;
 import dev.insitu.reference.trace.Trace;
 import dev.insitu.rules.Rule;
-import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -41,7 +39,7 @@ final class TraceCosts {
   private final Plan plan;
   private final List<Trace.Part> parts;
   private final TimeUnitOption timeUnit;
-  
+
   private final List<String> sites;
   private final Map<List<Rule>, Usage> usages = new ConcurrentHashMap<>();
 
@@ -53,8 +51,10 @@ final class TraceCosts {
     this.parts = files.stream().map(file -> TraceFiles.part(file, script)).toList();
     this.timeUnit = timeUnit;
     for (Path file : parts.stream().map(Trace.Part::file).toList()) {
-    if (Files.exists(file) && !Files.isRegularFile(file)) {
-      throw new IllegalArgumentException(file + " has to be read twice, so it can't be a pipe"); } }
+      if (Files.exists(file) && !Files.isRegularFile(file)) {
+        throw new IllegalArgumentException(file + " has to be read twice, so it can't be a pipe");
+      }
+    }
     try (Trace trace = Trace.open(parts, FileForm.of(timeUnit.newColumn()), note -> {})) {
       this.sites = trace.sites();
     }
@@ -94,13 +94,22 @@ final class TraceCosts {
     Replay.Settings settings = Replay.Settings.of(plan).on(threads);
     Replay replay =
         new Replay(
-                new Script(script.streams(), book, script.lists()), script.streams().get(0),
+                new Script(script.streams(), book, script.lists()),
+                script.streams().get(0),
                 sites,
                 settings,
                 record -> {})
             .fill(lists);
     try (Trace trace = Trace.open(parts, FileForm.of(timeUnit.newColumn()), notes)) {
-      Usage usage = Usage.sum(replay.playStreams(Stream.generate(() -> trace).takeWhile(Trace::hasNext).map(Trace::nextWithStream).iterator()).minutes());
+      Usage usage =
+          Usage.sum(
+              replay
+                  .playStreams(
+                      Stream.generate(() -> trace)
+                          .takeWhile(Trace::hasNext)
+                          .map(Trace::nextWithStream)
+                          .iterator())
+                  .minutes());
       usages.put(book, usage);
       return usage;
     } catch (IOException unreadable) {

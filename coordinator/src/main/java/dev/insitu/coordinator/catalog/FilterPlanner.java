@@ -139,7 +139,8 @@ public final class FilterPlanner {
       return;
     }
     // The notice is too short for sites to go through the events of days, and the rule would lag.
-    if (context.lane().selection() != null && nowMs - Math.max(rule.fromMs(), alertLog.catalog().beganMs()) > Time.LATEST_MS) {
+    if (context.lane().selection() != null
+        && nowMs - Math.max(rule.fromMs(), alertLog.catalog().beganMs()) > Time.LATEST_MS) {
       return;
     }
     IntToDoubleFunction weight =

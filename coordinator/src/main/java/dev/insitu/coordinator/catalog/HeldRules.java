@@ -1,26 +1,24 @@
 package dev.insitu.coordinator.catalog;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
-import java.util.HashMap;
-import java.util.Comparator;
-import dev.insitu.protocol.catalog.LaneSpec;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.insitu.protocol.catalog.Lane;
+import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.probability.CompiledSize;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rule versions that the lanes hold, and the limits on them. A version that was replaced or
@@ -67,7 +65,15 @@ public record HeldRules(List<Held> all, boolean hasLongLanes) {
       if (refusal.isPresent()) {
         return refusal.map(reason -> rule.name() + " can't be put: " + reason);
       }
-      LaneChoice choice = LaneChoice.of(held, rule, 0); held.all().add(new Held(choice.lane().orElse(held.all().size()), rule, Time.MAX_TIME, false, choice.kept()));
+      LaneChoice choice = LaneChoice.of(held, rule, 0);
+      held.all()
+          .add(
+              new Held(
+                  choice.lane().orElse(held.all().size()),
+                  rule,
+                  Time.MAX_TIME,
+                  false,
+                  choice.kept()));
     }
     return Optional.empty();
   }
@@ -92,7 +98,9 @@ public record HeldRules(List<Held> all, boolean hasLongLanes) {
   public HeldRules overtaking(String name) {
     return new HeldRules(
         all.stream()
-            .filter(held -> !(held.preparing() && held.rule().name().equals(name))).toList(), hasLongLanes);
+            .filter(held -> !(held.preparing() && held.rule().name().equals(name)))
+            .toList(),
+        hasLongLanes);
   }
 
   public Set<String> names() {
@@ -118,7 +126,8 @@ public record HeldRules(List<Held> all, boolean hasLongLanes) {
     if (othersInForce >= MAX_IN_FORCE) {
       return Optional.of("a cluster has at most " + MAX_IN_FORCE + " rules: delete one first");
     }
-    LaneChoice choice = LaneChoice.of(this, rule, fromMs); Held added = new Held(choice.lane().orElse(-1), rule, Time.MAX_TIME, true, choice.kept());
+    LaneChoice choice = LaneChoice.of(this, rule, fromMs);
+    Held added = new Held(choice.lane().orElse(-1), rule, Time.MAX_TIME, true, choice.kept());
     List<Held> ofStream =
         all.stream()
             .filter(

@@ -1,17 +1,17 @@
 package dev.insitu.coordinator.catalog;
 
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Stream;
-import dev.insitu.protocol.clock.Time;
-import dev.insitu.protocol.catalog.Selection;
-import java.util.Objects;
+import dev.insitu.coordinator.catalog.HeldRules.Held;
 import dev.insitu.protocol.catalog.Lane;
+import dev.insitu.protocol.catalog.LaneSpec;
+import dev.insitu.protocol.catalog.Selection;
+import dev.insitu.protocol.clock.Time;
 import dev.insitu.rules.Rule;
 import java.util.List;
-import java.util.OptionalInt;
-import dev.insitu.protocol.catalog.LaneSpec;
+import java.util.Objects;
 import java.util.Optional;
-import dev.insitu.coordinator.catalog.HeldRules.Held;
+import java.util.OptionalInt;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where a new version goes: into a lane that has the sites' events and claims ready for it, or else
@@ -26,9 +26,17 @@ record LaneChoice(OptionalInt lane, HeldRules.@Nullable Kept kept) {
       return among(held.all(), null, rule, fromMs);
     }
     List<Held> covering =
-        held.all().stream().filter(it -> it.kept() != null && Selection.covers(it.kept().selection(), rule)).toList();
+        held.all().stream()
+            .filter(it -> it.kept() != null && Selection.covers(it.kept().selection(), rule))
+            .toList();
     Optional<Held> predecessor =
-        covering.stream().filter(it -> it.rule().name().equals(rule.name()) && !it.preparing() && it.untilMs() == Time.MAX_TIME).findFirst();
+        covering.stream()
+            .filter(
+                it ->
+                    it.rule().name().equals(rule.name())
+                        && !it.preparing()
+                        && it.untilMs() == Time.MAX_TIME)
+            .findFirst();
     if (rule.fromNow() && predecessor.filter(it -> keepsItsInstant(rule, it, fromMs)).isPresent()) {
       return new LaneChoice(OptionalInt.of(predecessor.get().lane()), predecessor.get().kept());
     }
@@ -39,16 +47,23 @@ record LaneChoice(OptionalInt lane, HeldRules.@Nullable Kept kept) {
             .filter(it -> looksBack || Selection.covers(rule, selectionOf(it)))
             .toList();
     Rule selection =
-        suitable.stream().filter(it -> reaches(it, rule, fromMs)).findFirst()
+        suitable.stream()
+            .filter(it -> reaches(it, rule, fromMs))
+            .findFirst()
             .or(() -> predecessor.filter(suitable::contains))
-            .or(() -> suitable.stream().filter(it -> Selection.covers(rule, selectionOf(it))).findFirst())
+            .or(
+                () ->
+                    suitable.stream()
+                        .filter(it -> Selection.covers(rule, selectionOf(it)))
+                        .findFirst())
             .map(LaneChoice::selectionOf)
             .orElse(rule);
     long countsFromMs = rule.fromNow() ? Math.max(fromMs, Time.MIN_TIME + 1) : Time.MIN_TIME;
     return among(covering, new HeldRules.Kept(selection, countsFromMs), rule, fromMs);
   }
 
-  private static LaneChoice among(List<Held> held, HeldRules.@Nullable Kept kept, Rule rule, long fromMs) {
+  private static LaneChoice among(
+      List<Held> held, HeldRules.@Nullable Kept kept, Rule rule, long fromMs) {
     return new LaneChoice(
         held.stream()
             .filter(it -> Objects.equals(specOf(it.kept()), specOf(kept)))
@@ -78,7 +93,8 @@ record LaneChoice(OptionalInt lane, HeldRules.@Nullable Kept kept) {
   private static boolean keepsItsInstant(Rule rule, Held before, long fromMs) {
     long keptMs = before.rule().withinMs();
     return before.rule().fromNow()
-        && (rule.withinMs() <= keptMs || Objects.requireNonNull(before.kept()).countsFromMs() > fromMs - keptMs);
+        && (rule.withinMs() <= keptMs
+            || Objects.requireNonNull(before.kept()).countsFromMs() > fromMs - keptMs);
   }
 
   private static Rule selectionOf(Held held) {

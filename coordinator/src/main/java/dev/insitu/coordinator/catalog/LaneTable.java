@@ -1,6 +1,5 @@
 package dev.insitu.coordinator.catalog;
 
-import org.jspecify.annotations.Nullable;
 import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.clock.Time;
@@ -14,6 +13,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The lanes of the {@link Rulebook}. It never uses the id of a lane or of a member again. */
 final class LaneTable {
@@ -62,7 +62,8 @@ final class LaneTable {
   }
 
   /** Returns the id of a new lane, which must be given a member at once. */
-  int open(Plan plan, LaneSpec.@Nullable Keep keep) { lanes.put(nextLane, new LaneSpec(nextLane, plan, List.of(), keep));
+  int open(Plan plan, LaneSpec.@Nullable Keep keep) {
+    lanes.put(nextLane, new LaneSpec(nextLane, plan, List.of(), keep));
     return nextLane++;
   }
 

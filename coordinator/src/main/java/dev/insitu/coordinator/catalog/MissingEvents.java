@@ -23,7 +23,10 @@ final class MissingEvents {
     Set<SiteId> lacking = context.allowances().keptFromMs(member).keySet();
     if (!lacking.isEmpty()) {
       long readyMs = context.nowMs() + Math.max(0, member.withinMs() - Time.LATEST_MS);
-      return reason(context, member, "some have expired at " + lacking.iterator().next().name(),
+      return reason(
+          context,
+          member,
+          "some have expired at " + lacking.iterator().next().name(),
           "after " + Instant.ofEpochSecond(readyMs / 1000));
     }
     if (!due || isKeptEverywhere(context, member)) {
@@ -36,24 +39,35 @@ final class MissingEvents {
             .toList();
     return silent.isEmpty()
         ? null
-        : reason(context, member, String.join(", ", silent) + " has not said that it still has them",
+        : reason(
+            context,
+            member,
+            String.join(", ", silent) + " has not said that it still has them",
             "when all its sites are reachable");
   }
 
   /** A window that is or was in force is one for which all sites of the lane keep their events. */
   private static boolean isKeptEverywhere(EvaluationContext context, LaneRule member) {
-    return member.withinMs() <= Time.SURE_WINDOW_MS || member.rule().fromNow()
+    return member.withinMs() <= Time.SURE_WINDOW_MS
+        || member.rule().fromNow()
         || context.lane().members().stream()
             .anyMatch(other -> !other.isPreparing() && other.withinMs() >= member.withinMs());
   }
 
-  private static String reason(EvaluationContext context, LaneRule member, String what, String when) {
+  private static String reason(
+      EvaluationContext context, LaneRule member, String what, String when) {
     String cause = Command.RefuseRule.LACKS_EVENTS + ": " + what;
-    String fromNow = "FROM NOW after its WITHIN, to count only the events that are saved from then on";
+    String fromNow =
+        "FROM NOW after its WITHIN, to count only the events that are saved from then on";
     if (member.withinMs() > Time.LONGEST_WHOLE_WINDOW_MS) {
       return cause + ". Write " + fromNow;
     }
     return "%s. %sThe sites now keep events for such a window, until this rule is next put or deleted. Put it again %s"
-        .formatted(cause, context.lane().selection() == null ? "" : "It could start at once with " + fromNow + ". ", when);
+        .formatted(
+            cause,
+            context.lane().selection() == null
+                ? ""
+                : "It could start at once with " + fromNow + ". ",
+            when);
   }
 }

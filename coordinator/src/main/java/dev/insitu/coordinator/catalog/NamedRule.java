@@ -42,11 +42,14 @@ public record NamedRule(
     return newest().map(it -> RuleVersion.tag(it.version(), it.rule().text()));
   }
 
-  /** The window of a candidate that was refused for want of events that sites can keep, or else 0. */
+  /**
+   * The window of a candidate that was refused for want of events that sites can keep, or else 0.
+   */
   long wantedWindowMs() {
     return candidate != null
             && refusal != null
-            && refusal.startsWith(Command.RefuseRule.LACKS_EVENTS) && candidate.rule().withinMs() <= Time.LONGEST_WHOLE_WINDOW_MS
+            && refusal.startsWith(Command.RefuseRule.LACKS_EVENTS)
+            && candidate.rule().withinMs() <= Time.LONGEST_WHOLE_WINDOW_MS
         ? candidate.rule().withinMs()
         : 0;
   }

@@ -1,7 +1,7 @@
 package dev.insitu.coordinator.catalog;
 
-import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
+import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.rules.Rule;
 import java.util.ArrayList;
@@ -40,7 +40,8 @@ public record RuleStatus(
    *
    * @param countsFromMs negative unless it says FROM NOW and has a lane
    */
-  public record Version(Rule rule, int number, long fromMs, Command.RuleProgress progress, long countsFromMs) {
+  public record Version(
+      Rule rule, int number, long fromMs, Command.RuleProgress progress, long countsFromMs) {
     public Version(Rule rule, int number, long fromMs, Command.RuleProgress progress) {
       this(rule, number, fromMs, progress, -1);
     }
@@ -92,7 +93,13 @@ public record RuleStatus(
     return version == null
         ? null
         : new Version(
-            version.rule(), version.version(), version.fromMs(), alertLog.progressOf(version), version.rule().fromNow() ? LaneSpec.shown(alertLog.ruleSet().held().countsFromMs(version.rule())) : -1);
+            version.rule(),
+            version.version(),
+            version.fromMs(),
+            alertLog.progressOf(version),
+            version.rule().fromNow()
+                ? LaneSpec.shown(alertLog.ruleSet().held().countsFromMs(version.rule()))
+                : -1);
   }
 
   /** See {@link NamedRule#tag}. */

@@ -1,7 +1,5 @@
 package dev.insitu.coordinator.catalog;
 
-import java.util.stream.Stream;
-import java.util.function.BooleanSupplier;
 import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.clock.Time;
@@ -24,6 +22,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * The versions of each rule of the {@link Rulebook}, which it keeps in step with the lanes.
@@ -76,17 +75,23 @@ final class RuleTable {
     List<HeldRules.Held> all = new ArrayList<>();
     for (LaneSpec lane : lanes.all()) {
       LaneSpec.Keep keep = lane.keep();
-      HeldRules.Kept kept = keep == null ? null : new HeldRules.Kept(ruleOf(keep.text()), keep.countsFromMs());
-for (LaneSpec.Member member : lane.members()) { all.add(new HeldRules.Held(lane.id(), ruleOf(member), member.untilMs(), member.preparing(), kept));
+      HeldRules.Kept kept =
+          keep == null ? null : new HeldRules.Kept(ruleOf(keep.text()), keep.countsFromMs());
+      for (LaneSpec.Member member : lane.members()) {
+        all.add(
+            new HeldRules.Held(
+                lane.id(), ruleOf(member), member.untilMs(), member.preparing(), kept));
       }
     }
     return new HeldRules(all, isAtLevel9.getAsBoolean());
   }
 
   Rule ruleOf(LaneSpec.Member member) {
-    return ruleOf(member.text()); }
+    return ruleOf(member.text());
+  }
 
- private Rule ruleOf(String statement) { return parsed.computeIfAbsent(statement, text -> parser.apply(text).orElseThrow());
+  private Rule ruleOf(String statement) {
+    return parsed.computeIfAbsent(statement, text -> parser.apply(text).orElseThrow());
   }
 
   /** Gives a rule the next version of its name. */
@@ -146,7 +151,14 @@ for (LaneSpec.Member member : lane.members()) { all.add(new HeldRules.Held(lane.
   void trimParsed() {
     parsed
         .keySet()
-        .retainAll(Stream.concat(lanes.members().map(LaneSpec.Member::text), lanes.all().stream().map(LaneSpec::keep).filter(Objects::nonNull).map(LaneSpec.Keep::text)).collect(Collectors.toSet()));
+        .retainAll(
+            Stream.concat(
+                    lanes.members().map(LaneSpec.Member::text),
+                    lanes.all().stream()
+                        .map(LaneSpec::keep)
+                        .filter(Objects::nonNull)
+                        .map(LaneSpec.Keep::text))
+                .collect(Collectors.toSet()));
   }
 
   /** Call it before the streams are replaced. */
@@ -329,7 +341,8 @@ for (LaneSpec.Member member : lane.members()) { all.add(new HeldRules.Held(lane.
 
   /** Puts a rule into the lane of its key, so that it finds the sites' indexes and claims ready. */
   private void join(RuleVersion version, boolean preparing) {
-    LaneChoice choice = LaneChoice.of(held(), version.rule(), version.fromMs()); int lane = choice.lane().orElseGet(() -> lanes.open(plan.get(), choice.keep()));
+    LaneChoice choice = LaneChoice.of(held(), version.rule(), version.fromMs());
+    int lane = choice.lane().orElseGet(() -> lanes.open(plan.get(), choice.keep()));
     parsed.put(version.rule().text(), version.rule());
     lanes.add(lane, version, 0, preparing);
   }

@@ -1,12 +1,12 @@
 package dev.insitu.coordinator.evaluation;
 
-import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.coordinator.alerts.Evidence;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.Span;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
+import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.cluster.Topology;
@@ -249,7 +249,10 @@ public record EvaluationContext(
         unheardNames(),
         shown.exhibits(),
         Command.Alert.ANY_SEATS,
-        member.summarizer().of(PushedEvent.events(counted), complete, shown.steps(), work).countingFrom(LaneSpec.shown(lane.spec().countsFromMs())));
+        member
+            .summarizer()
+            .of(PushedEvent.events(counted), complete, shown.steps(), work)
+            .countingFrom(LaneSpec.shown(lane.spec().countsFromMs())));
   }
 
   private EvaluationContext asOf(long beat, Set<SiteId> without) {

@@ -37,7 +37,13 @@ public record KeyStanding(
   private static final AlertSummary NOTHING = new AlertSummary(0, false, List.of(), List.of());
 
   /** The findings must be the first page of the search, and reach up to the window's end. */
-  public static KeyStanding of(Lane lane, LaneRule member, EventSearch search, Findings findings, long endMs, WorkBudget work) {
+  public static KeyStanding of(
+      Lane lane,
+      LaneRule member,
+      EventSearch search,
+      Findings findings,
+      long endMs,
+      WorkBudget work) {
     Rule rule = member.rule();
     long firstMs = endMs - rule.withinMs() + 1;
     List<String> unheard = findings.unheard().stream().filter(rule::covers).toList();
@@ -48,7 +54,9 @@ public record KeyStanding(
       List<Event> window = new ArrayList<>();
       for (FoundEvent found : findings.events()) {
         Event event = found.event();
-        if (event.time() < firstMs || event.time() > endMs || found.savedAtMs() < lane.spec().countsFromMs()) {
+        if (event.time() < firstMs
+            || event.time() > endMs
+            || found.savedAtMs() < lane.spec().countsFromMs()) {
           continue;
         } else if (event.values().size() < width) {
           complete = false;
@@ -79,8 +87,10 @@ public record KeyStanding(
     EventCursor next = findings.next();
     return search.sinceMs() <= firstMs
         && (next == null || next.savedAtMs() < firstMs - 2 * Time.EARLIEST_MS)
-        
-// Sites also give the earlier events that a long lane needs.
-&& (lane.selection() != null || findings.keptFromMs().entrySet().stream().noneMatch(site -> lane.covers(site.getKey()) && site.getValue() > firstMs));
+
+        // Sites also give the earlier events that a long lane needs.
+        && (lane.selection() != null
+            || findings.keptFromMs().entrySet().stream()
+                .noneMatch(site -> lane.covers(site.getKey()) && site.getValue() > firstMs));
   }
 }

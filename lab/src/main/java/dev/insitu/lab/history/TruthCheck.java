@@ -1,14 +1,14 @@
 package dev.insitu.lab.history;
 
-import dev.insitu.protocol.catalog.Selection;
-import dev.insitu.protocol.message.Projection;
 import dev.insitu.lab.history.Evidence.Seen;
 import dev.insitu.lab.history.History.Saved;
 import dev.insitu.lab.history.Violation.Kind;
+import dev.insitu.protocol.catalog.Selection;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.AlertSummary;
 import dev.insitu.protocol.message.Command.Alert;
 import dev.insitu.protocol.message.Command.Exhibit;
+import dev.insitu.protocol.message.Projection;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Rule;
 import java.util.ArrayList;
@@ -93,14 +93,20 @@ final class TruthCheck {
     Set<Exhibit> real = new HashSet<>();
     window(alert).forEach(it -> real.add(new Exhibit(it.saved().seq(), it.saved().event())));
     for (Exhibit exhibit : alert.evidence()) {
-      if (!real.remove(exhibit) && window(alert).stream().filter(it -> isArchivedFormOf(exhibit, it, alert)).noneMatch(it -> real.remove(new Exhibit(it.saved().seq(), it.saved().event())))) {
+      if (!real.remove(exhibit)
+          && window(alert).stream()
+              .filter(it -> isArchivedFormOf(exhibit, it, alert))
+              .noneMatch(it -> real.remove(new Exhibit(it.saved().seq(), it.saved().event())))) {
         report(Kind.FALSE_ALERT, alert, "shows twice, or from outside its window, " + exhibit);
         return;
       }
     }
   }
 
-  /** Of an event that its site's log has dropped, a long rule may show only the columns that it reads. */
+  /**
+   * Of an event that its site's log has dropped, a long rule may show only the columns that it
+   * reads.
+   */
   private boolean isArchivedFormOf(Exhibit exhibit, Saved real, Alert alert) {
     Projection shown = Projection.of(exhibit.event().values()).and(new Projection(rule.columns()));
     return Selection.isNeededBy(rule)

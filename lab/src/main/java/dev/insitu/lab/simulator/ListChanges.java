@@ -1,7 +1,5 @@
 package dev.insitu.lab.simulator;
 
-import java.util.Collections;
-import dev.insitu.rules.Value;
 import dev.insitu.coordinator.list.ListHandler;
 import dev.insitu.coordinator.list.ListRows;
 import dev.insitu.lab.history.History;
@@ -16,11 +14,13 @@ import dev.insitu.reference.Lists;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Join;
 import dev.insitu.rules.Schema;
+import dev.insitu.rules.Value;
 import dev.insitu.site.Site;
 import dev.insitu.site.list.SiteLists;
 import dev.insitu.site.log.Receipt;
 import dev.insitu.site.store.SavedEvent;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -241,7 +241,10 @@ final class ListChanges {
     for (Command.Exhibit shown : alert.evidence()) {
       Schema stream = join == null ? rows : join.sourceOf(shown.event()).orElseThrow();
       Event own = join == null ? shown.event() : join.eventOf(stream, shown.event());
-      Event whole = isArchived(stream, own) ? widened(stream, own) : answered(stream, shown.seq(), padding.padded(stream.name(), declared(stream, own)));
+      Event whole =
+          isArchived(stream, own)
+              ? widened(stream, own)
+              : answered(stream, shown.seq(), padding.padded(stream.name(), declared(stream, own)));
       exhibits.add(new Command.Exhibit(shown.seq(), rows.rowOf(stream.name(), whole)));
     }
     return alert.withEvidence(exhibits);
@@ -249,7 +252,9 @@ final class ListChanges {
 
   /** Such an event may lack the columns that its answers came from, so those are taken as shown. */
   private static boolean isArchived(Schema stream, Event shown) {
-    return IntStream.range(0, shown.values().size()).anyMatch(i -> stream.columns().get(i).isRequired() && shown.value(i) instanceof Value.Absent);
+    return IntStream.range(0, shown.values().size())
+        .anyMatch(
+            i -> stream.columns().get(i).isRequired() && shown.value(i) instanceof Value.Absent);
   }
 
   private static Event widened(Schema stream, Event shown) {

@@ -1,7 +1,7 @@
 package dev.insitu.lab.simulator;
 
-import dev.insitu.site.archive.HeapStore;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.site.archive.HeapStore;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -48,11 +48,11 @@ public final class ModelLog {
   private final Map<Machine, Member> members = new LinkedHashMap<>();
   private final Map<Machine, Mirror> mirrors = new LinkedHashMap<>();
   private final List<byte[]> entries = new ArrayList<>();
-  
-/** The leader's archives as they were when the log was last trimmed. */
- private final HeapStore carried = new HeapStore();
 
- private int size;
+  /** The leader's archives as they were when the log was last trimmed. */
+  private final HeapStore carried = new HeapStore();
+
+  private int size;
   private long firstIndex;
   private @Nullable Machine leader;
   private long term;
@@ -283,7 +283,8 @@ public final class ModelLog {
       return null;
     }
     if (member.applied < firstIndex) {
-      ((SiteMachine) machine).site().reset(); ((SiteMachine) machine).archives.copyFrom(carried);
+      ((SiteMachine) machine).site().reset();
+      ((SiteMachine) machine).archives.copyFrom(carried);
       member.applied = firstIndex;
     }
     if (member.applied < firstIndex + entries.size()) {
@@ -329,7 +330,10 @@ public final class ModelLog {
       long index =
           world.replays.test(site.location) ? site.site().trimIndex() : firstIndex + entries.size();
       entries.subList(0, (int) Math.max(0, index - firstIndex)).clear();
-      if (index > firstIndex && world.replays.test(site.location)) { carried.copyFrom(site.archives); } firstIndex = Math.max(firstIndex, index);
+      if (index > firstIndex && world.replays.test(site.location)) {
+        carried.copyFrom(site.archives);
+      }
+      firstIndex = Math.max(firstIndex, index);
     }
   }
 

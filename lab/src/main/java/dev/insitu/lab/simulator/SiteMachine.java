@@ -1,10 +1,10 @@
 package dev.insitu.lab.simulator;
 
-import dev.insitu.site.archive.HeapStore;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.rules.WorkBudget;
 import dev.insitu.server.runtime.NodeRuntime;
 import dev.insitu.site.Site;
+import dev.insitu.site.archive.HeapStore;
 import dev.insitu.site.log.BatchCodec;
 import dev.insitu.site.log.Receipt;
 import dev.insitu.site.store.HeapPages;
@@ -21,7 +21,7 @@ public final class SiteMachine extends Machine {
   private static final long PROBING_MS = 1_000;
 
   public final HeapStore archives = new HeapStore();
- private Site site;
+  private Site site;
   private long probingUntilMs = Long.MIN_VALUE;
   private boolean retrying;
   private long chargedUnits;
@@ -173,7 +173,11 @@ public final class SiteMachine extends Machine {
 
   private Site newSite() {
     chargedUnits = 0;
-    Site fresh = new Site(name, topology, world.floodLimits, new HeapPages(), this, this::proposeAfterWork); archives.clear(); fresh.keepArchivesIn(archives); return fresh;
+    Site fresh =
+        new Site(name, topology, world.floodLimits, new HeapPages(), this, this::proposeAfterWork);
+    archives.clear();
+    fresh.keepArchivesIn(archives);
+    return fresh;
   }
 
   private CompletableFuture<byte[]> proposeAfterWork(byte[] entry) {

@@ -1,10 +1,10 @@
 package dev.insitu.protocol.catalog;
 
-import dev.insitu.rules.Evaluator;
 import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.cluster.Roster;
 import dev.insitu.protocol.message.Projection;
 import dev.insitu.protocol.message.Statement;
+import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.ListTest;
 import dev.insitu.rules.PartitionKey;
@@ -38,7 +38,8 @@ public final class Lane {
   private final long withinMs;
   private final long untilMs;
   private final Set<String> lists;
-  private final Projection allColumns; private final @Nullable Selection selection;
+  private final Projection allColumns;
+  private final @Nullable Selection selection;
 
   public Lane(LaneSpec spec, List<Schema> streams) {
     this(spec, streams, null);
@@ -81,7 +82,9 @@ public final class Lane {
 
   private static Selection select(String text, List<Schema> streams, @Nullable Lane earlier) {
     Selection known = earlier == null ? null : earlier.selection;
-    if (known != null && known.rule().text().equals(text) && streams.containsAll(known.rule().stream().sources())) {
+    if (known != null
+        && known.rule().text().equals(text)
+        && streams.containsAll(known.rule().stream().sources())) {
       return known;
     }
     Rule rule = Script.parseRule(text, streams);
@@ -149,7 +152,10 @@ public final class Lane {
   /** Whether two rules that a cluster starts with belong in the same lane. */
   public static boolean canShare(Rule one, Rule other) {
     return Selection.isNeededBy(one)
-        ? Selection.isNeededBy(other) && one.fromNow() == other.fromNow() && Selection.covers(one, other) && Selection.covers(other, one)
+        ? Selection.isNeededBy(other)
+            && one.fromNow() == other.fromNow()
+            && Selection.covers(one, other)
+            && Selection.covers(other, one)
         : !Selection.isNeededBy(other) && haveSameKeys(one, other);
   }
 

@@ -1,10 +1,10 @@
 package dev.insitu.protocol.catalog;
 
-import org.jspecify.annotations.Nullable;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.rules.Rule;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All rules with the same stream, key and sites. They share a site's index, its claims and its
@@ -57,7 +57,8 @@ public record LaneSpec(int id, Plan plan, List<Member> members, @Nullable Keep k
   }
 
   public LaneSpec with(List<Member> others) {
-    return new LaneSpec(id, plan, others, keep); }
+    return new LaneSpec(id, plan, others, keep);
+  }
 
   public LaneSpec keeping(@Nullable Keep other) {
     return new LaneSpec(id, plan, members, other);
@@ -79,7 +80,10 @@ public record LaneSpec(int id, Plan plan, List<Member> members, @Nullable Keep k
             .toList());
   }
 
-  /** A {@link #countsFromMs} as users see it: -1 for none, and 0 for a rule that the cluster started with. */
+  /**
+   * A {@link #countsFromMs} as users see it: -1 for none, and 0 for a rule that the cluster started
+   * with.
+   */
   public static long shown(long countsFromMs) {
     return countsFromMs == Time.MIN_TIME ? -1 : Math.max(0, countsFromMs);
   }

@@ -1,16 +1,16 @@
 package dev.insitu.protocol.catalog;
 
-import dev.insitu.protocol.message.Projection;
 import dev.insitu.protocol.clock.Time;
-import dev.insitu.rules.Numbers;
+import dev.insitu.protocol.message.Projection;
 import dev.insitu.rules.Evaluator;
+import dev.insitu.rules.Numbers;
+import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Value;
-import dev.insitu.rules.Predicate;
 
 /**
- * What sites archive for a long lane: the events that are relevant to one rule, with the columns that
- * it reads.
+ * What sites archive for a long lane: the events that are relevant to one rule, with the columns
+ * that it reads.
  */
 public record Selection(Rule rule, Evaluator evaluator) {
   /** Whether a rule belongs in a long lane. */
@@ -23,7 +23,8 @@ public record Selection(Rule rule, Evaluator evaluator) {
     return Lane.haveSameKeys(kept, other)
         && new Projection(kept.columns()).covers(new Projection(other.columns()))
         && Relevance.predicatesOf(other.body())
-            .allMatch(test -> Relevance.predicatesOf(kept.body()).anyMatch(it -> implies(test, it)));
+            .allMatch(
+                test -> Relevance.predicatesOf(kept.body()).anyMatch(it -> implies(test, it)));
   }
 
   /** It compares each pair of simple tests at most once, and so misses some implications. */
@@ -35,13 +36,17 @@ public record Selection(Rule rule, Evaluator evaluator) {
     } else if (given instanceof Predicate.Or either) {
       return implies(either.left(), wanted) && implies(either.right(), wanted);
     } else if (wanted instanceof Predicate.Or either) {
-      return given.conjuncts().anyMatch(wanted::equals) || implies(given, either.left()) || implies(given, either.right());
+      return given.conjuncts().anyMatch(wanted::equals)
+          || implies(given, either.left())
+          || implies(given, either.right());
     } else if (given instanceof Predicate.And both) {
       return implies(both.left(), wanted) || implies(both.right(), wanted);
     } else if (given instanceof Predicate.In few && wanted instanceof Predicate.In many) {
       return few.operand().equals(many.operand()) && many.values().containsAll(few.values());
     }
-    return given instanceof Predicate.Compare tight && wanted instanceof Predicate.Compare loose && isTighter(tight, loose);
+    return given instanceof Predicate.Compare tight
+        && wanted instanceof Predicate.Compare loose
+        && isTighter(tight, loose);
   }
 
   private static boolean isTighter(Predicate.Compare tight, Predicate.Compare loose) {
@@ -49,13 +54,17 @@ public record Selection(Rule rule, Evaluator evaluator) {
     if (direction == 0
         || direction != direction(loose.operator())
         || !tight.left().equals(loose.left())
-        || !(tight.right() instanceof Predicate.Literal own && loose.right() instanceof Predicate.Literal other)
-        || !isNumber(own.value()) || !isNumber(other.value())) {
+        || !(tight.right() instanceof Predicate.Literal own
+            && loose.right() instanceof Predicate.Literal other)
+        || !isNumber(own.value())
+        || !isNumber(other.value())) {
       return false;
     }
     int order = direction * Numbers.compare(own.value(), other.value());
     return order > 0
-        || (order == 0 && (tight.operator() == Predicate.Operator.GREATER || tight.operator() == Predicate.Operator.LESS));
+        || (order == 0
+            && (tight.operator() == Predicate.Operator.GREATER
+                || tight.operator() == Predicate.Operator.LESS));
   }
 
   private static boolean isNumber(Value value) {

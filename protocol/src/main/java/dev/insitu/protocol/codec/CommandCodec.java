@@ -557,9 +557,15 @@ public final class CommandCodec {
     }
 
     private AlertSummary summary() {
-      long events = in.readVarLong(); long countsFromAndComplete = in.readVarLong(); return new AlertSummary(events, countsFromAndComplete % 2 == 1,
+      long events = in.readVarLong();
+      long countsFromAndComplete = in.readVarLong();
+      return new AlertSummary(
+          events,
+          countsFromAndComplete % 2 == 1,
           in.readList(
-              () -> new AlertSummary.Total(name(), in.readDouble(), name(), in.readDouble())), in.readList(this::name), countsFromAndComplete / 2 - 1);
+              () -> new AlertSummary.Total(name(), in.readDouble(), name(), in.readDouble())),
+          in.readList(this::name),
+          countsFromAndComplete / 2 - 1);
     }
 
     private Command.Counted counted() {

@@ -344,7 +344,8 @@ public final class Plain {
   private static LaneSpec readLane(ByteReader in) {
     int id = in.readVarInt();
     int first = in.readByte();
-    LaneSpec.Keep keep = first == LONG_LANE ? new LaneSpec.Keep(in.readString(), in.readSignedLong()) : null;
+    LaneSpec.Keep keep =
+        first == LONG_LANE ? new LaneSpec.Keep(in.readString(), in.readSignedLong()) : null;
     int plan = keep == null ? first : in.readByte();
     require(plan >= 0 && plan < Plan.values().length, "there is no such plan");
     return new LaneSpec(id, Plan.values()[plan], in.readList(() -> readMember(in)), keep);

@@ -9,7 +9,8 @@ import java.util.List;
  * @param complete false if the window may have further events, or the totals leave some out
  * @param totals one for each aggregate of a HAVING
  * @param steps of a pattern, the name of the step that each exhibit plays
- * @param countsFromMs for a rule with FROM NOW, the instant from which saved events count. Otherwise it is negative.
+ * @param countsFromMs for a rule with FROM NOW, the instant from which saved events count.
+ *     Otherwise it is negative.
  */
 public record AlertSummary(
     long eventCount, boolean complete, List<Total> totals, List<String> steps, long countsFromMs) {

@@ -1,14 +1,18 @@
 package dev.insitu.protocol.catalog;
 
-import dev.insitu.rules.Script;
-import dev.insitu.rules.Rule;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.insitu.rules.Rule;
+import dev.insitu.rules.Script;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class SelectionTest {
   @ParameterizedTest
-  @CsvSource(delimiter = '|', textBlock = """
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
           a > 5              | a > 5                       | true
           a >= 5             | a > 5                       | true
           a > 5              | a >= 5                      | false
@@ -29,6 +33,11 @@ class SelectionTest {
   }
 
   private static Rule rule(String where) {
-    return Script.parse("CREATE STREAM s (a INT, b INT); CREATE RULE r ON s WITHIN 2 DAYS WHERE " + where + " HAVING COUNT(*) > 1").rules().get(0);
+    return Script.parse(
+            "CREATE STREAM s (a INT, b INT); CREATE RULE r ON s WITHIN 2 DAYS WHERE "
+                + where
+                + " HAVING COUNT(*) > 1")
+        .rules()
+        .get(0);
   }
 }

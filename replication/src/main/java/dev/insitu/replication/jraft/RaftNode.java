@@ -148,7 +148,10 @@ public final class RaftNode {
     return incoming.hasDiverged();
   }
 
-  /** Moves the marker towards this index, if that entry is applied and on the disk, and no member is fetching the last one. */
+  /**
+   * Moves the marker towards this index, if that entry is applied and on the disk, and no member is
+   * fetching the last one.
+   */
   public void trimBefore(long index) {
     long last = Math.min(index - 1, Math.min(appliedIndex() - 1, store.log.last().index()));
     long marker = store.snapshot().index();

@@ -1,6 +1,5 @@
 package dev.insitu.replication.jraft;
 
-import java.nio.file.Files;
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.Iterator;
 import com.alipay.sofa.jraft.Status;
@@ -19,6 +18,7 @@ import dev.insitu.replication.disk.LogStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -29,15 +29,17 @@ import org.slf4j.LoggerFactory;
 /**
  * What the library takes for its state machine. It passes everything on to the {@link ApplyQueue}.
  *
- * <p>A snapshot either holds the replica's files, or is a <em>marker</em>. A marker names the last entry that may be forgotten, for a replica whose state the later entries give. It has any files that the replica carries over from the earlier ones.
+ * <p>A snapshot either holds the replica's files, or is a <em>marker</em>. A marker names the last
+ * entry that may be forgotten, for a replica whose state the later entries give. It has any files
+ * that the replica carries over from the earlier ones.
  */
 final class StateMachineBridge extends StateMachineAdapter {
   private static final Logger LOG = LoggerFactory.getLogger(StateMachineBridge.class);
 
   /** The file that tells a marker with files from a whole state. */
- private static final String MARKER = "log.marker";
+  private static final String MARKER = "log.marker";
 
- /** Goes with an entry through the library, and takes the replica's answer back. */
+  /** Goes with an entry through the library, and takes the replica's answer back. */
   record Proposal(CompletableFuture<byte[]> answer) implements Closure {
     @Override
     public void run(Status failure) {
@@ -121,7 +123,9 @@ final class StateMachineBridge extends StateMachineAdapter {
               ? queue
                   .saveSnapshot(last.index(), Path.of(writer.getPath()))
                   .thenApply(reached -> endOfSnapshot(last, reached))
-              : CompletableFuture.completedFuture(store.log.read(marker).map(LogRecord::position).orElseThrow()).whenCompleteAsync((position, none) -> carry(Path.of(writer.getPath())), workers);
+              : CompletableFuture.completedFuture(
+                      store.log.read(marker).map(LogRecord::position).orElseThrow())
+                  .whenCompleteAsync((position, none) -> carry(Path.of(writer.getPath())), workers);
     } catch (IOException | RuntimeException e) {
       saved = CompletableFuture.failedFuture(e);
     }
@@ -192,7 +196,10 @@ final class StateMachineBridge extends StateMachineAdapter {
       store.onSnapshot(position);
       applied = position;
       if (SnapshotFiles.replicaFiles(folder).isEmpty()) {
-        queue.resumeAfter(position.index()); } else if (Files.exists(folder.resolve(MARKER))) { queue.resumeAfter(position.index(), folder).join(); } else {
+        queue.resumeAfter(position.index());
+      } else if (Files.exists(folder.resolve(MARKER))) {
+        queue.resumeAfter(position.index(), folder).join();
+      } else {
         queue.loadSnapshot(position.index(), folder).join();
       }
       return true;

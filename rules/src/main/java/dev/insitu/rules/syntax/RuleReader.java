@@ -54,7 +54,8 @@ final class RuleReader {
             rule.quiet == null ? 1 : quietMs(rule.quiet),
             rule.WAIT() != null,
             "CREATE " + Mistakes.source(rule) + ";",
-            List.copyOf(totals), rule.FROM() != null);
+            List.copyOf(totals),
+            rule.FROM() != null);
     if (rule.SETTLE() != null) {
       throw Mistakes.at(
           rule.SETTLE().getSymbol(),

@@ -1,6 +1,5 @@
 package dev.insitu.rules.syntax;
 
-import java.time.Duration;
 import dev.insitu.rules.ListEntries;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.RuleException;
@@ -18,6 +17,7 @@ import dev.insitu.rules.syntax.grammar.RulesParser.NameContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.PrimaryContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.ScriptContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.TestContext;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -106,7 +106,9 @@ public final class ScriptReader {
   }
 
   private static boolean needsLevel9(CreateRuleContext rule) {
-    return !rule.joined.isEmpty() || rule.FROM() != null || Literals.milliseconds(rule.within) > Duration.ofDays(1).toMillis();
+    return !rule.joined.isEmpty()
+        || rule.FROM() != null
+        || Literals.milliseconds(rule.within) > Duration.ofDays(1).toMillis();
   }
 
   public static boolean isListName(String name) {

@@ -1,7 +1,5 @@
 package dev.insitu.server.alertlog;
 
-import dev.insitu.server.runtime.RocksDbFiles;
-import dev.insitu.site.log.Batch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.insitu.coordinator.log.KeyValueStore;
@@ -9,6 +7,8 @@ import dev.insitu.coordinator.log.Rows;
 import dev.insitu.host.Folders;
 import dev.insitu.replication.disk.DamagedFileException;
 import dev.insitu.replication.disk.FileScrubber;
+import dev.insitu.server.runtime.RocksDbFiles;
+import dev.insitu.site.log.Batch;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -34,15 +34,10 @@ import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
-import org.rocksdb.NativeLibraryLoader;
-import org.rocksdb.Options;
-import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.RocksObject;
-import org.rocksdb.Slice;
-import org.rocksdb.SstFileReader;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 import org.slf4j.Logger;
@@ -162,7 +157,7 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
 
   @Override
   public void scan(Table table, byte[] from, byte[] until, BiPredicate<byte[], byte[]> visitor) {
- use(db -> RocksDbFiles.scan(db, handle(table), from, until, visitor));
+    use(db -> RocksDbFiles.scan(db, handle(table), from, until, visitor));
   }
 
   @Override
@@ -245,7 +240,7 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
   }
 
   void checkFile(Path file) throws IOException {
- RocksDbFiles.check(file);
+    RocksDbFiles.check(file);
   }
 
   /** Rereads the next few table files. Call it once a second, always on the same thread. */
@@ -277,7 +272,6 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
     }
   }
 
-
   /** Completes once the store is damaged or its disk has failed, and it must be made anew. */
   CompletableFuture<IOException> failure() {
     return failed.copy();
@@ -304,7 +298,6 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
       lock.writeLock().unlock();
     }
   }
-
 
   private ColumnFamilyHandle handle(Table table) {
     return handles.get(table.ordinal());

@@ -57,12 +57,17 @@ record GuardedReplica(ReplicatedLog.Replica replica, CoreThread core)
   }
 
   @Override
-  public void saveCarried(Path folder) throws IOException { replica.saveCarried(folder); }
+  public void saveCarried(Path folder) throws IOException {
+    replica.saveCarried(folder);
+  }
 
   @Override
-  public void loadCarried(Path folder) { run(() -> replica.loadCarried(folder)); }
+  public void loadCarried(Path folder) {
+    run(() -> replica.loadCarried(folder));
+  }
 
-  @Override public void checkSnapshotFile(Path file) throws IOException {
+  @Override
+  public void checkSnapshotFile(Path file) throws IOException {
     replica.checkSnapshotFile(file);
   }
 

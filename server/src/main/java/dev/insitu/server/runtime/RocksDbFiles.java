@@ -1,11 +1,11 @@
 package dev.insitu.server.runtime;
 
-import java.io.IOException;
-import java.util.function.BiPredicate;
-import java.nio.file.Path;
-import dev.insitu.replication.disk.DamagedFileException;
-import java.nio.file.Files;
 import dev.insitu.host.Folders;
+import dev.insitu.replication.disk.DamagedFileException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.BiPredicate;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
@@ -26,8 +26,16 @@ public final class RocksDbFiles {
     RocksDB.loadLibrary();
   }
 
-  /** Shows the visitor each row in {@code [from, until)}, and returns whether it wanted them all. */
-  public static boolean scan(RocksDB db, ColumnFamilyHandle table, byte[] from, byte[] until, BiPredicate<byte[], byte[]> visitor) throws RocksDBException {
+  /**
+   * Shows the visitor each row in {@code [from, until)}, and returns whether it wanted them all.
+   */
+  public static boolean scan(
+      RocksDB db,
+      ColumnFamilyHandle table,
+      byte[] from,
+      byte[] until,
+      BiPredicate<byte[], byte[]> visitor)
+      throws RocksDBException {
     try (Slice bound = new Slice(until);
         ReadOptions bounded = new ReadOptions().setIterateUpperBound(bound);
         RocksIterator rows = db.newIterator(table, bounded)) {
@@ -57,7 +65,8 @@ public final class RocksDbFiles {
   /** RocksDB never changes a table file, so the two folders can share those. */
   public static void copy(Path source, Path target) throws IOException {
     for (Path file : Folders.list(source)) {
-      if (isTable(file) && Files.getAttribute(file, "unix:dev").equals(Files.getAttribute(target, "unix:dev"))) {
+      if (isTable(file)
+          && Files.getAttribute(file, "unix:dev").equals(Files.getAttribute(target, "unix:dev"))) {
         Files.createLink(target.resolve(file.getFileName()), file);
       } else {
         Files.copy(file, target.resolve(file.getFileName()));

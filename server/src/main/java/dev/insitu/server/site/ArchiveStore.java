@@ -1,23 +1,25 @@
 package dev.insitu.server.site;
 
-import java.io.IOException;
-import org.rocksdb.InfoLogLevel;
-import java.time.Duration;
-import org.jspecify.annotations.Nullable;
-import java.io.UncheckedIOException;
-import java.util.List;
 import dev.insitu.host.Folders;
-import java.nio.file.Files;
-import java.util.function.BiPredicate;
-import java.nio.file.Path;
 import dev.insitu.server.runtime.RocksDbFiles;
-import java.util.ArrayDeque;
 import dev.insitu.site.archive.SortedStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.CompressionType;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.IndexType;
+import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
@@ -26,14 +28,11 @@ import org.rocksdb.RocksObject;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
-import java.util.concurrent.locks.ReadWriteLock;
-import java.util.concurrent.locks.ReentrantReadWriteLock;
-
 /**
  * The archives of a site's long lanes, in a RocksDB that is opened when the first row comes.
  *
- * <p>It is emptied at every start, and has no write-ahead log. What lasts is the copy that the site's log
- * keeps when it is trimmed, which is mostly hard links.
+ * <p>It is emptied at every start, and has no write-ahead log. What lasts is the copy that the
+ * site's log keeps when it is trimmed, which is mostly hard links.
  *
  * <p>Only {@link #saveCopy} and {@link #close} may be called from another thread than the site's.
  */
@@ -79,7 +78,8 @@ public final class ArchiveStore implements SortedStore, AutoCloseable {
     if (isEmpty()) {
       replace(this::open);
     }
-    use(rows -> {
+    use(
+        rows -> {
           try (WriteBatch batch = new WriteBatch();
               WriteOptions options = new WriteOptions()) {
             for (Write write : writes) {
@@ -102,14 +102,18 @@ public final class ArchiveStore implements SortedStore, AutoCloseable {
     replace(() -> {});
   }
 
-  /** Fills an empty folder with at least what was written before the call, or with nothing if no row was. */
+  /**
+   * Fills an empty folder with at least what was written before the call, or with nothing if no row
+   * was.
+   */
   public void saveCopy(Path target) throws IOException {
     if (isEmpty()) {
       return;
     }
     Path fresh = folder.resolve("checkpoint");
     Folders.delete(fresh);
-    use(rows -> {
+    use(
+        rows -> {
           try (FlushOptions options = new FlushOptions();
               Checkpoint checkpoint = Checkpoint.create(rows)) {
             rows.flush(options.setWaitForFlush(true));
@@ -124,7 +128,8 @@ public final class ArchiveStore implements SortedStore, AutoCloseable {
 
   /** Replaces the rows with a copy, whose folder may be deleted afterwards. */
   public void loadCopy(Path source) {
-    replace(() -> {
+    replace(
+        () -> {
           RocksDbFiles.copy(source, Files.createDirectories(live));
           open();
         });
@@ -215,6 +220,9 @@ public final class ArchiveStore implements SortedStore, AutoCloseable {
 
   private UncheckedIOException explain(Exception failure) {
     return new UncheckedIOException(
-        new IOException("the archive in %s failed: %s. If the disk is full, make room".formatted(folder, failure.getMessage()), failure));
+        new IOException(
+            "the archive in %s failed: %s. If the disk is full, make room"
+                .formatted(folder, failure.getMessage()),
+            failure));
   }
 }

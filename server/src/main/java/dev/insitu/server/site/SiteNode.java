@@ -1,8 +1,5 @@
 package dev.insitu.server.site;
 
-import java.io.UncheckedIOException;
-import java.nio.file.Path;
-import dev.insitu.server.runtime.RocksDbFiles;
 import dev.insitu.api.console.SiteStatsReporter;
 import dev.insitu.api.http.HttpServer;
 import dev.insitu.api.http.Problem;
@@ -25,6 +22,7 @@ import dev.insitu.server.alertlog.WitnessFile;
 import dev.insitu.server.runtime.CoreThread;
 import dev.insitu.server.runtime.NodeMetrics;
 import dev.insitu.server.runtime.NodeRuntime;
+import dev.insitu.server.runtime.RocksDbFiles;
 import dev.insitu.server.runtime.Role;
 import dev.insitu.site.Site;
 import dev.insitu.site.log.Batch;
@@ -35,6 +33,8 @@ import dev.insitu.site.lookup.LookupServer;
 import dev.insitu.site.store.EventPage;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -99,7 +99,8 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   private final WitnessFile witness;
   private final CoreThread witnessThread;
   private final ScratchPages pages;
-  private final ScratchPages listPages; private final ArchiveStore archives;
+  private final ScratchPages listPages;
+  private final ArchiveStore archives;
 
   private final SiteStatsReporter statsReporter;
   private final Site site;
@@ -138,7 +139,9 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
             entry -> runtime.appends().watch(runtime.log().appendAsLeader(entry)));
     site.limitIndexes(INDEX_BYTES);
     listPages = new ScratchPages(config.data().resolve("scratch-lists"), LIST_PAGES_BYTES);
-    site.keepListsOn(listPages); archives = new ArchiveStore(config.data().resolve("archive")); site.keepArchivesIn(archives);
+    site.keepListsOn(listPages);
+    archives = new ArchiveStore(config.data().resolve("archive"));
+    site.keepArchivesIn(archives);
     senders = new SenderWitnesses(runtime, site);
     backtests =
         new BacktestWorker(
@@ -156,7 +159,11 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
         "insitu_site_list_bytes",
         "The part of that which lists take",
         () -> site.lists().heldBytes());
-    metrics.coreGauge("insitu_site_archive_bytes", "What the events of long rules take on the disk", archives::bytes); gate = new IngestGate(site, CACHE_BUDGET_BYTES, metrics);
+    metrics.coreGauge(
+        "insitu_site_archive_bytes",
+        "What the events of long rules take on the disk",
+        archives::bytes);
+    gate = new IngestGate(site, CACHE_BUDGET_BYTES, metrics);
     metrics.coreGauge(
         "insitu_site_unsaved_bytes", "Batches on their way to the log", saves::heldBytes);
   }
@@ -202,12 +209,19 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   }
 
   @Override
-  public void saveCarried(Path folder) throws IOException { archives.saveCopy(folder); }
+  public void saveCarried(Path folder) throws IOException {
+    archives.saveCopy(folder);
+  }
 
   @Override
-  public void loadCarried(Path folder) { archives.loadCopy(folder); }
+  public void loadCarried(Path folder) {
+    archives.loadCopy(folder);
+  }
 
-  /** A snapshot's table files are the archive's own, so the node starts anew from the last sound one. */
+  /**
+   * A snapshot's table files are the archive's own, so the node starts anew from the last sound
+   * one.
+   */
   @Override
   public void checkSnapshotFile(Path file) throws IOException {
     try {
@@ -218,9 +232,8 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
     }
   }
 
-  
-
-  @Override public long steps() {
+  @Override
+  public long steps() {
     return site.admission().reportingSteps();
   }
 
@@ -349,7 +362,8 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   public void close() {
     witnessThread.close();
     pages.close();
-    listPages.close(); archives.close();
+    listPages.close();
+    archives.close();
   }
 
   private void catchUp() {

@@ -47,7 +47,9 @@ class PutPacerTest {
 
   private static HeldRules held(Rule... rules) {
     return new HeldRules(
-        Stream.of(rules).map(rule -> new HeldRules.Held(0, rule, Time.MAX_TIME, true, null)).toList());
+        Stream.of(rules)
+            .map(rule -> new HeldRules.Held(0, rule, Time.MAX_TIME, true, null))
+            .toList());
   }
 
   /** It has 5,000 compiled tests. */

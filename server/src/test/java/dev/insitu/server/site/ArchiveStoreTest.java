@@ -1,16 +1,17 @@
 package dev.insitu.server.site;
 
-import java.io.IOException;
-import java.util.ArrayList;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import java.nio.file.Files;
-import dev.insitu.host.Folders;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.insitu.host.Folders;
 import dev.insitu.site.archive.SortedStore.Write;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class ArchiveStoreTest {
   @TempDir Path root;
@@ -28,7 +29,10 @@ class ArchiveStoreTest {
   void aStartHasTheRowsOfTheCopyAndNoOthers() throws IOException {
     Path copy = Files.createDirectory(root.resolve("copy"));
     try (ArchiveStore store = new ArchiveStore(root.resolve("archive"))) {
-      store.write(IntStream.of(1, 2, 3, 4, 200).mapToObj(key -> Write.put(bytes(key), bytes(key))).toList());
+      store.write(
+          IntStream.of(1, 2, 3, 4, 200)
+              .mapToObj(key -> Write.put(bytes(key), bytes(key)))
+              .toList());
       store.write(List.of(Write.delete(bytes(1)), new Write(bytes(3), null, bytes(5))));
       store.saveCopy(copy);
       store.write(List.of(Write.put(bytes(9), bytes(9))));

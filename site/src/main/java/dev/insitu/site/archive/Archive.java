@@ -1,30 +1,32 @@
 package dev.insitu.site.archive;
 
-import dev.insitu.rules.Event;
-import dev.insitu.rules.Rule;
-import java.util.NavigableMap;
-import dev.insitu.protocol.codec.ByteWriter;
-import java.util.TreeMap;
-import java.util.stream.LongStream;
-import java.util.ArrayList;
-import java.util.Map;
-import dev.insitu.protocol.clock.Time;
-import java.util.List;
-import dev.insitu.protocol.codec.ByteReader;
-import java.util.Objects;
-import dev.insitu.site.store.SavedBlock;
-import org.jspecify.annotations.Nullable;
-import dev.insitu.site.store.EventStore;
-import dev.insitu.protocol.catalog.Selection;
 import static dev.insitu.rules.EventBlock.MOST_ROWS;
 import static dev.insitu.rules.EventBlock.first;
 import static dev.insitu.rules.EventBlock.next;
+
+import dev.insitu.protocol.catalog.Selection;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.codec.ByteReader;
+import dev.insitu.protocol.codec.ByteWriter;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Rule;
 import dev.insitu.site.archive.RowKeys.Table;
 import dev.insitu.site.archive.SortedStore.Write;
+import dev.insitu.site.store.EventStore;
+import dev.insitu.site.store.SavedBlock;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The events of one {@link Selection}, under the numbers that the site gave them. Each is stored twice:
- * by key, so that one read gives a key's window, and by number, for pushes, rescans and expiry.
+ * The events of one {@link Selection}, under the numbers that the site gave them. Each is stored
+ * twice: by key, so that one read gives a key's window, and by number, for pushes, rescans and
+ * expiry.
  */
 public final class Archive {
   private static final long DATE_EVERY_MS = 900_000;
@@ -60,7 +62,9 @@ public final class Archive {
   private long newestMs = Time.MIN_TIME;
   private int mostRowBytes;
 
-  /** The events that have aged since before this instant have expired, even if they are still there. */
+  /**
+   * The events that have aged since before this instant have expired, even if they are still there.
+   */
   private long floorMs = Time.MIN_TIME;
 
   // By this instant, time had leapt so far since the oldest event was saved.
@@ -96,7 +100,10 @@ public final class Archive {
     floorMs = in.readSignedLong();
     leaptToMs = in.readSignedLong();
     leaptMs = in.readSignedLong();
-    owner.store.scan(ofDates, RowKeys.after(ofDates), (key, row) -> {
+    owner.store.scan(
+        ofDates,
+        RowKeys.after(ofDates),
+        (key, row) -> {
           dates.put(new ByteReader(row).readSignedLong(), RowKeys.numberOf(key));
           return true;
         });
@@ -104,7 +111,9 @@ public final class Archive {
 
   private void commit() {
     ByteWriter out = new ByteWriter();
-    LongStream.of(firstSeq, resumeSeq, keptFromMs, newestMs, mostRowBytes, floorMs, leaptToMs, leaptMs).forEach(out::writeSignedLong);
+    LongStream.of(
+            firstSeq, resumeSeq, keptFromMs, newestMs, mostRowBytes, floorMs, leaptToMs, leaptMs)
+        .forEach(out::writeSignedLong);
     unwritten.add(Write.put(RowKeys.of(Table.ARCHIVES, id), out.toByteArray()));
     owner.commit(unwritten);
   }
@@ -130,7 +139,9 @@ public final class Archive {
     return resumeSeq;
   }
 
-  /** Returns those of the rows that are selected, and adds the new ones. No event may be left out. */
+  /**
+   * Returns those of the rows that are selected, and adds the new ones. No event may be left out.
+   */
   long take(SavedBlock block, long offered) {
     Rule rule = rows().selection.rule();
     long selected = rows().selection.evaluator().relevant(block, offered);
@@ -174,7 +185,11 @@ public final class Archive {
   /** Takes what this member has not indexed yet of the events that are about to expire. */
   public void fillBefore(long untilSeq) {
     if (resumeSeq < untilSeq) {
-      owner.recent.scanBlocks(rows().selection.rule().stream(), rows().columns, resumeSeq, untilSeq,
+      owner.recent.scanBlocks(
+          rows().selection.rule().stream(),
+          rows().columns,
+          resumeSeq,
+          untilSeq,
           block -> {
             take(block, block.rows());
             if (unwritten.size() > MOST_UNWRITTEN) {
@@ -223,7 +238,8 @@ public final class Archive {
       return false;
     }
     unwritten.add(Write.delete(RowKeys.and(byNumber, seq)));
-    unwritten.add(Write.delete(keyOf(rows().selection.rule().keyOf(rows().decode(seq, row).event()), seq)));
+    unwritten.add(
+        Write.delete(keyOf(rows().selection.rule().keyOf(rows().decode(seq, row).event()), seq)));
     firstSeq = seq + 1;
     return true;
   }
@@ -231,7 +247,10 @@ public final class Archive {
   /** Forgets the events from this number on. It reads all rows, but only a loss calls for it. */
   void forgetFrom(long seq) {
     if (resumeSeq > seq) {
-      owner.store.scan(byKey, RowKeys.after(byKey), (key, row) -> ~RowKeys.numberOf(key) < seq || unwritten.add(Write.delete(key)));
+      owner.store.scan(
+          byKey,
+          RowKeys.after(byKey),
+          (key, row) -> ~RowKeys.numberOf(key) < seq || unwritten.add(Write.delete(key)));
       unwritten.add(new Write(RowKeys.and(byNumber, seq), null, RowKeys.after(byNumber)));
       unwritten.add(new Write(RowKeys.and(ofDates, seq), null, RowKeys.after(ofDates)));
       dates.values().removeIf(first -> first >= seq);
@@ -270,7 +289,9 @@ public final class Archive {
   /** No event that is dated from this instant on has a lower number than the one returned. */
   long firstDatedFrom(long timeMs) {
     Map.Entry<Long, Long> date = dates.floorEntry(timeMs);
-    return timeMs > newestMs ? resumeSeq : date == null ? firstSeq : Math.max(firstSeq, date.getValue());
+    return timeMs > newestMs
+        ? resumeSeq
+        : date == null ? firstSeq : Math.max(firstSeq, date.getValue());
   }
 
   byte @Nullable [] row(long seq) {
@@ -279,14 +300,20 @@ public final class Archive {
 
   void scan(long fromSeq, long untilSeq, RowVisitor visitor) {
     if (fromSeq < untilSeq) {
-      owner.store.scan(RowKeys.and(byNumber, fromSeq), RowKeys.and(byNumber, untilSeq), (key, row) -> visitor.visit(RowKeys.numberOf(key), row));
+      owner.store.scan(
+          RowKeys.and(byNumber, fromSeq),
+          RowKeys.and(byNumber, untilSeq),
+          (key, row) -> visitor.visit(RowKeys.numberOf(key), row));
     }
   }
 
   /** The highest number comes first. */
   void scanKey(String key, long fromSeq, long untilSeq, RowVisitor visitor) {
     if (fromSeq < untilSeq) {
-      owner.store.scan(keyOf(key, untilSeq - 1), RowKeys.after(keyOf(key, fromSeq)), (name, row) -> visitor.visit(~RowKeys.numberOf(name), row));
+      owner.store.scan(
+          keyOf(key, untilSeq - 1),
+          RowKeys.after(keyOf(key, fromSeq)),
+          (name, row) -> visitor.visit(~RowKeys.numberOf(name), row));
     }
   }
 

@@ -1,17 +1,18 @@
 package dev.insitu.site.archive;
 
-import java.util.Arrays;
-import dev.insitu.site.index.KeyIndex;
-import java.util.function.LongSupplier;
+import dev.insitu.protocol.catalog.Lane;
+import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.site.index.BlockKeys;
 import dev.insitu.site.index.EventIndex;
-import dev.insitu.protocol.catalog.LaneRule;
-import it.unimi.dsi.fastutil.longs.LongList;
-import dev.insitu.protocol.catalog.Lane;
+import dev.insitu.site.index.KeyIndex;
 import dev.insitu.site.store.SavedBlock;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Arrays;
+import java.util.function.LongSupplier;
+
 /**
- * A long lane's index, which is its {@link Archive}. It keeps no weights, so a key is read for each new
- * event until it has a load.
+ * A long lane's index, which is its {@link Archive}. It keeps no weights, so a key is read for each
+ * new event until it has a load.
  */
 public final class ArchiveIndex implements EventIndex {
   /** A range of so many numbers has few enough events of any key to list them at once. */
@@ -34,21 +35,31 @@ public final class ArchiveIndex implements EventIndex {
   public void update(Lane later) {}
 
   @Override
-  public boolean isBuilt() { return built; }
+  public boolean isBuilt() {
+    return built;
+  }
 
   @Override
-  public boolean hasEveryEvent() { return false; }
+  public boolean hasEveryEvent() {
+    return false;
+  }
 
   @Override
-  public boolean serves(LaneRule rule) { return built; }
+  public boolean serves(LaneRule rule) {
+    return built;
+  }
 
   @Override
-  public long firstSeq() { return events.firstSeq(); }
+  public long firstSeq() {
+    return events.firstSeq();
+  }
 
   /** After a replay, it passes over all that is both archived and reported. */
   @Override
   public long resumeSeq() {
-    return built ? resumeSeq : Math.max(resumeSeq, Math.min(archive.resumeSeq(), reportedSeq.getAsLong()));
+    return built
+        ? resumeSeq
+        : Math.max(resumeSeq, Math.min(archive.resumeSeq(), reportedSeq.getAsLong()));
   }
 
   @Override
@@ -68,21 +79,30 @@ public final class ArchiveIndex implements EventIndex {
   }
 
   @Override
-  public boolean extendBack(int count) { return false; }
+  public boolean extendBack(int count) {
+    return false;
+  }
 
   @Override
-  public KeyIndex.Weight weightAround(String key, long timeMs) { return KeyIndex.Weight.unknown(timeMs); }
+  public KeyIndex.Weight weightAround(String key, long timeMs) {
+    return KeyIndex.Weight.unknown(timeMs);
+  }
 
   @Override
-  public void weighAround(SavedBlock block, BlockKeys keys, long rows, double[] totals, long[] firstSeqs) {
+  public void weighAround(
+      SavedBlock block, BlockKeys keys, long rows, double[] totals, long[] firstSeqs) {
     Arrays.fill(totals, Double.POSITIVE_INFINITY);
   }
 
   @Override
-  public LongList newest(String key, long fromMs, int most) { return before(key, firstSeqFrom(fromMs), Long.MAX_VALUE, most); }
+  public LongList newest(String key, long fromMs, int most) {
+    return before(key, firstSeqFrom(fromMs), Long.MAX_VALUE, most);
+  }
 
   @Override
-  public LongList numbered(String key, long fromSeq, long untilSeq) { return before(key, fromSeq, untilSeq, Integer.MAX_VALUE); }
+  public LongList numbered(String key, long fromSeq, long untilSeq) {
+    return before(key, fromSeq, untilSeq, Integer.MAX_VALUE);
+  }
 
   @Override
   public LongList before(String key, long fromSeq, long untilSeq, int most) {
@@ -90,13 +110,19 @@ public final class ArchiveIndex implements EventIndex {
   }
 
   @Override
-  public long tableStartBefore(long seq) { return Math.max(0, seq - STRETCH); }
+  public long tableStartBefore(long seq) {
+    return Math.max(0, seq - STRETCH);
+  }
 
   @Override
-  public long newestMs() { return archive.newestMs(); }
+  public long newestMs() {
+    return archive.newestMs();
+  }
 
   @Override
-  public long firstSeqFrom(long fromMs) { return events.firstDatedFrom(fromMs); }
+  public long firstSeqFrom(long fromMs) {
+    return events.firstDatedFrom(fromMs);
+  }
 
   /** Several lanes may share the archive, so the site lets it expire. */
   @Override
@@ -109,5 +135,7 @@ public final class ArchiveIndex implements EventIndex {
   public void shelveOldest() {}
 
   @Override
-  public long heldBytes() { return 0; }
+  public long heldBytes() {
+    return 0;
+  }
 }

@@ -1,21 +1,21 @@
 package dev.insitu.site.archive;
 
-import dev.insitu.site.store.SavedEvent;
-import java.util.Collection;
 import dev.insitu.protocol.catalog.Lane;
-import it.unimi.dsi.fastutil.longs.LongList;
-import dev.insitu.rules.Schema;
 import dev.insitu.protocol.clock.Time;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Objects;
+import dev.insitu.rules.Schema;
 import dev.insitu.site.store.EventStore;
 import dev.insitu.site.store.LaneEvents;
-import org.jspecify.annotations.Nullable;
+import dev.insitu.site.store.SavedEvent;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Collection;
+import java.util.Objects;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A long lane's events. One that is still in the {@link EventStore} has all its columns, and an older one
- * only those that were archived. Events from before a FROM NOW are left out.
+ * A long lane's events. One that is still in the {@link EventStore} has all its columns, and an
+ * older one only those that were archived. Events from before a FROM NOW are left out.
  */
 public final class ArchivedEvents implements LaneEvents {
   final Archive archive;
@@ -81,7 +81,9 @@ public final class ArchivedEvents implements LaneEvents {
 
   @Override
   public long publicSeq(long seq) {
-    return isRecent(seq) ? recent.publicSeq(seq) : seq + ArchivedRows.publicOffset(Objects.requireNonNull(row(seq)));
+    return isRecent(seq)
+        ? recent.publicSeq(seq)
+        : seq + ArchivedRows.publicOffset(Objects.requireNonNull(row(seq)));
   }
 
   @Override
@@ -122,7 +124,10 @@ public final class ArchivedEvents implements LaneEvents {
   public void scan(long fromSeq, long untilSeq, long untilMs, Predicate<SavedEvent> visitor) {
     long firstSeq = Math.max(fromSeq, firstSeq());
     boolean[] goesOn = {true};
-    archive.scan(firstSeq, untilSeq, (seq, row) -> goesOn[0] = visitor.test(archive.rows().decode(seq, row)));
+    archive.scan(
+        firstSeq,
+        untilSeq,
+        (seq, row) -> goesOn[0] = visitor.test(archive.rows().decode(seq, row)));
     if (goesOn[0] && archive.resumeSeq() < untilSeq) {
       recent.scan(stream, Math.max(firstSeq, archive.resumeSeq()), untilSeq, untilMs, visitor);
     }
@@ -158,13 +163,17 @@ public final class ArchivedEvents implements LaneEvents {
     if (archivedMs < Time.MAX_TIME) {
       return archivedMs;
     }
-    return inStore < recent.nextSeq() ? Objects.requireNonNull(recent.get(inStore)).savedAtMs() : recent.lastSavedBefore(Time.MAX_TIME);
+    return inStore < recent.nextSeq()
+        ? Objects.requireNonNull(recent.get(inStore)).savedAtMs()
+        : recent.lastSavedBefore(Time.MAX_TIME);
   }
 
   /** When the next event was saved of those that only the archive has, if there is one. */
   private long nextArchivedMs(long fromSeq) {
     long[] savedAtMs = {Time.MAX_TIME};
-    archive.scan(fromSeq, recent.firstSeq(),
+    archive.scan(
+        fromSeq,
+        recent.firstSeq(),
         (seq, row) -> {
           savedAtMs[0] = ArchivedRows.savedAtMs(row);
           return false;
@@ -174,7 +183,9 @@ public final class ArchivedEvents implements LaneEvents {
 
   @Override
   public long keptFromMs() {
-    return archive.keptFromMs() - 2 * Time.EARLIEST_MS < countsFromMs ? Time.MIN_TIME : archive.keptFromMs();
+    return archive.keptFromMs() - 2 * Time.EARLIEST_MS < countsFromMs
+        ? Time.MIN_TIME
+        : archive.keptFromMs();
   }
 
   @Override

@@ -1,19 +1,22 @@
 package dev.insitu.site.archive;
 
-import java.util.Arrays;
+import dev.insitu.protocol.catalog.Selection;
+import dev.insitu.protocol.codec.ByteReader;
+import dev.insitu.protocol.codec.ByteWriter;
 import dev.insitu.rules.Event;
-import java.util.stream.IntStream;
+import dev.insitu.rules.KeyedHash;
+import dev.insitu.rules.Schema;
 import dev.insitu.rules.Value;
+import dev.insitu.site.store.SavedEvent;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
-import dev.insitu.rules.KeyedHash;
-import dev.insitu.protocol.codec.ByteReader;
-import dev.insitu.protocol.codec.ByteWriter;
-import dev.insitu.site.store.SavedEvent;
-import dev.insitu.rules.Schema;
-import dev.insitu.protocol.catalog.Selection;
-/** The encoding of one selection's events. Columns go by their names, since positions may change. */
+import java.util.stream.IntStream;
+
+/**
+ * The encoding of one selection's events. Columns go by their names, since positions may change.
+ */
 final class ArchivedRows {
   final Selection selection;
   final BitSet columns;
@@ -27,12 +30,20 @@ final class ArchivedRows {
     this.selection = selection;
     this.stream = selection.rule().stream();
     this.columns = selection.rule().columns();
-    this.positions = columns.stream().boxed().sorted(Comparator.comparing(this::nameOf)).mapToInt(it -> it).toArray();
+    this.positions =
+        columns.stream()
+            .boxed()
+            .sorted(Comparator.comparing(this::nameOf))
+            .mapToInt(it -> it)
+            .toArray();
   }
 
   /** Names what is kept. Other events pass a test of a list once that has been filled. */
   long digest(List<String> filledLists) {
-    return KeyedHash.shared(selection.rule().text() + IntStream.of(positions).mapToObj(this::nameOf).toList() + filledLists);
+    return KeyedHash.shared(
+        selection.rule().text()
+            + IntStream.of(positions).mapToObj(this::nameOf).toList()
+            + filledLists);
   }
 
   private String nameOf(int position) {
@@ -70,7 +81,8 @@ final class ArchivedRows {
 
   static long timeMs(byte[] row) {
     ByteReader in = new ByteReader(row);
-    long savedAtMs = in.readSignedLong(); return savedAtMs - in.readSignedLong();
+    long savedAtMs = in.readSignedLong();
+    return savedAtMs - in.readSignedLong();
   }
 
   /** How much higher the event's public number is. */

@@ -1,26 +1,26 @@
 package dev.insitu.site.archive;
 
-import dev.insitu.protocol.codec.ByteWriter;
-import java.util.TreeMap;
-import java.util.Collection;
 import dev.insitu.protocol.catalog.Lane;
-import java.util.ArrayList;
-import java.util.Map;
 import dev.insitu.protocol.clock.Time;
-import java.util.List;
 import dev.insitu.protocol.codec.ByteReader;
-import java.util.Objects;
-import dev.insitu.site.store.EventStore;
+import dev.insitu.protocol.codec.ByteWriter;
 import dev.insitu.site.archive.RowKeys.Table;
 import dev.insitu.site.archive.SortedStore.Write;
+import dev.insitu.site.store.EventStore;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 
 /**
- * All that a member keeps for its long lanes: an {@link Archive} of events for each selection, and the
- * histories of each lane's keys.
+ * All that a member keeps for its long lanes: an {@link Archive} of events for each selection, and
+ * the histories of each lane's keys.
  *
  * <p>A replay begins with a copy of the store that was made when the log was last trimmed, which is
- * about an hour <em>ahead</em> of the first entry. So each archive knows up to which event it is filled,
- * and the store knows the last move that changed a history.
+ * about an hour <em>ahead</em> of the first entry. So each archive knows up to which event it is
+ * filled, and the store knows the last move that changed a history.
  */
 public final class Archives {
   final SortedStore store;
@@ -36,7 +36,8 @@ public final class Archives {
   /** The incarnation of the log that the store has followed. */
   private long sinceMs = Time.MIN_TIME;
 
-  private long step; private long epoch;
+  private long step;
+  private long epoch;
 
   public Archives(String site, SortedStore store, EventStore recent, long step) {
     this.site = site;
@@ -47,7 +48,8 @@ public final class Archives {
     if (head != null) {
       ByteReader in = new ByteReader(head);
       storedStep = in.readVarLong();
-      sinceMs = in.readSignedLong(); epoch = in.readVarLong();
+      sinceMs = in.readSignedLong();
+      epoch = in.readVarLong();
     }
     byte[] all = RowKeys.of(Table.ARCHIVES);
     List<Long> ids = new ArrayList<>();
@@ -56,8 +58,8 @@ public final class Archives {
   }
 
   /**
-   * The archive of a long lane, which is begun if there is none. It goes by what is selected, so it is
-   * found again by a lane that has got a new id.
+   * The archive of a long lane, which is begun if there is none. It goes by what is selected, so it
+   * is found again by a lane that has got a new id.
    */
   Archive of(Lane lane, Collection<String> filledLists) {
     ArchivedRows rows = new ArchivedRows(site, Objects.requireNonNull(lane.selection()));
@@ -73,7 +75,9 @@ public final class Archives {
   }
 
   /** A number that no row of the store has. */
-  public long newEpoch() { return ++epoch; }
+  public long newEpoch() {
+    return ++epoch;
+  }
 
   /** Whether the histories already show the move that is being applied. */
   public boolean isAhead() {
@@ -102,8 +106,8 @@ public final class Archives {
   }
 
   /**
-   * Call it at each checkpoint. If the log has lost entries that the store had followed, their numbers
-   * are used again, so what they brought must go. All lanes begin anew after a loss.
+   * Call it at each checkpoint. If the log has lost entries that the store had followed, their
+   * numbers are used again, so what they brought must go. All lanes begin anew after a loss.
    */
   public void enter(long incarnationSinceMs) {
     if (incarnationSinceMs <= sinceMs) {
@@ -120,8 +124,8 @@ public final class Archives {
   }
 
   /**
-   * Call it when events have expired. An archive that lacks some of those has had no lane for an hour,
-   * and could never be whole again.
+   * Call it when events have expired. An archive that lacks some of those has had no lane for an
+   * hour, and could never be whole again.
    */
   public void dropUnused() {
     for (Archive archive : List.copyOf(archives.values())) {
@@ -136,7 +140,8 @@ public final class Archives {
   void commit(List<Write> writes) {
     ByteWriter head = new ByteWriter();
     head.writeVarLong(storedStep);
-    head.writeSignedLong(sinceMs); head.writeVarLong(epoch);
+    head.writeSignedLong(sinceMs);
+    head.writeVarLong(epoch);
     writes.add(Write.put(RowKeys.of(Table.HEAD), head.toByteArray()));
     store.write(writes);
     writes.clear();

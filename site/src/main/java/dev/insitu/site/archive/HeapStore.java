@@ -1,12 +1,13 @@
 package dev.insitu.site.archive;
 
-import java.util.TreeMap;
 import java.util.Arrays;
-import java.util.Map;
-import java.util.function.BiPredicate;
-import java.util.NavigableMap;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
+
 /** A {@link SortedStore} for simulations and tests. */
 public final class HeapStore implements SortedStore {
   private final NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);

@@ -1,22 +1,24 @@
 package dev.insitu.site.archive;
 
-import java.util.Map;
-import java.util.LinkedHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.LongList;
-import java.util.Iterator;
-import org.jspecify.annotations.Nullable;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongComparators;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the events of keys from an {@link Archive}. A filter asks about one key several times, first for
- * the numbers and then for each event, so both are kept for a while.
+ * Reads the events of keys from an {@link Archive}. A filter asks about one key several times,
+ * first for the numbers and then for each event, so both are kept for a while.
  */
 final class KeyReader {
-  /** Enough for a dozen keys that are too large to weigh, whose events are counted in every beat. */
+  /**
+   * Enough for a dozen keys that are too large to weigh, whose events are counted in every beat.
+   */
   private static final int MOST_SEQS = 1 << 19;
 
   /** What a key takes besides its numbers, in numbers. */
@@ -56,9 +58,12 @@ final class KeyReader {
       own.seqs.addAll(read(key, fromSeq, own.fromSeq, most - own.seqs.size()));
       own.fromSeq = own.seqs.size() < most ? fromSeq : own.seqs.getLong(most - 1);
     }
-    int found = LongArrays.binarySearch(own.seqs.elements(), 0, own.seqs.size(), fromSeq, LongComparators.OPPOSITE_COMPARATOR);
+    int found =
+        LongArrays.binarySearch(
+            own.seqs.elements(), 0, own.seqs.size(), fromSeq, LongComparators.OPPOSITE_COMPARATOR);
     keep(key, own);
-    return new LongArrayList(own.seqs.elements(), 0, Math.min(most, found < 0 ? -found - 1 : found + 1));
+    return new LongArrayList(
+        own.seqs.elements(), 0, Math.min(most, found < 0 ? -found - 1 : found + 1));
   }
 
   private Known takeUpToDate(String key, int most) {
@@ -80,14 +85,19 @@ final class KeyReader {
   private void keep(String key, Known own) {
     known.put(key, own);
     knownSeqs += SEQS_A_KEY + own.seqs.size();
-    for (Iterator<Known> oldest = known.values().iterator(); knownSeqs > MOST_SEQS; oldest.remove()) {
+    for (Iterator<Known> oldest = known.values().iterator();
+        knownSeqs > MOST_SEQS;
+        oldest.remove()) {
       knownSeqs -= SEQS_A_KEY + oldest.next().seqs.size();
     }
   }
 
   private LongList read(String key, long fromSeq, long untilSeq, int most) {
     LongList seqs = new LongArrayList();
-    archive.scanKey(key, fromSeq, untilSeq,
+    archive.scanKey(
+        key,
+        fromSeq,
+        untilSeq,
         (seq, row) -> {
           seqs.add(seq);
           if (rowBytes < 3L * MOST_ROW_BYTES && rows.put(seq, row) == null) {

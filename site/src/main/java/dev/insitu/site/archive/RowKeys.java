@@ -1,10 +1,13 @@
 package dev.insitu.site.archive;
 
-import java.util.Arrays;
-import java.nio.ByteBuffer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-/** The keys of the {@link SortedStore}. Each begins with its table, and then its archive or lane. */
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/**
+ * The keys of the {@link SortedStore}. Each begins with its table, and then its archive or lane.
+ */
 public final class RowKeys {
   /** Their order is stored. */
   public enum Table {
@@ -43,7 +46,11 @@ public final class RowKeys {
   /** No key's bytes begin with those of another, since UTF-8 never has the last one. */
   public static byte[] and(byte[] prefix, String key) {
     byte[] text = key.getBytes(UTF_8);
-    return ByteBuffer.allocate(prefix.length + text.length + 1).put(prefix).put(text).put((byte) 0xFE).array();
+    return ByteBuffer.allocate(prefix.length + text.length + 1)
+        .put(prefix)
+        .put(text)
+        .put((byte) 0xFE)
+        .array();
   }
 
   /** The lowest row key that comes after all which begin with this one. */

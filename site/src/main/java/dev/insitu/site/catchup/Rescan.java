@@ -1,10 +1,10 @@
 package dev.insitu.site.catchup;
 
-import java.util.Map;
-import java.util.HashMap;
 import dev.insitu.site.filter.RuleFilter;
 import dev.insitu.site.store.SavedEvent;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * One rule's pass over the site's cached events, in the order in which they were saved. It has the
@@ -43,8 +43,8 @@ public final class Rescan {
 
   private long baseSeq;
 
- /** Stands in for the bits beyond the horizon. */
- private final Map<String, Checked> farKeys = new HashMap<>();
+  /** Stands in for the bits beyond the horizon. */
+  private final Map<String, Checked> farKeys = new HashMap<>();
 
   /** How many events after the cursor are checked. */
   private long checkedAhead;
@@ -72,7 +72,8 @@ public final class Rescan {
     return saved.seq() >= nextSeq
         && saved.seq() < untilSeq
         && saved.event().time() >= fromMs
-        && (saved.seq() - baseSeq >= HORIZON || !checked.get((int) (saved.seq() - baseSeq))); }
+        && (saved.seq() - baseSeq >= HORIZON || !checked.get((int) (saved.seq() - baseSeq)));
+  }
 
   /** Whether an event that it seems to need has been checked with its key. */
   boolean hasChecked(String key, SavedEvent saved) {
@@ -82,18 +83,29 @@ public final class Rescan {
 
   /** The event must be one that it {@link #needs}. */
   void markChecked(long seq) {
-    if (seq - baseSeq < HORIZON) { checked.set((int) (seq - baseSeq)); checkedAhead++; }
+    if (seq - baseSeq < HORIZON) {
+      checked.set((int) (seq - baseSeq));
+      checkedAhead++;
+    }
   }
 
   /**
-   * Marks a key's events from a position on. They are all that it has from an instant on, which is no
-   * earlier than {@link #fromMs}.
+   * Marks a key's events from a position on. They are all that it has from an instant on, which is
+   * no earlier than {@link #fromMs}.
    */
   void markChecked(String key, long firstMs, long[] seqs, int first) {
     int far = 0;
     long lastSeq = 0;
-    for (int i = first; i < seqs.length; i++) { if (seqs[i] - baseSeq >= HORIZON) { far++; lastSeq = Math.max(lastSeq, seqs[i]); } else if (seqs[i] >= nextSeq && seqs[i] < untilSeq && !checked.get((int) (seqs[i] - baseSeq))) {
-        markChecked(seqs[i]); } }
+    for (int i = first; i < seqs.length; i++) {
+      if (seqs[i] - baseSeq >= HORIZON) {
+        far++;
+        lastSeq = Math.max(lastSeq, seqs[i]);
+      } else if (seqs[i] >= nextSeq
+          && seqs[i] < untilSeq
+          && !checked.get((int) (seqs[i] - baseSeq))) {
+        markChecked(seqs[i]);
+      }
+    }
     if (far >= FEWEST_FAR_EVENTS && farKeys.size() < MOST_FAR_KEYS) {
       farKeys.put(key, new Checked(firstMs, lastSeq));
     }

@@ -139,7 +139,10 @@ public final class Rescanner {
       return true;
     }
     String key = cache.lane().keyOf(saved.event());
-    if (leader.hasChecked(key, saved)) { return true; } slice.chargeTests(saved.event(), leader.rule.state(), 1);
+    if (leader.hasChecked(key, saved)) {
+      return true;
+    }
+    slice.chargeTests(saved.event(), leader.rule.state(), 1);
     if (isInDoubt(leader.rule, key, saved)) {
       return check(leader, key, saved);
     }
@@ -279,7 +282,12 @@ public final class Rescanner {
                   && rule.state().weightOf(sums) <= WeightLevel.weight(ceiling);
 
       if (fits || one.rescan() == leader || report.hasRoomFor(rule)) {
-        one.rescan().markChecked(filter.history().key, one.fromMs(), seqs, UnsentEvents.indexOf(events, one.fromMs()));
+        one.rescan()
+            .markChecked(
+                filter.history().key,
+                one.fromMs(),
+                seqs,
+                UnsentEvents.indexOf(events, one.fromMs()));
 
         if (!fits) {
           filter.recheckFrom(rule, one.fromMs());

@@ -1,9 +1,9 @@
 package dev.insitu.site.filter;
 
-import dev.insitu.protocol.codec.ByteReader;
-import dev.insitu.protocol.codec.ByteWriter;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.codec.ByteReader;
+import dev.insitu.protocol.codec.ByteWriter;
 import dev.insitu.rules.Value;
 import dev.insitu.site.lane.RuleState;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;

@@ -1,8 +1,8 @@
 package dev.insitu.site.lane;
 
-import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.bounds.Terms;
 import dev.insitu.protocol.catalog.Lane;
+import dev.insitu.protocol.clock.Time;
 import dev.insitu.site.index.BlockKeys;
 import dev.insitu.site.log.Note;
 import dev.insitu.site.store.SavedEvent;
@@ -23,7 +23,7 @@ public interface Histories {
   void setTerms(KeyHistory history, Terms terms);
 
   /** About how many {@link #keys} there are. */
- int size();
+  int size();
 
   /** The keys whose terms must be carried past a checkpoint, or be looked at for idle claims. */
   Iterator<String> keys();

@@ -1,25 +1,25 @@
 package dev.insitu.site.lane;
 
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.Slots;
+import dev.insitu.protocol.codec.ByteReader;
 import dev.insitu.protocol.codec.ByteWriter;
 import dev.insitu.site.archive.Archives;
-import java.util.function.Function;
 import dev.insitu.site.archive.RowKeys;
-import dev.insitu.site.log.Note;
-import java.util.ArrayList;
-import dev.insitu.site.filter.KeyLoad;
-import dev.insitu.protocol.cluster.Slots;
-import java.util.Map;
-import java.util.HashMap;
-import dev.insitu.protocol.clock.Time;
-import java.util.List;
-import dev.insitu.protocol.codec.ByteReader;
-import org.jspecify.annotations.Nullable;
 import dev.insitu.site.archive.RowKeys.Table;
 import dev.insitu.site.archive.SortedStore.Write;
+import dev.insitu.site.filter.KeyLoad;
+import dev.insitu.site.log.Note;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A long lane's histories in the store. Each pushed event has a row of its own, so a push costs the same
- * however many a key has had. Writes take effect when the move ends.
+ * A long lane's histories in the store. Each pushed event has a row of its own, so a push costs the
+ * same however many a key has had. Writes take effect when the move ends.
  */
 final class HistoryRows {
   private static final long ROUND_EVERY_MS = 600_000;
@@ -54,7 +54,12 @@ final class HistoryRows {
   /** The histories in a range of slots, by slot and key. */
   List<KeyHistory> read(int fromSlot, int untilSlot) {
     List<KeyHistory> found = new ArrayList<>();
-    archives.store().scan(RowKeys.and(heads, fromSlot), RowKeys.and(heads, untilSlot), (key, head) -> found.add(decode(head)));
+    archives
+        .store()
+        .scan(
+            RowKeys.and(heads, fromSlot),
+            RowKeys.and(heads, untilSlot),
+            (key, head) -> found.add(decode(head)));
     found.sort(KeyHistories.BY_SLOT);
     return found;
   }
@@ -69,14 +74,18 @@ final class HistoryRows {
     nextSwept = null;
     List<KeyHistory> found = new ArrayList<>();
     int[] left = {rows};
-    archives.store().scan(from == null ? heads : from, RowKeys.after(heads),
-        (key, head) -> {
-          KeyHistory history = decode(head);
-          found.add(history);
-          left[0] -= 1 + history.sentCount();
-          nextSwept = left[0] > 0 ? null : RowKeys.after(key);
-          return left[0] > 0;
-        });
+    archives
+        .store()
+        .scan(
+            from == null ? heads : from,
+            RowKeys.after(heads),
+            (key, head) -> {
+              KeyHistory history = decode(head);
+              found.add(history);
+              left[0] -= 1 + history.sentCount();
+              nextSwept = left[0] > 0 ? null : RowKeys.after(key);
+              return left[0] > 0;
+            });
     return found;
   }
 
@@ -85,11 +94,18 @@ final class HistoryRows {
     KeyHistory history = KeyHistory.readHead(in);
     if (in.readBoolean()) {
       byte[] own = keyOf(pushes, history.slot, history.key);
-      archives.store().scan(own, RowKeys.after(own),
-          (key, row) -> {
-            history.markSent(RowKeys.numberOf(key), history.oldestSentMs, canonical(KeyHistory.Sent.read(new ByteReader(row))));
-            return true;
-          });
+      archives
+          .store()
+          .scan(
+              own,
+              RowKeys.after(own),
+              (key, row) -> {
+                history.markSent(
+                    RowKeys.numberOf(key),
+                    history.oldestSentMs,
+                    canonical(KeyHistory.Sent.read(new ByteReader(row))));
+                return true;
+              });
     }
     history.load = in.hasMore() && in.readVarLong() == loadsEpoch ? KeyLoad.read(in) : null;
     return history;

@@ -8,9 +8,7 @@ import dev.insitu.protocol.bounds.Terms;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Slots;
-import dev.insitu.protocol.message.Statement;
 import dev.insitu.site.index.BlockKeys;
-import dev.insitu.site.index.SeqsByTime;
 import dev.insitu.site.log.Note;
 import dev.insitu.site.store.LaneEvents;
 import dev.insitu.site.store.PagedLog;
@@ -64,8 +62,6 @@ public final class KeyHistories implements Histories {
   static final Comparator<KeyHistory> BY_SLOT =
       Comparator.<KeyHistory>comparingInt(history -> history.slot)
           .thenComparing(history -> history.key);
-
-  
 
   /** The histories are also kept in buckets of so many neighbouring {@link Slots}, for scans. */
   public static final int SLOTS_PER_BUCKET = 4096;
@@ -208,8 +204,8 @@ public final class KeyHistories implements Histories {
             + (long) SENT_BYTES * history.sentCount()
             + (long) RULE_TERMS_BYTES * Math.max(0, history.terms.own().size() - TYPICAL_RULES)
             + (history.load == null ? 0 : history.load.heldBytes());
-return (int) Math.min(Integer.MAX_VALUE, bytes);
-}
+    return (int) Math.min(Integer.MAX_VALUE, bytes);
+  }
 
   private Bucket bucketOf(KeyHistory history) {
     return buckets.computeIfAbsent(history.slot / SLOTS_PER_BUCKET, unused -> new Bucket());
@@ -295,7 +291,6 @@ return (int) Math.min(Integer.MAX_VALUE, bytes);
   public void markUnsent(KeyHistory history, long fromMs, long untilMs) {
     history.markUnsent(fromMs, untilMs, store);
   }
-
 
   @Override
   public void sweep(Lane lane, long floorMs, long nowMs) {

@@ -1,7 +1,5 @@
 package dev.insitu.site.lane;
 
-import dev.insitu.site.store.SavedEvent;
-import dev.insitu.site.store.LaneEvents;
 import dev.insitu.protocol.bounds.Terms;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
@@ -14,12 +12,13 @@ import dev.insitu.protocol.message.Projection;
 import dev.insitu.rules.KeyedHash;
 import dev.insitu.site.filter.KeyLoad;
 import dev.insitu.site.index.SeqsByTime;
+import dev.insitu.site.store.LaneEvents;
+import dev.insitu.site.store.SavedEvent;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenCustomHashMap;
 import it.unimi.dsi.fastutil.longs.LongHash;
 import java.util.Arrays;
 import java.util.Objects;
-import java.util.function.LongPredicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -40,9 +39,10 @@ public final class KeyHistory {
   /** A mention that bears on no window end older than this counts as prompt. */
   public static final long PROMPT_MS = 4 * Time.GRAIN_MS;
 
-  /** A key with more pushed events than this has them sorted by time too. */ private static final int MOST_UNSORTED = 4096;
+  /** A key with more pushed events than this has them sorted by time too. */
+  private static final int MOST_UNSORTED = 4096;
 
-/** A sender chooses which numbers a key's events get, by the order of its rows. */
+  /** A sender chooses which numbers a key's events get, by the order of its rows. */
   private static final LongHash.Strategy KEYED =
       new LongHash.Strategy() {
         @Override
@@ -217,8 +217,18 @@ public final class KeyHistory {
     }
   }
 
-  /** The events of a span no longer count as pushed, so the bounds on the unsent ones no longer hold. */
-  void markUnsent(long fromMs, long untilMs, LaneEvents store) { if (sent != null) { sent.keySet().removeIf((long seq) -> { long timeMs = store.timeOf(seq); return timeMs >= fromMs && timeMs < untilMs; });
+  /**
+   * The events of a span no longer count as pushed, so the bounds on the unsent ones no longer
+   * hold.
+   */
+  void markUnsent(long fromMs, long untilMs, LaneEvents store) {
+    if (sent != null) {
+      sent.keySet()
+          .removeIf(
+              (long seq) -> {
+                long timeMs = store.timeOf(seq);
+                return timeMs >= fromMs && timeMs < untilMs;
+              });
       sent = sent.isEmpty() ? null : sent;
     }
     sentByTime = null;

@@ -1,10 +1,5 @@
 package dev.insitu.site.lane;
 
-import dev.insitu.site.archive.Archives;
-import dev.insitu.site.archive.Archive;
-import dev.insitu.site.archive.ArchiveIndex;
-import dev.insitu.site.archive.ArchivedEvents;
-import dev.insitu.site.log.SiteState;
 import dev.insitu.protocol.bounds.Steps;
 import dev.insitu.protocol.bounds.Terms;
 import dev.insitu.protocol.bounds.WeightLevel;
@@ -14,6 +9,10 @@ import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.Projection;
 import dev.insitu.protocol.message.Statement;
 import dev.insitu.rules.Event;
+import dev.insitu.site.archive.Archive;
+import dev.insitu.site.archive.ArchiveIndex;
+import dev.insitu.site.archive.ArchivedEvents;
+import dev.insitu.site.archive.Archives;
 import dev.insitu.site.filter.EventWeigher;
 import dev.insitu.site.filter.KeyLoad;
 import dev.insitu.site.index.EventIndex;
@@ -21,7 +20,7 @@ import dev.insitu.site.index.KeyEvents;
 import dev.insitu.site.index.KeyIndex;
 import dev.insitu.site.index.LaneIndex;
 import dev.insitu.site.log.Note;
-import dev.insitu.site.store.EventStore;
+import dev.insitu.site.log.SiteState;
 import dev.insitu.site.store.LaneEvents;
 import dev.insitu.site.store.PagedLog;
 import dev.insitu.site.store.RecentEvents;
@@ -44,7 +43,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>While a rule is in force, every event of the stream is in the {@link KeyIndex}, so a rule that
  * joins needs no index of its own. Most keys need no more, since the index shows that they are
- * under the allowances. A key gets a {@link KeyHistory} once anything is said of it, or once it is dear to read. A long lane has its events and histories in the {@link Archives} instead.
+ * under the allowances. A key gets a {@link KeyHistory} once anything is said of it, or once it is
+ * dear to read. A long lane has its events and histories in the {@link Archives} instead.
  */
 public final class LaneCache {
 
@@ -81,7 +81,8 @@ public final class LaneCache {
       this.index = new LaneIndex(site.store(), tape, lane, site.closedSeq());
       this.histories = new KeyHistories(store, tape);
     } else {
-      ArchivedEvents events = new ArchivedEvents(archives, lane, site.catalog().extras().getFilledListsList());
+      ArchivedEvents events =
+          new ArchivedEvents(archives, lane, site.catalog().extras().getFilledListsList());
       this.store = events;
       this.index = new ArchiveIndex(events, site::reportedSeq);
       this.histories = new StoredHistories(archives, lane.id(), store, index, site.closedMs());
@@ -392,7 +393,7 @@ public final class LaneCache {
 
   /** All that the site has said of a key: its pushed events from an instant on, then its terms. */
   public List<Note> restate(String key, long[] seqs) {
-        KeyHistory history = histories.get(key);
+    KeyHistory history = histories.get(key);
     List<Note> notes = new ArrayList<>();
     if (history == null) {
       return notes;

@@ -1,13 +1,15 @@
 package dev.insitu.site.lane;
 
-import java.util.List;
-import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
-import it.unimi.dsi.fastutil.ints.IntSortedSet;
 import it.unimi.dsi.fastutil.ints.Int2LongAVLTreeMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongSortedMap;
+import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
+import it.unimi.dsi.fastutil.ints.IntSortedSet;
+import java.util.List;
 
-/** The slots that reports have lately mentioned, so that a takeover reads only those from the disk. */
+/**
+ * The slots that reports have lately mentioned, so that a takeover reads only those from the disk.
+ */
 final class RecentMentions {
   private static final long GENERATION_MS = 120_000;
   private static final int ENTRY_BYTES = 40;

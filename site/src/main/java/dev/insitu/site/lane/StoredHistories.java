@@ -1,29 +1,30 @@
 package dev.insitu.site.lane;
 
-import java.util.LinkedHashMap;
-import dev.insitu.site.store.SavedEvent;
-import dev.insitu.site.archive.Archives;
-import dev.insitu.protocol.bounds.Terms;
-import java.util.LinkedHashSet;
-import java.util.Set;
-import dev.insitu.site.index.EventIndex;
-import dev.insitu.protocol.catalog.Lane;
-import dev.insitu.site.log.Note;
-import java.util.ArrayList;
-import dev.insitu.site.index.BlockKeys;
-import java.util.Iterator;
-import java.util.Map;
-import java.util.List;
-import java.util.Objects;
-import dev.insitu.site.store.LaneEvents;
-import org.jspecify.annotations.Nullable;
 import static dev.insitu.rules.EventBlock.MOST_ROWS;
 import static dev.insitu.rules.EventBlock.first;
 import static dev.insitu.rules.EventBlock.next;
 
+import dev.insitu.protocol.bounds.Terms;
+import dev.insitu.protocol.catalog.Lane;
+import dev.insitu.site.archive.Archives;
+import dev.insitu.site.index.BlockKeys;
+import dev.insitu.site.index.EventIndex;
+import dev.insitu.site.log.Note;
+import dev.insitu.site.store.LaneEvents;
+import dev.insitu.site.store.SavedEvent;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
 /**
- * The histories of a long lane. They lie in {@link HistoryRows}, which outlive the log, so their terms
- * need not be carried past each checkpoint. The heap holds those that were used last.
+ * The histories of a long lane. They lie in {@link HistoryRows}, which outlive the log, so their
+ * terms need not be carried past each checkpoint. The heap holds those that were used last.
  */
 public final class StoredHistories implements Histories {
   private static final int ENTRY_BYTES = 80;
@@ -129,7 +130,11 @@ public final class StoredHistories implements Histories {
 
   private void recount(String key, Entry entry) {
     cachedBytes -= entry.bytes;
-    entry.bytes = ENTRY_BYTES + (entry.history == null ? ENTRY_BYTES + key.length() : KeyHistories.bytesOf(entry.history));
+    entry.bytes =
+        ENTRY_BYTES
+            + (entry.history == null
+                ? ENTRY_BYTES + key.length()
+                : KeyHistories.bytesOf(entry.history));
     cachedBytes += entry.bytes;
   }
 
@@ -154,7 +159,9 @@ public final class StoredHistories implements Histories {
   public List<KeyHistory> bucketOf(int slot, long sinceMs) {
     int fromSlot = slot - slot % KeyHistories.SLOTS_PER_BUCKET;
     int untilSlot = fromSlot + KeyHistories.SLOTS_PER_BUCKET;
-    return mentions.reachesBackTo(sinceMs) ? ofSlots(mentions.slots(fromSlot, untilSlot, sinceMs)) : rows.read(fromSlot, untilSlot);
+    return mentions.reachesBackTo(sinceMs)
+        ? ofSlots(mentions.slots(fromSlot, untilSlot, sinceMs))
+        : rows.read(fromSlot, untilSlot);
   }
 
   @Override
@@ -183,7 +190,10 @@ public final class StoredHistories implements Histories {
   @Override
   public void forgetLoads() {
     rows.forgetLoads();
-    cached.values().stream().map(entry -> entry.history).filter(Objects::nonNull).forEach(history -> history.load = null);
+    cached.values().stream()
+        .map(entry -> entry.history)
+        .filter(Objects::nonNull)
+        .forEach(history -> history.load = null);
   }
 
   @Override
@@ -192,7 +202,8 @@ public final class StoredHistories implements Histories {
     if (++beat % SWEEP_EVERY_BEATS != 0 || archives.isAhead()) {
       return;
     }
-    for (KeyHistory stored : rows.next(Math.min(MOST_SWEPT, FEWEST_SWEPT + 4 * begunSinceSweep), nowMs)) {
+    for (KeyHistory stored :
+        rows.next(Math.min(MOST_SWEPT, FEWEST_SWEPT + 4 * begunSinceSweep), nowMs)) {
       if (shed(stored, lane, floorMs, nowMs)) {
         KeyHistory history = open(stored.key, nowMs);
         long[] before = history.sentSeqs();
@@ -201,7 +212,10 @@ public final class StoredHistories implements Histories {
         changed.add(history);
         recount(history);
       }
-      if (stored.lastSeenMs < floorMs && stored.terms.claimsOn() && idle.size() < MOST_IDLE && index.newest(stored.key, floorMs, 1).isEmpty()) {
+      if (stored.lastSeenMs < floorMs
+          && stored.terms.claimsOn()
+          && idle.size() < MOST_IDLE
+          && index.newest(stored.key, floorMs, 1).isEmpty()) {
         idle.add(stored.key);
       }
     }
@@ -223,7 +237,9 @@ public final class StoredHistories implements Histories {
   public void endMove(long budgetBytes) {
     changed.forEach(rows::write);
     changed.clear();
-    for (Iterator<Entry> each = cached.values().iterator(); cachedBytes > budgetBytes; each.remove()) {
+    for (Iterator<Entry> each = cached.values().iterator();
+        cachedBytes > budgetBytes;
+        each.remove()) {
       Entry oldest = each.next();
       // A key that floods would otherwise be read anew for every beat.
       if (oldest.usedBeat >= beat - 1 && oldest.bytes > budgetBytes / 16) {

@@ -1,9 +1,5 @@
 package dev.insitu.site.log;
 
-import java.util.LinkedHashMap;
-import dev.insitu.site.archive.Archives;
-import dev.insitu.site.archive.Archive;
-import dev.insitu.site.archive.SortedStore;
 import dev.insitu.protocol.catalog.CatalogDelta;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneCompiler;
@@ -14,6 +10,9 @@ import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Statement;
 import dev.insitu.protocol.proto.ListUpdate;
 import dev.insitu.site.WorkLimits;
+import dev.insitu.site.archive.Archive;
+import dev.insitu.site.archive.Archives;
+import dev.insitu.site.archive.SortedStore;
 import dev.insitu.site.index.Indexer;
 import dev.insitu.site.lane.FloodLimits;
 import dev.insitu.site.lane.LaneCache;
@@ -25,6 +24,7 @@ import dev.insitu.site.store.PagedLog;
 import dev.insitu.site.store.SavedEvent;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -53,7 +53,8 @@ public final class SiteState {
   private final FloodLimits floodLimits;
   private final PagedLog tape;
   private final EventStore store;
-  private final SiteLists lists; private final Archives archives;
+  private final SiteLists lists;
+  private final Archives archives;
   private final Indexer indexer;
   private final Map<Integer, LaneCache> lanes = new TreeMap<>();
   private final LaneCompiler compiler = new LaneCompiler();
@@ -90,7 +91,9 @@ public final class SiteState {
       Topology topology,
       FloodLimits floodLimits,
       PagedLog tape,
-      SiteLists lists, SortedStore archived, Entry.Checkpoint start) {
+      SiteLists lists,
+      SortedStore archived,
+      Entry.Checkpoint start) {
     this.lists = lists;
     this.floodLimits = floodLimits;
     this.tape = tape;
@@ -99,7 +102,8 @@ public final class SiteState {
 
     this.store =
         new EventStore(site, tape, start.nextSeq(), start.savedAtMs(), start.catalog().streams());
-    store.answerFrom(lists); this.archives = new Archives(site, archived, store, start.step());
+    store.answerFrom(lists);
+    this.archives = new Archives(site, archived, store, start.step());
     this.indexer = new Indexer(this);
     this.backlog = new ReportBuffer(start.nextReport());
     this.incarnation = start.incarnation();
@@ -350,7 +354,8 @@ public final class SiteState {
     } else if (move instanceof Entry.Checkpoint checkpoint) {
       pass(checkpoint);
     }
-    indexer.shelveHistories(); archives.endMove(step);
+    indexer.shelveHistories();
+    archives.endMove(step);
     return true;
   }
 
@@ -369,7 +374,8 @@ public final class SiteState {
       backlog = new ReportBuffer(checkpoint.nextReport());
       interrupted = false;
     }
-    archives.enter(incarnation.sinceMs()); doubt = checkpoint.doubt();
+    archives.enter(incarnation.sinceMs());
+    doubt = checkpoint.doubt();
     store.skipPublicSeqs(checkpoint.seqOffset());
     sealed = interrupted;
     epoch = checkpoint.step();
@@ -400,11 +406,15 @@ public final class SiteState {
         archiveFloorsMs.merge(cache.archive(), ownMs, Math::min);
       }
     }
-    floorMs = Math.min(reservedFromMs, Math.max(floorMs, closedMs() - Time.KEPT_MS - Time.LONGEST_WHOLE_WINDOW_MS));
-    archiveFloorsMs.forEach((archive, ownMs) -> {
-      archive.discountLeap(leapMs, closedMs());
-      archive.expireBefore(ownMs - 2 * Time.EARLIEST_MS);
-    });
+    floorMs =
+        Math.min(
+            reservedFromMs,
+            Math.max(floorMs, closedMs() - Time.KEPT_MS - Time.LONGEST_WHOLE_WINDOW_MS));
+    archiveFloorsMs.forEach(
+        (archive, ownMs) -> {
+          archive.discountLeap(leapMs, closedMs());
+          archive.expireBefore(ownMs - 2 * Time.EARLIEST_MS);
+        });
     if (expires) {
       tape.keepFrom(
           lanes().stream()
@@ -420,13 +430,14 @@ public final class SiteState {
   }
 
   /**
-   * A long lane does only until its archive has been filled. One of up to a day also does until its lists
-   * are, since its events are then selected anew.
+   * A long lane does only until its archive has been filled. One of up to a day also does until its
+   * lists are, since its events are then selected anew.
    */
   private boolean needsAllEvents(LaneCache cache) {
     return cache.archive() == null
         || cache.rules().stream().noneMatch(RuleState::isOpen)
-        || (cache.lane().withinMs() <= Time.LONGEST_WHOLE_WINDOW_MS && !catalog.extras().getFilledListsList().containsAll(cache.lane().lists()));
+        || (cache.lane().withinMs() <= Time.LONGEST_WHOLE_WINDOW_MS
+            && !catalog.extras().getFilledListsList().containsAll(cache.lane().lists()));
   }
 
   /** Whether events are kept for rules that were refused, or that the site has not heard of. */
@@ -509,7 +520,12 @@ public final class SiteState {
     lists.setFilled(later.extras().getFilledListsList());
     awaitingLists.clear();
     indexer.onNewRules();
-    lanes.forEach((id, cache) -> { if (cache.archive() != null && !compiled.containsKey(id)) { archives.dropLane(id); } });
+    lanes.forEach(
+        (id, cache) -> {
+          if (cache.archive() != null && !compiled.containsKey(id)) {
+            archives.dropLane(id);
+          }
+        });
     lanes.keySet().retainAll(compiled.keySet());
     for (Lane lane : compiled.values()) {
       LaneCache known = lanes.get(lane.id());

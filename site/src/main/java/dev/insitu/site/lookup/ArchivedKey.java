@@ -1,22 +1,23 @@
 package dev.insitu.site.lookup;
 
-import dev.insitu.rules.Event;
 import dev.insitu.protocol.message.FoundEvent;
-import java.util.List;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import dev.insitu.site.store.SavedEvent;
-import java.util.stream.IntStream;
-import java.util.ArrayList;
-import dev.insitu.rules.Value;
-import java.util.Optional;
-import dev.insitu.site.store.LaneEvents;
-import it.unimi.dsi.fastutil.longs.LongList;
-import dev.insitu.site.lane.LaneCache;
-import dev.insitu.protocol.proto.EventQuestion;
 import dev.insitu.protocol.proto.EventPlace;
-import it.unimi.dsi.fastutil.longs.LongComparators;
+import dev.insitu.protocol.proto.EventQuestion;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Value;
+import dev.insitu.site.lane.LaneCache;
+import dev.insitu.site.store.LaneEvents;
+import dev.insitu.site.store.SavedEvent;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongComparators;
+import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
 /** A key's events in the archives of all long lanes that have that key. */
 record ArchivedKey(List<LaneCache> lanes, EventQuestion question) {
   /** The archives have been shown all events before this number. */
@@ -24,11 +25,19 @@ record ArchivedKey(List<LaneCache> lanes, EventQuestion question) {
     return lanes.stream().mapToLong(lane -> lane.index().resumeSeq()).min().orElse(Long.MAX_VALUE);
   }
 
-  /** The highest numbers of so many of them, below a number and the place that the question gives. */
+  /**
+   * The highest numbers of so many of them, below a number and the place that the question gives.
+   */
   LongList candidates(long sinceMs, long untilSeq, int most) {
     LongSortedSet found = new LongAVLTreeSet(LongComparators.OPPOSITE_COMPARATOR);
     for (LaneCache lane : lanes) {
-      found.addAll(lane.index().before(question.getKey(), lane.firstSeqFrom(sinceMs), Math.min(untilSeq, firstExcluded(lane.store())), most));
+      found.addAll(
+          lane.index()
+              .before(
+                  question.getKey(),
+                  lane.firstSeqFrom(sinceMs),
+                  Math.min(untilSeq, firstExcluded(lane.store())),
+                  most));
     }
     return LongArrayList.toList(found.longStream().limit(most));
   }
@@ -39,7 +48,9 @@ record ArchivedKey(List<LaneCache> lanes, EventQuestion question) {
     }
     // No event's own number is higher than its public one.
     EventPlace before = question.getBefore();
-    return Math.min(events.firstSavedAfter(before.getSavedByMs()), before.hasSeq() ? before.getSeq() : Long.MAX_VALUE);
+    return Math.min(
+        events.firstSavedAfter(before.getSavedByMs()),
+        before.hasSeq() ? before.getSeq() : Long.MAX_VALUE);
   }
 
   /** Where the next answer goes on, if this candidate is its first. */
@@ -47,7 +58,10 @@ record ArchivedKey(List<LaneCache> lanes, EventQuestion question) {
     for (LaneCache lane : lanes) {
       SavedEvent saved = lane.store().get(seq);
       if (saved != null) {
-        return EventPlace.newBuilder().setSavedByMs(saved.savedAtMs()).setSeq(lane.store().publicSeq(seq) + 1).build();
+        return EventPlace.newBuilder()
+            .setSavedByMs(saved.savedAtMs())
+            .setSeq(lane.store().publicSeq(seq) + 1)
+            .build();
       }
     }
     throw new IllegalArgumentException(seq + " is no candidate");
@@ -60,10 +74,14 @@ record ArchivedKey(List<LaneCache> lanes, EventQuestion question) {
       SavedEvent saved = lane.store().get(seq);
       if (saved != null) {
         KeyLookup.asAsked(question, lane.lane().stream(), saved.event())
-            .ifPresent(event -> copies.add(new FoundEvent(lane.store().publicSeq(seq), saved.savedAtMs(), event)));
+            .ifPresent(
+                event ->
+                    copies.add(
+                        new FoundEvent(lane.store().publicSeq(seq), saved.savedAtMs(), event)));
       }
     }
-    return copies.stream().reduce(ArchivedKey::merge)
+    return copies.stream()
+        .reduce(ArchivedKey::merge)
         .filter(it -> !question.getBefore().hasSeq() || it.seq() < question.getBefore().getSeq());
   }
 
@@ -71,8 +89,12 @@ record ArchivedKey(List<LaneCache> lanes, EventQuestion question) {
     Event event = one.event();
     List<Value> values =
         IntStream.range(0, event.values().size())
-            .mapToObj(column -> (event.value(column) instanceof Value.Absent ? other.event() : event).value(column))
+            .mapToObj(
+                column ->
+                    (event.value(column) instanceof Value.Absent ? other.event() : event)
+                        .value(column))
             .toList();
-    return new FoundEvent(one.seq(), one.savedAtMs(), new Event(event.time(), event.site(), values));
+    return new FoundEvent(
+        one.seq(), one.savedAtMs(), new Event(event.time(), event.site(), values));
   }
 }

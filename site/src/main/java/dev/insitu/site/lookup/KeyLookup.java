@@ -1,10 +1,8 @@
 package dev.insitu.site.lookup;
 
-import java.util.List;
-import java.util.ArrayList;
-import dev.insitu.protocol.catalog.LaneRule;
 import com.google.protobuf.ByteString;
 import dev.insitu.protocol.catalog.Lane;
+import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.FoundEvent;
 import dev.insitu.protocol.proto.EventAnswer;
@@ -22,7 +20,9 @@ import dev.insitu.site.store.SavedEvent;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongComparators;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Answers one question about a key's events, in a few milliseconds at most. It goes back through
  * three stretches: the events that are too new for the key's index, the index, and those that are
- * too old for it. Before those come the events that long lanes have archived. Where it has to stop, the answer says what is left.
+ * too old for it. Before those come the events that long lanes have archived. Where it has to stop,
+ * the answer says what is left.
  */
 public final class KeyLookup {
   /** So many events without an index are read for one answer. It is a beat of a busy site. */
@@ -93,7 +94,9 @@ public final class KeyLookup {
             .orElse(null);
     List<LaneCache> longLanes = new ArrayList<>();
     for (Lane other : state.allLanes()) {
-      if (other.selection() != null && other.covers(state.site()) && other.hasKeyNamed(question.getStream(), question.getColumn())) {
+      if (other.selection() != null
+          && other.covers(state.site())
+          && other.hasKeyNamed(question.getStream(), question.getColumn())) {
         LaneCache cache = state.lane(other.id());
         if (cache != null && cache.index().isBuilt()) {
           longLanes.add(cache);
@@ -102,15 +105,20 @@ public final class KeyLookup {
         }
       }
     }
-    return Optional.of(new KeyLookup(
-                state.store(), question, lane.get().stream(), lane.get().key(), index, mostBytes).run(new ArchivedKey(longLanes, question)));
+    return Optional.of(
+        new KeyLookup(
+                state.store(), question, lane.get().stream(), lane.get().key(), index, mostBytes)
+            .run(new ArchivedKey(longLanes, question)));
   }
 
   private EventAnswer run(ArchivedKey archived) {
     long neededFrom = store.firstDatedFrom(sinceMs);
     long indexedFrom = Math.max(neededFrom, index == null ? store.nextSeq() : index.firstSeq());
     // Without an index, a search either covers all older events or does not begin.
-    long from = indexedFrom - neededFrom <= MOST_SCANNED ? neededFrom : Math.max(neededFrom, Math.min(indexedFrom, archived.untilSeq()));
+    long from =
+        indexedFrom - neededFrom <= MOST_SCANNED
+            ? neededFrom
+            : Math.max(neededFrom, Math.min(indexedFrom, archived.untilSeq()));
     searchedFrom = firstExcluded();
     boolean goesOn =
         index == null
@@ -120,17 +128,21 @@ public final class KeyLookup {
       scanBackTo(from);
     }
 
-    EventPlace rest = searchedFrom > from
-        ? EventPlace.newBuilder()
-              .setSavedByMs(Objects.requireNonNull(store.get(searchedFrom - 1)).savedAtMs())
-              .setSeq(store.publicSeq(searchedFrom - 1) + 1).build()
-        : takeArchived(archived);
+    EventPlace rest =
+        searchedFrom > from
+            ? EventPlace.newBuilder()
+                .setSavedByMs(Objects.requireNonNull(store.get(searchedFrom - 1)).savedAtMs())
+                .setSeq(store.publicSeq(searchedFrom - 1) + 1)
+                .build()
+            : takeArchived(archived);
     EventAnswer.Builder answer =
         EventAnswer.newBuilder()
             .setId(question.getId())
             .setStep(question.getStep())
             .setEvents(ByteString.copyFrom(found.toByteArray()));
-    if (rest != null) { answer.setRest(rest); }
+    if (rest != null) {
+      answer.setRest(rest);
+    }
     long keptFromMs = from > neededFrom ? store.datedBeforeMs(from - 1) : store.keptFromMs(stream);
     if (keptFromMs > sinceMs) {
       answer.setKeptFromMs(keptFromMs);
@@ -142,7 +154,8 @@ public final class KeyLookup {
   private @Nullable EventPlace takeArchived(ArchivedKey archived) {
     LongList candidates = archived.candidates(sinceMs, searchedFrom, MOST_CANDIDATES);
     for (int i = 0; i < candidates.size(); i++) {
-      Optional<FoundEvent> event = archived.get(candidates.getLong(i)).filter(it -> isInSpan(it.event().time()));
+      Optional<FoundEvent> event =
+          archived.get(candidates.getLong(i)).filter(it -> isInSpan(it.event().time()));
       if (i == MOST_CANDIDATES - 1 || (event.isPresent() && isFull())) {
         return archived.placeOf(candidates.getLong(i));
       } else if (event.isPresent()) {
@@ -154,7 +167,7 @@ public final class KeyLookup {
   }
 
   private boolean isFull() {
-    return count >= question.getMostEvents() ||  found.size() >= mostBytes;
+    return count >= question.getMostEvents() || found.size() >= mostBytes;
   }
 
   private long firstExcluded() {
@@ -211,7 +224,9 @@ public final class KeyLookup {
       }
       found.add(
           new FoundEvent(
-              store.publicSeq(seq), saved.savedAtMs(), asAsked(question, stream, saved.event()).orElseThrow()));
+              store.publicSeq(seq),
+              saved.savedAtMs(),
+              asAsked(question, stream, saved.event()).orElseThrow()));
       count++;
     }
     searchedFrom = Math.min(searchedFrom, from);

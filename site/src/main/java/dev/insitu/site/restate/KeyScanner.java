@@ -180,7 +180,10 @@ final class KeyScanner {
     int end = indexOfWanted(endSlot);
     List<Found> found = new ArrayList<>();
     for (LaneCache cache : state.lanes()) {
-      List<KeyHistory> bucket = end > first ? cache.histories().ofSlots(Arrays.copyOfRange(wanted, first, end)) : cache.bucketOf(nextSlot, isOfMentions() ? sinceMs : Time.MIN_TIME);
+      List<KeyHistory> bucket =
+          end > first
+              ? cache.histories().ofSlots(Arrays.copyOfRange(wanted, first, end))
+              : cache.bucketOf(nextSlot, isOfMentions() ? sinceMs : Time.MIN_TIME);
       int enough = found.size() + MOST_SELECTED;
       for (int i = countPassed(cache, bucket); i < bucket.size() && found.size() < enough; i++) {
         KeyHistory history = bucket.get(i);

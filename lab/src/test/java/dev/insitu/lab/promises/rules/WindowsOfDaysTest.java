@@ -1,22 +1,24 @@
 package dev.insitu.lab.promises.rules;
 
-import org.junit.jupiter.api.Tag;
-import dev.insitu.lab.simulator.Machine;
-import dev.insitu.protocol.codec.CommandCodec;
-import dev.insitu.coordinator.catalog.RuleStatus;
-import org.junit.jupiter.api.Test;
-import dev.insitu.lab.simulator.CoordinatorMachine;
-import java.util.List;
-import dev.insitu.lab.promises.Stage;
-import dev.insitu.protocol.message.Command;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
+
+import dev.insitu.coordinator.catalog.RuleStatus;
+import dev.insitu.lab.promises.Stage;
+import dev.insitu.lab.simulator.CoordinatorMachine;
+import dev.insitu.lab.simulator.Machine;
+import dev.insitu.protocol.codec.CommandCodec;
+import dev.insitu.protocol.message.Command;
+import java.util.List;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 
 /** Long lanes, whose events outlive the sites' logs. */
 @Tag("slow")
 class WindowsOfDaysTest {
   private static final long MINUTE = 60_000;
-  private static final String STREAM = "CREATE STREAM calls (caller TEXT, premium UNCERTAIN BOOLEAN);";
+  private static final String STREAM =
+      "CREATE STREAM calls (caller TEXT, premium UNCERTAIN BOOLEAN);";
   private static final String RULE =
       "CREATE RULE slow ON calls PARTITION BY caller WITHIN %s WHERE %s HAVING COUNT(*) >= %d WITH PROBABILITY >= 0.6;";
 
@@ -36,10 +38,13 @@ class WindowsOfDaysTest {
     stage.call("s2", 1, 0.9);
     stage.pass(2_000);
 
-    assertThat(stage.alerts()).singleElement().satisfies(alert -> {
-      assertThat(alert.probability()).isCloseTo(0.729 + 0.243 * 0.001, within(1e-12));
-      assertThat(alert.summary().countsFromMs()).isNegative();
-    });
+    assertThat(stage.alerts())
+        .singleElement()
+        .satisfies(
+            alert -> {
+              assertThat(alert.probability()).isCloseTo(0.729 + 0.243 * 0.001, within(1e-12));
+              assertThat(alert.summary().countsFromMs()).isNegative();
+            });
     assertThat(stage.gaps()).isEmpty();
   }
 
@@ -59,7 +64,9 @@ class WindowsOfDaysTest {
 
     stage.heal("s0");
     stage.pass(10_000);
-    assertThat(stage.alerts()).singleElement().satisfies(alert -> assertThat(alert.probability()).isCloseTo(0.972, within(1e-12)));
+    assertThat(stage.alerts())
+        .singleElement()
+        .satisfies(alert -> assertThat(alert.probability()).isCloseTo(0.972, within(1e-12)));
   }
 
   @Test
@@ -97,10 +104,13 @@ class WindowsOfDaysTest {
     stage.call("s2", 1, 0.9);
     stage.pass(2_000);
 
-    assertThat(stage.alerts()).singleElement().satisfies(alert -> {
-      assertThat(alert.probability()).isCloseTo(0.81, within(1e-12));
-      assertThat(alert.summary().countsFromMs()).isEqualTo(putMs);
-    });
+    assertThat(stage.alerts())
+        .singleElement()
+        .satisfies(
+            alert -> {
+              assertThat(alert.probability()).isCloseTo(0.81, within(1e-12));
+              assertThat(alert.summary().countsFromMs()).isEqualTo(putMs);
+            });
   }
 
   @Test
@@ -147,7 +157,9 @@ class WindowsOfDaysTest {
     stage.call("s1", 1, 0.9);
     stage.pass(2_000);
 
-    assertThat(stage.alerts()).extracting(alert -> alert.summary().countsFromMs()).containsExactly(putMs);
+    assertThat(stage.alerts())
+        .extracting(alert -> alert.summary().countsFromMs())
+        .containsExactly(putMs);
   }
 
   @Test
@@ -190,6 +202,8 @@ class WindowsOfDaysTest {
   private RuleStatus status() {
     CoordinatorMachine lead = stage.active();
     return lead.coordinator().ruleStatuses(lead.nowMs()).orElseThrow().stream()
-        .filter(rule -> rule.name().equals("slow")).findAny().orElseThrow();
+        .filter(rule -> rule.name().equals("slow"))
+        .findAny()
+        .orElseThrow();
   }
 }

@@ -1,6 +1,5 @@
 package dev.insitu.protocol.codec.link;
 
-import org.jspecify.annotations.Nullable;
 import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.cluster.FeatureLevel;
@@ -24,6 +23,7 @@ import dev.insitu.protocol.message.Message.Scan;
 import dev.insitu.protocol.message.Message.Subscribe;
 import dev.insitu.rules.Schema;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Codes the messages that keep a cluster going. Each number is coded against its last value. */
 final class ControlModel {
@@ -79,7 +79,8 @@ final class ControlModel {
 
   private final boolean hasLongLanes;
 
- ControlModel(Coder coder) { this.hasLongLanes = coder.format() >= FeatureLevel.V9.linkFormat();
+  ControlModel(Coder coder) {
+    this.hasLongLanes = coder.format() >= FeatureLevel.V9.linkFormat();
     this.numbers = new NumberModel(coder, last.length);
     this.hasCredits = coder.format() >= FeatureLevel.V9.linkFormat();
     this.counts = new NumberModel(coder, 1);
@@ -175,11 +176,15 @@ final class ControlModel {
     return new LaneSpec(
         (int) number(Field.LANE, given.id()),
         constants.code(PLAN, given.plan(), Plan.values()),
-        counts.list(0, given.members(), BLANK_MEMBER, this::member), hasLongLanes ? keep(given.keep()) : null); }
+        counts.list(0, given.members(), BLANK_MEMBER, this::member),
+        hasLongLanes ? keep(given.keep()) : null);
+  }
 
   private LaneSpec.@Nullable Keep keep(LaneSpec.@Nullable Keep given) {
     String text = text(given == null ? "" : given.text());
-    return text.isEmpty() ? null : new LaneSpec.Keep(text, bound(given == null ? 0 : given.countsFromMs()));
+    return text.isEmpty()
+        ? null
+        : new LaneSpec.Keep(text, bound(given == null ? 0 : given.countsFromMs()));
   }
 
   private LaneSpec.Member member(LaneSpec.Member given) {

@@ -17,7 +17,9 @@ final class SummaryModel {
   private enum Field {
     EVENTS,
     TOTALS,
-    STEPS, COUNTS_FROM }
+    STEPS,
+    COUNTS_FROM
+  }
 
   private final NumberModel numbers;
   private final FlagModel isComplete;
@@ -40,7 +42,8 @@ final class SummaryModel {
         numbers.code(Field.EVENTS.ordinal(), given.eventCount()),
         isComplete.code(0, given.complete()),
         numbers.list(Field.TOTALS.ordinal(), given.totals(), BLANK_TOTAL, this::total),
-        numbers.list(Field.STEPS.ordinal(), given.steps(), "", step -> names.code(0, step)), numbers.code(Field.COUNTS_FROM.ordinal(), given.countsFromMs() + 1) - 1);
+        numbers.list(Field.STEPS.ordinal(), given.steps(), "", step -> names.code(0, step)),
+        numbers.code(Field.COUNTS_FROM.ordinal(), given.countsFromMs() + 1) - 1);
   }
 
   private AlertSummary.Total total(AlertSummary.Total given) {
