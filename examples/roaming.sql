@@ -33,3 +33,13 @@ WHERE premium
 HAVING COUNT(*) >= 15
 WITH PROBABILITY >= 0.8
 QUIET 8 HOURS;
+
+-- A SIM starts a premium call at one site while its premium call at another is still running.
+CREATE RULE in_two_places ON located_calls
+PARTITION BY caller WITHIN 1 HOUR
+PATTERN (running started)
+DEFINE running AS premium,
+       started AS premium AND started.site <> running.site
+         AND started.time < running.time + 1000 * running.seconds
+WITH PROBABILITY >= 0.8
+QUIET 1 HOUR;

@@ -31,3 +31,16 @@ tests:
       18000000,s0,open,0,0,600,9,0.95,18
     alerts:
       - {key: early, end: 17999999}
+
+  - name: a premium call begins elsewhere before the first has ended, but not as it ends or at the same site
+    rule: in_two_places
+    events: |
+      time,site,caller,x,y,seconds,charge,premium
+      0,s0,cloned,0,0,60,9,0.9
+      0,s0,redials,0,0,60,9,0.9
+      0,s0,confers,0,0,60,9,0.9
+      30000,s0,confers,0,0,60,9,0.9
+      59999,s1,cloned,0,0,60,9,0.9
+      60000,s1,redials,0,0,60,9,0.9
+    alerts:
+      - {key: cloned, end: 59999, probability: 0.81}

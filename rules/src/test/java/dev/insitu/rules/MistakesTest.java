@@ -110,7 +110,7 @@ class MistakesTest {
           x AS          | x ON ^z AS                | does not read a stream z | use s
           AS NOT b      | AS n > ^y.n               | y is not an earlier step | PATTERN
           (x x) DEFINE  | (y y z x) DEFINE z AS n > ^y.n, | occurs once        | name of its own
-          (x x) DEFINE  | (x z) DEFINE z AS n > ^x.n, | step x is uncertain    | last step that compares
+          (x x) DEFINE  | (x z) DEFINE z AS n = ^x.n, | step x is uncertain    | last step that compares
           (x x) DEFINE  | (y z x) DEFINE z AS u > ^y.n, | only on certain columns | AND
           (x x) DEFINE  | (y c z x) DEFINE z AS y.n > ^c.n, | only one earlier step | remove
           (x x) DEFINE  | (y c z d x) DEFINE z AS n > y.n, d AS n > ^c.n, | every combination | the one before it

@@ -174,6 +174,10 @@ public final class Ordeal {
     } else if (seed >= FIRST_CRAMPED_SEED && !isFullRange && !isUsual) {
       world.workLimits = smallLimits(new SplittableRandom(47 * seed + 31));
     }
+    if (seed >= FIRST_LONG_SEED && forRange.nextBoolean()) {
+      // Most histories of long lanes are then read back from the store.
+      world.indexBytes = 16_384L << forRange.nextInt(4);
+    }
     this.laggingRules =
         new LaggingRules(
             new SplittableRandom(41 * seed + 23),

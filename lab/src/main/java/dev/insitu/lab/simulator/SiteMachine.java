@@ -176,7 +176,7 @@ public final class SiteMachine extends Machine {
     Site fresh =
         new Site(name, topology, world.floodLimits, new HeapPages(), this, this::proposeAfterWork);
     archives.clear();
-    fresh.keepArchivesIn(archives);
+    fresh.keepArchivesIn(archives); fresh.limitIndexes(world.indexBytes);
     return fresh;
   }
 

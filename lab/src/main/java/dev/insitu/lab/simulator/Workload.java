@@ -1,5 +1,6 @@
 package dev.insitu.lab.simulator;
 
+import dev.insitu.lab.traffic.RandomPairs;
 import dev.insitu.lab.traffic.RandomExtendedRules;
 import dev.insitu.lab.traffic.RandomJoins;
 import dev.insitu.lab.traffic.RandomListRules;
@@ -80,7 +81,7 @@ final class Workload {
 
   String ruleText(String name) {
     boolean isJoin = withJoins && random.nextInt(withLongWindows ? 2 : 5) > 0;
-    String text = isJoin ? RandomJoins.ruleText(source, name) : textOnOneStream(name);
+    String text = isJoin ? RandomJoins.ruleText(source, name) : withJoins && random.nextInt(3) == 0 ? RandomPairs.ruleText(source, name) : textOnOneStream(name);
     if (!withLongWindows || random.nextInt(5) == 0) {
       return text;
     }

@@ -64,7 +64,10 @@ public final class World {
 
   public FloodLimits floodLimits = FloodLimits.USUAL;
 
-  public WorkLimits workLimits = WorkLimits.USUAL;
+/** See {@code Site#limitIndexes}. */
+ long indexBytes = Long.MAX_VALUE;
+
+public WorkLimits workLimits = WorkLimits.USUAL;
 
   /** A site takes so many times the counted time of its work for rules that lag. */
   public long catchUpSlowdown;

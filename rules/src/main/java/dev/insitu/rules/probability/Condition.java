@@ -139,7 +139,8 @@ public interface Condition {
     return world -> Expressions.evaluate(operand, world);
   }
 
-  private static int order(Value left, Value right) {
+  /** Compares two texts or two numbers. */
+ static int order(Value left, Value right) {
     return left instanceof Value.Text text
         ? text.text().compareTo(((Value.Text) right).text())
         : Numbers.compare(left, right);

@@ -54,11 +54,11 @@ final class PermutedSteps implements SequenceEvaluator.Reading {
     return read;
   }
 
-  private static List<Condition> tests(List<Step> stage, Odds odds) {
+  static List<Condition> tests(List<Step> stage, Odds odds) {
     return stage.stream().map(step -> odds.condition(step.predicate())).toList();
   }
 
-  private static double[] suits(List<Condition> tests, Odds odds, Event event, WorkBudget work) {
+  static double[] suits(List<Condition> tests, Odds odds, Event event, WorkBudget work) {
     work.charge((long) TRANSITION_UNITS * tests.size() + odds.cost(event));
     double[] chances = new double[1 << tests.size()];
     double any =

@@ -1,5 +1,6 @@
 package dev.insitu.rules.probability;
 
+import java.util.Optional;
 import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.EventBlock;
@@ -27,11 +28,13 @@ public final class SequenceEvaluator implements Evaluator {
   /** One for each stage. */
   private final List<Odds> odds;
 
+ private final Optional<UncertainPair> pair;
+
   public SequenceEvaluator(Rule rule, Rule.Sequence body) {
     this.rule = rule;
     this.body = body;
     name = rule.text().intern();
-    threshold = Threshold.of(rule);
+    threshold = Threshold.of(rule); pair = UncertainPair.of(rule.stream(), rule.sites(), body);
     plain = new PatternEvaluator(rule, new Rule.Pattern(body.steps()));
     odds =
         body.stages().stream()
@@ -59,6 +62,9 @@ public final class SequenceEvaluator implements Evaluator {
   @Override
   public double probability(List<Event> events, WorkBudget work) {
     EventSeries window = EventSeries.of(events);
+    if (pair.isPresent()) {
+      return window.isPaged() ? window.folded(name, paged -> pair.get().probability(paged, work)) : pair.get().probability(events, work);
+    }
     if (window.isPaged()) {
       return window.folded(
           name,
