@@ -82,7 +82,8 @@ final class Workload {
   String ruleText(String name) {
     boolean isJoin = withJoins && random.nextInt(withLongWindows ? 2 : 5) > 0;
     String text = isJoin ? RandomJoins.ruleText(source, name) : withJoins && random.nextInt(3) == 0 ? RandomPairs.ruleText(source, name) : textOnOneStream(name);
-    if (!withLongWindows || random.nextInt(5) == 0) {
+    // The checker would take too long over one key that has all events of hours.
+ if (!withLongWindows || random.nextInt(5) == 0 || !text.contains("PARTITION BY")) {
       return text;
     }
     String window =
