@@ -316,10 +316,9 @@ public final class Coordinator {
     return dispatcher.stats();
   }
 
-  /** How much heap the keys would take that have been moved to the disk. */
-  public long spilledBytes() {
-    return memory.spillArea().totalBytes();
-  }
+  public MemoryBudget memory() {
+return memory;
+}
 
   public Progress progress(long nowMs) {
     return Progress.of(topology, streams, dispatcher, nowMs);
@@ -516,7 +515,7 @@ public final class Coordinator {
     boolean alertsWait =
         proposer.outbox().isBehind()
             || alertLog.rules().stream().anyMatch(rule -> proposer.isFull(rule.rule().name()));
-    memory.update(dispatcher.stats());
+    memory.tick();
     OverloadDetector.Overload load =
         overload.endRound(dispatcher.stats(), alertsWait, nowMs, router::send);
     pauseRules(load, nowMs);

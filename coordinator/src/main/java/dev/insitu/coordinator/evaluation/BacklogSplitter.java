@@ -63,7 +63,7 @@ final class BacklogSplitter {
     return PushedEvent.between(events, span.firstMs(), span.lastMs()).size();
   }
 
-  static KeyEvaluation.Input withEnds(KeyEvaluation.Input input, Span ends) {
+  private static KeyEvaluation.Input withEnds(KeyEvaluation.Input input, Span ends) {
     return new KeyEvaluation.Input(
         input.key(),
         ends,

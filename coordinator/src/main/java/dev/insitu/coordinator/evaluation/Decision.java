@@ -50,16 +50,7 @@ public record Decision(
 
   /** The same, with the pending ends left to the key's next turn. */
   public Decision withoutPending() {
-    return leaving(Span.hull(waiting, pending), null);
-  }
-
-  /** The same, with other ends left open. */
-  Decision leaving(@Nullable Span nowWaiting, @Nullable Span nowPending) {
-    return new Decision(
-        alerts,
-        nowWaiting,
-        nowPending,
-        suspended,
+    return new Decision(alerts, Span.hull(waiting, pending), null, suspended,
         pull,
         exhibits,
         needsBeat,
@@ -67,12 +58,7 @@ public record Decision(
         quietUntilMs);
   }
 
-  /** The same, with a pull that leaves out the sites which hold floods. */
-  Decision sparingUnlimited() {
-    PullPlan sparing = pull == null ? null : pull.sparingUnlimited();
-    return new Decision(
-        alerts, waiting, pending, suspended, sparing, exhibits, needsBeat, cutShort, quietUntilMs);
-  }
+  
 
   /** The same for a longer stretch, whose later ends are left to the next turn, as is any pull. */
   Decision cutShortBefore(Span later) {

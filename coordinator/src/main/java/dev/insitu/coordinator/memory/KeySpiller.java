@@ -137,7 +137,7 @@ public final class KeySpiller {
   }
 
   private long spill(LaneState lane, KeyStateStore.Spill wanted) {
-    long freed = lane.spill(wanted, environment.memory());
+    long freed = lane.spill(wanted);
     isCounted &= freed == 0;
     return freed;
   }

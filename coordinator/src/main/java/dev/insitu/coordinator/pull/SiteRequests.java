@@ -74,7 +74,7 @@ public final class SiteRequests {
    * a key takes far longer than a slice does, so the pulls don't wait for that.
    */
   public void pullOn(OpenKey key) {
-    if (!key.state.isPaged() || key.backlog.isPaused()) {
+    if (!key.state.isPaged() ) {
       return;
     }
     for (Obligation owed : key.obligations) {

@@ -245,21 +245,9 @@ public final class WindowFetch {
         large ? WeightLevel.NONE : WeightLevel.UNLIMITED - 1, ceilings(), span, lane.context());
   }
 
-  /**
-   * A client can't make a key large. A revision can, but on a full disk it stops short of what
-   * would have the key's events dropped.
-   */
+  /** A client can't make a key large, though a revision can. */
   private boolean mayGather(boolean urgent) {
-    OpenKey open = lane.openKey(key);
-    KeyState state = lane.peek(key);
-    return (open == null || !open.backlog.isPaused() || holdersOfFlood().isEmpty())
-        && (urgent
-            ? !environment.memory().isLarge(state)
-                || LargeKeyTransfer.sitesAbove(
-                            WeightLevel.UNLIMITED - 1, ceilings(), span, lane.context())
-                        .isEmpty()
-                    && environment.memory().mayGrow(state)
-            : environment.memory().mayGrow(state));
+    return !urgent || !environment.memory().isLarge(lane.peek(key)) || LargeKeyTransfer.sitesAbove(WeightLevel.UNLIMITED - 1, ceilings(), span, lane.context()).isEmpty();
   }
 
   public void cancel() {

@@ -4,7 +4,6 @@ import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeyEvaluation;
 import dev.insitu.coordinator.gaps.DeletedRuleGaps;
 import dev.insitu.coordinator.liveness.Timeouts;
-import dev.insitu.coordinator.memory.DecidedFloods;
 import dev.insitu.coordinator.pending.KeysInProgress;
 import dev.insitu.coordinator.pending.ListedWindows;
 import dev.insitu.coordinator.pending.PendingLister;
@@ -58,7 +57,7 @@ public final class LaneEvaluator {
 
   private final OpenKeys open;
   private final IntPredicate mayWorkOff;
-  private final DecidedFloods floods = new DecidedFloods();
+  
 
   /** All lanes of the shard. A rule that was replaced may have ended in any of them. */
   private final Collection<LaneEvaluator> lanes;
@@ -105,7 +104,7 @@ public final class LaneEvaluator {
 
   void tick() {
     inProgress.tick();
-    floods.poll(state, environment.memory());
+    
     for (Obligation owed : costly()) {
       if (owed.background != null && deletedRules.mayGiveUp(owed.key, owed.background)) {
         owed.cancelBackground();
@@ -152,13 +151,12 @@ public final class LaneEvaluator {
     OpenKey key = next.key;
     EvaluationContext context = state.context();
     key.takeRecheckIfDue(context.nowMs());
-    if (key.backlog.keepWithin(
-        environment.memory(), key.openFromMs(), state.evictBeforeMs(), context)) {
+    if (state.keepWithinHeap(key)) {
       open.table.take(next);
       open.wake(next);
       return UNITS_PER_WRITING;
     }
-    floods.watch(key, environment.memory(), context.nowMs());
+    
     oweGapIfExpired(key, context);
     key.forgetAnsweredProposals(alert -> isLogged(key, alert));
     long units = evaluate(key, workClass, next.isPostponed(context));

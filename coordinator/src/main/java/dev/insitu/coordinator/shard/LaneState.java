@@ -140,9 +140,28 @@ public final class LaneState {
     store.addHeldBytes(bySeat);
   }
 
-  /** Moves idle keys to the disk, and returns how much heap that has freed. Large ones stay. */
-  public long spill(KeyStateStore.Spill wanted, MemoryBudget memory) {
-    return store.spill(wanted, state -> open.contains(state.key) || memory.isLarge(state));
+  /** Moves idle keys to the disk, and returns how much heap that has freed. */
+  public long spill(KeyStateStore.Spill wanted) {
+    long freed = 0;
+    for (KeyState state : store.idleObjects()) {
+      if (freed < wanted.bytes() && memory.isLarge(state)) {
+        freed += state.heapBytes();
+        memory.page(state);
+        freed -= state.heapBytes();
+      }
+    }
+    return freed + store.spill(wanted, memory::isLarge);
+  }
+
+  /** Pages a key that is too large, and returns whether it has more to write at its next turn. */
+  boolean keepWithinHeap(OpenKey key) {
+    if (!memory.mayHold(key.state)) {
+      // A pulled event has the window before its own looked at again.
+      long neededFromMs =
+          Math.min(key.openFromMs(), context.nowMs()) - 2 * (lane().withinMs() + Time.GRAIN_MS);
+      key.state.evictBefore(Time.floor(Math.min(neededFromMs, evictBeforeMs())));
+    }
+    return !memory.mayHold(key.state) && memory.page(key.state) && key.state.needsPaging();
   }
 
   public void discard() {

@@ -122,7 +122,7 @@ public final class ParkedKeys {
         && !key.any(owed -> owed.suspended != null || owed.background != null)
         && key.proposed.isEmpty()
         && !key.backlog.hasDelays()
-        && !key.backlog.isPaused()
+        
         && !key.state.parties().isEmpty();
   }
 

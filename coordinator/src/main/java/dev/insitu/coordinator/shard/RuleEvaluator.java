@@ -3,7 +3,6 @@ package dev.insitu.coordinator.shard;
 import dev.insitu.coordinator.evaluation.Decision;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeyEvaluation;
-import dev.insitu.coordinator.evaluation.PausedKeySplitter;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.pull.PullRound;
 import dev.insitu.coordinator.pull.SiteRequests;
@@ -89,7 +88,7 @@ final class RuleEvaluator {
         input(owed.key, member, ends, member.isPreparing() || isNext && mayRaise(owed.key, member));
     WorkBudget work = WorkBudget.of(budget);
     try {
-      act(owed, input, PausedKeySplitter.decide(input, resumedMs(owed.key, member), work), context);
+      act(owed, input, KeyEvaluation.decide(input, work), context);
     } catch (WorkBudget.Exceeded overrun) {
       moveToBackground(owed, input);
     }
@@ -139,7 +138,7 @@ final class RuleEvaluator {
     KeyEvaluation.Input input = input(key, member, ends, true, context);
     Decision decision;
     try {
-      decision = PausedKeySplitter.decide(input, resumedMs(key, member), work);
+      decision = KeyEvaluation.decide(input, work);
     } catch (WorkBudget.Exceeded overrun) {
       return false;
     }
@@ -151,9 +150,7 @@ final class RuleEvaluator {
     return decision.isUrgent();
   }
 
-  private long resumedMs(OpenKey key, LaneRule member) {
-    return key.backlog.resumedMs(member, environment.memory());
-  }
+  
 
   private boolean mayRaise(OpenKey key, LaneRule member) {
     return !lane.isHeldUpElsewhere(key, member)
@@ -190,10 +187,10 @@ final class RuleEvaluator {
     owed.background = costly;
     owed.awaits = Blocker.COSTLY_KEY;
     owed.behindSinceMs = Time.MAX_TIME;
-    long resumedMs = resumedMs(owed.key, member);
+    
     costly.work.start(
         member.rule(),
-        work -> PausedKeySplitter.decide(input, resumedMs, work),
+        work -> KeyEvaluation.decide(input, work),
         decision -> finish(owed, costly, input, decision),
         environment.workers(),
         shard);

@@ -1,4 +1,6 @@
 package dev.insitu.coordinator.state;
+import java.util.function.Supplier;
+import java.util.function.BooleanSupplier;
 
 import java.util.Arrays;
 import java.util.Map;
@@ -12,8 +14,22 @@ public class InMemoryKeyDisk implements KeyDisk {
   private final NavigableMap<byte[], byte[]> rows =
       new ConcurrentSkipListMap<>(Arrays::compareUnsigned);
 
+  private final BooleanSupplier isFull;
+
+  public InMemoryKeyDisk() {
+    this(() -> false);
+  }
+
+  public InMemoryKeyDisk(BooleanSupplier isFull) {
+    this.isFull = isFull;
+  }
+
   @Override
-  public byte @Nullable [] get(byte[] name) {
+  public @Nullable Supplier<byte[]> keep(byte[] page) {
+    return isFull.getAsBoolean() ? null : () -> page;
+  }
+
+  @Override public byte @Nullable [] get(byte[] name) {
     return rows.get(name);
   }
 
@@ -28,7 +44,10 @@ public class InMemoryKeyDisk implements KeyDisk {
 
   @Override
   public boolean put(byte[] name, byte[] value) {
-    rows.put(name, value);
+    if (isFull.getAsBoolean()) {
+return false;
+}
+rows.put(name, value);
     return true;
   }
 

@@ -36,8 +36,7 @@ public final class KeyState {
   /** The most that weighing a key under one rule may take. */
   public static final long WEIGHING_UNITS = WorkBudget.UNITS_PER_MILLISECOND / 2;
 
-  /** About so many of a site's events stay when most are evicted, and at most one in so many. */
-  private static final int KEPT_ON_EVICTION = 32;
+  
 
   /** Evicting fewer harmless events than this saves less than fetching them might cost. */
   private static final int LEAST_HARMLESS = 2;
@@ -226,18 +225,18 @@ public final class KeyState {
     return position < newer.size() ? newer.get(position).timeMs() : Time.MAX_TIME;
   }
 
-  /** Whether its events lie in a {@link PageStore}, or are on their way there. */
+  /** Whether its events lie in a {@link KeyDisk}, or are on their way there. */
   public boolean isPaged() {
     return pages != null;
   }
 
   /**
-   * Writes those of its events that have just come to the store, and some more. Returns false if
-   * the store has no room.
+   * Writes those of its events that have just come to the disk, and some more. Returns false if
+   * the disk has no room.
    *
    * @param mostHeld how many ordinary events one evaluation may then hold
    */
-  public boolean page(PageStore store, int mostHeld) {
+  public boolean page(KeyDisk disk, int mostHeld) {
     onChange.run();
     settle();
     if (pages == null) {
@@ -248,7 +247,7 @@ public final class KeyState {
     }
     long units = WRITTEN_AT_ONCE + newUnits;
     newUnits = 0;
-    return pages.write(store, units);
+    return pages.write(disk, units);
   }
 
   /** Whether {@link #page} has more to write. */
@@ -606,59 +605,7 @@ public final class KeyState {
     recount();
   }
 
-  /**
-   * Drops the events of the sites that hold the most, and returns those sites. A few are kept, as
-   * they hold windows pending if such a site is cut off.
-   */
-  public Set<SiteId> evictMost() {
-    return evictMostUntil(Time.MAX_TIME);
-  }
-
-  /** The same, but the events after this instant stay. */
-  public Set<SiteId> evictMostUntil(long lastMs) {
-
-    if (pages != null) {
-      return evictMostOf(pages, new Span(Time.MIN_TIME, lastMs));
-    }
-    List<PushedEvent> old = PushedEvent.between(events(), Time.MIN_TIME, lastMs);
-    Map<SiteId, List<PushedEvent>> bySite =
-        old.stream().collect(Collectors.groupingBy(PushedEvent::site));
-    int least = old.size() / (2 * Math.max(1, bySite.size()));
-    bySite.values().removeIf(own -> own.size() <= least);
-    old.removeIf(event -> bySite.containsKey(event.site()));
-    for (Party party : parties) {
-      List<PushedEvent> own = bySite.getOrDefault(party.site, List.of());
-      for (int i = own.size() - 1;
-          i >= 0;
-          i -= Math.max(KEPT_ON_EVICTION, own.size() / KEPT_ON_EVICTION)) {
-        party.knownFromMs = Math.max(party.knownFromMs, own.get(i).timeMs() + 1);
-        events.add(own.get(i));
-        unmerged++;
-      }
-    }
-    events.trimToSize();
-    recount();
-    return bySite.keySet();
-  }
-
-  private Set<SiteId> evictMostOf(PagedEvents paged, Span old) {
-    settle();
-    List<PushedEvent> all = PushedEvent.between(paged.list(), old.firstMs(), old.lastMs());
-    long lengthMs = all.isEmpty() ? 0 : all.get(all.size() - 1).timeMs() - all.get(0).timeMs();
-    Map<SiteId, Integer> counts = paged.countBySite(old);
-    int least = all.size() / (2 * Math.max(1, counts.size()));
-    counts.values().removeIf(count -> count <= least);
-    for (SiteId site : counts.keySet()) {
-      List<PushedEvent> sample = paged.sample(site, old, 1 + 2 * lengthMs / KEPT_ON_EVICTION);
-      int kept = Math.min(sample.size(), 1 + counts.getOrDefault(site, 0) / KEPT_ON_EVICTION);
-      Party party = partyOf(site);
-      party.knownFromMs = Math.max(party.knownFromMs, sample.get(sample.size() - 1).timeMs() + 1);
-      paged.remove(site, old);
-      paged.addAll(sample.subList(sample.size() - kept, sample.size()));
-    }
-    unpageIfFew(paged);
-    return counts.keySet();
-  }
+  
 
   /**
    * Evicts the events before an instant, with the terms of the rules that had ended by then, unless

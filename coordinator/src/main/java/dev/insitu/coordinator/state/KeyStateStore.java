@@ -1,4 +1,6 @@
 package dev.insitu.coordinator.state;
+import java.util.LinkedHashSet;
+import java.util.Set;
 
 import dev.insitu.protocol.bounds.Terms;
 import dev.insitu.protocol.catalog.Lane;
@@ -63,6 +65,9 @@ public final class KeyStateStore {
   private final SiteIds sites;
   private final PackedKeys packed = new PackedKeys();
   private final KeyObjects objects = new KeyObjects();
+  /** Those of the objects that are closed, and too large to pack. */
+  private final Set<KeyState> idle = new LinkedHashSet<>();
+
   private final SpilledKeys spilled;
   private final ArrayDeque<KeyName> prefetched = new ArrayDeque<>();
   private int nextSpilledPart;
@@ -91,8 +96,9 @@ public final class KeyStateStore {
       KeyName name = nameOf(key);
       byte[] bytes = packed.remove(name);
       state = read(key, name, bytes != null ? bytes : spilled.take(key));
-      objects.add(state);
-    }
+      objects.add(state); } else {
+idle.remove(state);
+}
     return state;
   }
 
@@ -143,16 +149,23 @@ public final class KeyStateStore {
     if (state.crowdedMs() < evictBeforeMs) {
       state.evictBefore(Time.floor(evictBeforeMs));
     }
-    if (isSmall(state) || spilled.isTaken(state.key)) {
-      // A paged key is too large to pack, and is not as it was when it was spilled.
-      byte[] bytes = state.isPaged() ? new byte[0] : KeyStateCodec.pack(state);
-      if (spilled.putBackIfUnchanged(state.key, bytes)) {
-        objects.remove(state);
-      } else if (isSmall(state)) {
-        objects.remove(state);
-        packed.add(state.name, bytes);
-      }
+    boolean isSmall = isSmall(state);
+    // A paged key is too large to pack, and is not as it was when it was spilled.
+    boolean packs = isSmall || spilled.isTaken(state.key) && !state.isPaged();
+    byte[] bytes = packs ? KeyStateCodec.pack(state) : new byte[0];
+    if (spilled.putBackIfUnchanged(state.key, bytes)) {
+      objects.remove(state);
+    } else if (isSmall) {
+      objects.remove(state);
+      packed.add(state.name, bytes);
+    } else {
+      idle.add(state);
     }
+  }
+
+  /** The closed keys that are too large to pack, those that were closed first at the front. */
+  public List<KeyState> idleObjects() {
+    return List.copyOf(idle);
   }
 
   /** Drops what has expired of a key that is not open. */
@@ -174,12 +187,12 @@ public final class KeyStateStore {
    * Moves idle keys to the disk, and returns about how much heap that has freed. Each call goes on
    * with the parts at which the last one ended.
    *
-   * @param busy the keys that somebody holds as objects
+   * @param stays the keys that are too large to be written at once
    */
-  public long spill(Spill wanted, Predicate<KeyState> busy) {
+  public long spill(Spill wanted, Predicate<KeyState> stays) {
     long freed = 0;
     for (int part = 0; part < wanted.parts() && freed < wanted.bytes(); part++) {
-      freed += nextSpilledPart == 0 ? spillObjects(wanted, busy, wanted.bytes() - freed) : 0;
+      freed += nextSpilledPart == 0 ? spillObjects(wanted, stays, wanted.bytes() - freed) : 0;
       freed += spillPart(nextSpilledPart, wanted.beforeBeat(), wanted.bytes() - freed);
       nextSpilledPart = (nextSpilledPart + (freed < wanted.bytes() ? 1 : 0)) % PackedKeys.PARTS;
     }
@@ -197,24 +210,25 @@ public final class KeyStateStore {
         });
     long freed = 0;
     for (byte[] one : old) {
-      if (freed < bytes && spilled.add(one)) {
-        packed.remove(KeyName.of(KeyStateCodec.keyOf(one)));
-        freed += PackedKeys.heapBytes(one);
+      if (freed >= bytes || !spilled.add(one)) {
+        break;
       }
+      packed.remove(KeyName.of(KeyStateCodec.keyOf(one)));
+      freed += PackedKeys.heapBytes(one);
     }
     return freed;
   }
 
-  private long spillObjects(Spill wanted, Predicate<KeyState> busy, long bytes) {
+  private long spillObjects(Spill wanted, Predicate<KeyState> stays, long bytes) {
     long freed = 0;
-    for (KeyState state : objects.all().filter(busy.negate()).toList()) {
+    for (KeyState state : idleObjects()) {
       if (freed < bytes
-          && !state.parties.isEmpty()
-          && !state.isPaged()
+          && !stays.test(state)
           && state.lastBeat < wanted.beforeBeat()
           && spilled.add(KeyStateCodec.pack(state))) {
         objects.remove(state);
-        freed += state.heapBytes();
+idle.remove(state);
+freed += state.heapBytes();
       }
     }
     return freed;

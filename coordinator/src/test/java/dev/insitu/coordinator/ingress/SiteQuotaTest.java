@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.coordinator.memory.MemoryBudget;
 import dev.insitu.coordinator.state.InMemoryKeyDisk;
-import dev.insitu.coordinator.state.PageStore;
 import dev.insitu.coordinator.state.SiteIds;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.cluster.Topology;
@@ -43,7 +42,7 @@ class SiteQuotaTest {
     long heapBytes = (long) heapMb << 20;
     quota =
         new SiteQuota(
-            MemoryBudget.forHeap(heapBytes, new InMemoryKeyDisk(), PageStore.SIMULATED), SITES);
+            MemoryBudget.forHeap(heapBytes, new InMemoryKeyDisk()), SITES);
 
     assertThat(flood(first)).isBetween(heapBytes / 3, heapBytes - FIXED_BYTES);
   }

@@ -72,7 +72,7 @@ class KeyStateTest {
     assertThat(state.chargedSite()).isEqualTo(other);
     pushAt(one, 7, 600);
     assertThat(state.chargedSite()).isEqualTo(one);
-    state.evictMost();
+    state.evictBefore(8);
     pushAt(other, 8, 100);
     assertThat(state.chargedSite()).isEqualTo(other);
   }

@@ -2,7 +2,6 @@ package dev.insitu.lab.simulator;
 
 import dev.insitu.coordinator.memory.MemoryBudget;
 import dev.insitu.coordinator.shard.PieceLimits;
-import dev.insitu.coordinator.state.PageStore;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.Command;
@@ -80,8 +79,8 @@ public final class World {
   /** How many events of one key a coordinator holds, or 0 to go by the budget. */
   public int eventsOfOneKey;
 
-  /** Where the coordinators put the events of keys that are too large for their budget. */
-  public PageStore pageStore = PageStore.SIMULATED;
+  /** By a coordinator's name, whether its scratch disk is full. */
+public Predicate<String> hasFullDisk = name -> false;
 
   /**
    * If set, every machine's cluster time is exactly simulated time plus this. Otherwise each goes

@@ -89,7 +89,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   private final ListService lists;
   private final OverviewCollector overviews;
   private final InvestigationService investigations;
-  private final ScratchFile scratch;
+  
   private final WorkerPool workers;
   private final RocksDbKeyDisk keyDisk;
   private final CoreThread livenessThread;
@@ -114,7 +114,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
     keyDisk =
         new RocksDbKeyDisk(
             runtime.config().data().resolve("scratch"), RocksDbKeyDisk.RESERVE_BYTES);
-    scratch = new ScratchFile(runtime.config().data().resolve("scratch/large-keys"));
+    
     workers =
         new WorkerPool(
             Runtime.getRuntime().availableProcessors(),
@@ -159,6 +159,12 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
     metrics.coreGauge("insitu_unreachable_sites", "Sites not heard", () -> unreachable.size());
   }
 
+  private Optional<String> keysHindrance() {
+    return coordinator.memory().isOutOfRoom()
+        ? Optional.of("a key has outgrown its heap, and its disk is full")
+        : workers.hindrance();
+  }
+
   private void sampleLags() {
     long nowMs = runtime.nowMs();
     List<String> rules = logService.state().rules().stream().map(it -> it.rule().name()).toList();
@@ -172,7 +178,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
         config.topology(),
         runtime.script(),
         config.plan(),
-        MemoryBudget.forHeap(Runtime.getRuntime().maxMemory(), keyDisk, scratch),
+        MemoryBudget.forHeap(Runtime.getRuntime().maxMemory(), keyDisk),
         runtime.links(),
         logService.state(),
         logService.proposer(),
@@ -228,7 +234,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
     workers.close();
     keyDisk.close();
     logService.close();
-    scratch.close();
+    
   }
 
   @Override
@@ -269,10 +275,10 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
       LivenessTracker liveness = coordinator.liveness();
       Runnable poll =
           () -> {
-            liveness.setWarm(WarmupCluster.isDone() && coordinator.hasCompiledRules());
+            liveness.setWarm(WarmupCluster.isDone() && coordinator.hasCompiledRules() && !coordinator.memory().isDiskFull());
             liveness.setCommitting(runtime.log().reachesLeader(Timeouts.LOG_SILENCE_MS));
             workers.watch(monotonicMs());
-            boolean fit = runtime.hindrance().or(workers::hindrance).isEmpty();
+            boolean fit = runtime.hindrance().or(this::keysHindrance).isEmpty();
             liveness.poll(fit, monotonicMs(), runtime.nowMs());
           };
       // While the links are not read, silence says nothing, so their stalls must count as pauses.
@@ -375,7 +381,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   public Optional<String> hindrance() {
     return runtime
         .hindrance()
-        .or(workers::hindrance)
+        .or(this::keysHindrance)
         .or(
             () ->
                 coordinator

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.insitu.coordinator.shard.ShardStats;
-import dev.insitu.coordinator.state.PageStore;
 import dev.insitu.lab.promises.GatewayStage;
 import dev.insitu.lab.promises.Stage;
 import dev.insitu.lab.simulator.CoordinatorMachine;
@@ -58,7 +57,7 @@ class FloodingKeyTest {
             3,
             world -> {
               world.budgetBytes = BUDGET_BYTES;
-              world.pageStore = PageStore.FULL;
+              world.hasFullDisk = name -> true;
             });
     long startMs = stage.active().nowMs();
     stage.relay(40, () -> stage.flood(800, i -> "+113", i -> "+2"));
@@ -132,7 +131,7 @@ class FloodingKeyTest {
 
   @Test
   void aFloodWhoseSiteComesAndGoesGetsItsAlert() {
-    Stage stage = floodThenFlap(PageStore.SIMULATED);
+    Stage stage = floodThenFlap(false);
 
     assertThat(stage.alerts()).hasSize(1);
     assertThat(stage.gaps()).isEmpty();
@@ -140,7 +139,7 @@ class FloodingKeyTest {
 
   @Test
   void aFloodThatExpiresOnAFullDiskWhileItsSiteComesAndGoesLeavesAGap() {
-    Stage stage = floodThenFlap(PageStore.FULL);
+    Stage stage = floodThenFlap(true);
 
     assertThat(stage.alerts()).isEmpty();
     assertThat(stage.gaps())
@@ -151,14 +150,14 @@ class FloodingKeyTest {
                     && floodEndMs <= gap.untilMs());
   }
 
-  private Stage floodThenFlap(PageStore store) {
+  private Stage floodThenFlap(boolean disksAreFull) {
     Stage stage =
         new Stage(
             COUNT_RULE.formatted(1_500, "1 HOUR"),
             1,
             world -> {
               world.eventsOfOneKey = 300;
-              world.pageStore = store;
+              world.hasFullDisk = name -> disksAreFull;
               world.floodLimits = new FloodLimits(64, 1_024);
             });
     for (int tick = 0; tick < 50; tick++) {
@@ -232,7 +231,7 @@ class FloodingKeyTest {
             world -> {
               world.budgetBytes = 2_400_000;
               world.eventsOfOneKey = 2_200;
-              world.pageStore = diskIsFull ? PageStore.FULL : PageStore.SIMULATED;
+              world.hasFullDisk = name -> diskIsFull;
               world.floodLimits = new FloodLimits(64, 1_024);
             });
     List<String> phones = IntStream.range(0, 8).mapToObj(i -> "+" + i).toList();

@@ -3,7 +3,6 @@ package dev.insitu.lab.promises.isolation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import dev.insitu.coordinator.state.PageStore;
 import dev.insitu.lab.promises.Stage;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.Command;
@@ -28,7 +27,7 @@ class PagedKeyTest {
       "WHERE premium HAVING COUNT(*) >= 4 WITH PROBABILITY >= 0.3 QUIET 1 HOUR";
 
   private final List<Event> saved = new ArrayList<>();
-  private PageStore disk = PageStore.SIMULATED;
+  private boolean disksAreFull;
   private Stage stage;
 
   @ParameterizedTest
@@ -91,7 +90,7 @@ class PagedKeyTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void anAlertIsRevisedWithTheFloodOfASiteThatReturns(boolean diskIsFullAtFirst) {
-    disk = diskIsFullAtFirst ? PageStore.FULL : disk;
+    disksAreFull = diskIsFullAtFirst;
     start(COUNT);
     stage.cut("s0");
     stage.pass(5_000);
@@ -102,7 +101,7 @@ class PagedKeyTest {
     stage.heal("s0");
     stage.pass(60_000);
     if (diskIsFullAtFirst) {
-      disk = PageStore.SIMULATED;
+      disksAreFull = false;
       stage.pass(90_000);
     }
 
@@ -145,7 +144,7 @@ class PagedKeyTest {
             1,
             world -> {
               world.eventsOfOneKey = EVENTS_OF_ONE_KEY;
-              world.pageStore = page -> disk.write(page);
+              world.hasFullDisk = name -> disksAreFull;
               world.floodLimits = new FloodLimits(16, 256);
             });
   }

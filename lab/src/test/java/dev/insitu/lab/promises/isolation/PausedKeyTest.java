@@ -3,7 +3,6 @@ package dev.insitu.lab.promises.isolation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.coordinator.liveness.Timeouts;
-import dev.insitu.coordinator.state.PageStore;
 import dev.insitu.lab.promises.Stage;
 import dev.insitu.lab.simulator.Machine;
 import dev.insitu.protocol.message.Command;
@@ -19,7 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class PausedKeyTest {
   private static final long MINUTE_MS = 60_000;
 
-  private PageStore disk = PageStore.FULL;
+  private boolean disksAreFull = true;
 
   private final Stage stage =
       new Stage(
@@ -31,7 +30,7 @@ class PausedKeyTest {
           1,
           world -> {
             world.eventsOfOneKey = 300;
-            world.pageStore = page -> disk.write(page);
+            world.hasFullDisk = name -> disksAreFull;
             world.floodLimits = new FloodLimits(64, 1_024);
           });
 
@@ -75,7 +74,7 @@ class PausedKeyTest {
   void theFloodGetsItsVerdictOnceTheDiskHasRoomAgain() {
     flood(1);
     stage.pass(5 * MINUTE_MS);
-    disk = PageStore.SIMULATED;
+    disksAreFull = false;
     stage.pass(2 * MINUTE_MS);
 
     assertThat(stage.alerts()).singleElement().matches(alert -> alert.unheard().isEmpty());
