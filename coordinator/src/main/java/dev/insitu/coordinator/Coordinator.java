@@ -502,6 +502,7 @@ return memory;
     boolean lead =
         assignment.active() && assignment.lead().equals(node) && assignment.owned() != Shards.NONE;
     supervisor.poll(lead, timeConfirmed, nowMs);
+memory.tick();
     if (!assignment.active()) {
       return;
     }
@@ -515,7 +516,7 @@ return memory;
     boolean alertsWait =
         proposer.outbox().isBehind()
             || alertLog.rules().stream().anyMatch(rule -> proposer.isFull(rule.rule().name()));
-    memory.tick();
+    
     OverloadDetector.Overload load =
         overload.endRound(dispatcher.stats(), alertsWait, nowMs, router::send);
     pauseRules(load, nowMs);
