@@ -1,4 +1,5 @@
 package dev.insitu.coordinator.evaluation;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.SiteIds;
@@ -40,7 +41,7 @@ public final class Allowances {
 
   private final Roster roster;
   private final OfRule none;
-  private final Map<Integer, OfRule> byRule;
+  private final Int2ObjectOpenHashMap<OfRule> byRule;
 
   /** By the id of the rule. No set is empty. */
   private final Map<Integer, Set<SiteId>> leftOut;
@@ -56,13 +57,11 @@ public final class Allowances {
             0,
             Map.of(),
             Long.MAX_VALUE,
-            Map.of()),
-        Map.of(),
-        Map.of());
+            Map.of()), new Int2ObjectOpenHashMap<>(0), Map.of());
   }
 
   private Allowances(
-      Roster roster, OfRule none, Map<Integer, OfRule> byRule, Map<Integer, Set<SiteId>> leftOut) {
+      Roster roster, OfRule none, Int2ObjectOpenHashMap<OfRule> byRule, Map<Integer, Set<SiteId>> leftOut) {
     this.roster = roster;
     this.none = none;
     this.byRule = byRule;
@@ -71,7 +70,7 @@ public final class Allowances {
 
   /** The same, as if no site had announced anything yet. */
   public Allowances withoutAnnouncements() {
-    return new Allowances(roster, none, Map.of(), leftOut);
+    return new Allowances(roster, none, new Int2ObjectOpenHashMap<>(0), leftOut);
   }
 
   /** Null until the site has opened the rule, and this coordinator has heard so. */
@@ -195,8 +194,8 @@ public final class Allowances {
   }
 
   private Allowances with(Lane lane, LaneRule rule, OfRule later) {
-    Map<Integer, OfRule> changed = new HashMap<>(byRule);
-    changed.keySet().removeIf(id -> lane.member(id) == null);
+    Int2ObjectOpenHashMap<OfRule> changed = byRule.clone();
+changed.keySet().removeIf((int id) -> lane.member(id) == null);
     changed.put(rule.id(), later);
     return new Allowances(roster, none, changed, leftOut);
   }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * busy key would else grow with the square of the outage's length.
  */
 final class BacklogSplitter {
-  /** A part is at least a window long, and has at least so many events. */
+  /** A part adds as many events as its first window has, and at least so many. */
   private static final int LEAST_EVENTS = 64;
 
   /** A part is split off only if the whole has so many times its events. */
@@ -27,32 +27,30 @@ final class BacklogSplitter {
   static Decision decide(
       KeyEvaluation.Input whole, Function<KeyEvaluation.Input, Decision> evaluate) {
     Span rest = whole.ends();
+Span pending = null;
     for (Span part; (part = firstPart(whole, rest)) != null; ) {
-      Decision decision = evaluate.apply(withEnds(whole, part));
+      Decision decision = evaluate.apply(withEnds(whole, part)).afterPending(pending);
       Span later = new Span(part.lastMs() + 1, rest.lastMs());
       if (!decision.alerts().isEmpty()) {
         return decision.cutShortBefore(later);
-      } else if (!decision.isFinal()) {
-        break;
-      }
+      } else if (decision.waiting() != null || decision.suspended() != null) { break; }
+pending = decision.pending() == null ? null : later.hull(decision.pending());
       rest = later;
     }
-    return evaluate.apply(withEnds(whole, rest));
+    return evaluate.apply(withEnds(whole, rest)).afterPending(pending);
   }
 
   /** Null if the ends are to be evaluated together. */
   private static @Nullable Span firstPart(KeyEvaluation.Input input, Span ends) {
     List<PushedEvent> events = input.key().events();
     int first = PushedEvent.indexOf(events, ends.firstMs());
-    if (first + LEAST_EVENTS >= events.size() || !input.key().context().unheard().isEmpty()) {
+    long withinMs = input.key().rule().withinMs();
+    int last =
+        first + Math.max(LEAST_EVENTS, first - PushedEvent.indexOf(events, ends.firstMs() - withinMs));
+    if (last >= events.size()) {
       return null;
     }
-    long withinMs = input.key().rule().withinMs();
-    Span part =
-        new Span(
-            ends.firstMs(),
-            Math.max(
-                events.get(first).timeMs() + withinMs, events.get(first + LEAST_EVENTS).timeMs()));
+    Span part = new Span(ends.firstMs(), events.get(last).timeMs());
     return LEAST_PARTS * count(events, part.events(withinMs))
             <= count(events, ends.events(withinMs))
         ? part

@@ -38,9 +38,9 @@ public record Decision(
    */
   public record Raised(Command.Alert alert, long savedAfterMs, List<Command.Counted> counted) {}
 
-  /** Whether no end is left open, for whatever reason. */
-  public boolean isFinal() {
-    return waiting == null && pending == null && suspended == null;
+  /** The same, for ends that follow some pending ones. */
+  Decision afterPending(@Nullable Span earlier) {
+    return earlier == null ? this : leaving(waiting, earlier.hull(pending));
   }
 
   /** Whether it raises an alert, or waits for nothing slower than a beat or an urgent pull. */
@@ -50,7 +50,11 @@ public record Decision(
 
   /** The same, with the pending ends left to the key's next turn. */
   public Decision withoutPending() {
-    return new Decision(alerts, Span.hull(waiting, pending), null, suspended,
+    return leaving(Span.hull(waiting, pending), null);
+  }
+
+  private Decision leaving(@Nullable Span nowWaiting, @Nullable Span nowPending) {
+    return new Decision(alerts, nowWaiting, nowPending, suspended,
         pull,
         exhibits,
         needsBeat,

@@ -28,8 +28,7 @@ public final class KeySpiller {
   /** A key is old if none of its pushed events was saved within this time. */
   private static final long OLD_MS = 600_000;
 
-  /** It is a little less than the share above which large keys stop growing. */
-  private static final double SHARE_FOR_OLD = 0.7;
+  
 
   /** A rule that lags gives way before it is paused, and before any source is refused. */
   private static final double SHARE_FOR_BACKLOGS = 0.85;
@@ -45,6 +44,7 @@ public final class KeySpiller {
 
   private static final double SHARE_FOR_RESUMED = 1.4;
   private static final double SHARE_SPARED = 0.125;
+private static final double SHARE_UNCOUNTED = 0.01;
   private static final int LEAST_SPARED = 2;
   private static final int MOST_RESUMED = 1024;
 
@@ -66,14 +66,32 @@ public final class KeySpiller {
   /** Whether the heap has been counted in this tick, and no key parked or spilled since. */
   private boolean isCounted;
 
+private long countedBytes;
+
   public KeySpiller(int shard, ShardEnvironment environment, Map<Integer, LaneState> lanes) {
     this.shard = shard;
     this.environment = environment;
     this.lanes = lanes;
   }
 
+  /** Call it after each batch. The count by site is worth its time only if much has changed. */
+  public void onApplied() {
+    if (Math.abs(heapBytes() - countedBytes) > SHARE_UNCOUNTED * budgetBytes() / Shards.COUNT) {
+      count();
+    }
+  }
+
+  private long heapBytes() {
+    long bytes = 0;
+    for (LaneState lane : lanes.values()) {
+      bytes += lane.heapBytes();
+    }
+    return bytes;
+  }
+
   /** Tells the other shards and the sites' quotas what this one holds now. It walks no keys. */
-  public void count() {
+  private void count() {
+    countedBytes = heapBytes();
     environment.memory().use().note(shard, lanes.values(), environment.sites());
     isCounted = true;
   }
@@ -81,7 +99,7 @@ public final class KeySpiller {
   /** Call it about once a second. */
   public void tick() {
     count();
-    if (excessOver(SHARE_FOR_OLD) > 0) {
+    if (excessOver(MemoryBudget.SHARE_FOR_COLD) > 0) {
       parkReplayed();
       spillOld();
       parkBacklogs();
@@ -122,7 +140,7 @@ public final class KeySpiller {
   }
 
   private void spillOld() {
-    long bytes = Math.min(excessOver(SHARE_FOR_OLD), OLD_BYTES_PER_TICK);
+    long bytes = Math.min(excessOver(MemoryBudget.SHARE_FOR_COLD), OLD_BYTES_PER_TICK);
     for (LaneState lane : lanes.values()) {
       long beat = (lane.context().nowMs() - OLD_MS) / lane.context().beatMs();
       bytes -= spill(lane, new KeyStateStore.Spill(beat, PARTS_PER_TICK, bytes));

@@ -15,8 +15,8 @@ import java.util.concurrent.atomic.AtomicLong;
  * all used by recent keys, and the {@link KeySpiller} moves others to the disk. Large keys are paged well before that, so that they are never the reason. Safe for concurrent use.
  */
 public final class MemoryBudget {
-  /** Large keys grow only while less than this share of the budget is used. */
-  private static final double SHARE_FOR_GROWTH = 0.75;
+  /** Large keys and old ones stay on the heap only while less than this share is used. */
+  static final double SHARE_FOR_COLD = 0.7;
 
   /** A number that a crowd of thousands dials has fewer events than this, and never waits. */
   private static final int LARGE_EVENTS = 1 << 14;
@@ -131,11 +131,11 @@ public final class MemoryBudget {
 
   /** Whether a key may keep all its events on the heap. */
   public boolean mayHold(KeyState key) {
-    return !isLarge(key) || !key.isPaged() && fits(key, SHARE_FOR_GROWTH);
-  }
+    return !isLarge(key) || !key.isPaged() && key.heldEvents() < eventsOfOneKey && hasRoom();
+}
 
-  private boolean fits(KeyState key, double share) {
-    return key.heldEvents() < eventsOfOneKey && use.totalBytes() < share * bytes;
+private boolean hasRoom() {
+return use.totalBytes() < SHARE_FOR_COLD * bytes;
   }
 
   /** Moves some of a key's events to the disk, and returns whether that had room. */
@@ -144,10 +144,14 @@ public final class MemoryBudget {
     boolean written = key.page(disk, Math.max(1, eventsOfOneKey / 8));
     if (!written) {
       isDiskFull = true;
-      if (!fits(key, 1)) {
-        ticksOut.set(TICKS_OUT);
-      }
     }
     return written;
+  }
+
+  /** Call it if a verdict needs events that could not be paged. */
+  public void onNoRoomForKey() {
+    if (!hasRoom()) {
+      ticksOut.set(TICKS_OUT);
+    }
   }
 }

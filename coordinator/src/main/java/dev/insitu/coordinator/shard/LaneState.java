@@ -1,4 +1,5 @@
 package dev.insitu.coordinator.shard;
+import dev.insitu.coordinator.memory.HeapUse;
 
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeySnapshot;
@@ -136,6 +137,11 @@ public final class LaneState {
     return store.keysOf(part, selection);
   }
 
+  /** About the heap that its keys take, with the work that is open on them. */
+  public long heapBytes() {
+    return store.heldBytes() + (long) HeapUse.OPEN_KEY_BYTES * open.size();
+  }
+
   public void addHeldBytes(long[] bySeat) {
     store.addHeldBytes(bySeat);
   }
@@ -146,7 +152,10 @@ public final class LaneState {
     for (KeyState state : store.idleObjects()) {
       if (freed < wanted.bytes() && memory.isLarge(state)) {
         freed += state.heapBytes();
-        memory.page(state);
+        if (!memory.page(state)) {
+          // No verdict waits for these events, and their sites still have them.
+          state.evictBefore(Time.floor(context.nowMs()));
+        }
         freed -= state.heapBytes();
       }
     }
@@ -155,13 +164,18 @@ public final class LaneState {
 
   /** Pages a key that is too large, and returns whether it has more to write at its next turn. */
   boolean keepWithinHeap(OpenKey key) {
-    if (!memory.mayHold(key.state)) {
-      // A pulled event has the window before its own looked at again.
-      long neededFromMs =
-          Math.min(key.openFromMs(), context.nowMs()) - 2 * (lane().withinMs() + Time.GRAIN_MS);
-      key.state.evictBefore(Time.floor(Math.min(neededFromMs, evictBeforeMs())));
+    if (memory.mayHold(key.state)) {
+      return false;
     }
-    return !memory.mayHold(key.state) && memory.page(key.state) && key.state.needsPaging();
+    // A pulled event has the window before its own looked at again.
+    long neededFromMs =
+        Math.min(key.openFromMs(), context.nowMs()) - 2 * (lane().withinMs() + Time.GRAIN_MS);
+    key.state.evictBefore(Time.floor(Math.min(neededFromMs, evictBeforeMs())));
+    if (!memory.mayHold(key.state) && !memory.page(key.state)) {
+      memory.onNoRoomForKey();
+      return false;
+    }
+    return key.state.needsPaging();
   }
 
   public void discard() {

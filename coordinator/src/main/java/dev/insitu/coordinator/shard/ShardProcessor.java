@@ -150,7 +150,7 @@ final class ShardProcessor {
     coverage.deferred().setHasNearKeys(!Shards.contains(batch.sites().lackingNearKeys(), id));
     StatementPrefetcher.forEach(batch.statements(), lanes.values(), this::apply);
     if (!batch.statements().isEmpty()) {
-      spiller.count();
+      spiller.onApplied();
     }
     // Lookups that ended just before a site returned have left it out. Their keys ask again.
     if (returned || progress.hasAbsentSite()) {

@@ -14,7 +14,11 @@ import org.jspecify.annotations.Nullable;
 final class KeyObjects {
   private final Map<String, Entry> byKey = new HashMap<>();
   private final List<Entry> changed = new ArrayList<>();
-  private final SeatBytes bytes = new SeatBytes();
+  private final SeatBytes bytes;
+
+KeyObjects(SeatBytes bytes) {
+this.bytes = bytes;
+}
 
   private final class Entry implements Runnable {
     final KeyState state;
@@ -79,7 +83,7 @@ final class KeyObjects {
     }
   }
 
-  void addHeldBytes(long[] bySeat) {
+  void countChanged() {
     for (Entry entry : changed) {
       entry.place = -1;
       entry.uncount();
@@ -90,6 +94,6 @@ final class KeyObjects {
       }
     }
     changed.clear();
-    bytes.addTo(bySeat);
+    
   }
 }

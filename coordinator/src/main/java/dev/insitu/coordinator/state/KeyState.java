@@ -542,14 +542,10 @@ public final class KeyState {
   private double claimedPartOfHit(LaneRule rule, Span span) {
     double part = 0;
     for (Party party : parties) {
-      Terms.OfRule terms = party.terms.of(rule.id());
       part +=
           party.isMissing(span.firstMs())
               ? 1
-              : rule.partOfHit(
-                  Math.min(
-                      terms.claimed().highest(span.firstMs(), span.lastMs()),
-                      terms.limit().highest(span.firstMs(), span.lastMs())));
+              : rule.partOfHit(party.terms.highest(rule.id(), span.firstMs(), span.lastMs()));
     }
     return part;
   }
@@ -638,8 +634,9 @@ public final class KeyState {
     if (parked != null) {
       return;
     }
-    dropBefore(timeMs);
-    Set<SiteId> pushers = sitesIn(Span.from(timeMs));
+    if (hasEvents()) {
+dropBefore(timeMs);
+}
     for (Party party : parties) {
       party.terms = party.terms.forgetBefore(timeMs, lane);
       party.knownFromMs = party.isMissing(timeMs) ? party.knownFromMs : Time.MIN_TIME;
@@ -648,7 +645,7 @@ public final class KeyState {
         party ->
             party.terms.equals(Terms.SILENT)
                 && !party.isMissing(timeMs)
-                && !pushers.contains(party.site));
+                && !party.hasEvents());
     heaviest = null;
     if (notable) {
       notable = false;

@@ -38,9 +38,15 @@ final class KeyStateCodec {
   /** The start of the key's packed state, by which it is found. */
   static byte[] prefix(String key) {
     ByteWriter text = new ByteWriter(USUAL_BYTES);
+    text.writeByte(0);
     text.writeKey(key);
-    ByteWriter out = new ByteWriter(text.size() + USUAL_BYTES);
-    out.writeBytes(text.toByteArray());
+    byte[] bytes = text.toByteArray();
+    if (bytes.length <= Byte.MAX_VALUE) {
+      bytes[0] = (byte) (bytes.length - 1);
+      return bytes;
+    }
+    ByteWriter out = new ByteWriter(bytes.length + USUAL_BYTES);
+    out.writeBytes(Arrays.copyOfRange(bytes, 1, bytes.length));
     return out.toByteArray();
   }
 

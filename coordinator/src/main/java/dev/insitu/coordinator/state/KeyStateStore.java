@@ -63,8 +63,9 @@ public final class KeyStateStore {
   }
 
   private final SiteIds sites;
-  private final PackedKeys packed = new PackedKeys();
-  private final KeyObjects objects = new KeyObjects();
+  private final SeatBytes held = new SeatBytes();
+private final PackedKeys packed = new PackedKeys(held);
+  private final KeyObjects objects = new KeyObjects(held);
   /** Those of the objects that are closed, and too large to pack. */
   private final Set<KeyState> idle = new LinkedHashSet<>();
 
@@ -241,8 +242,13 @@ freed += state.heapBytes();
 
   /** Adds about how much heap each site's statements take to an array that is indexed by seat. */
   public void addHeldBytes(long[] bySeat) {
-    packed.addHeldBytes(bySeat);
-    objects.addHeldBytes(bySeat);
+    objects.countChanged();
+held.addTo(bySeat);
+}
+
+public long heldBytes() {
+objects.countChanged();
+return held.total();
   }
 
   /** As how many ordinary events a party with these terms counts in memory. */

@@ -14,9 +14,13 @@ public final class PackedKeys {
   private final @Nullable PackedPart[] parts = new PackedPart[PARTS];
 
   /** Each key counts for its {@link KeyState#chargedSite}. */
-  private final SeatBytes bytes = new SeatBytes();
+  private final SeatBytes bytes;
 
   private int size;
+
+PackedKeys(SeatBytes bytes) {
+this.bytes = bytes;
+}
 
   /** Stores the state of a key that is not here, unless it is blank. */
   void add(KeyName name, byte[] packed) {
@@ -35,9 +39,7 @@ public final class PackedKeys {
     return size;
   }
 
-  void addHeldBytes(long[] bySeat) {
-    bytes.addTo(bySeat);
-  }
+  
 
   int touchSlot(KeyName name) {
     PackedPart part = parts[name.part];

@@ -144,8 +144,11 @@ final class PackedPart {
   }
 
   private int addShort(byte[] packed) {
-    if (usedBytes + 1 + packed.length > shorts.length) {
+    int neededBytes = usedBytes + 1 + packed.length;
+    if (neededBytes > shorts.length && liveBytes < (1 - SPARE / 2) * usedBytes) {
       compact(1 + packed.length);
+    } else if (neededBytes > shorts.length) {
+      shorts = Arrays.copyOf(shorts, (int) ((1 + SPARE) * (liveBytes + 1 + packed.length)));
     }
     int place = usedBytes + 1;
     shorts[usedBytes] = (byte) packed.length;

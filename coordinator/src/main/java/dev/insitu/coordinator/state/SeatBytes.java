@@ -6,7 +6,14 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 public final class SeatBytes {
   private long[] bySeat = LongArrays.EMPTY_ARRAY;
 
-  public void add(int seat, long bytes) {
+  private long total;
+
+long total() {
+return total;
+}
+
+public void add(int seat, long bytes) {
+total += bytes;
     bySeat = LongArrays.grow(bySeat, seat + 1);
     bySeat[seat] += bytes;
   }

@@ -57,6 +57,16 @@ public record Terms(Steps shared, List<OfRule> own) {
     return position >= 0 ? own.get(position) : new OfRule(rule, shared, Steps.UNLIMITED);
   }
 
+  /** No less than the rule's ceiling is from one instant to another, but for the allowance. */
+  public int highest(int rule, long firstMs, long lastMs) {
+    int position = own.isEmpty() ? -1 : positionOf(rule);
+    return position < 0
+        ? shared.highest(firstMs, lastMs)
+        : Math.min(
+            own.get(position).claimed().highest(firstMs, lastMs),
+            own.get(position).limit().highest(firstMs, lastMs));
+  }
+
   /** The terms after a statement. Sites and coordinators both keep theirs with this. */
   public Terms after(Statement.OfKey statement) {
     if (statement instanceof Statement.Claim claim) {
@@ -111,6 +121,9 @@ public record Terms(Steps shared, List<OfRule> own) {
 
   /** Drops the steps that ended before this instant, and the rules that have left the lane. */
   public Terms forgetBefore(long timeMs, Lane lane) {
+    if (own.isEmpty() && shared.stepAt(timeMs) == 0) {
+      return this;
+    }
     UnaryOperator<Steps> forget = steps -> steps.forgetBefore(timeMs);
     List<OfRule> current = own.stream().filter(terms -> lane.member(terms.rule()) != null).toList();
     Terms rest = new Terms(shared, current).changeAll(forget, forget);
@@ -125,6 +138,9 @@ public record Terms(Steps shared, List<OfRule> own) {
 
   private Terms changeAll(UnaryOperator<Steps> claimed, UnaryOperator<Steps> limit) {
     Steps common = claimed.apply(shared);
+if (own.isEmpty()) {
+return new Terms(common, own);
+}
     List<OfRule> differing = new ArrayList<>(own.size());
     for (OfRule terms : own) {
       addUnlessShared(

@@ -129,16 +129,14 @@ final class BudgetFilter implements Filter {
     for (Unseen some : unseen) {
       unseenMean += some.sites() * meanOf(some.weight());
     }
-    if (!mayReach(own, known, unseenMean, work)) {
-      return false;
-    }
+    // A count of sites has few terms and cells, whereas a sum may need thousands.
     for (Measure measure : measures) {
       if (measure instanceof Count count
           && count.countsSites()
           && !maySpanSites(count, known, unseen, work)) {
-        return false;
-      }
-      if (measure != own && limitsEvents) {
+        return false; } }
+if (!mayReach(own, known, unseenMean, work)) { return false; }
+for (Measure measure : measures) { if (measure != own && limitsEvents) {
         int mostAnEventAdds = measure instanceof Count ? 1 : measure.need();
         if (!mayReach(measure, known, unseenMean * mostAnEventAdds, work)) {
           return false;
@@ -193,7 +191,7 @@ final class BudgetFilter implements Filter {
         chances.put(some.site() == null ? new Object() : some.site(), presenceOf(some));
       }
     }
-    return sites.tally(known, chances, work).mayReach(threshold, 0);
+    return sites.reaches(known, chances, work) >= threshold.lenient();
   }
 
   /** The most that the chance can be that one of these sites counts. */

@@ -168,7 +168,7 @@ final class Band {
     return page;
   }
 
-  private static void mix(double[] page, double stays, double[] moved, double chance, int length) {
+  static void mix(double[] page, double stays, double[] moved, double chance, int length) {
     for (int i = 0; i < length; i++) {
       page[i] = stays * page[i] + chance * moved[i];
     }
@@ -282,12 +282,18 @@ final class Band {
     return page == null ? 0 : page[value % pageLength];
   }
 
-  /** The highest value up to this one that may have mass, or -1. */
-  int floor(int value) {
-    while (value >= 0 && pages[value / pageLength] == null) {
-      value -= value % pageLength + 1;
+  /** Receives the mass of so many values from a first one on. */
+  interface PageVisitor {
+    void accept(double[] page, int first, int count);
+  }
+
+  void forEachPageDownward(PageVisitor visitor) {
+    for (int number = (end - 1) / pageLength; low < end && number >= low / pageLength; number--) {
+      double[] page = pages[number];
+      if (page != null) {
+        visitor.accept(page, number * pageLength, Math.min(pageLength, end - number * pageLength));
+      }
     }
-    return value;
   }
 
   long cells() {

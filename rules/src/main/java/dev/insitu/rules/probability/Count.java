@@ -20,18 +20,14 @@ import org.jspecify.annotations.Nullable;
  * events, so either way it is the number of heads among independent coins.
  */
 public final class Count implements Measure {
-  /** A stream in which each event is one coin. */
-  private static final Schema COINS =
-      new Schema("coins", List.of(new Schema.Column("heads", Schema.Type.UNCERTAIN_BOOLEAN)));
-
-  private static final Odds HEADS = new Odds(COINS, List.of(), new Predicate.IsTrue(0));
+  
 
   static final Predicate.Operand SITE = new Predicate.ColumnRef(Predicate.SITE);
 
   private final String name;
   private final Odds odds;
   private final Totals total;
-  private final Totals totalOfCoins;
+  
 
   /** What a COUNT(DISTINCT) counts by; null for other counts. */
   private final Predicate.@Nullable Operand counted;
@@ -44,9 +40,7 @@ public final class Count implements Measure {
     this.total = total;
     this.counted = counted;
     this.countsSites = SITE.equals(counted);
-    this.totalOfCoins =
-        new Totals(
-            COINS.name(), HEADS, List.of(new Demand(Aggregate.COUNT, 0, need())), Event::site);
+    
   }
 
   static Count of(Rule rule, Predicate where, Demand demand) {
@@ -105,26 +99,28 @@ public final class Count implements Measure {
 
   @Override
   public Tally tally(List<Event> events, WorkBudget work) {
-    return new Tally(total, events, work);
+    return Tally.of(total, events, work);
   }
 
   /**
-   * The number of groups among these events and some others.
+   * The probability that enough groups count, among these events and some others.
    *
    * @param others for some groups, the probability that another event makes it count
    */
-  public Tally tally(List<Event> events, Map<?, Double> others, WorkBudget work) {
-    if (others.isEmpty()) {
-      return tally(events, work);
-    }
+  public double reaches(List<Event> events, Map<?, Double> others, WorkBudget work) {
     EventSeries window = EventSeries.of(events);
-    GroupChances known = total.over(window, GroupChances.KIND, work).copy(work);
-    others.forEach(known::add);
-    List<Event> coins = new ArrayList<>();
-    for (double chance : known.chances()) {
-      coins.add(new Event(0, "", List.of(new Value.Chance(chance))));
+    GroupChances groups =
+        window
+            .remembered(
+                this, () -> total.over(window, GroupChances.KIND, work).copy(work), GroupChances::cells)
+            .copy(work);
+    others.forEach(groups::add);
+    Coins.Heads heads = Coins.toss(groups.chances(), work);
+    double reached = 0;
+    for (int i = Math.max(0, need() - heads.low()); i < heads.mass().length; i++) {
+      reached += heads.mass()[i];
     }
-    return new Tally(totalOfCoins, coins, work);
+    return reached;
   }
 
   @Override

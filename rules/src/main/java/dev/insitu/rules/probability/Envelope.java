@@ -1,6 +1,7 @@
 package dev.insitu.rules.probability;
 
 import dev.insitu.rules.WorkBudget;
+import java.util.Arrays;
 
 /**
  * The best that an unknown amount R ≥ 0 with a mean of at most x can do for an independent total K.
@@ -8,78 +9,68 @@ import dev.insitu.rules.WorkBudget;
  * value that this can take is the least concave function above f, at x.
  */
 final class Envelope {
-  private static final long CELL_UNITS = 8;
-  private static final int CHORDS = 6;
-  private static final double CLOSE_ENOUGH = 1e-3;
+  private static final long CELL_UNITS = 3;
 
-  private Envelope() {}
+  /** Each corner's r and f(r), from left to right. */
+  private double[] corners = new double[16];
 
-  /**
-   * The envelope passes under the point (x, target) exactly if some line through that point clears
-   * every step of f: one less steep than the way up from each step on the left, and steeper than
-   * the way up to each step on the right. That takes one pass and no hull.
-   *
-   * @param known the distribution of K, in units
-   */
-  static boolean reaches(Band known, int unit, int need, double x, double target, WorkBudget work) {
-    double height = known.reached();
-    if (height >= target) {
-      return true;
-    }
-    double steepestAllowed = (target - height) / x;
+  private int size = 2;
+
+  /** Begins with the probability that K reaches the need by itself. */
+  Envelope(double reached) {
+    corners[1] = reached;
+  }
+
+  /** Of a total with this distribution, in units. */
+  static Envelope of(Band known, int unit, int need, WorkBudget work) {
     work.charge(CELL_UNITS * Math.min(known.cells(), known.end() - known.low()));
-    for (int cell = known.floor(known.end() - 1);
-        cell >= known.low();
-        cell = known.floor(cell - 1)) {
-      height += known.at(cell);
-      double r = need - (double) cell * unit;
-      if (height < target) {
-        if (r < x) {
-          steepestAllowed = Math.min(steepestAllowed, (target - height) / (x - r));
-        }
-      } else if (r <= x || (height - target) / (r - x) >= steepestAllowed) {
-        return true;
-      }
-    }
-    return false;
+    Envelope envelope = new Envelope(known.reached());
+    known.forEachPageDownward(
+        (page, first, count) -> envelope.add(page, count, need - (double) first * unit, unit));
+    return envelope;
   }
 
   /**
-   * The envelope's height at x. Any line above all steps of f bounds it, so the best chord across x
-   * is sought from both ends in turn, and then raised until it clears them all.
+   * Adds the mass of some values of K that are lower than all before.
    *
-   * @param mass the distribution of K under the need, in units
+   * @param shortfall how far the first of them is under the need
    */
-  static double at(double[] mass, double reached, int unit, int need, double x) {
-    double slope = (1 - reached) / need;
-    double bound = x == 0 ? reached : 1;
-    for (int round = 0; round < CHORDS && x > 0; round++) {
-      // On each side of x, the step that lies highest above a line of this slope through (x, 0).
-      double left = reached + slope * x;
-      double leftAt = 0;
-      double right = Double.NEGATIVE_INFINITY;
-      double rightAt = need;
-      double height = reached;
-      for (int cell = mass.length - 1; cell >= 0; cell--) {
-        if (mass[cell] > 0 || cell == 0) {
-          height += mass[cell];
-          double r = need - (double) cell * unit;
-          double above = height - slope * (r - x);
-          if (r <= x && above > left) {
-            left = above;
-            leftAt = r;
-          } else if (r > x && above > right) {
-            right = above;
-            rightAt = r;
-          }
-        }
+  Envelope add(double[] mass, int count, double shortfall, int unit) {
+    for (int cell = count - 1; cell >= 0; cell--) {
+      if (mass[cell] > 0) {
+        addCorner(shortfall - (double) cell * unit, corners[size - 1] + mass[cell]);
       }
-      bound = Math.min(bound, Math.max(left, right));
-      if (Math.abs(right - left) < CLOSE_ENOUGH) {
-        break;
-      }
-      slope = Math.max(0, slope + (right - left) / (rightAt - leftAt));
     }
-    return bound;
+    return this;
+  }
+
+  private void addCorner(double r, double height) {
+    double[] c = corners;
+    int end = size;
+    while (end > 2
+        && (c[end - 1] - c[end - 3]) * (r - c[end - 2])
+            <= (height - c[end - 1]) * (c[end - 2] - c[end - 4])) {
+      end -= 2;
+    }
+    if (end == c.length) {
+      corners = Arrays.copyOf(c, 2 * end);
+    }
+    corners[end] = r;
+    corners[end + 1] = height;
+    size = end + 2;
+  }
+
+  int cells() {
+return corners.length;
+}
+
+double at(double x) {
+    double[] c = corners;
+    for (int i = 2; i < size; i += 2) {
+      if (x < c[i]) {
+        return c[i - 1] + (c[i + 1] - c[i - 1]) * (x - c[i - 2]) / (c[i] - c[i - 2]);
+      }
+    }
+    return c[size - 1];
   }
 }

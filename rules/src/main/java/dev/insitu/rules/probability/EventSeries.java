@@ -1,4 +1,5 @@
 package dev.insitu.rules.probability;
+import java.util.function.Supplier;
 
 import dev.insitu.rules.Event;
 import dev.insitu.rules.PagedList;
@@ -22,7 +23,9 @@ public final class EventSeries extends AbstractList<Event> implements RandomAcce
   private static final int MOST_REMEMBERED = 256;
   private static final int MOST_REMEMBERED_CELLS = 2_048;
 
-  private final List<Event> whole;
+  private record Question(Object name, int from, int until) {}
+
+private final List<Event> whole;
   private final Map<String, Object> readings;
   private final CheckpointCache checkpoints;
   private final int from;
@@ -58,19 +61,27 @@ public final class EventSeries extends AbstractList<Event> implements RandomAcce
     return whole instanceof PagedList;
   }
 
+  /** What a fold makes of this window of a paged series. It is {@link #remembered}. */
+  <T> T folded(Object name, Function<PagedList<Event>, T> fold, ToLongFunction<T> cellsOf) {
+    return remembered(name, () -> fold.apply(paged()), cellsOf);
+  }
+
   /**
-   * What a fold makes of this window of a paged series. The latest small results are remembered,
+   * A result for this window. The latest small results are remembered,
    * since a search asks about one window several times. The caller must not change them.
    *
-   * @param name equal for equal folds
+   * @param name equal for equal results
    * @param cellsOf the memory that a result takes, in cells of 8 bytes
    */
   @SuppressWarnings("unchecked") // A name belongs to one type of result.
-  <T> T folded(Object name, Function<PagedList<Event>, T> fold, ToLongFunction<T> cellsOf) {
-    Map<Object, Object> results = reading("folds", Map.class, unused -> new LinkedHashMap<>());
-    Object key = List.of(name, from, until);
-    T result = (T) results.remove(key);
-    result = result != null ? result : fold.apply(paged());
+  <T> T remembered(Object name, Supplier<T> find, ToLongFunction<T> cellsOf) {
+    Map<Object, Object> results = reading("results", Map.class, unused -> new LinkedHashMap<>(16, 1, true));
+    Object key = new Question(name, from, until);
+    T result = (T) results.get(key);
+    if (result != null) {
+      return result;
+    }
+    result = find.get();
     if (cellsOf.applyAsLong(result) <= MOST_REMEMBERED_CELLS) {
       results.put(key, result);
     }

@@ -19,8 +19,13 @@ final class GroupChances implements Accumulator<GroupChances> {
     this.events = events;
   }
 
-  Iterable<Double> chances() {
-    return chances.values();
+  double[] chances() {
+    double[] all = new double[chances.size()];
+    int next = 0;
+    for (double chance : chances.values()) {
+      all[next++] = chance;
+    }
+    return all;
   }
 
   /** Adds an independent chance that this group counts. */

@@ -68,6 +68,10 @@ public final class HavingEvaluator implements Evaluator {
   @Override
   public boolean isHit(List<Event> window, WorkBudget work) {
     EventSeries events = EventSeries.of(window);
+    return events.remembered(this, () -> decide(events, work), hit -> 1);
+  }
+
+  private boolean decide(EventSeries events, WorkBudget work) {
     Tally[] tallies = new Tally[measures.size()];
     if (!tallyUnlessUnder(threshold.lenient(), events, tallies, work)) {
       return false;

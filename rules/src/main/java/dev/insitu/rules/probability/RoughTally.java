@@ -1,4 +1,5 @@
 package dev.insitu.rules.probability;
+import java.util.Arrays;
 
 import dev.insitu.rules.Event;
 import dev.insitu.rules.WorkBudget;
@@ -61,7 +62,8 @@ public final class RoughTally {
     int cells = Band.ceilingOf(need, unit);
     work.charge((chances.length / 2 + 2L) * cells);
     double[] mass = new double[cells];
-    mass[0] = 1;
+    double[] moved = new double[cells];
+mass[0] = 1;
     double reached = 0;
     int end = 1;
     for (int event = 0; event < chances.length; event++) {
@@ -74,13 +76,11 @@ public final class RoughTally {
         reached += heads * mass[cell];
       }
       end = Math.min(cells, end + shift);
-      for (int cell = end - 1; cell >= shift; cell--) {
-        mass[cell] = (1 - heads) * mass[cell] + heads * mass[cell - shift];
-      }
-      for (int cell = 0; cell < shift; cell++) {
-        mass[cell] *= 1 - heads;
-      }
+      // The copy lets the compiler vectorize the loop.
+      Arrays.fill(moved, 0, shift, 0);
+      System.arraycopy(mass, 0, moved, shift, end - shift);
+      Band.mix(mass, 1 - heads, moved, heads, end);
     }
-    return Envelope.at(mass, reached, unit, need, extraMean);
+    return new Envelope(reached).add(mass, end, need, unit).at(extraMean);
   }
 }

@@ -61,7 +61,7 @@ public final class Sum implements Measure {
 
   @Override
   public Tally tally(List<Event> events, WorkBudget work) {
-    return new Tally(total, events, work);
+    return Tally.of(total, events, work);
   }
 
   @Override

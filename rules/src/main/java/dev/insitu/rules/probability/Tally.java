@@ -1,4 +1,6 @@
 package dev.insitu.rules.probability;
+import java.util.HashMap;
+import java.util.Map;
 
 import dev.insitu.rules.Event;
 import dev.insitu.rules.WorkBudget;
@@ -16,6 +18,7 @@ public final class Tally {
   private static final int REFINEMENT = 8;
   private static final int MANY_TERMS = 2_048;
   private static final double SURE_DEVIATIONS = 3;
+private static final int MOST_KEPT_CELLS = 512;
 
   private final Totals total;
   private final EventSeries window;
@@ -23,9 +26,18 @@ public final class Tally {
   private final int need;
   private final Moments moments;
 
-  Tally(Totals total, List<Event> events, WorkBudget work) {
+  private final Map<Distribution.Grid, Envelope> envelopes = new HashMap<>();
+
+  /** A search asks about one window many times, with other unseen amounts. */
+  static Tally of(Totals total, List<Event> events, WorkBudget work) {
+    EventSeries window = EventSeries.of(events);
+    Tally known = window.remembered(total, () -> new Tally(total, window, work), tally -> 1);
+    return known.work == work ? known : new Tally(total, window, work);
+  }
+
+  private Tally(Totals total, EventSeries window, WorkBudget work) {
     this.total = total;
-    this.window = EventSeries.of(events);
+    this.window = window;
     this.work = work;
     this.need = total.needs()[0];
     this.moments = total.over(window, MomentSums.KIND, work).moments();
@@ -68,15 +80,26 @@ public final class Tally {
       return extraMean / gap + moments.reachesAtMost(need - gap) >= target;
     }
     for (int unit = coarsestUnit(); ; unit = finer(unit)) {
-      if (!Envelope.reaches(distribution(unit, true).band(), unit, need, extraMean, target, work)) {
+      if (envelope(unit, true).at(extraMean) < target) {
         return false;
       }
       if (unit == 1
-          || Envelope.reaches(
-              distribution(unit, false).band(), unit, need, extraMean, target, work)) {
+          || envelope(unit, false).at(extraMean) >= target) {
         return true;
       }
     }
+  }
+
+  private Envelope envelope(int unit, boolean roundsUp) {
+    Distribution.Grid grid = new Distribution.Grid(unit, roundsUp);
+    Envelope envelope = envelopes.get(grid);
+    if (envelope == null) {
+      envelope = Envelope.of(distribution(unit, roundsUp).band(), unit, need, work);
+    }
+    if (envelope.cells() <= MOST_KEPT_CELLS) {
+      envelopes.put(grid, envelope);
+    }
+    return envelope;
   }
 
   /** Stays well under the largest amount, or rounding would leave nothing of the amounts. */

@@ -1,4 +1,5 @@
 package dev.insitu.lab.promises.isolation;
+import java.util.function.Predicate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,12 +14,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * A phone has flooded s0 with more calls than a coordinator holds of one key, and its disk is full.
+ * A phone has flooded s0 with more calls than a coordinator's heap holds, and disks are full.
  */
-class PausedKeyTest {
+class FullDiskTest {
   private static final long MINUTE_MS = 60_000;
 
-  private boolean disksAreFull = true;
+  private Predicate<String> isFull = name -> true;
 
   private final Stage stage =
       new Stage(
@@ -30,31 +31,36 @@ class PausedKeyTest {
           1,
           world -> {
             world.eventsOfOneKey = 300;
-            world.hasFullDisk = name -> disksAreFull;
-            world.floodLimits = new FloodLimits(64, 1_024);
+            world.hasFullDisk = name -> isFull.test(name);
+world.budgetBytes = 100_000;
+            world.floodLimits = new FloodLimits(64, 200);
           });
 
   @ParameterizedTest
   @ValueSource(ints = {12, 30})
-  void aLaterMatchIsAlertedOnTime(int minutesAfterFlood) {
-    flood(minutesAfterFlood);
+  void anOwnerWithRoomTakesOverAndALaterMatchIsOnTime(int minutesAfterFlood) {
+    String first = stage.active().name;
+    isFull = first::equals;
+    long floodEndMs = flood(minutesAfterFlood);
 
     long endMs = callTwice("s0", "s1", 0);
     stage.pass(Timeouts.ALERT_DEADLINE_MS);
 
-    assertThat(stage.alerts()).map(Command.Alert::endMs).containsExactly(endMs);
-    assertThat(stage.pending(stage.active(), 10)).map(PendingWindow::key).containsExactly("+1");
+    assertThat(stage.active().name).isNotEqualTo(first);
+    assertThat(stage.alerts()).map(Command.Alert::endMs).containsExactly(floodEndMs, endMs);
+    assertThat(stage.pending(stage.active(), 10)).isEmpty();
   }
 
   @Test
   void aLaterMatchIsAlertedByANewOwnerThatMeetsItWithTheFlood() {
-    flood(30);
+    long floodEndMs = flood(30);
     stage.world.coordinators.forEach(Machine::kill);
     long endMs = callTwice("s0", "s1", 0);
-    stage.world.coordinators.forEach(Machine::start);
+    isFull = name -> false;
+stage.world.coordinators.forEach(Machine::start);
     stage.pass(20_000);
 
-    assertThat(stage.alerts()).map(Command.Alert::endMs).containsExactly(endMs);
+    assertThat(stage.alerts()).map(Command.Alert::endMs).containsExactly(floodEndMs, endMs);
   }
 
   @Test
@@ -74,7 +80,8 @@ class PausedKeyTest {
   void theFloodGetsItsVerdictOnceTheDiskHasRoomAgain() {
     flood(1);
     stage.pass(5 * MINUTE_MS);
-    disksAreFull = false;
+    assertThat(stage.alerts()).isEmpty();
+isFull = name -> false;
     stage.pass(2 * MINUTE_MS);
 
     assertThat(stage.alerts()).singleElement().matches(alert -> alert.unheard().isEmpty());
@@ -82,7 +89,7 @@ class PausedKeyTest {
   }
 
   /** One call at s1 may complete a match, which only all of the flood can decide. */
-  private void flood(int minutesAgo) {
+  private long flood(int minutesAgo) {
     long startMs = nowMs() - minutesAgo * MINUTE_MS;
     for (int batch = 0; batch < 100; batch++) {
       stage.call("s0", 10, 0.9, startMs + 10 * batch);
@@ -90,7 +97,7 @@ class PausedKeyTest {
     }
     stage.call("s1", 1, 0.85, startMs + 1_000);
     stage.pass(20_000);
-    assertThat(stage.alerts()).isEmpty();
+return startMs + 1_000;
   }
 
   private long callTwice(String site, String other, int minutesAgo) {
