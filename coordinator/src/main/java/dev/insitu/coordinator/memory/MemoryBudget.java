@@ -1,4 +1,5 @@
 package dev.insitu.coordinator.memory;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 import dev.insitu.coordinator.shard.ShardStats;
 import dev.insitu.coordinator.state.InMemoryKeyDisk;
@@ -43,7 +44,8 @@ public final class MemoryBudget {
   /** Whether the disk has refused a page, and taken none since. */
   private volatile boolean isDiskFull;
 
-  private final AtomicInteger ticksOut = new AtomicInteger();
+  private final AtomicBoolean hasGivenUp = new AtomicBoolean();
+private final AtomicInteger ticksOut = new AtomicInteger();
 
   private final HeapUse use = new HeapUse();
 
@@ -104,6 +106,7 @@ public final class MemoryBudget {
     ticksOut.updateAndGet(left -> Math.max(0, left - 1));
     if (isDiskFull && disk.keep(new byte[1]) != null) {
       isDiskFull = false;
+hasGivenUp.set(false);
     }
   }
 
@@ -134,7 +137,7 @@ public final class MemoryBudget {
     return !isLarge(key) || !key.isPaged() && key.heldEvents() < eventsOfOneKey && hasRoom();
 }
 
-private boolean hasRoom() {
+public boolean hasRoom() {
 return use.totalBytes() < SHARE_FOR_COLD * bytes;
   }
 
@@ -148,9 +151,12 @@ return use.totalBytes() < SHARE_FOR_COLD * bytes;
     return written;
   }
 
-  /** Call it if a verdict needs events that could not be paged. */
+  /**
+   * Call it if a verdict needs events that fit nowhere. The shards go only once for each time that
+   * the disk fills up, since they come back only if no other coordinator has room either.
+   */
   public void onNoRoomForKey() {
-    if (!hasRoom()) {
+    if (!hasGivenUp.getAndSet(true)) {
       ticksOut.set(TICKS_OUT);
     }
   }

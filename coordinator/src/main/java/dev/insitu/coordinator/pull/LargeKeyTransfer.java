@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * evaluation after another, and what the coordinator does to bound their cost.
  *
  * <p>Where a site's ceiling is unlimited, even the events that it has pushed are fetched only if an
- * evaluation calls for them.
+ * evaluation calls for them. A key whose events have fitted neither the heap nor the disk gathers no flood until the disk has room. Its windows stay open meanwhile, and get a gap record if they expire.
  */
 public final class LargeKeyTransfer {
   /** A gap is owed this long before the windows expire, so that a takeover then can't lose it. */
@@ -58,11 +58,17 @@ public final class LargeKeyTransfer {
   private long expiringMs = Time.MIN_TIME;
 
   private boolean fetchesAll;
+
+/** Whether events of the key have been dropped for want of room since it was opened. */
+public boolean hasDropped;
+
   private long owedGapMs = Time.MIN_TIME;
 
   public LargeKeyTransfer(KeyState state) {
     this.state = state;
   }
+
+  
 
   
 

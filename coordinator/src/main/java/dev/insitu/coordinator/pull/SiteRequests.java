@@ -42,6 +42,7 @@ public final class SiteRequests {
     OpenKey key = owed.key;
     LaneRule rule = input.key().rule();
     PullPlan plan = decision.pull();
+plan = plan != null && state.lacksRoomFor(key) ? plan.sparingUnlimited() : plan;
     if (plan != null && key.backlog.beginFetching(plan, context)) {
       state.open().wake(owed);
     }

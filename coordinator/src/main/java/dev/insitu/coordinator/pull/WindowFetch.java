@@ -247,7 +247,10 @@ public final class WindowFetch {
 
   /** A client can't make a key large, though a revision can. */
   private boolean mayGather(boolean urgent) {
-    return !urgent || !environment.memory().isLarge(lane.peek(key)) || LargeKeyTransfer.sitesAbove(WeightLevel.UNLIMITED - 1, ceilings(), span, lane.context()).isEmpty();
+    if (lane.lacksRoomFor(lane.openKey(key))) {
+return false;
+}
+return !urgent || !environment.memory().isLarge(lane.peek(key)) || LargeKeyTransfer.sitesAbove(WeightLevel.UNLIMITED - 1, ceilings(), span, lane.context()).isEmpty();
   }
 
   public void cancel() {

@@ -290,7 +290,7 @@ public final class LaneEvaluator {
         RequestRound.fetch(
             key.fetch,
             key.state,
-            party -> key.backlog.fetches(party, doubted, fromMs),
+            party -> !state.lacksRoomFor(key) && key.backlog.fetches(party, doubted, fromMs),
             fromMs,
             !key.backlog.fetchesInBulk(),
             state.context(),

@@ -97,6 +97,11 @@ public final class LaneState {
     }
   }
 
+  /** Whether the key must gather no flood for now. */
+  public boolean lacksRoomFor(@Nullable OpenKey key) {
+    return key != null && key.backlog.hasDropped && memory.isDiskFull();
+  }
+
   public ClaimRebalancer rebalancer() {
     return rebalancer;
   }
@@ -152,10 +157,7 @@ public final class LaneState {
     for (KeyState state : store.idleObjects()) {
       if (freed < wanted.bytes() && memory.isLarge(state)) {
         freed += state.heapBytes();
-        if (!memory.page(state)) {
-          // No verdict waits for these events, and their sites still have them.
-          state.evictBefore(Time.floor(context.nowMs()));
-        }
+        page(state);
         freed -= state.heapBytes();
       }
     }
@@ -171,11 +173,20 @@ public final class LaneState {
     long neededFromMs =
         Math.min(key.openFromMs(), context.nowMs()) - 2 * (lane().withinMs() + Time.GRAIN_MS);
     key.state.evictBefore(Time.floor(Math.min(neededFromMs, evictBeforeMs())));
-    if (!memory.mayHold(key.state) && !memory.page(key.state)) {
+    if (!memory.mayHold(key.state) && !page(key.state)) {
+      key.backlog.hasDropped = true;
       memory.onNoRoomForKey();
-      return false;
     }
-    return key.state.needsPaging();
+    return key.state.needsPaging() && !memory.isDiskFull();
+  }
+
+  /** Returns false if the events fit nowhere, and were dropped. Their sites still have them. */
+  private boolean page(KeyState state) {
+    if (memory.page(state) || memory.hasRoom()) {
+      return true;
+    }
+    state.evictBefore(Time.floor(context.nowMs()));
+    return false;
   }
 
   public void discard() {

@@ -51,7 +51,7 @@ class FloodingKeyTest {
   }
 
   @Test
-  void aPhoneThatFloodsDelaysNoOtherIfItsWindowsFitNoDisk() {
+  void aPhoneThatFloodsEndsInAGapIfItsWindowsDoNotEvenFitTheDisk() {
     GatewayStage stage =
         new GatewayStage(
             3,
@@ -59,19 +59,33 @@ class FloodingKeyTest {
               world.budgetBytes = BUDGET_BYTES;
               world.hasFullDisk = name -> true;
             });
+    long startMs = stage.active().nowMs();
     stage.relay(40, () -> stage.flood(800, i -> "+113", i -> "+2"));
-    stage.relay(5, List::of);
-    stage.assertCanariesOnTime();
+    // Each coordinator gathers the flood in turn, until the first has it again.
+stage.relay(100, List::of);
+
+stage.assertCanariesOnTime();
     assertThat(stage.mostHeldBytes).isLessThan(BUDGET_BYTES * 3 / 4);
-    assertThat(stage.evaluating("+113")).contains("probe_then_pump");
+    assertThat(stage.heldBytes()).isLessThan(BUDGET_BYTES / 10);
+
+    // The other sites rule the main rule out. The pattern needs every call.
+    assertThat(stage.evaluating("+113")).containsExactly("probe_then_pump");
     assertThat(stage.status("probe_then_pump", "+113"))
         .usingRecursiveComparison()
         .ignoringFields("endMs")
         .isEqualTo(new KeyStatus(KeyStatus.Verdict.PENDING, 0, 0, List.of(), true));
-    assertThat(stage.active().coordinator().stats().stream().flatMap(shard -> shard.costlyKeys().stream()))
+    assertThat(
+            stage.active().coordinator().stats().stream()
+                .flatMap(shard -> shard.costlyKeys().stream()))
         .extracting(ShardStats.CostlyKey::key)
         .contains("+113");
     assertThat(stage.records(Command.Gap.class)).isEmpty();
+
+    stage.pass(Time.KEPT_MS + 300_000);
+    assertThat(stage.evaluating("+113")).isEmpty();
+    assertThat(stage.records(Command.Gap.class))
+        .allMatch(gap -> gap.site().equals("s0"))
+        .anyMatch(gap -> gap.fromMs() <= startMs + 30_000 && gap.untilMs() >= startMs + 40_000);
   }
 
   @Test

@@ -33,7 +33,7 @@ class FullDiskTest {
             world.eventsOfOneKey = 300;
             world.hasFullDisk = name -> isFull.test(name);
 world.budgetBytes = 100_000;
-            world.floodLimits = new FloodLimits(64, 200);
+            world.floodLimits = new FloodLimits(64, 1_024);
           });
 
   @ParameterizedTest
