@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The lanes of the {@link Rulebook}. It never uses the id of a lane or of a member again. */
 final class LaneTable {
@@ -61,8 +62,8 @@ final class LaneTable {
   }
 
   /** Returns the id of a new lane, which must be given a member at once. */
-  int open(Plan plan) {
-    lanes.put(nextLane, new LaneSpec(nextLane, plan, List.of()));
+  int open(Plan plan, LaneSpec.@Nullable Keep keep) {
+    lanes.put(nextLane, new LaneSpec(nextLane, plan, List.of(), keep));
     return nextLane++;
   }
 
@@ -115,7 +116,7 @@ final class LaneTable {
 
   private void addAnew(List<LaneSpec> specs) {
     for (LaneSpec lane : specs) {
-      lanes.put(nextLane, new LaneSpec(nextLane, lane.plan(), lane.members()));
+      lanes.put(nextLane, new LaneSpec(nextLane, lane.plan(), lane.members(), lane.keep()));
       nextMembers.put(
           nextLane, lane.members().stream().mapToInt(LaneSpec.Member::id).max().orElseThrow() + 1);
       nextLane++;

@@ -16,11 +16,13 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * The versions of each rule of the {@link Rulebook}, which it keeps in step with the lanes.
@@ -40,6 +42,7 @@ final class RuleTable {
   private final LaneTable lanes;
   private final Function<String, Optional<Rule>> parser;
   private final Supplier<Plan> plan;
+  private final BooleanSupplier isAtLevel9;
 
   /**
    * Spares parsing a lane's rules for each one that joins. Only their keys and windows are read.
@@ -50,11 +53,13 @@ final class RuleTable {
       RuleHistory history,
       LaneTable lanes,
       Function<String, Optional<Rule>> parser,
-      Supplier<Plan> plan) {
+      Supplier<Plan> plan,
+      BooleanSupplier isAtLevel9) {
     this.history = history;
     this.lanes = lanes;
     this.parser = parser;
     this.plan = plan;
+    this.isAtLevel9 = isAtLevel9;
   }
 
   /** A copy, by name and in the order in which the names came. */
@@ -69,16 +74,24 @@ final class RuleTable {
   HeldRules held() {
     List<HeldRules.Held> all = new ArrayList<>();
     for (LaneSpec lane : lanes.all()) {
+      LaneSpec.Keep keep = lane.keep();
+      HeldRules.Kept kept =
+          keep == null ? null : new HeldRules.Kept(ruleOf(keep.text()), keep.countsFromMs());
       for (LaneSpec.Member member : lane.members()) {
         all.add(
-            new HeldRules.Held(lane.id(), ruleOf(member), member.untilMs(), member.preparing()));
+            new HeldRules.Held(
+                lane.id(), ruleOf(member), member.untilMs(), member.preparing(), kept));
       }
     }
-    return new HeldRules(all);
+    return new HeldRules(all, isAtLevel9.getAsBoolean());
   }
 
   Rule ruleOf(LaneSpec.Member member) {
-    return parsed.computeIfAbsent(member.text(), text -> parser.apply(text).orElseThrow());
+    return ruleOf(member.text());
+  }
+
+  private Rule ruleOf(String statement) {
+    return parsed.computeIfAbsent(statement, text -> parser.apply(text).orElseThrow());
   }
 
   /** Gives a rule the next version of its name. */
@@ -138,7 +151,14 @@ final class RuleTable {
   void trimParsed() {
     parsed
         .keySet()
-        .retainAll(lanes.members().map(LaneSpec.Member::text).collect(Collectors.toSet()));
+        .retainAll(
+            Stream.concat(
+                    lanes.members().map(LaneSpec.Member::text),
+                    lanes.all().stream()
+                        .map(LaneSpec::keep)
+                        .filter(Objects::nonNull)
+                        .map(LaneSpec.Keep::text))
+                .collect(Collectors.toSet()));
   }
 
   /** Call it before the streams are replaced. */
@@ -321,8 +341,8 @@ final class RuleTable {
 
   /** Puts a rule into the lane of its key, so that it finds the sites' indexes and claims ready. */
   private void join(RuleVersion version, boolean preparing) {
-    int lane =
-        held().laneFor(version.rule(), version.fromMs()).orElseGet(() -> lanes.open(plan.get()));
+    LaneChoice choice = LaneChoice.of(held(), version.rule(), version.fromMs());
+    int lane = choice.lane().orElseGet(() -> lanes.open(plan.get(), choice.keep()));
     parsed.put(version.rule().text(), version.rule());
     lanes.add(lane, version, 0, preparing);
   }
@@ -330,6 +350,9 @@ final class RuleTable {
   private void endCurrent(String name, long untilMs) {
     NamedRule rule = named(name);
     lanes.change(member -> rule.hasCurrent(member.text()), member -> member.endingBy(untilMs));
+    if (rule.current() != null && isAtLevel9.getAsBoolean()) {
+      history.noteEnded(rule.current(), untilMs);
+    }
   }
 
   private void forgetOldRefusals() {

@@ -14,11 +14,13 @@ import dev.insitu.reference.Lists;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Join;
 import dev.insitu.rules.Schema;
+import dev.insitu.rules.Value;
 import dev.insitu.site.Site;
 import dev.insitu.site.list.SiteLists;
 import dev.insitu.site.log.Receipt;
 import dev.insitu.site.store.SavedEvent;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -240,10 +242,25 @@ final class ListChanges {
       Schema stream = join == null ? rows : join.sourceOf(shown.event()).orElseThrow();
       Event own = join == null ? shown.event() : join.eventOf(stream, shown.event());
       Event whole =
-          answered(stream, shown.seq(), padding.padded(stream.name(), declared(stream, own)));
+          isArchived(stream, own)
+              ? widened(stream, own)
+              : answered(stream, shown.seq(), padding.padded(stream.name(), declared(stream, own)));
       exhibits.add(new Command.Exhibit(shown.seq(), rows.rowOf(stream.name(), whole)));
     }
     return alert.withEvidence(exhibits);
+  }
+
+  /** Such an event may lack the columns that its answers came from, so those are taken as shown. */
+  private static boolean isArchived(Schema stream, Event shown) {
+    return IntStream.range(0, shown.values().size())
+        .anyMatch(
+            i -> stream.columns().get(i).isRequired() && shown.value(i) instanceof Value.Absent);
+  }
+
+  private static Event widened(Schema stream, Event shown) {
+    List<Value> values = new ArrayList<>(shown.values());
+    values.addAll(Collections.nCopies(stream.columns().size() - values.size(), Value.ABSENT));
+    return new Event(shown.time(), shown.site(), values);
   }
 
   private Event declared(Schema stream, Event shown) {

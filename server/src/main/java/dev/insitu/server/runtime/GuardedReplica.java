@@ -57,6 +57,16 @@ record GuardedReplica(ReplicatedLog.Replica replica, CoreThread core)
   }
 
   @Override
+  public void saveCarried(Path folder) throws IOException {
+    replica.saveCarried(folder);
+  }
+
+  @Override
+  public void loadCarried(Path folder) {
+    run(() -> replica.loadCarried(folder));
+  }
+
+  @Override
   public void checkSnapshotFile(Path file) throws IOException {
     replica.checkSnapshotFile(file);
   }

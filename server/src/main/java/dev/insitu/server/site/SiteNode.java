@@ -22,6 +22,7 @@ import dev.insitu.server.alertlog.WitnessFile;
 import dev.insitu.server.runtime.CoreThread;
 import dev.insitu.server.runtime.NodeMetrics;
 import dev.insitu.server.runtime.NodeRuntime;
+import dev.insitu.server.runtime.RocksDbFiles;
 import dev.insitu.server.runtime.Role;
 import dev.insitu.site.Site;
 import dev.insitu.site.log.Batch;
@@ -32,6 +33,8 @@ import dev.insitu.site.lookup.LookupServer;
 import dev.insitu.site.store.EventPage;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -97,6 +100,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   private final CoreThread witnessThread;
   private final ScratchPages pages;
   private final ScratchPages listPages;
+  private final ArchiveStore archives;
 
   private final SiteStatsReporter statsReporter;
   private final Site site;
@@ -136,6 +140,8 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
     site.limitIndexes(INDEX_BYTES);
     listPages = new ScratchPages(config.data().resolve("scratch-lists"), LIST_PAGES_BYTES);
     site.keepListsOn(listPages);
+    archives = new ArchiveStore(config.data().resolve("archive"));
+    site.keepArchivesIn(archives);
     senders = new SenderWitnesses(runtime, site);
     backtests =
         new BacktestWorker(
@@ -153,6 +159,10 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
         "insitu_site_list_bytes",
         "The part of that which lists take",
         () -> site.lists().heldBytes());
+    metrics.coreGauge(
+        "insitu_site_archive_bytes",
+        "What the events of long rules take on the disk",
+        archives::bytes);
     gate = new IngestGate(site, CACHE_BUDGET_BYTES, metrics);
     metrics.coreGauge(
         "insitu_site_unsaved_bytes", "Batches on their way to the log", saves::heldBytes);
@@ -196,6 +206,30 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
     entryToAcceptLoss = Optional.empty();
     incarnation = Optional.empty();
     site.reset();
+  }
+
+  @Override
+  public void saveCarried(Path folder) throws IOException {
+    archives.saveCopy(folder);
+  }
+
+  @Override
+  public void loadCarried(Path folder) {
+    archives.loadCopy(folder);
+  }
+
+  /**
+   * A snapshot's table files are the archive's own, so the node starts anew from the last sound
+   * one.
+   */
+  @Override
+  public void checkSnapshotFile(Path file) throws IOException {
+    try {
+      RocksDbFiles.check(file);
+    } catch (IOException damage) {
+      runtime.core().fail(new UncheckedIOException(damage));
+      throw damage;
+    }
   }
 
   @Override
@@ -329,6 +363,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
     witnessThread.close();
     pages.close();
     listPages.close();
+    archives.close();
   }
 
   private void catchUp() {
