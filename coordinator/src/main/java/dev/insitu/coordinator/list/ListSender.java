@@ -47,6 +47,7 @@ public final class ListSender {
 
   /** The way to one site's leader. */
   public interface Line {
+    /** A request that follows the message is given the time to wait behind it. */
     void send(Message message);
 
     boolean isCongested();
@@ -54,6 +55,7 @@ public final class ListSender {
 
   private static final class Follower {
     final Map<String, ListTransfer> lists = new TreeMap<>();
+    SiteWindow window = new SiteWindow();
     long askedMs;
 
     Follower(long nowMs) {
@@ -67,7 +69,7 @@ public final class ListSender {
   private final AlertProposer proposer;
   private final Map<String, Follower> sites = new TreeMap<>();
 
-  /** The transfers that are behind. They take turns. */
+  /** The transfers that are behind. They take turns, and a new one is first. */
   private final ArrayDeque<Due> due = new ArrayDeque<>();
 
   private final List<AlertProposer.Ticket> tickets = new ArrayList<>();
@@ -85,6 +87,7 @@ public final class ListSender {
     Follower follower = sites.computeIfAbsent(site, unused -> new Follower(nowMs));
     if (!holdings.getAcknowledges()) {
       follower.lists.clear();
+      follower.window = new SiteWindow();
       reviewedChanges = -1;
     }
     for (ListHolding holding : holdings.getListsList()) {
@@ -92,7 +95,7 @@ public final class ListSender {
         follower
             .lists
             .computeIfAbsent(
-                holding.getList(), unused -> new ListTransfer(alertLog.lists(), holding))
+                holding.getList(), unused -> new ListTransfer(alertLog.lists(), holding, follower.window))
             .onAcknowledged(holding, nowMs);
       }
     }
@@ -163,11 +166,11 @@ public final class ListSender {
                         .build()));
           }
           follower.lists.values().stream()
-              .filter(ListTransfer::isBehind)
+              .filter(ListTransfer::hasWork)
               .forEach(transfer -> behind.add(new Due(site, transfer)));
         });
     due.removeIf(old -> !behind.remove(old));
-    due.addAll(behind);
+    behind.forEach(due::addFirst);
   }
 
   private void logHoldings() {

@@ -19,26 +19,26 @@ import org.jspecify.annotations.Nullable;
  * can take it over.
  */
 final class ListTransfer {
-  /** A megabyte. */
-  private static final int MOST_PIECES = 128;
-
   // Without an acknowledgement, it sends again after a time that doubles from the first of these to
   // the second.
   private static final long FIRST_PATIENCE_MS = 1_000;
   private static final long LAST_PATIENCE_MS = 16_000;
 
+  private record Sent(long atMs, int bytes) {}
+
   private final ListHandler lists;
   private ListHolding holding;
-  private PieceWindow window = new PieceWindow(MOST_PIECES);
+  private final SiteWindow window;
 
-  /** When each unacknowledged update was sent, the oldest first. */
-  private final ArrayDeque<Long> sentMs = new ArrayDeque<>();
+  /** The unacknowledged updates, the oldest first. */
+  private final ArrayDeque<Sent> sent = new ArrayDeque<>();
 
   private long sentRun;
   private int nextPiece;
   private long patienceMs = FIRST_PATIENCE_MS;
 
-  ListTransfer(ListHandler lists, ListHolding holding) {
+  ListTransfer(ListHandler lists, ListHolding holding, SiteWindow window) {
+    this.window = window;
     this.lists = lists;
     this.holding = holding;
   }
@@ -55,20 +55,21 @@ final class ListTransfer {
         later.getRun() == holding.getRun()
             ? Math.max(1, later.getPieces() - holding.getPieces())
             : 1;
-    for (; count > 0 && !sentMs.isEmpty(); count--) {
-      long roundTripMs = nowMs - sentMs.remove();
-      window.onAcknowledged(roundTripMs);
+    for (; count > 0 && !sent.isEmpty(); count--) {
+      Sent oldest = sent.remove();
+      long roundTripMs = nowMs - oldest.atMs();
+      window.onAcknowledged(oldest.bytes(), roundTripMs);
       patienceMs = Math.min(LAST_PATIENCE_MS, Math.max(FIRST_PATIENCE_MS, 4 * roundTripMs));
     }
     holding = later;
   }
 
-  /** Whether the site lacks the latest version, and can be given it. */
-  boolean isBehind() {
+  /** Whether it holds a part of the window, or the site lacks a version that it can be given. */
+  boolean hasWork() {
     ListHead head = lists.head(holding.getList());
-    return !head.getVersion().equals(held())
+    return !sent.isEmpty() || (!head.getVersion().equals(held())
         && head.getVersion().getNumber() > 0
-        && !lists.isLost(head, held());
+        && !lists.isLost(head, held()));
   }
 
   /**
@@ -76,12 +77,11 @@ final class ListTransfer {
    * first.
    */
   @Nullable ListUpdate next(boolean bulk, long nowMs) {
-    if (!sentMs.isEmpty() && Math.abs(nowMs - sentMs.element()) > patienceMs) {
+    if (!sent.isEmpty() && Math.abs(nowMs - sent.element().atMs()) > patienceMs) {
       patienceMs = Math.min(LAST_PATIENCE_MS, 2 * patienceMs);
-      window = new PieceWindow(MOST_PIECES);
-      sentMs.clear();
+      giveUp();
     }
-    if (!sentMs.isEmpty() && (sentRun == 0 || !bulk || sentMs.size() >= window.size())) {
+    if (!window.hasRoom() || (!sent.isEmpty() && (sentRun == 0 || !bulk))) {
       return null;
     }
     ListRows rows = lists.rows(holding.getList());
@@ -95,15 +95,22 @@ final class ListTransfer {
       ListUpdate.Builder update =
           pieces < run.getPieces()
               ? piece(rows, run, pieces, bulk)
-              : sentMs.isEmpty() ? edits(rows, head, run) : null;
+              : sent.isEmpty() ? edits(rows, head, run) : null;
       if (update == null) {
         return null;
       }
-      sentMs.add(nowMs);
+      int bytes = update.getPiece().getChanges().size() + update.getEdits().getChanges().size();
+      sent.add(new Sent(nowMs, bytes));
+      window.onSent(bytes);
       return update.setList(holding.getList()).build();
     } catch (ListRows.Replaced meanwhile) {
       return null;
     }
+  }
+
+  private void giveUp() {
+    sent.forEach(update -> window.onGivenUp(update.bytes()));
+    sent.clear();
   }
 
   /**
@@ -123,8 +130,8 @@ final class ListTransfer {
 
   private ListUpdate.@Nullable Builder piece(
       ListRows rows, ListRun run, int received, boolean bulk) {
-    if (sentMs.isEmpty() || sentRun != run.getId()) {
-      sentMs.clear();
+    if (sent.isEmpty() || sentRun != run.getId()) {
+      giveUp();
       sentRun = run.getId();
       nextPiece = received;
     }

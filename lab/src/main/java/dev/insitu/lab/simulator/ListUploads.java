@@ -18,11 +18,11 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Puts whole lists into a simulated cluster, by the commands that a real coordinator logs. */
-final class ListUploads {
+public final class ListUploads {
   private ListUploads() {}
 
   /** Fills lists as soon as the cluster is founded. */
-  static void fill(World world, Map<String, Set<String>> lists) {
+  public static void fill(World world, Map<String, Set<String>> lists) {
     world.timeline.after(
         100,
         () -> {
