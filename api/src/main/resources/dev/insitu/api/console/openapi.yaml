@@ -82,6 +82,7 @@ paths:
       security: [{token: [ingest]}]
       parameters:
         - {name: site, in: query, schema: {type: string}, description: A node of another site refuses the batch.}
+        - {name: Content-Encoding, in: header, schema: {type: string}, description: "gzip, for a body that is within the limit once inflated."}
         - {name: Idempotency-Key, in: header, schema: {type: string}, description: A repeat within the hour saves nothing.}
         - {name: Last-Seen, in: header, schema: {type: string}, description: The latest receipt's Seen. A site that has lost that batch stops.}
         - {name: Source, in: header, schema: {type: string}, description: Names the sender's clock.}

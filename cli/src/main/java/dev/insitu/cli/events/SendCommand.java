@@ -219,11 +219,17 @@ public final class SendCommand implements Callable<Integer> {
     }
   }
 
+  /** A slip in the options must stop it now, or it would set every row aside. */
   private Schema awaitStream(FileForm form) throws IOException, InterruptedException {
     nodes(form);
     while (true) {
       try {
-        return stream(form);
+        Schema stream = stream(form);
+        String site = onlySite == null ? form.site() : onlySite;
+        if (site != null) {
+          new Sites(target, stream.name()).confirm(site);
+        }
+        return stream;
       } catch (IOException unreachable) {
         output.note("warning: " + Failures.describe(unreachable) + "; trying again");
         Thread.sleep(Courier.RETRY_PAUSE_MS);

@@ -46,6 +46,17 @@ final class Sites {
     return nodes;
   }
 
+  /** Refuses a name that is not the site's, or a token that may not save there. */
+  void confirm(String site) throws IOException, InterruptedException {
+    try {
+      post(site, "", "empty");
+    } catch (Nodes.Refused refused) {
+      if (!refused.problem.has("line")) {
+        throw refused;
+      }
+    }
+  }
+
   /** Returns the receipt. */
   JsonNode post(String site, String csv, String key) throws IOException, InterruptedException {
     Nodes nodes = membersOf(site);
