@@ -601,6 +601,18 @@ public final class Site {
     return behind;
   }
 
+  /** Whether a report would have to wait for {@link #catchUp}. */
+  public boolean owesIndex() {
+    return state != null && state.indexer().isOwed();
+  }
+
+  /**
+   * Whether it has work that goes on only as it is polled: for a rule that lags, or for its line.
+   */
+  public boolean awaitsPoll() {
+    return lagging().findAny().isPresent() || (leading && !feeds.areUpToDate());
+  }
+
   /** Lets cluster time pass. Call it at least once just after each beat. */
   public void poll(long nowMs) {
     poll(nowMs, nowMs);
