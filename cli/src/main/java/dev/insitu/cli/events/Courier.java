@@ -8,9 +8,19 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 
-/** Brings parcels to their sites, however long those are away, and enters them in the ledger. */
-final class Courier {
+/**
+ * Brings one parcel at a time to its sites, however long those are away, and enters it in the
+ * ledger. It has a thread of its own, so that the next parcel is read meanwhile.
+ */
+final class Courier implements AutoCloseable {
   static final long RETRY_PAUSE_MS = 200;
 
   /** By then a site has forgotten the keys, so that it can't be asked. */
@@ -22,6 +32,8 @@ final class Courier {
   private final Sites sites;
   private final Ledger ledger;
   private final Output output;
+  private final ExecutorService thread = Executors.newSingleThreadExecutor();
+  private Future<?> underway = CompletableFuture.completedFuture(true);
 
   Courier(Sites sites, Ledger ledger, Output output) {
     this.sites = sites;
@@ -37,8 +49,33 @@ final class Courier {
     }
   }
 
-  void deliver(Parcel parcel) throws IOException, InterruptedException {
-    finish(ledger.begin(parcel));
+  void deliver(Parcel parcel) throws InterruptedException {
+    await();
+    underway =
+        thread.submit(
+            () -> {
+              finish(ledger.begin(parcel));
+              return true;
+            });
+  }
+
+  /** After this, the caller may use the ledger until the next delivery. */
+  void await() throws InterruptedException {
+    try {
+      underway.get();
+    } catch (ExecutionException failed) {
+      throw new CompletionException(failed.getCause());
+    }
+  }
+
+  @Override
+  public void close() {
+    thread.shutdownNow();
+    try {
+      thread.awaitTermination(1, TimeUnit.MINUTES);
+    } catch (InterruptedException again) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   private void finish(Ledger.Outgoing outgoing) throws IOException, InterruptedException {

@@ -19,12 +19,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Follows a folder. Its files take turns, the oldest first, to give a parcel to the courier. */
 final class FolderWatch implements Closeable {
-  private static final long PAUSE_MS = 100;
+  private static final Duration ROUND = Duration.ofMillis(100);
 
   /** Longer than sites take a row, so that a copy which comes later saves nothing. */
   private static final Duration REMEMBER = Duration.ofHours(2);
@@ -79,6 +80,7 @@ final class FolderWatch implements Closeable {
   void run() throws IOException, InterruptedException {
     courier.resume();
     while (true) {
+      long nextRoundNanos = System.nanoTime() + ROUND.toNanos();
       streamIsFresh = false;
       for (FollowedFile gone : list()) {
         for (boolean more = true; more && gone.isOpen(); ) {
@@ -95,7 +97,8 @@ final class FolderWatch implements Closeable {
         }
       }
       if (started.isEmpty()) {
-        Thread.sleep(PAUSE_MS);
+        courier.await();
+        TimeUnit.NANOSECONDS.sleep(nextRoundNanos - System.nanoTime());
       }
       if (System.nanoTime() - sweptNanos > REMEMBER.toNanos()) {
         sweep();
@@ -104,7 +107,7 @@ final class FolderWatch implements Closeable {
   }
 
   /** Brings the files up to date, and returns those that have gone. */
-  private List<FollowedFile> list() throws IOException {
+  private List<FollowedFile> list() throws IOException, InterruptedException {
     List<Listed> listing = new ArrayList<>();
     try (DirectoryStream<Path> entries = Files.newDirectoryStream(folder)) {
       for (Path path : entries) {
@@ -128,6 +131,7 @@ final class FolderWatch implements Closeable {
     for (Listed listed : listing) {
       FollowedFile file = before.remove(listed.identity());
       if (file == null) {
+        courier.await();
         file = new FollowedFile(listed.path(), listed.stamp(), settle, ledger.bookmarks());
       }
       file.onSeen(listed.stamp());
@@ -153,7 +157,8 @@ final class FolderWatch implements Closeable {
   }
 
   private @Nullable Parcel read(FollowedFile file) throws IOException, InterruptedException {
-    if (!file.isOpen() && !streamIsFresh) {
+    if (!file.isOpen()) {
+      courier.await();
       refreshStream();
     }
     try {
@@ -171,6 +176,9 @@ final class FolderWatch implements Closeable {
   }
 
   private void refreshStream() throws InterruptedException {
+    if (streamIsFresh) {
+      return;
+    }
     streamIsFresh = true;
     try {
       reading =
@@ -188,12 +196,14 @@ final class FolderWatch implements Closeable {
     String reason = Failures.describe(Failures.unwrap(failure));
     if (!reason.equals(refusals.put(file, reason))) {
       reading.notes().accept("warning: " + reason);
+      courier.await();
       ledger.refuse(file.name(), reason);
     }
   }
 
   /** Forgets the bookmarks whose files were gone at the last sweep too. */
-  private void sweep() throws IOException {
+  private void sweep() throws IOException, InterruptedException {
+    courier.await();
     sweptNanos = System.nanoTime();
     Map<String, Long> starts = new HashMap<>();
     files.values().forEach(file -> starts.put(file.name(), file.start()));

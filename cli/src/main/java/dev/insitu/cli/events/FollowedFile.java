@@ -77,6 +77,7 @@ final class FollowedFile implements Closeable {
       throws IOException {
     if (open != null && open.wasOverwritten()) {
       close();
+      return null;
     }
     if (open == null) {
       open = OpenFile.open(path, reading, settled, bookmarks);

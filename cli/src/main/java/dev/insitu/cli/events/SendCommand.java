@@ -205,14 +205,15 @@ public final class SendCommand implements Callable<Integer> {
       streamName = stream.name();
       Sites sites = new Sites(target, stream.name());
       RowMaker maker = new RowMaker(sites, onlySite, 0, true);
-      try (FolderWatch watch =
-          new FolderWatch(
-              folder,
-              Duration.ofSeconds(settleSeconds),
-              new OpenFile.Reading(stream, form, maker, output::note),
-              () -> stream(form),
-              ledger,
-              new Courier(sites, ledger, output))) {
+      try (Courier courier = new Courier(sites, ledger, output);
+          FolderWatch watch =
+              new FolderWatch(
+                  folder,
+                  Duration.ofSeconds(settleSeconds),
+                  new OpenFile.Reading(stream, form, maker, output::note),
+                  () -> stream(form),
+                  ledger,
+                  courier)) {
         output.note("following " + folder);
         watch.run();
       }

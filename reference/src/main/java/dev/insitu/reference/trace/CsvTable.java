@@ -1,5 +1,6 @@
 package dev.insitu.reference.trace;
 
+import dev.insitu.ingest.BadValue;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import dev.insitu.ingest.ColumnNames;
@@ -74,8 +75,8 @@ final class CsvTable implements Table {
       if (!isEmptyRow() && (header.size() == 1 || !cells.equals(headerCells))) {
         if (cells.size() != header.size()) {
           throw mistake(
-              "%d fields, but %s has %d"
-                  .formatted(cells.size(), hasHeader ? "the header" : "--columns", header.size()));
+              "%d fields, but %s has %d: %s"
+                  .formatted(cells.size(), hasHeader ? "the header" : "--columns", header.size(), BadValue.quote(written)));
         }
         return true;
       }

@@ -17,6 +17,7 @@ import java.time.temporal.ChronoField;
 import java.time.temporal.TemporalAccessor;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,8 @@ public final class TimeColumn {
           .appendPattern("[ ][XXXXX][XXXX][X]['['VV']']")
           .toFormatter(Locale.ROOT)
           .withResolverStyle(ResolverStyle.STRICT);
+
+  private static final Pattern SECONDS = Pattern.compile(":[0-5]\\d(?:[.,]\\d{1,9})?");
 
   /** The form of ISO 8601 without hyphens and colons. */
   private static final Pattern BASIC_TIME =
@@ -81,6 +84,11 @@ public final class TimeColumn {
   private boolean hasReadNumber;
   private long lastMs;
   private boolean hasGuessed;
+
+  // The last ISO time that was parsed: its text before and after the seconds, and its minute.
+  private String minute = "";
+  private String offset = "";
+  private long minuteMs;
 
   public TimeColumn(@Nullable Unit unit) {
     this(unit, null, ZoneOffset.UTC);
@@ -133,12 +141,32 @@ public final class TimeColumn {
       if (format != null) {
         return instantMs(format.parse(text), text);
       } else if (text.indexOf(':') >= 0 || text.indexOf('T') >= 0) {
-        return instantMs(ISO_TIME.parse(plainIso(text)), text);
+        return readIso(text);
       }
       return readNumber(text);
     } catch (DateTimeException | ArithmeticException | NumberFormatException unreadable) {
       throw unreadable(text);
     }
+  }
+
+  /** The parser takes microseconds, and most times differ from the last only in their seconds. */
+  private long readIso(String text) {
+    int start = "2027-01-04T16:30".length();
+    Matcher seconds = SECONDS.matcher(text);
+    if (text.length() < start || !seconds.region(start, text.length()).lookingAt()) {
+      return instantMs(ISO_TIME.parse(plainIso(text)), text);
+    }
+    long withinMs = Integer.parseInt(text, start + 1, start + 3, 10);
+    for (int digit = start + 4; digit < start + 7; digit++) {
+      withinMs = 10 * withinMs + (digit < seconds.end() ? text.charAt(digit) - '0' : 0);
+    }
+    String rest = text.substring(seconds.end());
+    if (!text.regionMatches(0, minute, 0, start) || !rest.equals(offset)) {
+      minuteMs = instantMs(ISO_TIME.parse(plainIso(text)), text) - withinMs;
+      minute = text.substring(0, start);
+      offset = rest;
+    }
+    return minuteMs + withinMs;
   }
 
   private long instantMs(TemporalAccessor parsed, String text) {
