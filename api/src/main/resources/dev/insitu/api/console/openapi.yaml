@@ -155,6 +155,7 @@ paths:
         - $ref: "#/components/parameters/until"
         - $ref: "#/components/parameters/min_probability"
         - $ref: "#/components/parameters/max_probability"
+        - $ref: "#/components/parameters/shadow"
         - {name: Last-Event-ID, in: header, schema: {type: integer}, description: Resumes an event stream.}
       responses:
         "200":
@@ -177,6 +178,7 @@ paths:
         - $ref: "#/components/parameters/until"
         - $ref: "#/components/parameters/min_probability"
         - $ref: "#/components/parameters/max_probability"
+        - $ref: "#/components/parameters/shadow"
       responses:
         "200":
           description: A page. As CSV, only the first has the heading, and next is in the header Next.
@@ -202,6 +204,7 @@ paths:
         - $ref: "#/components/parameters/until"
         - $ref: "#/components/parameters/min_probability"
         - $ref: "#/components/parameters/max_probability"
+        - $ref: "#/components/parameters/shadow"
       responses:
         "200":
           description: At most 128 periods. Revisions and gaps are not counted.
@@ -212,7 +215,9 @@ paths:
       summary: One alert or revision, with the other records of its match and the span of its window
       tags: [coordinator]
       security: [{token: [read]}]
-      parameters: [{name: offset, in: path, required: true, schema: {type: integer}}]
+      parameters:
+        - $ref: "#/components/parameters/shadow"
+        - {name: offset, in: path, required: true, schema: {type: integer}}
       responses:
         "200":
           description: The record. There is no window if its rule is no longer known.
@@ -223,7 +228,9 @@ paths:
       summary: How an alert's probability rose, computed from its evidence
       tags: [coordinator]
       security: [{token: [read]}]
-      parameters: [{name: offset, in: path, required: true, schema: {type: integer}}]
+      parameters:
+        - $ref: "#/components/parameters/shadow"
+        - {name: offset, in: path, required: true, schema: {type: integer}}
       responses:
         "200":
           description: A lower bound after each event of the evidence.
@@ -234,6 +241,8 @@ paths:
       summary: The rules that are in force, preparing or refused, each with its status
       tags: [coordinator]
       security: [{token: [read]}]
+      parameters:
+        - $ref: "#/components/parameters/shadow"
       responses:
         "200":
           description: All rules.
@@ -250,6 +259,8 @@ paths:
       summary: One rule, with its ETag
       tags: [coordinator]
       security: [{token: [read]}]
+      parameters:
+        - $ref: "#/components/parameters/shadow"
       responses:
         "200":
           description: The rule, as the list has it.
@@ -260,21 +271,18 @@ paths:
       summary: Begin to prepare a new rule, or a new version of one
       tags: [coordinator]
       security: [{token: [administer]}]
+      parameters:
+        - $ref: "#/components/parameters/shadow"
       requestBody: {$ref: "#/components/requestBodies/Rule"}
       responses:
-        "200":
-          description: The version with this text. The list of rules shows when it is live.
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [name, version]
-                properties: {name: {type: string}, version: {type: integer}, etag: {type: string}}
+        "200": {$ref: "#/components/responses/Put"}
         default: {$ref: "#/components/responses/Problem"}
     delete:
       summary: Delete a rule
       tags: [coordinator]
       security: [{token: [administer]}]
+      parameters:
+        - $ref: "#/components/parameters/shadow"
       responses:
         "200": {$ref: "#/components/responses/Deletion"}
         default: {$ref: "#/components/responses/Problem"}
@@ -284,12 +292,117 @@ paths:
       tags: [coordinator]
       security: [{token: [read]}]
       parameters:
+        - $ref: "#/components/parameters/shadow"
         - $ref: "#/components/parameters/name"
         - {name: key, in: path, required: true, schema: {type: string}}
       responses:
         "200":
           description: The verdict.
           content: {application/json: {schema: {$ref: "#/components/schemas/Verdict"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/rules/{name}/history:
+    get:
+      summary: A rule's versions, newest first
+      tags: [coordinator]
+      security: [{token: [read]}]
+      parameters:
+        - $ref: "#/components/parameters/name"
+        - $ref: "#/components/parameters/shadow"
+        - $ref: "#/components/parameters/limit"
+        - {name: before, in: query, schema: {type: integer}, description: The last page's next.}
+      responses:
+        "200":
+          description: A page. Versions that ended below feature level 9 have no times.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [name, versions]
+                properties:
+                  name: {type: string}
+                  shadow: {type: boolean}
+                  etag: {type: string, description: Left out if the rule was deleted.}
+                  next: {type: integer}
+                  versions:
+                    type: array
+                    items:
+                      type: object
+                      required: [version, status, text]
+                      properties:
+                        version: {type: integer}
+                        status: {enum: [preparing, refused, live, ended]}
+                        live_from: {type: integer}
+                        live_until: {type: integer}
+                        text: {type: string}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/rules/{name}/rollback:
+    post:
+      summary: Put the text of an earlier version as a new one
+      description: It takes the headers of a put.
+      tags: [coordinator]
+      security: [{token: [administer]}]
+      parameters:
+        - $ref: "#/components/parameters/name"
+        - {name: version, in: query, required: true, schema: {type: integer}, description: The one to go back to.}
+      responses:
+        "200": {$ref: "#/components/responses/Put"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/rules/{name}/promote:
+    post:
+      summary: Put the text of a rule's shadow, which ends when that is live
+      description: It takes the headers of a put.
+      tags: [coordinator]
+      security: [{token: [administer]}]
+      parameters:
+        - $ref: "#/components/parameters/name"
+        - {name: version, in: query, required: true, schema: {type: integer}, description: The shadow's.}
+      responses:
+        "200": {$ref: "#/components/responses/Put"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/backtests/{id}:
+    parameters:
+      - $ref: "#/components/parameters/id"
+    put:
+      summary: Try a rule on the events that the sites hold
+      description: Only this coordinator knows the backtest. A repeat gives its status, or starts it where it is unknown.
+      tags: [coordinator]
+      security: [{token: [read]}]
+      parameters:
+        - $ref: "#/components/parameters/since"
+        - $ref: "#/components/parameters/until"
+        - {name: seconds, in: query, schema: {type: integer, minimum: 1, maximum: 900, default: 120}, description: It stops after so long.}
+      requestBody: {$ref: "#/components/requestBodies/Rule"}
+      responses:
+        "200": {$ref: "#/components/responses/Backtest"}
+        default: {$ref: "#/components/responses/Problem"}
+    get:
+      summary: A backtest's progress, and what it has found so far
+      tags: [coordinator]
+      security: [{token: [read]}]
+      responses:
+        "200": {$ref: "#/components/responses/Backtest"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      summary: Cancel a backtest, and keep what it has found
+      tags: [coordinator]
+      security: [{token: [read]}]
+      responses:
+        "200": {$ref: "#/components/responses/Backtest"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/backtests/{id}/alerts:
+    parameters:
+      - $ref: "#/components/parameters/id"
+    get:
+      summary: A backtest's alerts, key by key
+      tags: [coordinator]
+      security: [{token: [read]}]
+      parameters:
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: A page. Its events have only the columns that the rule reads.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Records"}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/lists:
     get:
@@ -372,6 +485,7 @@ paths:
       tags: [coordinator]
       security: [{token: [read]}]
       parameters:
+        - $ref: "#/components/parameters/shadow"
         - $ref: "#/components/parameters/limit"
         - {name: key, in: query, schema: {type: string}}
         - {name: after, in: query, schema: {type: string}, description: The last page's next.}
@@ -457,7 +571,9 @@ components:
   securitySchemes:
     token: {type: http, scheme: bearer}
   parameters:
+    shadow: {name: shadow, in: query, schema: {type: boolean, default: false}, description: "For shadows in place of the rules in force. Their records have offsets of their own."}
     from: {name: from, in: query, schema: {type: integer, minimum: 0}}
+    id: {name: id, in: path, required: true, schema: {type: string}, description: "Chosen by the client: up to 64 letters, digits, dots and dashes."}
     limit: {name: limit, in: query, schema: {type: integer, minimum: 1}}
     name: {name: name, in: path, required: true, schema: {type: string}}
     rule: {name: rule, in: query, schema: {type: string}, description: Only this rule's records. A name that no rule ever had gets 404.}
@@ -469,6 +585,17 @@ components:
   requestBodies:
     Rule: {description: One CREATE RULE statement., required: true, content: {text/plain: {}}}
   responses:
+    Put:
+      description: The version with this text. The list of rules shows when it is live.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [name, version]
+            properties: {name: {type: string}, version: {type: integer}, etag: {type: string}}
+    Backtest:
+      description: The backtest as it stands.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Backtest"}}}
     List:
       description: The list as it now is.
       content: {application/json: {schema: {$ref: "#/components/schemas/List"}}}
@@ -501,6 +628,47 @@ components:
               hint: {type: string}
               current: {type: string}
   schemas:
+    Backtest:
+      type: object
+      required: [id, rule, status, percent, elapsed_ms, since, until, as_of]
+      properties:
+        id: {type: string}
+        rule: {type: string}
+        status: {enum: [running, done, stopped, cancelled, failed]}
+        reason: {type: string, description: Why it has stopped or failed.}
+        percent: {type: integer}
+        elapsed_ms: {type: integer}
+        since: {type: integer}
+        until: {type: integer}
+        as_of: {type: integer, description: Only the events count that were saved by then.}
+        result:
+          type: object
+          description: Left out until some keys are judged.
+          properties:
+            alerts: {type: integer, description: "Like every count of alerts or keys, it is scaled up from key_share."}
+            keys: {type: integer, description: How many have an alert.}
+            listed: {type: integer, description: How many of the alerts can be read.}
+            thresholds:
+              type: array
+              items:
+                type: object
+                properties:
+                  of: {type: string}
+                  points:
+                    type: array
+                    items: {type: object, properties: {value: {type: number}, alerts: {type: integer}, current: {type: boolean}}}
+            exact: {type: boolean, description: "Whether it has every key, site and event."}
+            key_share: {type: number, description: The random share of the keys that were judged.}
+            from: {type: integer, description: The later of since and the earliest event.}
+            kept_from: {type: integer, description: Events from before then are missing from windows that reach back so far.}
+            events: {type: integer}
+            sites: {type: integer}
+            unheard: {$ref: "#/components/schemas/Names"}
+            skipped: {type: integer, description: How many keys were too large to judge.}
+            skipped_keys: {$ref: "#/components/schemas/Names"}
+            live_bytes_per_second: {type: number, description: A rough estimate of what the rule would send.}
+            central_bytes_per_second: {type: number, description: The same if all its relevant events were sent.}
+            backtest_bytes: {type: integer}
     List:
       type: object
       required: [name, version]
@@ -606,6 +774,7 @@ components:
       properties:
         offset: {type: integer}
         type: {enum: [alert, revision, gap]}
+        shadow: {type: boolean, description: Only in the records of a shadow.}
         raised_at: {type: integer}
         id: {type: string}
         rule: {type: string}
@@ -687,6 +856,7 @@ components:
             required: [name, status, unreachable, version, text, live_from]
             properties:
               name: {type: string}
+              shadow: {type: boolean, description: Only for a shadow.}
               etag: {type: string, description: "For If-Match. It changes with each put or deletion."}
               status:
                 description: The first of these that holds.

@@ -11,6 +11,7 @@ import dev.insitu.coordinator.alerts.AlertCounts;
 import dev.insitu.coordinator.alerts.AlertFilter;
 import dev.insitu.coordinator.alerts.AlertPage;
 import dev.insitu.coordinator.alerts.OlderPage;
+import dev.insitu.coordinator.catalog.RuleHistory;
 import dev.insitu.coordinator.catalog.RuleStatus;
 import dev.insitu.coordinator.investigation.EventCursor;
 import dev.insitu.coordinator.investigation.EventSearch;
@@ -45,6 +46,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 
 /** A coordinator that serves what a test gives it, and names the asked key as unheard. */
 public class FakeCoordinator extends FakeNode implements CoordinatorApi {
+  private final FakeBacktests backtests = new FakeBacktests();
   static final String TWO_PREMIUM_CALLS =
       "CREATE RULE two ON calls PARTITION BY caller WITHIN 1 MINUTE WHERE premium HAVING COUNT(*) >= 2 WITH PROBABILITY >= 0.5";
 
@@ -84,6 +86,17 @@ public class FakeCoordinator extends FakeNode implements CoordinatorApi {
   @Override
   public ListsApi lists() {
     return new FakeLists();
+  }
+
+  @Override
+  public BacktestsApi backtests() {
+    return backtests;
+  }
+
+  @Override
+  public List<RuleHistory.Recorded> versionsOf(String name) {
+    return List.of(
+        new RuleHistory.Recorded(7, TWO_PREMIUM_CALLS, OptionalLong.of(1), OptionalLong.of(2)));
   }
 
   @Override

@@ -96,18 +96,14 @@ public final class OpenKeys {
   }
 
   private void addNews(OpenKey key, ShardBatch.Statements from, Statement.OfKey statement) {
-    if (statement instanceof Statement.Push push) {
-      Span ends = lane.endsHolding(push.timeMs());
-      if (from.kind() == ShardBatch.Kind.ANSWERS && key.isWaiting()) {
-        key.recheckSinceMs = key.recheck == null ? lane.context().nowMs() : key.recheckSinceMs;
-        key.recheck = ends.hull(key.recheck);
-      } else {
-        addFresh(key, ends);
-      }
-    } else if (statement instanceof Statement.Lift lift) {
-      addFresh(key, new Span(lift.fromMs(), lift.untilMs() + lane.lane().withinMs()));
+    Span ends = lane.endsOf(statement);
+    if (statement instanceof Statement.Push
+        && from.kind() == ShardBatch.Kind.ANSWERS
+        && key.isWaiting()) {
+      key.recheckSinceMs = key.recheck == null ? lane.context().nowMs() : key.recheckSinceMs;
+      key.recheck = ends.hull(key.recheck);
     } else {
-      addFresh(key, Span.from(statement.raisesFromMs()));
+      addFresh(key, ends);
       Obligation owed = statement instanceof Statement.Limit limit ? key.of(limit.rule()) : null;
       if (owed != null && owed.pull != null) {
         owed.pull.requests.answeredBy(from.site());
@@ -117,7 +113,11 @@ public final class OpenKeys {
 
   /** The same for a site's part of a lookup or a snapshot. */
   void onLoaded(SiteId site, Statement.Resend head) {
-    OpenKey key = reopen(head.key(), Span.from(head.changedFromMs()), OpenKey.NO_BEAT);
+    OpenKey key = open(head.key(), OpenKey.Origin.REPLAY);
+    addFresh(key, Span.from(head.changedFromMs()));
+    if (!key.awaitsLookup()) {
+      wake(key);
+    }
     key.hasStatements = true;
     if (!key.loaded.contains(site)) {
       key.loaded.add(site);
@@ -216,7 +216,10 @@ public final class OpenKeys {
     if (key.openFromMs() == Time.MAX_TIME) {
       return true;
     }
-    place(key, key.isOnlyPending() ? onlyPending : inProgress);
+    boolean rests = key.isOnlyPending();
+    // Its news has been dealt with, so a site's return does not make it live work.
+    key.origin = rests && key.isUrgent() ? OpenKey.Origin.REPLAY : key.origin;
+    place(key, rests ? onlyPending : inProgress);
     charge(key);
     return false;
   }
