@@ -373,7 +373,7 @@ public final class SiteGateway {
       subscriptions.values().stream()
           .filter(SiteSubscription::hasLeader)
           .forEach(line -> lines.put(line.site.name(), line));
-      lists.poll(lines, lead, nowMs);
+      lists.poll(lines, lead, nowMs, clock.awakeMs());
     }
   }
 

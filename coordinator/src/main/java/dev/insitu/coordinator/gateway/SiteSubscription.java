@@ -363,7 +363,9 @@ public final class SiteSubscription implements ListSender.Line {
   }
 
   @Override
-  public void send(Message message) {
+  public void sendPaced(Message message, long nowMs) {
+    long sentMs = Math.max(sendingUntilMs, nowMs) + lineMs(LineBytes.toSite(message));
+    sendingUntilMs = Math.max(sendingUntilMs, Math.min(sentMs, nowMs + ListSender.MOST_QUEUE_MS));
     send(path, leader, message);
   }
 

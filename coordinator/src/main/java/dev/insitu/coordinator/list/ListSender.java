@@ -29,6 +29,9 @@ import java.util.TreeMap;
  * hold.
  */
 public final class ListSender {
+  /** For how long the updates that a {@link SiteWindow} lets through may take up a line. */
+  public static final long MOST_QUEUE_MS = 250;
+
   /** All pieces of large lists together. They share the links' threads with the reports. */
   private static final int BULK_BYTES_PER_MS = 8 << 10;
 
@@ -48,7 +51,8 @@ public final class ListSender {
   /** The way to one site's leader. */
   public interface Line {
     /** A request that follows the message is given the time to wait behind it. */
-    void send(Message message);
+    /** A request that follows the message is given the time to wait behind it. */
+    void sendPaced(Message message, long awakeMs);
 
     boolean isCongested();
   }
@@ -105,7 +109,7 @@ public final class ListSender {
    * @param lines of the sites whose gateway this coordinator is
    * @param lead whether this is the one coordinator that lets entries expire
    */
-  public void poll(Map<String, ? extends Line> lines, boolean lead, long nowMs) {
+  public void poll(Map<String, ? extends Line> lines, boolean lead, long nowMs, long awakeMs) {
     if (filled().isEmpty()) {
       return;
     }
@@ -113,7 +117,7 @@ public final class ListSender {
     if (changes != reviewedChanges || Math.abs(nowMs - reviewedMs) >= REVIEW_EVERY_MS) {
       reviewedChanges = changes;
       reviewedMs = nowMs;
-      review(lines, nowMs);
+      review(lines, nowMs, awakeMs);
       tickets.removeIf(AlertProposer.Ticket::isDone);
       if (tickets.isEmpty()) {
         logHoldings();
@@ -128,12 +132,12 @@ public final class ListSender {
             bulkBytes + Math.min(1_000, Math.abs(nowMs - polledMs)) * BULK_BYTES_PER_MS);
     polledMs = nowMs;
     for (boolean sent = true; sent; ) {
-      sent = sendOneEach(lines, nowMs);
+      sent = sendOneEach(lines, nowMs, awakeMs);
     }
   }
 
   /** A transfer that has sent goes to the back, so that all get the same share of the bulk. */
-  private boolean sendOneEach(Map<String, ? extends Line> lines, long nowMs) {
+  private boolean sendOneEach(Map<String, ? extends Line> lines, long nowMs, long awakeMs) {
     List<Due> served = new ArrayList<>();
     for (Iterator<Due> each = due.iterator(); each.hasNext(); ) {
       Due next = each.next();
@@ -142,7 +146,7 @@ public final class ListSender {
           line == null ? null : next.transfer().next(bulkBytes > 0 && !line.isCongested(), nowMs);
       if (line != null && update != null) {
         bulkBytes -= update.getPiece().getChanges().size();
-        line.send(new Message.Envelope(MessageBody.newBuilder().setListUpdate(update).build()));
+        line.sendPaced(new Message.Envelope(MessageBody.newBuilder().setListUpdate(update).build()), awakeMs);
         each.remove();
         served.add(next);
       }
@@ -150,7 +154,7 @@ public final class ListSender {
     return due.addAll(served);
   }
 
-  private void review(Map<String, ? extends Line> lines, long nowMs) {
+  private void review(Map<String, ? extends Line> lines, long nowMs, long awakeMs) {
     sites.keySet().retainAll(lines.keySet());
     Set<Due> behind = new LinkedHashSet<>();
     lines.forEach(
@@ -159,11 +163,11 @@ public final class ListSender {
           if (Math.abs(nowMs - follower.askedMs)
               >= (follower.lists.size() < filled().size() ? ASK_UNKNOWN_EVERY_MS : ASK_EVERY_MS)) {
             follower.askedMs = nowMs;
-            line.send(
+            line.sendPaced(
                 new Message.Envelope(
                     MessageBody.newBuilder()
                         .setListQuestion(ListQuestion.getDefaultInstance())
-                        .build()));
+                        .build()), awakeMs);
           }
           follower.lists.values().stream()
               .filter(ListTransfer::hasWork)
