@@ -99,7 +99,8 @@ public final class ListSender {
         follower
             .lists
             .computeIfAbsent(
-                holding.getList(), unused -> new ListTransfer(alertLog.lists(), holding, follower.window))
+                holding.getList(),
+                unused -> new ListTransfer(alertLog.lists(), holding, follower.window))
             .onAcknowledged(holding, nowMs);
       }
     }
@@ -146,7 +147,8 @@ public final class ListSender {
           line == null ? null : next.transfer().next(bulkBytes > 0 && !line.isCongested(), nowMs);
       if (line != null && update != null) {
         bulkBytes -= update.getPiece().getChanges().size();
-        line.sendPaced(new Message.Envelope(MessageBody.newBuilder().setListUpdate(update).build()), awakeMs);
+        line.sendPaced(
+            new Message.Envelope(MessageBody.newBuilder().setListUpdate(update).build()), awakeMs);
         each.remove();
         served.add(next);
       }
@@ -167,7 +169,8 @@ public final class ListSender {
                 new Message.Envelope(
                     MessageBody.newBuilder()
                         .setListQuestion(ListQuestion.getDefaultInstance())
-                        .build()), awakeMs);
+                        .build()),
+                awakeMs);
           }
           follower.lists.values().stream()
               .filter(ListTransfer::hasWork)

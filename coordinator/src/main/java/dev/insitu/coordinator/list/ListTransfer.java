@@ -3,7 +3,6 @@ package dev.insitu.coordinator.list;
 import com.google.protobuf.ByteString;
 import dev.insitu.protocol.list.Change;
 import dev.insitu.protocol.list.ChangeWriter;
-import dev.insitu.protocol.list.PieceWindow;
 import dev.insitu.protocol.proto.ListEdits;
 import dev.insitu.protocol.proto.ListHead;
 import dev.insitu.protocol.proto.ListHolding;
@@ -67,9 +66,10 @@ final class ListTransfer {
   /** Whether it holds a part of the window, or the site lacks a version that it can be given. */
   boolean hasWork() {
     ListHead head = lists.head(holding.getList());
-    return !sent.isEmpty() || (!head.getVersion().equals(held())
-        && head.getVersion().getNumber() > 0
-        && !lists.isLost(head, held()));
+    return !sent.isEmpty()
+        || (!head.getVersion().equals(held())
+            && head.getVersion().getNumber() > 0
+            && !lists.isLost(head, held()));
   }
 
   /**

@@ -1,8 +1,8 @@
 package dev.insitu.reference.trace;
 
-import dev.insitu.ingest.BadValue;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
+import dev.insitu.ingest.BadValue;
 import dev.insitu.ingest.ColumnNames;
 import dev.insitu.ingest.CsvRow;
 import java.util.ArrayList;
@@ -76,7 +76,11 @@ final class CsvTable implements Table {
         if (cells.size() != header.size()) {
           throw mistake(
               "%d fields, but %s has %d: %s"
-                  .formatted(cells.size(), hasHeader ? "the header" : "--columns", header.size(), BadValue.quote(written)));
+                  .formatted(
+                      cells.size(),
+                      hasHeader ? "the header" : "--columns",
+                      header.size(),
+                      BadValue.quote(written)));
         }
         return true;
       }

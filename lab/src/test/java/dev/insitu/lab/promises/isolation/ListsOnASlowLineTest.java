@@ -37,12 +37,24 @@ class ListsOnASlowLineTest {
     ListUploads.fill(stage.world, lists);
     for (int match = 0; match < MATCHES; match++) {
       for (int call = 0; call < 6; call++) {
-        stage.save(call == 0 ? "s" + (1 + match % 2) : "s0", List.of("+" + match), 1, stage.active().nowMs());
+        stage.save(
+            call == 0 ? "s" + (1 + match % 2) : "s0",
+            List.of("+" + match),
+            1,
+            stage.active().nowMs());
       }
       stage.pass(100);
     }
     stage.pass(Timeouts.ALERT_DEADLINE_MS);
-    System.out.println("XX " + count + " slowest " + stage.alerts().stream().mapToLong(a -> stage.servedMs(a) - a.endMs()).max() + " named " + stage.alerts().stream().filter(a -> !a.unheard().isEmpty()).count() + " of " + stage.alerts().size());
+    System.out.println(
+        "XX "
+            + count
+            + " slowest "
+            + stage.alerts().stream().mapToLong(a -> stage.servedMs(a) - a.endMs()).max()
+            + " named "
+            + stage.alerts().stream().filter(a -> !a.unheard().isEmpty()).count()
+            + " of "
+            + stage.alerts().size());
 
     assertThat(stage.alerts())
         .hasSize(MATCHES)
