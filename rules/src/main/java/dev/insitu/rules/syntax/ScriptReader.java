@@ -17,6 +17,7 @@ import dev.insitu.rules.syntax.grammar.RulesParser.NameContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.PrimaryContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.ScriptContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.TestContext;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -98,10 +99,16 @@ public final class ScriptReader {
             part ->
                 (part instanceof TestContext test && test.LIST() != null)
                     || part instanceof ChoiceContext
-                    || (part instanceof CreateRuleContext whole && !whole.joined.isEmpty())
+                    || (part instanceof CreateRuleContext whole && needsLevel9(whole))
                     || (part instanceof PrimaryContext term
                         && List.of("COALESCE", "LENGTH")
                             .contains(ExpressionReader.function(term))));
+  }
+
+  private static boolean needsLevel9(CreateRuleContext rule) {
+    return !rule.joined.isEmpty()
+        || rule.FROM() != null
+        || Literals.milliseconds(rule.within) > Duration.ofDays(1).toMillis();
   }
 
   public static boolean isListName(String name) {
