@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.pull;
 
+import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.coordinator.evaluation.Decision;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeyEvaluation;
@@ -67,6 +68,21 @@ public final class SiteRequests {
     if (!key.hasProposed(rule) && (plan == null || !plan.urgent())) {
       rebalancer.rest(key.state, rule, decision.quietUntilMs(), context);
     }
+  }
+
+  /** The same for newest ends that overtake the others. Only what an alert waits for is asked. */
+  public void followNewest(Obligation owed, LaneRule rule, Decision decision) {
+    PullPlan plan = decision.pull();
+    PullRound last = owed.newestPull;
+    KeyState key = owed.key.state;
+    if (plan == null
+        || !plan.urgent()
+        || key.parties().stream().anyMatch(party -> party.isMissing(plan.events().firstMs()))) {
+      owed.newestPull = null;
+    } else if (last == null || !last.serves(plan, state.context())) {
+      owed.newestPull = new PullRound(key, rule, plan, last, state.context(), output);
+    }
+    askForExhibits(owed.key, rule, decision.exhibits());
   }
 
   /**

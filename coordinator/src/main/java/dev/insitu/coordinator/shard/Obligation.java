@@ -90,6 +90,10 @@ public final class Obligation {
   int listedEpoch;
 
   public @Nullable PullRound pull;
+
+  /** For its newest ends, while those overtake the others. */
+  public @Nullable PullRound newestPull;
+
   public @Nullable Background background;
 
   /** From the first until the last instant at which its next alert has lacked exhibits. */

@@ -112,6 +112,9 @@ public final class OpenKeys {
       if (owed != null && owed.pull != null) {
         owed.pull.requests.answeredBy(from.site());
       }
+      if (owed != null && owed.newestPull != null) {
+        owed.newestPull.requests.answeredBy(from.site());
+      }
     }
   }
 

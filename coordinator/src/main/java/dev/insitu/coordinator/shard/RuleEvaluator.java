@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.shard;
 
+import dev.insitu.coordinator.evaluation.NewestWindows;
 import dev.insitu.coordinator.evaluation.Decision;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeyEvaluation;
@@ -55,6 +56,49 @@ final class RuleEvaluator {
    * @param fresh those of the unweighed ends that new statements bear on
    */
   long evaluate(
+      Obligation owed,
+      LaneRule member,
+      @Nullable Span unweighed,
+      @Nullable Span fresh,
+      boolean worksOff,
+      long budget) {
+    return evaluateInOrder(owed, member, unweighed, fresh, worksOff, budget)
+        + overtake(owed, member, budget);
+  }
+
+  /** Raises the alerts of the {@link NewestWindows}, if older ends wait for the key's own cost. */
+  private long overtake(Obligation owed, LaneRule member, long budget) {
+    OpenKey key = owed.key;
+    EvaluationContext context = state.context();
+    if (owed.awaits != Blocker.COSTLY_KEY && key.fetch == null || owed.isPostponed(context)) {
+      return 0;
+    }
+    Obligation.Background costly = owed.background;
+    Span all = costly == null ? owed.ends : costly.ends.hull(costly.deferred);
+    Span newest = NewestWindows.ends(member, context.nowMs());
+    if (all == null
+        || newest.isEmpty()
+        || all.firstMs() >= newest.firstMs()
+        || all.lastMs() < newest.firstMs()
+        || followsUndecidedVersion(key, member)) {
+      return 0;
+    }
+    WorkBudget work = WorkBudget.of(budget);
+    KeyEvaluation.Input input =
+        input(key, member, newest, mayRaise(key, member), owed.newestPull, context);
+    Decision decision = NewestWindows.decide(input, work);
+    if (decision != null) {
+      decision.alerts().forEach(alert -> proposals.propose(key, member.rule(), alert, input.key().readPosition()));
+      requests.followNewest(owed, member, decision);
+      if (decision.isUrgent()) {
+        owed.ends = newest.hull(owed.ends);
+        owed.wakeBeat = Math.min(owed.wakeBeat, input.key().context().asOfBeat() + 1);
+      }
+    }
+    return work.spent();
+  }
+
+  private long evaluateInOrder(
       Obligation owed,
       LaneRule member,
       @Nullable Span unweighed,
@@ -136,7 +180,7 @@ final class RuleEvaluator {
         || !mayRaise(key, member)) {
       return false;
     }
-    KeyEvaluation.Input input = input(key, member, ends, true, context);
+    KeyEvaluation.Input input = input(key, member, ends, true, owed.pull, context);
     Decision decision;
     try {
       decision = PausedKeySplitter.decide(input, resumedMs(key, member), work);
@@ -161,14 +205,14 @@ final class RuleEvaluator {
   }
 
   KeyEvaluation.Input input(OpenKey key, LaneRule member, Span ends, boolean mayRaise) {
-    return input(key, member, ends, mayRaise, state.context());
+    Obligation owed = key.of(member.id());
+    return input(key, member, ends, mayRaise, owed == null ? null : owed.pull, state.context());
   }
 
   private KeyEvaluation.Input input(
-      OpenKey key, LaneRule member, Span ends, boolean mayRaise, EvaluationContext context) {
+      OpenKey key, LaneRule member, Span ends, boolean mayRaise, @Nullable PullRound pull, EvaluationContext context) {
     String rule = member.rule().name();
     Obligation owed = key.of(member.id());
-    PullRound pull = owed == null ? null : owed.pull;
     return new KeyEvaluation.Input(
         state.snapshot(key.state, member, ends, context),
         ends,

@@ -1,5 +1,9 @@
 package dev.insitu.coordinator.shard;
 
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.coordinator.state.SiteId;
+import java.util.Set;
+import java.util.BitSet;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.state.Span;
@@ -10,6 +14,8 @@ final class Wakeups {
   private final LaneState state;
   private final OpenKeys open;
   private int epoch = 1;
+  private boolean owesSweep;
+  private long sweptMs = Time.MIN_TIME;
 
   Wakeups(LaneState state) {
     this.state = state;
@@ -28,10 +34,18 @@ final class Wakeups {
       epoch++;
       open.all().forEach(this::reconsider);
       open.table.forgetEndedRules();
-    } else if (!before.unheard().equals(later.unheard())
-        || !later.allowances().leavesOutSameSites(before.allowances())) {
-      epoch++;
-      onSitesChanged();
+    } else if (!later.allowances().leavesOutSameSites(before.allowances())) {
+      wakeInProgress();
+      sweep(later.nowMs());
+    } else if (!before.unheard().equals(later.unheard())) {
+      wakeInProgress();
+      wakeKeysOf(before.unheard(), later.unheard());
+      owesSweep = true;
+    }
+    if (owesSweep
+        && (later.unheard().isEmpty()
+            || Math.abs(later.nowMs() - sweptMs) >= Timeouts.ALERT_DEADLINE_MS)) {
+      sweep(later.nowMs());
     }
     if (!before.hasWatermark() && later.hasWatermark()) {
       open.table.waitingFor(Blocker.BACKLOG).toList().forEach(open::wake);
@@ -45,12 +59,35 @@ final class Wakeups {
    * What is due already, or waits for a beat, a lookup or the log, will see the change in its turn.
    * So changes that follow each other closely cost no more than one.
    */
-  private void onSitesChanged() {
+  private void wakeInProgress() {
     open.table
-        .waitingFor(
-            Blocker.SITE, Blocker.BACKLOG, Blocker.VERSION, Blocker.ANSWER, Blocker.COSTLY_KEY)
+        .waitingFor(Blocker.BACKLOG, Blocker.VERSION, Blocker.ANSWER, Blocker.COSTLY_KEY)
         .toList()
         .forEach(open::wake);
+  }
+
+  /** Wakes the pending keys that a site has spoken of which has just come or gone. */
+  private void wakeKeysOf(Set<SiteId> unheardBefore, Set<SiteId> unheard) {
+    BitSet changed = new BitSet();
+    unheardBefore.forEach(site -> changed.flip(site.seat()));
+    unheard.forEach(site -> changed.flip(site.seat()));
+    for (Obligation owed : open.table.waitingFor(Blocker.SITE).toList()) {
+      if (owed.key.state.parties().stream().anyMatch(party -> changed.get(party.site.seat()))) {
+        owed.listedEpoch = 0;
+        open.wake(owed);
+      }
+    }
+  }
+
+  /**
+   * Wakes all pending keys. A site bears on most of them only by its allowance, so sites that keep
+   * coming and going cause only one sweep in the time of an alert's deadline.
+   */
+  private void sweep(long nowMs) {
+    epoch++;
+    owesSweep = false;
+    sweptMs = nowMs;
+    open.table.waitingFor(Blocker.SITE).toList().forEach(open::wake);
   }
 
   /** The rules or the clock have changed, which bears on every verdict. */

@@ -1,5 +1,6 @@
 package dev.insitu.protocol.cluster;
 
+import java.util.Arrays;
 import dev.insitu.protocol.codec.coding.NumberModel;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
@@ -35,27 +36,28 @@ public record SlotSet(ByteBuffer bytes) {
   }
 
   /** The slots in rising order. Any bytes give some slots of this shard. */
-  public IntStream slotsIn(int shard) {
+  public int[] slotsIn(int shard) {
     BitSet bits = BitSet.valueOf(bytes);
-    int lowBits = read(bits, 0, WIDTH_BITS);
-    IntStream.Builder slots = IntStream.builder();
+    long[] words = Arrays.copyOf(bits.toLongArray(), bits.length() / Long.SIZE + 2);
+    int lowBits = read(words, 0, WIDTH_BITS);
+    int[] slots = new int[Math.min(SLOTS, bits.length() / (lowBits + 1))];
+    int count = 0;
     long slot = -1;
     for (int position = WIDTH_BITS, one; (one = bits.nextSetBit(position + lowBits)) >= 0; ) {
-      slot += 1 + ((long) (one - position - lowBits) << lowBits | read(bits, position, lowBits));
+      slot += 1 + ((long) (one - position - lowBits) << lowBits | read(words, position, lowBits));
       if (slot >= SLOTS) {
         break;
       }
-      slots.add(Slots.firstOf(shard) + (int) slot);
+      slots[count++] = Slots.firstOf(shard) + (int) slot;
       position = one + 1;
     }
-    return slots.build();
+    return Arrays.copyOf(slots, count);
   }
 
-  private static int read(BitSet bits, int position, int width) {
-    int number = 0;
-    for (int bit = 0; bit < width; bit++) {
-      number |= bits.get(position + bit) ? 1 << bit : 0;
-    }
-    return number;
+  private static int read(long[] words, int position, int width) {
+    int word = position / Long.SIZE;
+    int offset = position % Long.SIZE;
+    long bits = words[word] >>> offset | words[word + 1] << 1 << (Long.SIZE - 1 - offset);
+    return (int) (bits & ((1L << width) - 1));
   }
 }

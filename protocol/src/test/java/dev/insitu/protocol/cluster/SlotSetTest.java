@@ -23,13 +23,13 @@ class SlotSetTest {
             .distinct()
             .toArray();
 
-    assertThat(SlotSet.of(slots).slotsIn(shard).toArray())
+    assertThat(SlotSet.of(slots).slotsIn(shard))
         .isEqualTo(IntStream.of(slots).sorted().toArray());
   }
 
   @Property
   void anyBytesGiveRisingSlotsOfTheShard(@ForAll byte[] bytes) {
-    int[] slots = new SlotSet(ByteBuffer.wrap(bytes)).slotsIn(5).toArray();
+    int[] slots = new SlotSet(ByteBuffer.wrap(bytes)).slotsIn(5);
 
     assertThat(slots).isSorted().doesNotHaveDuplicates();
     assertThat(IntStream.of(slots).allMatch(slot -> Slots.shardOf(slot) == 5)).isTrue();

@@ -34,6 +34,11 @@ public interface Histories {
    */
   List<KeyHistory> bucketOf(int slot, long sinceMs);
 
+  /** If it is false, no history is in this slot. */
+  default boolean mayHave(int slot) {
+    return true;
+  }
+
   /** Notes that a report bears on the key's windows that end from {@code fromMs} on. */
   void mention(KeyHistory history, long nowMs, long fromMs);
 

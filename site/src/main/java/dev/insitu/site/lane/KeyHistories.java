@@ -93,6 +93,14 @@ public final class KeyHistories implements Histories {
       slots.removeInt(place);
     }
 
+    long occupied() {
+      long bits = 0;
+      for (int i = 0; i < slots.size(); i++) {
+        bits |= bitOf(slots.getInt(i));
+      }
+      return bits;
+    }
+
     private int placeOf(KeyHistory history) {
       int found = Arrays.binarySearch(slots.elements(), 0, slots.size(), history.slot);
       found = found < 0 ? found : Collections.binarySearch(histories, history, BY_SLOT);
@@ -105,6 +113,10 @@ public final class KeyHistories implements Histories {
   private final HistoryTable histories = new HistoryTable();
   private final Map<Terms, Terms> commonTerms = new HashMap<>();
   private final Int2ObjectMap<Bucket> buckets = new Int2ObjectOpenHashMap<>();
+
+  /** For each bucket, which 64ths of it are in use. Most lookups are for keys of other sites. */
+  private final long[] occupied = new long[Slots.END / SLOTS_PER_BUCKET];
+
   private final ArrayDeque<KeyHistory> sweep = new ArrayDeque<>();
   private final Map<KeyHistory.Sent, KeyHistory.Sent> waysSent = new HashMap<>();
   private long historyBytes;
@@ -205,6 +217,15 @@ public final class KeyHistories implements Histories {
     historyBytes -= history.countedBytes;
     history.countedBytes = (int) Math.min(Integer.MAX_VALUE, bytes);
     historyBytes += history.countedBytes;
+  }
+
+  @Override
+  public boolean mayHave(int slot) {
+    return shelf != null || (occupied[slot / SLOTS_PER_BUCKET] & bitOf(slot)) != 0;
+  }
+
+  private static long bitOf(int slot) {
+    return 1L << (slot % SLOTS_PER_BUCKET / (SLOTS_PER_BUCKET / Long.SIZE));
   }
 
   private Bucket bucketOf(KeyHistory history) {
@@ -373,7 +394,9 @@ public final class KeyHistories implements Histories {
       return false;
     }
     histories.remove(history);
-    bucketOf(history).remove(history);
+    Bucket bucket = bucketOf(history);
+    bucket.remove(history);
+    occupied[history.slot / SLOTS_PER_BUCKET] = bucket.occupied();
     historyBytes -= history.countedBytes;
     return true;
   }
@@ -391,6 +414,7 @@ public final class KeyHistories implements Histories {
   private void add(KeyHistory history) {
     histories.add(history);
     bucketOf(history).add(history);
+    occupied[history.slot / SLOTS_PER_BUCKET] |= bitOf(history.slot);
     recount(history);
     sweep.add(history);
   }

@@ -1,5 +1,7 @@
 package dev.insitu.site.restate;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.clock.Time;
@@ -90,12 +92,27 @@ final class KeyScanner {
     this.nextSlot = Math.min(Math.max(0, scan.fromSlot()), Slots.END);
     this.urgentClaimsLeft = URGENT_CLAIMS + SHARED_URGENT_CLAIMS / state.topology().sites().size();
     this.bytesLeft = scan.mostBytes();
-    IntStream.Builder slots = IntStream.builder();
+    // A key that the site first speaks of later is in its reports, which the answer can't pass.
+    LaneCache[] lanes = state.lanes().toArray(LaneCache[]::new);
+    IntList slots = new IntArrayList();
     Iterator<SlotSet> sets = scan.slots().iterator();
-    Shards.forEach(
-        scan.shards(),
-        shard -> (sets.hasNext() ? sets.next() : SlotSet.of()).slotsIn(shard).forEach(slots));
-    this.wanted = slots.build().toArray();
+    for (long left = scan.shards(); left != Shards.NONE && sets.hasNext(); left &= left - 1) {
+      for (int slot : sets.next().slotsIn(Long.numberOfTrailingZeros(left))) {
+        if (mayHave(lanes, slot)) {
+          slots.add(slot);
+        }
+      }
+    }
+    this.wanted = slots.toIntArray();
+  }
+
+  private static boolean mayHave(LaneCache[] lanes, int slot) {
+    for (LaneCache lane : lanes) {
+      if (lane.mayHave(slot)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Adds the statements of the next page. */
