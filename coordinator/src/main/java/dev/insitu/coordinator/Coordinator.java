@@ -561,6 +561,8 @@ public final class Coordinator {
       recovery.lookUp(lookup.slot(), lookup.urgent());
     } else if (output instanceof ShardOutput.Deferred claim) {
       recovery.lookUpIfRoom(claim.slot());
+    } else if (output instanceof ShardOutput.Corroborated key) {
+      recovery.favour(key.slot());
     } else if (output instanceof ShardOutput.HeldHit held) {
       recovery.putFirst(held.slot());
     } else if (output instanceof ShardOutput.Replay replay) {

@@ -1,6 +1,5 @@
 package dev.insitu.coordinator.pull;
 
-import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.coordinator.evaluation.Decision;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeyEvaluation;
@@ -9,6 +8,7 @@ import dev.insitu.coordinator.shard.LaneState;
 import dev.insitu.coordinator.shard.Obligation;
 import dev.insitu.coordinator.shard.OpenKey;
 import dev.insitu.coordinator.shard.ShardOutput;
+import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.message.Request;

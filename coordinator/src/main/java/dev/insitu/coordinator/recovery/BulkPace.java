@@ -32,8 +32,8 @@ final class BulkPace {
   /** Answers differ by so much although nothing queues. */
   private static final long POLLING_MS = LinePace.PART_MS / 4;
 
-  /** So much of the idle time counts as busy, which bounds how fast the measured speed can grow. */
-  private static final double IDLE_WEIGHT = 0.25;
+  /** Work that is done between two polls counts as having taken so much of that time. */
+  private static final double UNSEEN_WORK = 0.25;
 
   /** In bytes a millisecond. More would bury a coordinator that is very short of time. */
   private static final double LEAST_SPEED = 8;
@@ -96,7 +96,7 @@ final class BulkPace {
     double kept = Math.exp(-passedMs / MEMORY_MS);
     long delayMs = mailboxDelayMs + linkDelayMs(nowMs);
     polledMs = nowMs;
-    busyMs = kept * busyMs + passedMs * (delayMs > 0 ? 1 : IDLE_WEIGHT);
+    busyMs = kept * busyMs + passedMs * (delayMs > 0 ? 1 : unapplied.isEmpty() ? 0 : UNSEEN_WORK);
     appliedBytes *= kept;
     while (!unapplied.isEmpty() && Math.abs(nowMs - unapplied.element().atMs()) > mailboxDelayMs) {
       appliedBytes += (double) unapplied.remove().bytes();

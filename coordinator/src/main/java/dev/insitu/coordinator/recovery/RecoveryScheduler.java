@@ -249,6 +249,13 @@ public final class RecoveryScheduler {
     }
   }
 
+  /** Counts a slot as named by one more site. */
+  public void favour(int slot) {
+    if (Shards.contains(dispatcher.owned(), Slots.shardOf(slot))) {
+      overdue.weigh(slot, WeightLevel.atLeast(LEAST_SUSPECT_WEIGHT));
+    }
+  }
+
   /** Notes the weights in a page of suspects, and returns their mere mentions. */
   public List<Statement> onSuspects(List<Statement> page) {
     List<Statement> mentions = new ArrayList<>(page.size());

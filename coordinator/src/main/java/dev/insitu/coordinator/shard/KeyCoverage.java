@@ -106,6 +106,15 @@ public final class KeyCoverage {
     }
   }
 
+  /** Moves a key of a replay forward, if a site has restated it that is not its only one. */
+  void corroborate(OpenKey key) {
+    if (key.origin == OpenKey.Origin.REPLAY
+        && key.state.parties().size() > 1
+        && key.state.heldEvents() > 0) {
+      output.accept(new ShardOutput.Corroborated(Slots.of(key.state.key)));
+    }
+  }
+
   /** Runs a step when the key's lookup, which must be under way, is done or has to start anew. */
   void await(String key, Runnable waiter) {
     Objects.requireNonNull(underWay.get(Slots.of(key))).waiters.add(waiter);

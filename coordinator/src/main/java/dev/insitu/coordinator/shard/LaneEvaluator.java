@@ -360,6 +360,7 @@ public final class LaneEvaluator {
       if (key.holdsHit) {
         state.coverage().putFirst(name);
       }
+      state.coverage().corroborate(key);
       state.coverage().await(name, () -> onLookedUp(name));
     }
     all.awaits =

@@ -120,6 +120,8 @@ public final class OpenKeys {
     addFresh(key, Span.from(head.changedFromMs()));
     if (!key.awaitsLookup()) {
       wake(key);
+    } else if (key.loaded.isEmpty()) {
+      lane.coverage().corroborate(key);
     }
     key.hasStatements = true;
     if (!key.loaded.contains(site)) {

@@ -1,9 +1,9 @@
 package dev.insitu.coordinator.shard;
 
-import dev.insitu.coordinator.evaluation.NewestWindows;
 import dev.insitu.coordinator.evaluation.Decision;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeyEvaluation;
+import dev.insitu.coordinator.evaluation.NewestWindows;
 import dev.insitu.coordinator.evaluation.PausedKeySplitter;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.pull.PullRound;
@@ -88,7 +88,10 @@ final class RuleEvaluator {
         input(key, member, newest, mayRaise(key, member), owed.newestPull, context);
     Decision decision = NewestWindows.decide(input, work);
     if (decision != null) {
-      decision.alerts().forEach(alert -> proposals.propose(key, member.rule(), alert, input.key().readPosition()));
+      decision
+          .alerts()
+          .forEach(
+              alert -> proposals.propose(key, member.rule(), alert, input.key().readPosition()));
       requests.followNewest(owed, member, decision);
       if (decision.isUrgent()) {
         owed.ends = newest.hull(owed.ends);
@@ -210,7 +213,12 @@ final class RuleEvaluator {
   }
 
   private KeyEvaluation.Input input(
-      OpenKey key, LaneRule member, Span ends, boolean mayRaise, @Nullable PullRound pull, EvaluationContext context) {
+      OpenKey key,
+      LaneRule member,
+      Span ends,
+      boolean mayRaise,
+      @Nullable PullRound pull,
+      EvaluationContext context) {
     String rule = member.rule().name();
     Obligation owed = key.of(member.id());
     return new KeyEvaluation.Input(

@@ -1,13 +1,13 @@
 package dev.insitu.coordinator.shard;
 
-import dev.insitu.protocol.clock.Time;
-import dev.insitu.coordinator.state.SiteId;
-import java.util.Set;
-import java.util.BitSet;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.liveness.Timeouts;
+import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.Span;
 import dev.insitu.protocol.catalog.LaneRule;
+import dev.insitu.protocol.clock.Time;
+import java.util.BitSet;
+import java.util.Set;
 
 /** Wakes the obligations of one lane that a change of its context may let go on. */
 final class Wakeups {

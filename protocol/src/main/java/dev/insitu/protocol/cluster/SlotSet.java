@@ -1,8 +1,8 @@
 package dev.insitu.protocol.cluster;
 
-import java.util.Arrays;
 import dev.insitu.protocol.codec.coding.NumberModel;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.stream.IntStream;
 

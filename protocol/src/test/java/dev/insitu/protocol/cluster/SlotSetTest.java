@@ -23,8 +23,7 @@ class SlotSetTest {
             .distinct()
             .toArray();
 
-    assertThat(SlotSet.of(slots).slotsIn(shard))
-        .isEqualTo(IntStream.of(slots).sorted().toArray());
+    assertThat(SlotSet.of(slots).slotsIn(shard)).isEqualTo(IntStream.of(slots).sorted().toArray());
   }
 
   @Property

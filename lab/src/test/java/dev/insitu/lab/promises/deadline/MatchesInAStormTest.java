@@ -29,9 +29,6 @@ class MatchesInAStormTest {
 
   /** Of a plain match, as of a key of the storm, only one call comes after the checkpoint. */
   @Test
-  @ExpectedToFail(
-      value = "Such a match waits for its turn among all keys of the replay.",
-      withExceptions = AssertionError.class)
   void matchesThatLookNoLikelierThanTheStormComeWithinFiveSeconds() {
     List<String> plain = phones("+1", 20);
     List<String> likely = phones("+2", 3);
