@@ -32,7 +32,9 @@ public sealed interface ShardOutput {
   /** A key in this slot has a pending window that is a hit, so its lookup is to go first. */
   record HeldHit(int slot) implements ShardOutput {}
 
-  /** Another site's snapshot has brought a key that a replay has named, so it is a likelier match. */
+  /**
+   * Another site's snapshot has brought a key that a replay has named, so it is a likelier match.
+   */
   record Corroborated(int slot) implements ShardOutput {}
 
   /** A site is back without which the keys that were mentioned since this beat were evaluated. */

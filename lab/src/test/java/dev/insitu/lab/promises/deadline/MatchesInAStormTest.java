@@ -9,7 +9,6 @@ import dev.insitu.protocol.catalog.Plan;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Many phones make one call each while no coordinator runs, and slow ones then take over. See
