@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.insitu.api.csv.RecordCsv;
 import dev.insitu.cli.EventTable;
 import dev.insitu.cli.Output;
+import dev.insitu.cli.ShadowOption;
 import dev.insitu.cli.client.Target;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -24,10 +25,11 @@ public final class AlertCommand implements Callable<Integer> {
   @Mixin Target target;
 
   @Mixin Output output;
+  @Mixin ShadowOption shadow;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    JsonNode answer = target.coordinators().get("/v1/alerts/" + offset);
+    JsonNode answer = target.coordinators().get(shadow.query().on("/v1/alerts/" + offset));
     output.result(answer, () -> print(answer.get("record"), answer.get("history")));
     return 0;
   }
