@@ -317,8 +317,8 @@ public final class Coordinator {
   }
 
   public MemoryBudget memory() {
-return memory;
-}
+    return memory;
+  }
 
   public Progress progress(long nowMs) {
     return Progress.of(topology, streams, dispatcher, nowMs);
@@ -502,7 +502,7 @@ return memory;
     boolean lead =
         assignment.active() && assignment.lead().equals(node) && assignment.owned() != Shards.NONE;
     supervisor.poll(lead, timeConfirmed, nowMs);
-memory.tick();
+    memory.tick();
     if (!assignment.active()) {
       return;
     }
@@ -516,7 +516,7 @@ memory.tick();
     boolean alertsWait =
         proposer.outbox().isBehind()
             || alertLog.rules().stream().anyMatch(rule -> proposer.isFull(rule.rule().name()));
-    
+
     OverloadDetector.Overload load =
         overload.endRound(dispatcher.stats(), alertsWait, nowMs, router::send);
     pauseRules(load, nowMs);

@@ -1,5 +1,4 @@
 package dev.insitu.coordinator.evaluation;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.SiteIds;
@@ -9,6 +8,7 @@ import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Roster;
 import dev.insitu.protocol.message.RuleWatermark;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -57,11 +57,16 @@ public final class Allowances {
             0,
             Map.of(),
             Long.MAX_VALUE,
-            Map.of()), new Int2ObjectOpenHashMap<>(0), Map.of());
+            Map.of()),
+        new Int2ObjectOpenHashMap<>(0),
+        Map.of());
   }
 
   private Allowances(
-      Roster roster, OfRule none, Int2ObjectOpenHashMap<OfRule> byRule, Map<Integer, Set<SiteId>> leftOut) {
+      Roster roster,
+      OfRule none,
+      Int2ObjectOpenHashMap<OfRule> byRule,
+      Map<Integer, Set<SiteId>> leftOut) {
     this.roster = roster;
     this.none = none;
     this.byRule = byRule;
@@ -195,7 +200,7 @@ public final class Allowances {
 
   private Allowances with(Lane lane, LaneRule rule, OfRule later) {
     Int2ObjectOpenHashMap<OfRule> changed = byRule.clone();
-changed.keySet().removeIf((int id) -> lane.member(id) == null);
+    changed.keySet().removeIf((int id) -> lane.member(id) == null);
     changed.put(rule.id(), later);
     return new Allowances(roster, none, changed, leftOut);
   }

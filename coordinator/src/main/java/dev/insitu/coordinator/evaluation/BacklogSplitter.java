@@ -27,14 +27,16 @@ final class BacklogSplitter {
   static Decision decide(
       KeyEvaluation.Input whole, Function<KeyEvaluation.Input, Decision> evaluate) {
     Span rest = whole.ends();
-Span pending = null;
+    Span pending = null;
     for (Span part; (part = firstPart(whole, rest)) != null; ) {
       Decision decision = evaluate.apply(withEnds(whole, part)).afterPending(pending);
       Span later = new Span(part.lastMs() + 1, rest.lastMs());
       if (!decision.alerts().isEmpty()) {
         return decision.cutShortBefore(later);
-      } else if (decision.waiting() != null || decision.suspended() != null) { break; }
-pending = decision.pending() == null ? null : later.hull(decision.pending());
+      } else if (decision.waiting() != null || decision.suspended() != null) {
+        break;
+      }
+      pending = decision.pending() == null ? null : later.hull(decision.pending());
       rest = later;
     }
     return evaluate.apply(withEnds(whole, rest)).afterPending(pending);
@@ -46,7 +48,9 @@ pending = decision.pending() == null ? null : later.hull(decision.pending());
     int first = PushedEvent.indexOf(events, ends.firstMs());
     long withinMs = input.key().rule().withinMs();
     int last =
-        first + Math.max(LEAST_EVENTS, first - PushedEvent.indexOf(events, ends.firstMs() - withinMs));
+        first
+            + Math.max(
+                LEAST_EVENTS, first - PushedEvent.indexOf(events, ends.firstMs() - withinMs));
     if (last >= events.size()) {
       return null;
     }

@@ -54,15 +54,17 @@ public record Decision(
   }
 
   private Decision leaving(@Nullable Span nowWaiting, @Nullable Span nowPending) {
-    return new Decision(alerts, nowWaiting, nowPending, suspended,
+    return new Decision(
+        alerts,
+        nowWaiting,
+        nowPending,
+        suspended,
         pull,
         exhibits,
         needsBeat,
         cutShort,
         quietUntilMs);
   }
-
-  
 
   /** The same for a longer stretch, whose later ends are left to the next turn, as is any pull. */
   Decision cutShortBefore(Span later) {

@@ -28,8 +28,6 @@ public final class KeySpiller {
   /** A key is old if none of its pushed events was saved within this time. */
   private static final long OLD_MS = 600_000;
 
-  
-
   /** A rule that lags gives way before it is paused, and before any source is refused. */
   private static final double SHARE_FOR_BACKLOGS = 0.85;
 
@@ -44,7 +42,7 @@ public final class KeySpiller {
 
   private static final double SHARE_FOR_RESUMED = 1.4;
   private static final double SHARE_SPARED = 0.125;
-private static final double SHARE_UNCOUNTED = 0.01;
+  private static final double SHARE_UNCOUNTED = 0.01;
   private static final int LEAST_SPARED = 2;
   private static final int MOST_RESUMED = 1024;
 
@@ -66,7 +64,7 @@ private static final double SHARE_UNCOUNTED = 0.01;
   /** Whether the heap has been counted in this tick, and no key parked or spilled since. */
   private boolean isCounted;
 
-private long countedBytes;
+  private long countedBytes;
 
   public KeySpiller(int shard, ShardEnvironment environment, Map<Integer, LaneState> lanes) {
     this.shard = shard;

@@ -1,19 +1,17 @@
 package dev.insitu.coordinator.memory;
-import java.util.concurrent.atomic.AtomicBoolean;
 
-import dev.insitu.coordinator.shard.ShardStats;
 import dev.insitu.coordinator.state.InMemoryKeyDisk;
 import dev.insitu.coordinator.state.KeyDisk;
 import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.coordinator.state.KeyStateStore;
 import dev.insitu.coordinator.state.SpillArea;
-import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The heap that a coordinator may fill with what it knows of keys. Sources are refused once it is
- * all used by recent keys, and the {@link KeySpiller} moves others to the disk. Large keys are paged well before that, so that they are never the reason. Safe for concurrent use.
+ * all used by recent keys, and the {@link KeySpiller} moves others to the disk. Large keys are
+ * paged well before that, so that they are never the reason. Safe for concurrent use.
  */
 public final class MemoryBudget {
   /** Large keys and old ones stay on the heap only while less than this share is used. */
@@ -25,7 +23,9 @@ public final class MemoryBudget {
   /** One evaluation copies the references to a key's events, so there are never more. */
   private static final int MOST_EVENTS = 1 << 20;
 
-  /** A coordinator that has run out of room stays out for so many ticks, so that another takes over. */
+  /**
+   * A coordinator that has run out of room stays out for so many ticks, so that another takes over.
+   */
   private static final int TICKS_OUT = 3;
 
   /** What a coordinator without keys takes of its heap, and as much again for the collector. */
@@ -45,7 +45,7 @@ public final class MemoryBudget {
   private volatile boolean isDiskFull;
 
   private final AtomicBoolean hasGivenUp = new AtomicBoolean();
-private final AtomicInteger ticksOut = new AtomicInteger();
+  private final AtomicInteger ticksOut = new AtomicInteger();
 
   private final HeapUse use = new HeapUse();
 
@@ -61,7 +61,8 @@ private final AtomicInteger ticksOut = new AtomicInteger();
         (int)
             Math.max(
                 2 * LARGE_EVENTS, Math.min(MOST_EVENTS, bytes / 4 / KeyStateStore.OBJECT_BYTES)),
-        disk); }
+        disk);
+  }
 
   public MemoryBudget(long bytes, int eventsOfOneKey, KeyDisk disk) {
     this.spillArea = new SpillArea(disk);
@@ -106,7 +107,7 @@ private final AtomicInteger ticksOut = new AtomicInteger();
     ticksOut.updateAndGet(left -> Math.max(0, left - 1));
     if (isDiskFull && disk.keep(new byte[1]) != null) {
       isDiskFull = false;
-hasGivenUp.set(false);
+      hasGivenUp.set(false);
     }
   }
 
@@ -135,10 +136,10 @@ hasGivenUp.set(false);
   /** Whether a key may keep all its events on the heap. */
   public boolean mayHold(KeyState key) {
     return !isLarge(key) || !key.isPaged() && key.heldEvents() < eventsOfOneKey && hasRoom();
-}
+  }
 
-public boolean hasRoom() {
-return use.totalBytes() < SHARE_FOR_COLD * bytes;
+  public boolean hasRoom() {
+    return use.totalBytes() < SHARE_FOR_COLD * bytes;
   }
 
   /** Moves some of a key's events to the disk, and returns whether that had room. */

@@ -4,11 +4,9 @@ import dev.insitu.coordinator.evaluation.Decision;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeyEvaluation;
 import dev.insitu.coordinator.liveness.Timeouts;
-import dev.insitu.coordinator.memory.MemoryBudget;
 import dev.insitu.coordinator.shard.ShardEnvironment;
 import dev.insitu.coordinator.shard.ShardOutput;
 import dev.insitu.coordinator.state.KeyState;
-import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.Span;
 import dev.insitu.protocol.bounds.Steps;
@@ -16,7 +14,6 @@ import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -28,7 +25,9 @@ import org.jspecify.annotations.Nullable;
  * evaluation after another, and what the coordinator does to bound their cost.
  *
  * <p>Where a site's ceiling is unlimited, even the events that it has pushed are fetched only if an
- * evaluation calls for them. A key whose events have fitted neither the heap nor the disk gathers no flood until the disk has room. Its windows stay open meanwhile, and get a gap record if they expire.
+ * evaluation calls for them. A key whose events have fitted neither the heap nor the disk gathers
+ * no flood until the disk has room. Its windows stay open meanwhile, and get a gap record if they
+ * expire.
  */
 public final class LargeKeyTransfer {
   /** A gap is owed this long before the windows expire, so that a takeover then can't lose it. */
@@ -36,8 +35,6 @@ public final class LargeKeyTransfer {
 
   /** Old windows that have only just been opened get this long before a gap is owed. */
   private static final long PATIENCE_MS = 10_000;
-
-  
 
   /** One rule's undecided ends, and since when it has had some. */
   public record Delay(String rule, Span ends, long sinceMs) {
@@ -50,8 +47,6 @@ public final class LargeKeyTransfer {
   private final KeyState state;
   private final Map<Integer, Delay> delays = new HashMap<>(0);
 
-  
-
   // Since when, and when last, the key has waited for a flood with ends that are about to expire.
   // A site that comes and goes resets neither.
   private long expiringSinceMs;
@@ -59,18 +54,14 @@ public final class LargeKeyTransfer {
 
   private boolean fetchesAll;
 
-/** Whether events of the key have been dropped for want of room since it was opened. */
-public boolean hasDropped;
+  /** Whether events of the key have been dropped for want of room since it was opened. */
+  public boolean hasDropped;
 
   private long owedGapMs = Time.MIN_TIME;
 
   public LargeKeyTransfer(KeyState state) {
     this.state = state;
   }
-
-  
-
-  
 
   public boolean hasDelays() {
     return !delays.isEmpty();
@@ -97,8 +88,6 @@ public boolean hasDropped;
   public void forget(int rule) {
     delays.remove(rule);
   }
-
-  
 
   /**
    * Whether to fetch what a site has pushed from this instant on, before the rules are evaluated.
@@ -148,11 +137,9 @@ public boolean hasDropped;
     }
     boolean large = environment.memory().isLarge(state);
     long fromMs = ends.events(input.key().rule().withinMs()).firstMs();
-    
+
     Span wanted =
-        pulled == null
-            ? new Span(fromMs, Math.min(ends.lastMs(), context.nowMs()))
-            : pulled;
+        pulled == null ? new Span(fromMs, Math.min(ends.lastMs(), context.nowMs())) : pulled;
     List<SiteId> holders =
         sitesAbove(
             large ? WeightLevel.NONE : WeightLevel.UNLIMITED - 1,

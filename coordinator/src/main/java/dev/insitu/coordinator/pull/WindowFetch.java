@@ -6,7 +6,6 @@ import dev.insitu.coordinator.evaluation.KeyEvaluation;
 import dev.insitu.coordinator.evaluation.KeySnapshot;
 import dev.insitu.coordinator.shard.BackgroundWork;
 import dev.insitu.coordinator.shard.LaneState;
-import dev.insitu.coordinator.shard.OpenKey;
 import dev.insitu.coordinator.shard.ShardEnvironment;
 import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.coordinator.state.PushedEvent;
@@ -248,9 +247,12 @@ public final class WindowFetch {
   /** A client can't make a key large, though a revision can. */
   private boolean mayGather(boolean urgent) {
     if (lane.lacksRoomFor(lane.openKey(key))) {
-return false;
-}
-return !urgent || !environment.memory().isLarge(lane.peek(key)) || LargeKeyTransfer.sitesAbove(WeightLevel.UNLIMITED - 1, ceilings(), span, lane.context()).isEmpty();
+      return false;
+    }
+    return !urgent
+        || !environment.memory().isLarge(lane.peek(key))
+        || LargeKeyTransfer.sitesAbove(WeightLevel.UNLIMITED - 1, ceilings(), span, lane.context())
+            .isEmpty();
   }
 
   public void cancel() {

@@ -57,7 +57,6 @@ public final class LaneEvaluator {
 
   private final OpenKeys open;
   private final IntPredicate mayWorkOff;
-  
 
   /** All lanes of the shard. A rule that was replaced may have ended in any of them. */
   private final Collection<LaneEvaluator> lanes;
@@ -104,7 +103,7 @@ public final class LaneEvaluator {
 
   void tick() {
     inProgress.tick();
-    
+
     for (Obligation owed : costly()) {
       if (owed.background != null && deletedRules.mayGiveUp(owed.key, owed.background)) {
         owed.cancelBackground();
@@ -156,7 +155,7 @@ public final class LaneEvaluator {
       open.wake(next);
       return UNITS_PER_WRITING;
     }
-    
+
     oweGapIfExpired(key, context);
     key.forgetAnsweredProposals(alert -> isLogged(key, alert));
     long units = evaluate(key, workClass, next.isPostponed(context));

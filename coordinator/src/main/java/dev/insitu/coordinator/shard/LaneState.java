@@ -1,8 +1,8 @@
 package dev.insitu.coordinator.shard;
-import dev.insitu.coordinator.memory.HeapUse;
 
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeySnapshot;
+import dev.insitu.coordinator.memory.HeapUse;
 import dev.insitu.coordinator.memory.LeftoverEvictor;
 import dev.insitu.coordinator.memory.MemoryBudget;
 import dev.insitu.coordinator.pull.ClaimRebalancer;

@@ -122,7 +122,6 @@ public final class ParkedKeys {
         && !key.any(owed -> owed.suspended != null || owed.background != null)
         && key.proposed.isEmpty()
         && !key.backlog.hasDelays()
-        
         && !key.state.parties().isEmpty();
   }
 

@@ -197,8 +197,6 @@ final class RuleEvaluator {
     return decision.isUrgent();
   }
 
-  
-
   private boolean mayRaise(OpenKey key, LaneRule member) {
     return !lane.isHeldUpElsewhere(key, member)
         && !environment.proposer().isFull(member.rule().name());
@@ -239,7 +237,7 @@ final class RuleEvaluator {
     owed.background = costly;
     owed.awaits = Blocker.COSTLY_KEY;
     owed.behindSinceMs = Time.MAX_TIME;
-    
+
     costly.work.start(
         member.rule(),
         work -> KeyEvaluation.decide(input, work),

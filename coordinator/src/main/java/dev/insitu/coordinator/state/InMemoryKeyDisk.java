@@ -1,12 +1,12 @@
 package dev.insitu.coordinator.state;
-import java.util.function.Supplier;
-import java.util.function.BooleanSupplier;
 
 import java.util.Arrays;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Stands in for a disk, in the simulator and in tests. */
@@ -29,7 +29,8 @@ public class InMemoryKeyDisk implements KeyDisk {
     return isFull.getAsBoolean() ? null : () -> page;
   }
 
-  @Override public byte @Nullable [] get(byte[] name) {
+  @Override
+  public byte @Nullable [] get(byte[] name) {
     return rows.get(name);
   }
 
@@ -45,9 +46,9 @@ public class InMemoryKeyDisk implements KeyDisk {
   @Override
   public boolean put(byte[] name, byte[] value) {
     if (isFull.getAsBoolean()) {
-return false;
-}
-rows.put(name, value);
+      return false;
+    }
+    rows.put(name, value);
     return true;
   }
 

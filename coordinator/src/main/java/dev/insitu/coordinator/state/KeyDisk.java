@@ -1,7 +1,7 @@
 package dev.insitu.coordinator.state;
-import java.util.function.Supplier;
 
 import java.util.function.BiPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**

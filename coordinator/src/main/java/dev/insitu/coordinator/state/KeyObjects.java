@@ -16,9 +16,9 @@ final class KeyObjects {
   private final List<Entry> changed = new ArrayList<>();
   private final SeatBytes bytes;
 
-KeyObjects(SeatBytes bytes) {
-this.bytes = bytes;
-}
+  KeyObjects(SeatBytes bytes) {
+    this.bytes = bytes;
+  }
 
   private final class Entry implements Runnable {
     final KeyState state;
@@ -94,6 +94,5 @@ this.bytes = bytes;
       }
     }
     changed.clear();
-    
   }
 }

@@ -13,10 +13,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** All that this coordinator knows of one key in one lane. It belongs to its shard's thread. */
@@ -35,8 +33,6 @@ public final class KeyState {
 
   /** The most that weighing a key under one rule may take. */
   public static final long WEIGHING_UNITS = WorkBudget.UNITS_PER_MILLISECOND / 2;
-
-  
 
   /** Evicting fewer harmless events than this saves less than fetching them might cost. */
   private static final int LEAST_HARMLESS = 2;
@@ -231,8 +227,8 @@ public final class KeyState {
   }
 
   /**
-   * Writes those of its events that have just come to the disk, and some more. Returns false if
-   * the disk has no room.
+   * Writes those of its events that have just come to the disk, and some more. Returns false if the
+   * disk has no room.
    *
    * @param mostHeld how many ordinary events one evaluation may then hold
    */
@@ -601,8 +597,6 @@ public final class KeyState {
     recount();
   }
 
-  
-
   /**
    * Evicts the events before an instant, with the terms of the rules that had ended by then, unless
    * they are few or bring the key near a hit of a rule that goes on.
@@ -635,17 +629,15 @@ public final class KeyState {
       return;
     }
     if (hasEvents()) {
-dropBefore(timeMs);
-}
+      dropBefore(timeMs);
+    }
     for (Party party : parties) {
       party.terms = party.terms.forgetBefore(timeMs, lane);
       party.knownFromMs = party.isMissing(timeMs) ? party.knownFromMs : Time.MIN_TIME;
     }
     parties.removeIf(
         party ->
-            party.terms.equals(Terms.SILENT)
-                && !party.isMissing(timeMs)
-                && !party.hasEvents());
+            party.terms.equals(Terms.SILENT) && !party.isMissing(timeMs) && !party.hasEvents());
     heaviest = null;
     if (notable) {
       notable = false;

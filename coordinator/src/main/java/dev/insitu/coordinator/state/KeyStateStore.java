@@ -1,6 +1,4 @@
 package dev.insitu.coordinator.state;
-import java.util.LinkedHashSet;
-import java.util.Set;
 
 import dev.insitu.protocol.bounds.Terms;
 import dev.insitu.protocol.catalog.Lane;
@@ -9,9 +7,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -64,8 +64,9 @@ public final class KeyStateStore {
 
   private final SiteIds sites;
   private final SeatBytes held = new SeatBytes();
-private final PackedKeys packed = new PackedKeys(held);
+  private final PackedKeys packed = new PackedKeys(held);
   private final KeyObjects objects = new KeyObjects(held);
+
   /** Those of the objects that are closed, and too large to pack. */
   private final Set<KeyState> idle = new LinkedHashSet<>();
 
@@ -97,9 +98,10 @@ private final PackedKeys packed = new PackedKeys(held);
       KeyName name = nameOf(key);
       byte[] bytes = packed.remove(name);
       state = read(key, name, bytes != null ? bytes : spilled.take(key));
-      objects.add(state); } else {
-idle.remove(state);
-}
+      objects.add(state);
+    } else {
+      idle.remove(state);
+    }
     return state;
   }
 
@@ -228,8 +230,8 @@ idle.remove(state);
           && state.lastBeat < wanted.beforeBeat()
           && spilled.add(KeyStateCodec.pack(state))) {
         objects.remove(state);
-idle.remove(state);
-freed += state.heapBytes();
+        idle.remove(state);
+        freed += state.heapBytes();
       }
     }
     return freed;
@@ -243,12 +245,12 @@ freed += state.heapBytes();
   /** Adds about how much heap each site's statements take to an array that is indexed by seat. */
   public void addHeldBytes(long[] bySeat) {
     objects.countChanged();
-held.addTo(bySeat);
-}
+    held.addTo(bySeat);
+  }
 
-public long heldBytes() {
-objects.countChanged();
-return held.total();
+  public long heldBytes() {
+    objects.countChanged();
+    return held.total();
   }
 
   /** As how many ordinary events a party with these terms counts in memory. */

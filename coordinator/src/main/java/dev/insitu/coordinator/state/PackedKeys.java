@@ -18,9 +18,9 @@ public final class PackedKeys {
 
   private int size;
 
-PackedKeys(SeatBytes bytes) {
-this.bytes = bytes;
-}
+  PackedKeys(SeatBytes bytes) {
+    this.bytes = bytes;
+  }
 
   /** Stores the state of a key that is not here, unless it is blank. */
   void add(KeyName name, byte[] packed) {
@@ -38,8 +38,6 @@ this.bytes = bytes;
   int size() {
     return size;
   }
-
-  
 
   int touchSlot(KeyName name) {
     PackedPart part = parts[name.part];

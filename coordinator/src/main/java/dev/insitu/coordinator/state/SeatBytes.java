@@ -8,12 +8,12 @@ public final class SeatBytes {
 
   private long total;
 
-long total() {
-return total;
-}
+  long total() {
+    return total;
+  }
 
-public void add(int seat, long bytes) {
-total += bytes;
+  public void add(int seat, long bytes) {
+    total += bytes;
     bySeat = LongArrays.grow(bySeat, seat + 1);
     bySeat[seat] += bytes;
   }

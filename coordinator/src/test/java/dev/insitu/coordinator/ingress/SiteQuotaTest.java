@@ -40,9 +40,7 @@ class SiteQuotaTest {
   @ValueSource(ints = {96, 104, 112, 144})
   void oneSiteLeavesASmallHeapItsFixedPart(int heapMb) {
     long heapBytes = (long) heapMb << 20;
-    quota =
-        new SiteQuota(
-            MemoryBudget.forHeap(heapBytes, new InMemoryKeyDisk()), SITES);
+    quota = new SiteQuota(MemoryBudget.forHeap(heapBytes, new InMemoryKeyDisk()), SITES);
 
     assertThat(flood(first)).isBetween(heapBytes / 3, heapBytes - FIXED_BYTES);
   }

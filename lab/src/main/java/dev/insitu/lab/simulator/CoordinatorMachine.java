@@ -163,7 +163,7 @@ public final class CoordinatorMachine extends Machine implements Workers {
   private void poll() {
     LivenessTracker liveness = coordinator.liveness();
     liveness.setWarm(!coordinator.memory().isDiskFull());
-liveness.setCommitting(log.reachesLeader(this, Timeouts.LOG_SILENCE_MS));
+    liveness.setCommitting(log.reachesLeader(this, Timeouts.LOG_SILENCE_MS));
     liveness.poll(isHealthy(), countedMs(), nowMs());
     Processor processor = processor();
     if (processor == null) {
@@ -213,8 +213,7 @@ liveness.setCommitting(log.reachesLeader(this, Timeouts.LOG_SILENCE_MS));
         world.script,
         world.plan,
         (world.eventsOfOneKey > 0
-                ? new MemoryBudget(
-                    world.budgetBytes, world.eventsOfOneKey, newKeyDisk())
+                ? new MemoryBudget(world.budgetBytes, world.eventsOfOneKey, newKeyDisk())
                 : new MemoryBudget(world.budgetBytes, newKeyDisk()))
             .withLeastQuota(world.leastQuotaBytes),
         this,

@@ -80,7 +80,7 @@ public final class World {
   public int eventsOfOneKey;
 
   /** By a coordinator's name, whether its scratch disk is full. */
-public Predicate<String> hasFullDisk = name -> false;
+  public Predicate<String> hasFullDisk = name -> false;
 
   /**
    * If set, every machine's cluster time is exactly simulated time plus this. Otherwise each goes

@@ -138,9 +138,9 @@ public record Terms(Steps shared, List<OfRule> own) {
 
   private Terms changeAll(UnaryOperator<Steps> claimed, UnaryOperator<Steps> limit) {
     Steps common = claimed.apply(shared);
-if (own.isEmpty()) {
-return new Terms(common, own);
-}
+    if (own.isEmpty()) {
+      return new Terms(common, own);
+    }
     List<OfRule> differing = new ArrayList<>(own.size());
     for (OfRule terms : own) {
       addUnlessShared(

@@ -134,9 +134,14 @@ final class BudgetFilter implements Filter {
       if (measure instanceof Count count
           && count.countsSites()
           && !maySpanSites(count, known, unseen, work)) {
-        return false; } }
-if (!mayReach(own, known, unseenMean, work)) { return false; }
-for (Measure measure : measures) { if (measure != own && limitsEvents) {
+        return false;
+      }
+    }
+    if (!mayReach(own, known, unseenMean, work)) {
+      return false;
+    }
+    for (Measure measure : measures) {
+      if (measure != own && limitsEvents) {
         int mostAnEventAdds = measure instanceof Count ? 1 : measure.need();
         if (!mayReach(measure, known, unseenMean * mostAnEventAdds, work)) {
           return false;

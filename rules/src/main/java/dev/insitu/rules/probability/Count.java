@@ -7,10 +7,7 @@ import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Rule.Aggregate;
 import dev.insitu.rules.Rule.Demand;
-import dev.insitu.rules.Schema;
-import dev.insitu.rules.Value;
 import dev.insitu.rules.WorkBudget;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -20,14 +17,12 @@ import org.jspecify.annotations.Nullable;
  * events, so either way it is the number of heads among independent coins.
  */
 public final class Count implements Measure {
-  
 
   static final Predicate.Operand SITE = new Predicate.ColumnRef(Predicate.SITE);
 
   private final String name;
   private final Odds odds;
   private final Totals total;
-  
 
   /** What a COUNT(DISTINCT) counts by; null for other counts. */
   private final Predicate.@Nullable Operand counted;
@@ -40,7 +35,6 @@ public final class Count implements Measure {
     this.total = total;
     this.counted = counted;
     this.countsSites = SITE.equals(counted);
-    
   }
 
   static Count of(Rule rule, Predicate where, Demand demand) {
@@ -112,7 +106,9 @@ public final class Count implements Measure {
     GroupChances groups =
         window
             .remembered(
-                this, () -> total.over(window, GroupChances.KIND, work).copy(work), GroupChances::cells)
+                this,
+                () -> total.over(window, GroupChances.KIND, work).copy(work),
+                GroupChances::cells)
             .copy(work);
     others.forEach(groups::add);
     Coins.Heads heads = Coins.toss(groups.chances(), work);

@@ -61,10 +61,10 @@ final class Envelope {
   }
 
   int cells() {
-return corners.length;
-}
+    return corners.length;
+  }
 
-double at(double x) {
+  double at(double x) {
     double[] c = corners;
     for (int i = 2; i < size; i += 2) {
       if (x < c[i]) {

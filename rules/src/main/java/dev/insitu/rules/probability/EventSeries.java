@@ -1,5 +1,4 @@
 package dev.insitu.rules.probability;
-import java.util.function.Supplier;
 
 import dev.insitu.rules.Event;
 import dev.insitu.rules.PagedList;
@@ -11,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.RandomAccess;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 
 /**
@@ -25,7 +25,7 @@ public final class EventSeries extends AbstractList<Event> implements RandomAcce
 
   private record Question(Object name, int from, int until) {}
 
-private final List<Event> whole;
+  private final List<Event> whole;
   private final Map<String, Object> readings;
   private final CheckpointCache checkpoints;
   private final int from;
@@ -67,15 +67,16 @@ private final List<Event> whole;
   }
 
   /**
-   * A result for this window. The latest small results are remembered,
-   * since a search asks about one window several times. The caller must not change them.
+   * A result for this window. The latest small results are remembered, since a search asks about
+   * one window several times. The caller must not change them.
    *
    * @param name equal for equal results
    * @param cellsOf the memory that a result takes, in cells of 8 bytes
    */
   @SuppressWarnings("unchecked") // A name belongs to one type of result.
   <T> T remembered(Object name, Supplier<T> find, ToLongFunction<T> cellsOf) {
-    Map<Object, Object> results = reading("results", Map.class, unused -> new LinkedHashMap<>(16, 1, true));
+    Map<Object, Object> results =
+        reading("results", Map.class, unused -> new LinkedHashMap<>(16, 1, true));
     Object key = new Question(name, from, until);
     T result = (T) results.get(key);
     if (result != null) {

@@ -1,8 +1,8 @@
 package dev.insitu.rules.probability;
-import java.util.Arrays;
 
 import dev.insitu.rules.Event;
 import dev.insitu.rules.WorkBudget;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -63,7 +63,7 @@ public final class RoughTally {
     work.charge((chances.length / 2 + 2L) * cells);
     double[] mass = new double[cells];
     double[] moved = new double[cells];
-mass[0] = 1;
+    mass[0] = 1;
     double reached = 0;
     int end = 1;
     for (int event = 0; event < chances.length; event++) {

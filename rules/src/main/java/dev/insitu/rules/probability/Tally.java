@@ -1,10 +1,10 @@
 package dev.insitu.rules.probability;
-import java.util.HashMap;
-import java.util.Map;
 
 import dev.insitu.rules.Event;
 import dev.insitu.rules.WorkBudget;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * One total over one window, and the need that it is held against.
@@ -18,7 +18,7 @@ public final class Tally {
   private static final int REFINEMENT = 8;
   private static final int MANY_TERMS = 2_048;
   private static final double SURE_DEVIATIONS = 3;
-private static final int MOST_KEPT_CELLS = 512;
+  private static final int MOST_KEPT_CELLS = 512;
 
   private final Totals total;
   private final EventSeries window;
@@ -83,8 +83,7 @@ private static final int MOST_KEPT_CELLS = 512;
       if (envelope(unit, true).at(extraMean) < target) {
         return false;
       }
-      if (unit == 1
-          || envelope(unit, false).at(extraMean) >= target) {
+      if (unit == 1 || envelope(unit, false).at(extraMean) >= target) {
         return true;
       }
     }

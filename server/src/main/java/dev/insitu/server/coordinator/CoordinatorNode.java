@@ -93,7 +93,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   private final ListService lists;
   private final OverviewCollector overviews;
   private final InvestigationService investigations;
-private final BacktestService backtests;
+  private final BacktestService backtests;
   private final WorkerPool workers;
   private final RocksDbKeyDisk keyDisk;
   private final CoreThread livenessThread;
@@ -118,7 +118,7 @@ private final BacktestService backtests;
     keyDisk =
         new RocksDbKeyDisk(
             runtime.config().data().resolve("scratch"), RocksDbKeyDisk.RESERVE_BYTES);
-    
+
     workers =
         new WorkerPool(
             Runtime.getRuntime().availableProcessors(),
@@ -244,7 +244,6 @@ private final BacktestService backtests;
     workers.close();
     keyDisk.close();
     logService.close();
-    
   }
 
   @Override
@@ -287,7 +286,10 @@ private final BacktestService backtests;
       LivenessTracker liveness = coordinator.liveness();
       Runnable poll =
           () -> {
-            liveness.setWarm(WarmupCluster.isDone() && coordinator.hasCompiledRules() && !coordinator.memory().isDiskFull());
+            liveness.setWarm(
+                WarmupCluster.isDone()
+                    && coordinator.hasCompiledRules()
+                    && !coordinator.memory().isDiskFull());
             liveness.setCommitting(runtime.log().reachesLeader(Timeouts.LOG_SILENCE_MS));
             workers.watch(monotonicMs());
             boolean fit = runtime.hindrance().or(this::keysHindrance).isEmpty();

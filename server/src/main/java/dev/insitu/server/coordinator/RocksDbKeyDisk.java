@@ -1,22 +1,22 @@
 package dev.insitu.server.coordinator;
-import java.util.Objects;
-import java.nio.ByteBuffer;
-import java.lang.ref.Reference;
-import java.lang.ref.Cleaner;
-import java.util.function.Supplier;
 
 import dev.insitu.coordinator.state.KeyDisk;
 import dev.insitu.host.Folders;
 import dev.insitu.server.runtime.RocksDbFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.ref.Cleaner;
+import java.lang.ref.Reference;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BiPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -34,7 +34,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The keys and pages that a coordinator's heap has no room for, in a RocksDB of their own. It is emptied at every start, and opened when the first comes.
+ * The keys and pages that a coordinator's heap has no room for, in a RocksDB of their own. It is
+ * emptied at every start, and opened when the first comes.
  */
 final class RocksDbKeyDisk implements KeyDisk, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RocksDbKeyDisk.class);
@@ -97,6 +98,7 @@ final class RocksDbKeyDisk implements KeyDisk, AutoCloseable {
   private final Path folder;
   private final long reserveBytes;
   private final AtomicLong puts = new AtomicLong();
+
   /** Pages have negative numbers, so their names begin like no key's. */
   private final AtomicLong pages = new AtomicLong();
 
@@ -176,7 +178,8 @@ final class RocksDbKeyDisk implements KeyDisk, AutoCloseable {
     return reader;
   }
 
-  @Override public boolean delete(byte[] name) {
+  @Override
+  public boolean delete(byte[] name) {
     return write(open -> open.rows.delete(open.writing, name));
   }
 

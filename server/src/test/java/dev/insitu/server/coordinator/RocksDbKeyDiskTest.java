@@ -1,14 +1,14 @@
 package dev.insitu.server.coordinator;
-import java.util.function.Supplier;
-import java.util.HashMap;
-import java.util.Map;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -46,7 +46,7 @@ class RocksDbKeyDiskTest {
   void theLastOfTheDiskIsLeftToOthers() throws IOException {
     try (RocksDbKeyDisk disk = new RocksDbKeyDisk(folder, Long.MAX_VALUE)) {
       assertThat(disk.put(bytes(1), bytes(1))).isFalse();
-assertThat(disk.keep(bytes(1))).isNull();
+      assertThat(disk.keep(bytes(1))).isNull();
     }
   }
 
@@ -63,7 +63,10 @@ assertThat(disk.keep(bytes(1))).isNull();
         System.gc();
         Thread.sleep(50);
         rows.clear();
-        disk.scan(bytes(255), new byte[] {-1, -1, -1, -1, -1, -1, -1, -1, -1}, (name, page) -> rows.add(page));
+        disk.scan(
+            bytes(255),
+            new byte[] {-1, -1, -1, -1, -1, -1, -1, -1, -1},
+            (name, page) -> rows.add(page));
       }
 
       assertThat(rows).hasSize(kept.size());

@@ -62,9 +62,9 @@ class FloodingKeyTest {
     long startMs = stage.active().nowMs();
     stage.relay(40, () -> stage.flood(800, i -> "+113", i -> "+2"));
     // Each coordinator gathers the flood in turn, until the first has it again.
-stage.relay(100, List::of);
+    stage.relay(100, List::of);
 
-stage.assertCanariesOnTime();
+    stage.assertCanariesOnTime();
     assertThat(stage.mostHeldBytes).isLessThan(BUDGET_BYTES * 3 / 4);
     assertThat(stage.heldBytes()).isLessThan(BUDGET_BYTES / 10);
 
@@ -160,7 +160,7 @@ stage.assertCanariesOnTime();
             world -> {
               world.eventsOfOneKey = 300;
               world.hasFullDisk = name -> disksAreFull;
-world.budgetBytes = disksAreFull ? 100_000 : world.budgetBytes;
+              world.budgetBytes = disksAreFull ? 100_000 : world.budgetBytes;
               world.floodLimits = new FloodLimits(64, 1_024);
             });
     for (int tick = 0; tick < 50; tick++) {
@@ -199,7 +199,6 @@ world.budgetBytes = disksAreFull ? 100_000 : world.budgetBytes;
 
     stage.pass(90_000);
     assertThat(stage.evaluating("")).isEmpty();
-    
   }
 
   @Test
@@ -242,14 +241,16 @@ world.budgetBytes = disksAreFull ? 100_000 : world.budgetBytes;
       stage.save(
           "s0",
           IntStream.range(0, 80).mapToObj(i -> phones.get(i % 8)).toList(),
-          0.9, stage.world.sites.get("s0").get(0).nowMs());
+          0.9,
+          stage.world.sites.get("s0").get(0).nowMs());
       stage.pass(100);
     }
     stage.pass(240_000);
     assertThat(stage.alerts())
         .extracting(Command.Alert::key)
         .containsExactlyInAnyOrderElementsOf(phones);
-assertThat(stage.active().coordinator().memory().use().totalBytes()).isLessThan(stage.world.budgetBytes * 3 / 4);
+    assertThat(stage.active().coordinator().memory().use().totalBytes())
+        .isLessThan(stage.world.budgetBytes * 3 / 4);
   }
 
   @Test

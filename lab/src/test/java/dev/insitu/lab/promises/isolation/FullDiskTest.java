@@ -1,5 +1,4 @@
 package dev.insitu.lab.promises.isolation;
-import java.util.function.Predicate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -7,15 +6,13 @@ import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.lab.promises.Stage;
 import dev.insitu.lab.simulator.Machine;
 import dev.insitu.protocol.message.Command;
-import dev.insitu.protocol.message.PendingWindow;
 import dev.insitu.site.lane.FloodLimits;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/**
- * A phone has flooded s0 with more calls than a coordinator's heap holds, and disks are full.
- */
+/** A phone has flooded s0 with more calls than a coordinator's heap holds, and disks are full. */
 class FullDiskTest {
   private static final long MINUTE_MS = 60_000;
 
@@ -32,7 +29,7 @@ class FullDiskTest {
           world -> {
             world.eventsOfOneKey = 300;
             world.hasFullDisk = name -> isFull.test(name);
-world.budgetBytes = 100_000;
+            world.budgetBytes = 100_000;
             world.floodLimits = new FloodLimits(64, 1_024);
           });
 
@@ -57,7 +54,7 @@ world.budgetBytes = 100_000;
     stage.world.coordinators.forEach(Machine::kill);
     long endMs = callTwice("s0", "s1", 0);
     isFull = name -> false;
-stage.world.coordinators.forEach(Machine::start);
+    stage.world.coordinators.forEach(Machine::start);
     stage.pass(20_000);
 
     assertThat(stage.alerts()).map(Command.Alert::endMs).containsExactly(floodEndMs, endMs);
@@ -81,7 +78,7 @@ stage.world.coordinators.forEach(Machine::start);
     flood(1);
     stage.pass(5 * MINUTE_MS);
     assertThat(stage.alerts()).isEmpty();
-isFull = name -> false;
+    isFull = name -> false;
     stage.pass(2 * MINUTE_MS);
 
     assertThat(stage.alerts()).singleElement().matches(alert -> alert.unheard().isEmpty());
@@ -97,7 +94,7 @@ isFull = name -> false;
     }
     stage.call("s1", 1, 0.85, startMs + 1_000);
     stage.pass(20_000);
-return startMs + 1_000;
+    return startMs + 1_000;
   }
 
   private long callTwice(String site, String other, int minutesAgo) {
