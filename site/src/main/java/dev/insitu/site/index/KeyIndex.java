@@ -90,8 +90,8 @@ public final class KeyIndex {
       long seq = block.seq(row);
       if (table == null
           || seq - table.firstSeq >= table.capacity
-          || block.savedAtMs(row) - table.openedMs >= 2 * spanMs) {
-        table = open(seq, block.savedAtMs(row));
+          || table.ageMs(block.savedAtMs(row)) >= 2 * spanMs) {
+        table = open(seq, block.savedAtMs(row), block.timeMs(row));
       }
       table.add(keys.hash(row), seq, block.timeMs(row), weights[row]);
     }
@@ -232,18 +232,18 @@ public final class KeyIndex {
 
   private int capacityAfter(KeyTable last, long seq, long savedAtMs) {
     long events = seq - last.firstSeq;
-    long ageMs = savedAtMs - last.openedMs;
+    long ageMs = last.ageMs(savedAtMs);
     long expected = Math.min(events * spanMs / Math.max(1, ageMs), MOST_GROWTH * events);
     long most = Math.min(KeyTable.MOST_EVENTS, mostTableBytes / KeyTable.BYTES_PER_EVENT);
     return (int) Math.max(FEWEST_EVENTS, Math.min(expected, most));
   }
 
-  private KeyTable open(long seq, long savedAtMs) {
+  private KeyTable open(long seq, long savedAtMs, long timeMs) {
     int events =
         tables.isEmpty()
             ? FEWEST_EVENTS
             : capacityAfter(tables.get(tables.size() - 1), seq, savedAtMs);
-    KeyTable table = new KeyTable(tape, seq, savedAtMs, events, newestMs());
+    KeyTable table = new KeyTable(tape, seq, savedAtMs, events, Math.max(newestMs(), timeMs));
     tables.add(table);
     tableEnded = false;
     return table;

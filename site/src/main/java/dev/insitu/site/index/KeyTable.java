@@ -39,7 +39,8 @@ final class KeyTable {
   static final int MOST_EVENTS = (1 << Integer.SIZE - FINGERPRINT_BITS) - 1;
 
   final long firstSeq;
-  final long openedMs;
+  private final long openedMs;
+  private final long firstNewestMs;
   final int capacity;
   long lastSeq;
 
@@ -63,6 +64,7 @@ final class KeyTable {
     this.openedMs = openedMs;
     this.capacity = capacity;
     this.newestMs = newestMs;
+    this.firstNewestMs = newestMs;
     this.buckets = capacity / EVENTS_PER_BUCKET;
     this.pages = new int[(capacity + 2 * buckets) / WORDS_PER_PAGE + 1][];
   }
@@ -73,6 +75,11 @@ final class KeyTable {
 
   boolean isShelved() {
     return positions != null;
+  }
+
+  /** How long it has been filling, or the span of its events' times if a backlog makes that more. */
+  long ageMs(long savedAtMs) {
+    return Math.max(savedAtMs - openedMs, newestMs - firstNewestMs);
   }
 
   void add(long hash, long seq, long timeMs, double weight) {
