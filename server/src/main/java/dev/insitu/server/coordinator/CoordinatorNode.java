@@ -24,6 +24,7 @@ import dev.insitu.coordinator.alerts.AlertPage;
 import dev.insitu.coordinator.alerts.OlderPage;
 import dev.insitu.coordinator.backtest.TaskCourier;
 import dev.insitu.coordinator.catalog.HeldRules;
+import dev.insitu.coordinator.catalog.RuleHistory;
 import dev.insitu.coordinator.catalog.RuleSet;
 import dev.insitu.coordinator.catalog.RuleStatus;
 import dev.insitu.coordinator.investigation.EventSearch;
@@ -50,6 +51,7 @@ import dev.insitu.protocol.message.PendingWindow;
 import dev.insitu.replication.ReplicatedLog;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
+import dev.insitu.rules.Shadow;
 import dev.insitu.server.alertlog.AlertLogService;
 import dev.insitu.server.list.ListService;
 import dev.insitu.server.runtime.CoreThread;
@@ -165,7 +167,11 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
 
   private void sampleLags() {
     long nowMs = runtime.nowMs();
-    List<String> rules = logService.state().rules().stream().map(it -> it.rule().name()).toList();
+    List<String> rules =
+        logService.state().rules().stream()
+            .map(it -> it.rule().name())
+            .filter(name -> !Shadow.isShadow(name))
+            .toList();
     lags.sample(coordinator.progress(nowMs), coordinator.stats(), rules, nowMs);
   }
 
@@ -459,6 +465,11 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   @Override
   public BacktestsApi backtests() {
     return backtests;
+  }
+
+  @Override
+  public List<RuleHistory.Recorded> versionsOf(String name) {
+    return logService.state().ruleSet().history().versionsOf(name);
   }
 
   @Override
