@@ -77,7 +77,9 @@ final class KeyTable {
     return positions != null;
   }
 
-  /** How long it has been filling, or the span of its events' times if a backlog makes that more. */
+  /**
+   * How long it has been filling, or the span of its events' times if a backlog makes that more.
+   */
   long ageMs(long savedAtMs) {
     return Math.max(savedAtMs - openedMs, newestMs - firstNewestMs);
   }

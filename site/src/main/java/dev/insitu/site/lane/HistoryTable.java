@@ -6,108 +6,133 @@ import static dev.insitu.rules.EventBlock.next;
 
 import dev.insitu.protocol.codec.Numeral;
 import dev.insitu.site.index.BlockKeys;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds histories by key. It probes linearly through an array of hashes, so a search touches no
- * history but the one that it finds.
+ * Numbers the histories, and finds them by key. It probes linearly through an array of hashes and
+ * numbers, so a search touches no history but the one that it finds.
+ *
+ * <p>The references lie in the order of the numbers. In the order of the hashes, each new one would
+ * give the collector another stretch of the array to scan.
  */
 final class HistoryTable {
   private static final int FREE = 0;
+  private static final int FEWEST_PLACES = 16;
 
-  private int[] tags = new int[16];
-  private @Nullable KeyHistory[] histories = new KeyHistory[tags.length];
-  private int size;
+  /** Each has a part of a key's hash, its tag, above the number. */
+  private long[] places = new long[FEWEST_PLACES];
+
+  /** No history has the number 0, which is that of a free place. */
+  private @Nullable KeyHistory[] byNumber = new KeyHistory[FEWEST_PLACES];
+
+  private final IntArrayList unused = new IntArrayList();
+  private final int[] numbers = new int[MOST_ROWS];
+  private int end = 1;
 
   /** Nobody reads it. Adding up what a block will need brings that into the cache together. */
   @SuppressWarnings("UnusedVariable")
   private long fetched;
 
   int size() {
-    return size;
+    return end - 1 - unused.size();
+  }
+
+  /** All numbers are lower. */
+  int end() {
+    return end;
+  }
+
+  @Nullable KeyHistory numbered(int number) {
+    return byNumber[number];
   }
 
   @Nullable KeyHistory get(String key) {
     long code = Numeral.codeOf(key);
-    return histories[placeOf(tagOf(BlockKeys.hashOf(key, code)), code, key)];
+    return at(placeOf(tagOf(BlockKeys.hashOf(key, code)), code, key));
   }
 
   /** Puts the history of each row's key, or null, at the row's place. */
   void getAll(BlockKeys keys, long rows, @Nullable KeyHistory[] found) {
     long sum = 0;
     for (int row = first(rows); row < MOST_ROWS; row = next(rows, row)) {
-      int home = homeOf(tagOf(keys.hash(row)));
-      sum += tags[home];
-      found[row] = histories[home];
+      sum += places[homeOf(tagOf(keys.hash(row)))];
     }
     long tagged = 0;
     for (int row = first(rows); row < MOST_ROWS; row = next(rows, row)) {
       int tag = tagOf(keys.hash(row));
-      int place = firstWith(tag, homeOf(tag));
-      found[row] = histories[place];
-      tagged |= (long) (tags[place] & 1) << row;
+      long place = places[firstWith(tag, homeOf(tag))];
+      numbers[row] = (int) place;
+      tagged |= (place >>> Integer.SIZE & 1) << row;
+    }
+    for (int row = first(rows); row < MOST_ROWS; row = next(rows, row)) {
+      found[row] = byNumber[numbers[row]];
     }
     for (int row = first(tagged); row < MOST_ROWS; row = next(tagged, row)) {
-      sum += Objects.requireNonNull(found[row]).code;
+      KeyHistory history = Objects.requireNonNull(found[row]);
+      sum += history.code + (history.load == null ? 0 : 1);
     }
     fetched = sum;
     for (int row = first(tagged); row < MOST_ROWS; row = next(tagged, row)) {
       long code = keys.code(row);
       if (code == Numeral.NO_CODE || code != Objects.requireNonNull(found[row]).code) {
-        found[row] = histories[placeOf(tagOf(keys.hash(row)), code, keys.text(row))];
+        found[row] = at(placeOf(tagOf(keys.hash(row)), code, keys.text(row)));
       }
     }
   }
 
-  /** Its key must not be in the table. */
-  void add(KeyHistory history) {
-    if (++size > tags.length / 8 * 5) {
-      resize(2 * tags.length);
+  /** Returns its number. Its key must not be in the table. */
+  int add(KeyHistory history) {
+    int number = unused.isEmpty() ? end++ : unused.popInt();
+    if (number == byNumber.length) {
+      byNumber = Arrays.copyOf(byNumber, number + number / 2);
     }
-    put(tagOf(history), history);
+    if (size() > places.length / 4 * 3) {
+      resize(2 * places.length);
+    }
+    byNumber[number] = history;
+    put((long) tagOf(history) << Integer.SIZE | number);
+    return number;
   }
 
   void remove(KeyHistory history) {
-    int mask = tags.length - 1;
+    int mask = places.length - 1;
     int hole = placeOf(tagOf(history), history.code, history.key);
-    for (int place = (hole + 1) & mask; tags[place] != FREE; place = (place + 1) & mask) {
-      if (((place - homeOf(tags[place])) & mask) >= ((place - hole) & mask)) {
-        tags[hole] = tags[place];
-        histories[hole] = histories[place];
+    byNumber[(int) places[hole]] = null;
+    unused.push((int) places[hole]);
+    for (int place = (hole + 1) & mask; places[place] != FREE; place = (place + 1) & mask) {
+      if (((place - homeOf(tagAt(place))) & mask) >= ((place - hole) & mask)) {
+        places[hole] = places[place];
         hole = place;
       }
     }
-    tags[hole] = FREE;
-    histories[hole] = null;
-    if (--size < tags.length / 8 && tags.length > 16) {
-      resize(tags.length / 2);
+    places[hole] = FREE;
+    if (size() < places.length / 8 && places.length > FEWEST_PLACES) {
+      resize(places.length / 2);
     }
   }
 
-  private void resize(int places) {
-    int[] oldTags = tags;
-    @Nullable KeyHistory[] old = histories;
-    tags = new int[places];
-    histories = new KeyHistory[places];
-    for (int place = 0; place < old.length; place++) {
-      if (oldTags[place] != FREE) {
-        put(oldTags[place], old[place]);
+  private void resize(int length) {
+    long[] old = places;
+    places = new long[length];
+    for (long content : old) {
+      if (content != FREE) {
+        put(content);
       }
     }
   }
 
-  private void put(int tag, @Nullable KeyHistory history) {
-    int place = firstWith(FREE, homeOf(tag));
-    tags[place] = tag;
-    histories[place] = history;
+  private void put(long content) {
+    places[firstWith(FREE, homeOf((int) (content >>> Integer.SIZE)))] = content;
   }
 
   /** The key's place, or a free one. */
   private int placeOf(int tag, long code, String key) {
     for (int place = homeOf(tag); ; place++) {
       place = firstWith(tag, place);
-      KeyHistory history = histories[place];
+      KeyHistory history = at(place);
       if (history == null
           || (history.code == code && (code != Numeral.NO_CODE || history.key.equals(key)))) {
         return place;
@@ -117,16 +142,24 @@ final class HistoryTable {
 
   /** The first place from this one on that has the tag, or is free. */
   private int firstWith(int tag, int from) {
-    int place = from & (tags.length - 1);
-    while (tags[place] != tag && tags[place] != FREE) {
-      place = (place + 1) & (tags.length - 1);
+    int place = from & (places.length - 1);
+    while (tagAt(place) != tag && places[place] != FREE) {
+      place = (place + 1) & (places.length - 1);
     }
     return place;
   }
 
+  private @Nullable KeyHistory at(int place) {
+    return byNumber[(int) places[place]];
+  }
+
+  private int tagAt(int place) {
+    return (int) (places[place] >>> Integer.SIZE);
+  }
+
   /** The order of the places is that of the tags, so a resize writes from one end to the other. */
   private int homeOf(int tag) {
-    return (int) (Integer.toUnsignedLong(tag) * tags.length >>> Integer.SIZE);
+    return (int) (Integer.toUnsignedLong(tag) * places.length >>> Integer.SIZE);
   }
 
   private static int tagOf(KeyHistory history) {

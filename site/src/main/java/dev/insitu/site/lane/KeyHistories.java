@@ -18,7 +18,7 @@ import dev.insitu.site.store.SavedEvent;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.ArrayDeque;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -28,6 +28,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.RandomAccess;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -47,8 +48,11 @@ public final class KeyHistories implements Histories {
   /** In each beat, so many buckets come back from the shelf to be swept. */
   private static final int UNSHELVED_A_BEAT = 2;
 
-  /** A history's objects, its key's header, its places in the collections, and typical terms. */
-  private static final int HISTORY_BYTES = 232;
+  /** A history's objects, its key's header, and its places in the tables. */
+  private static final int HISTORY_BYTES = 176;
+
+  /** Typical terms, unless they are one claim, which many keys share. */
+  private static final int TERMS_BYTES = 72;
 
   private static final int SENT_BYTES = 24;
 
@@ -74,28 +78,38 @@ public final class KeyHistories implements Histories {
   private static final int COMMON_TERMS = 1024;
 
   /** Knowing when its keys were last mentioned lets a scan for mentions pass over most buckets. */
-  private static final class Bucket {
-    final List<KeyHistory> histories = new ArrayList<>(2);
+  private final class Bucket extends AbstractList<KeyHistory> implements RandomAccess {
     long mentionedMs = Time.MIN_TIME;
 
-    /** Those of the histories. A search of these would miss the cache at each step. */
+    // Those of the histories, in order.
+    private final IntArrayList numbers = new IntArrayList(2);
     private final IntArrayList slots = new IntArrayList(2);
 
-    void add(KeyHistory history) {
+    @Override
+    public KeyHistory get(int place) {
+      return Objects.requireNonNull(histories.numbered(numbers.getInt(place)));
+    }
+
+    @Override
+    public int size() {
+      return numbers.size();
+    }
+
+    void insert(KeyHistory history, int number) {
       int place = placeOf(history);
-      histories.add(place, history);
+      numbers.add(place, number);
       slots.add(place, history.slot);
     }
 
     void remove(KeyHistory history) {
       int place = placeOf(history);
-      histories.remove(place);
+      numbers.removeInt(place);
       slots.removeInt(place);
     }
 
     private int placeOf(KeyHistory history) {
       int found = Arrays.binarySearch(slots.elements(), 0, slots.size(), history.slot);
-      found = found < 0 ? found : Collections.binarySearch(histories, history, BY_SLOT);
+      found = found < 0 ? found : Collections.binarySearch(this, history, BY_SLOT);
       return found < 0 ? -found - 1 : found;
     }
   }
@@ -105,10 +119,11 @@ public final class KeyHistories implements Histories {
   private final HistoryTable histories = new HistoryTable();
   private final Map<Terms, Terms> commonTerms = new HashMap<>();
   private final Int2ObjectMap<Bucket> buckets = new Int2ObjectOpenHashMap<>();
-  private final ArrayDeque<KeyHistory> sweep = new ArrayDeque<>();
+
   private final Map<KeyHistory.Sent, KeyHistory.Sent> waysSent = new HashMap<>();
   private long historyBytes;
   private int sweepCredit;
+  private int swept;
 
   private @Nullable HistoryShelf shelf;
   private int nextUnshelved;
@@ -157,26 +172,23 @@ public final class KeyHistories implements Histories {
 
   @Override
   public Iterator<String> keys() {
-    return shelf == null
-        ? sweep.stream().map(history -> history.key).toList().iterator()
-        : IntStream.range(0, HistoryShelf.BUCKETS)
-            .boxed()
-            .flatMap(bucket -> bucketOf(bucket * SLOTS_PER_BUCKET, Time.MIN_TIME).stream())
-            .map(history -> history.key)
-            .iterator();
+    return IntStream.range(0, HistoryShelf.BUCKETS)
+        .boxed()
+        .flatMap(bucket -> bucketOf(bucket * SLOTS_PER_BUCKET, Time.MIN_TIME).stream())
+        .map(history -> history.key)
+        .iterator();
   }
 
   @Override
   public void forgetLoads() {
-    sweep.forEach(history -> history.load = null);
+    buckets.values().forEach(bucket -> bucket.forEach(history -> history.load = null));
   }
 
   @Override
   public List<KeyHistory> bucketOf(int slot, long sinceMs) {
     int number = slot / SLOTS_PER_BUCKET;
     Bucket bucket = buckets.get(number);
-    List<KeyHistory> inHeap =
-        bucket == null || bucket.mentionedMs < sinceMs ? List.of() : bucket.histories;
+    List<KeyHistory> inHeap = bucket == null || bucket.mentionedMs < sinceMs ? List.of() : bucket;
     if (shelf == null || !shelf.has(number) || shelf.mentionedMs(number) < sinceMs) {
       return inHeap;
     }
@@ -198,6 +210,7 @@ public final class KeyHistories implements Histories {
     long bytes =
         HISTORY_BYTES
             + (long) Character.BYTES * history.key.length()
+            + (history.terms.isOneClaim() ? 0 : TERMS_BYTES)
             + (history.sentCount() > 0 ? SENT_TABLE_BYTES : 0)
             + (long) SENT_BYTES * history.sentCount()
             + (long) RULE_TERMS_BYTES * Math.max(0, history.terms.own().size() - TYPICAL_RULES)
@@ -237,7 +250,7 @@ public final class KeyHistories implements Histories {
       if (target.isFull(number)) {
         unshelve(number);
       }
-      List<KeyHistory> all = Objects.requireNonNull(buckets.remove(number)).histories;
+      List<KeyHistory> all = List.copyOf(Objects.requireNonNull(buckets.remove(number)));
       for (KeyHistory history : all) {
         history.load = null;
         recount(history);
@@ -250,7 +263,6 @@ public final class KeyHistories implements Histories {
         target.add(number, all);
       }
     }
-    sweep.clear();
   }
 
   /** Those of a bucket's histories that are only on the shelf. */
@@ -332,11 +344,11 @@ public final class KeyHistories implements Histories {
   @Override
   public void sweep(Lane lane, long floorMs, long nowMs) {
     sweepShelf(lane, floorMs, nowMs);
-    sweepCredit += sweep.size();
-    for (; sweepCredit >= SWEEP_BEATS && !sweep.isEmpty(); sweepCredit -= SWEEP_BEATS) {
-      KeyHistory history = sweep.remove();
-      if (!shed(history, lane, floorMs, nowMs)) {
-        sweep.add(history);
+    for (sweepCredit += histories.end(); sweepCredit >= SWEEP_BEATS; sweepCredit -= SWEEP_BEATS) {
+      swept = swept + 1 < histories.end() ? swept + 1 : 0;
+      KeyHistory history = histories.numbered(swept);
+      if (history != null) {
+        shed(history, lane, floorMs, nowMs);
       }
     }
   }
@@ -346,23 +358,21 @@ public final class KeyHistories implements Histories {
     if (shelf == null) {
       return;
     }
-    boolean anyGone = false;
+
     for (int i = 0; i < UNSHELVED_A_BEAT; i++) {
       nextUnshelved = (nextUnshelved + 1) % HistoryShelf.BUCKETS;
       unshelve(nextUnshelved);
       for (KeyHistory history :
           List.copyOf(bucketOf(nextUnshelved * SLOTS_PER_BUCKET, Time.MIN_TIME))) {
-        anyGone |= shed(history, lane, floorMs, nowMs);
+        shed(history, lane, floorMs, nowMs);
       }
     }
-    if (anyGone) {
-      sweep.removeIf(history -> history.isBlank() && histories.get(history.key) == null);
-    }
+
     shelf = shelf.firstPosition() == Long.MAX_VALUE ? null : shelf;
   }
 
-  /** Returns whether the history is gone. A blank one stays while it may hide an older copy. */
-  private boolean shed(KeyHistory history, Lane lane, long floorMs, long nowMs) {
+  /** A blank history stays while it may hide an older copy. */
+  private void shed(KeyHistory history, Lane lane, long floorMs, long nowMs) {
     history.forgetBefore(store.firstSeq());
     if (!history.terms.own().isEmpty() || history.terms.shared().end(0) <= floorMs) {
       setTerms(history, history.terms.forgetBefore(floorMs, lane));
@@ -370,12 +380,11 @@ public final class KeyHistories implements Histories {
     history.load = history.lastSeenMs < nowMs - lane.withinMs() ? null : history.load;
     if (!history.isBlank() || shelf != null && shelf.has(history.slot / SLOTS_PER_BUCKET)) {
       recount(history);
-      return false;
+      return;
     }
-    histories.remove(history);
     bucketOf(history).remove(history);
+    histories.remove(history);
     historyBytes -= history.countedBytes;
-    return true;
   }
 
   @Override
@@ -389,9 +398,7 @@ public final class KeyHistories implements Histories {
   }
 
   private void add(KeyHistory history) {
-    histories.add(history);
-    bucketOf(history).add(history);
+    bucketOf(history).insert(history, histories.add(history));
     recount(history);
-    sweep.add(history);
   }
 }
