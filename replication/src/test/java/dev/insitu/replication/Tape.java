@@ -43,6 +43,9 @@ final class Tape implements ReplicatedLog.Replica {
   /** What it says of itself as a site does. */
   volatile Optional<Message.Incarnation> incarnation = Optional.empty();
 
+  /** What it keeps of trimmed entries. */
+  volatile String carried = "";
+
   volatile boolean leading;
   BiConsumer<Long, String> onApply = (index, text) -> {};
 
@@ -65,6 +68,7 @@ final class Tape implements ReplicatedLog.Replica {
   @Override
   public void reset() {
     entries.clear();
+    carried = "";
     resets.incrementAndGet();
   }
 
@@ -106,6 +110,22 @@ final class Tape implements ReplicatedLog.Replica {
       Files.write(
           folder.resolve("tape"), entries.entrySet().stream().map(Object::toString).toList());
       return entries.isEmpty() ? 0 : entries.lastKey();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public void saveCarried(Path folder) throws IOException {
+    if (!carried.isEmpty()) {
+      Files.writeString(folder.resolve("carried"), carried);
+    }
+  }
+
+  @Override
+  public void loadCarried(Path folder) {
+    try {
+      carried = Files.readString(folder.resolve("carried"));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
