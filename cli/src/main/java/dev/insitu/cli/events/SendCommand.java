@@ -205,25 +205,32 @@ public final class SendCommand implements Callable<Integer> {
       streamName = stream.name();
       Sites sites = new Sites(target, stream.name());
       RowMaker maker = new RowMaker(sites, onlySite, 0, true);
-      try (FolderWatch watch =
-          new FolderWatch(
-              folder,
-              Duration.ofSeconds(settleSeconds),
-              new OpenFile.Reading(stream, form, maker, output::note),
-              () -> stream(form),
-              ledger,
-              new Courier(sites, ledger, output))) {
+      try (Courier courier = new Courier(sites, ledger, output);
+          FolderWatch watch =
+              new FolderWatch(
+                  folder,
+                  Duration.ofSeconds(settleSeconds),
+                  new OpenFile.Reading(stream, form, maker, output::note),
+                  () -> stream(form),
+                  ledger,
+                  courier)) {
         output.note("following " + folder);
         watch.run();
       }
     }
   }
 
+  /** A slip in the options must stop it now, or it would set every row aside. */
   private Schema awaitStream(FileForm form) throws IOException, InterruptedException {
     nodes(form);
     while (true) {
       try {
-        return stream(form);
+        Schema stream = stream(form);
+        String site = onlySite == null ? form.site() : onlySite;
+        if (site != null) {
+          new Sites(target, stream.name()).confirm(site);
+        }
+        return stream;
       } catch (IOException unreachable) {
         output.note("warning: " + Failures.describe(unreachable) + "; trying again");
         Thread.sleep(Courier.RETRY_PAUSE_MS);

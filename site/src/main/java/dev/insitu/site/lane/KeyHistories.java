@@ -101,6 +101,14 @@ public final class KeyHistories implements Histories {
       slots.removeInt(place);
     }
 
+    long occupied() {
+      long bits = 0;
+      for (int i = 0; i < slots.size(); i++) {
+        bits |= bitOf(slots.getInt(i));
+      }
+      return bits;
+    }
+
     private int placeOf(KeyHistory history) {
       int found = Arrays.binarySearch(slots.elements(), 0, slots.size(), history.slot);
       found = found < 0 ? found : Collections.binarySearch(this, history, BY_SLOT);
@@ -113,6 +121,9 @@ public final class KeyHistories implements Histories {
   private final HistoryTable histories = new HistoryTable();
   private final Map<Terms, Terms> commonTerms = new HashMap<>();
   private final Int2ObjectMap<Bucket> buckets = new Int2ObjectOpenHashMap<>();
+
+  /** For each bucket, which 64ths of it are in use. Most lookups are for keys of other sites. */
+  private final long[] occupied = new long[Slots.END / SLOTS_PER_BUCKET];
 
   private final Map<KeyHistory.Sent, KeyHistory.Sent> waysSent = new HashMap<>();
   private long historyBytes;
@@ -217,6 +228,15 @@ public final class KeyHistories implements Histories {
             + (long) RULE_TERMS_BYTES * Math.max(0, history.terms.own().size() - TYPICAL_RULES)
             + (history.load == null ? 0 : history.load.heldBytes());
     return (int) Math.min(Integer.MAX_VALUE, bytes);
+  }
+
+  @Override
+  public boolean mayHave(int slot) {
+    return shelf != null || (occupied[slot / SLOTS_PER_BUCKET] & bitOf(slot)) != 0;
+  }
+
+  private static long bitOf(int slot) {
+    return 1L << (slot % SLOTS_PER_BUCKET / (SLOTS_PER_BUCKET / Long.SIZE));
   }
 
   private Bucket bucketOf(KeyHistory history) {
@@ -344,8 +364,10 @@ public final class KeyHistories implements Histories {
       recount(history);
       return;
     }
-    bucketOf(history).remove(history);
+    Bucket bucket = bucketOf(history);
+    bucket.remove(history);
     histories.remove(history);
+    occupied[history.slot / SLOTS_PER_BUCKET] = bucket.occupied();
     historyBytes -= history.countedBytes;
   }
 
@@ -361,6 +383,7 @@ public final class KeyHistories implements Histories {
 
   private void add(KeyHistory history) {
     bucketOf(history).insert(history, histories.add(history));
+    occupied[history.slot / SLOTS_PER_BUCKET] |= bitOf(history.slot);
     recount(history);
   }
 }
