@@ -8,6 +8,7 @@ import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Roster;
 import dev.insitu.protocol.message.RuleWatermark;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -40,7 +41,7 @@ public final class Allowances {
 
   private final Roster roster;
   private final OfRule none;
-  private final Map<Integer, OfRule> byRule;
+  private final Int2ObjectOpenHashMap<OfRule> byRule;
 
   /** By the id of the rule. No set is empty. */
   private final Map<Integer, Set<SiteId>> leftOut;
@@ -57,12 +58,15 @@ public final class Allowances {
             Map.of(),
             Long.MAX_VALUE,
             Map.of()),
-        Map.of(),
+        new Int2ObjectOpenHashMap<>(0),
         Map.of());
   }
 
   private Allowances(
-      Roster roster, OfRule none, Map<Integer, OfRule> byRule, Map<Integer, Set<SiteId>> leftOut) {
+      Roster roster,
+      OfRule none,
+      Int2ObjectOpenHashMap<OfRule> byRule,
+      Map<Integer, Set<SiteId>> leftOut) {
     this.roster = roster;
     this.none = none;
     this.byRule = byRule;
@@ -71,7 +75,7 @@ public final class Allowances {
 
   /** The same, as if no site had announced anything yet. */
   public Allowances withoutAnnouncements() {
-    return new Allowances(roster, none, Map.of(), leftOut);
+    return new Allowances(roster, none, new Int2ObjectOpenHashMap<>(0), leftOut);
   }
 
   /** Null until the site has opened the rule, and this coordinator has heard so. */
@@ -195,8 +199,8 @@ public final class Allowances {
   }
 
   private Allowances with(Lane lane, LaneRule rule, OfRule later) {
-    Map<Integer, OfRule> changed = new HashMap<>(byRule);
-    changed.keySet().removeIf(id -> lane.member(id) == null);
+    Int2ObjectOpenHashMap<OfRule> changed = byRule.clone();
+    changed.keySet().removeIf((int id) -> lane.member(id) == null);
     changed.put(rule.id(), later);
     return new Allowances(roster, none, changed, leftOut);
   }

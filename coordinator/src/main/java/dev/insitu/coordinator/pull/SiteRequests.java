@@ -8,6 +8,7 @@ import dev.insitu.coordinator.shard.LaneState;
 import dev.insitu.coordinator.shard.Obligation;
 import dev.insitu.coordinator.shard.OpenKey;
 import dev.insitu.coordinator.shard.ShardOutput;
+import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.message.Request;
@@ -42,6 +43,7 @@ public final class SiteRequests {
     OpenKey key = owed.key;
     LaneRule rule = input.key().rule();
     PullPlan plan = decision.pull();
+    plan = plan != null && state.lacksRoomFor(key) ? plan.sparingUnlimited() : plan;
     if (plan != null && key.backlog.beginFetching(plan, context)) {
       state.open().wake(owed);
     }
@@ -69,12 +71,27 @@ public final class SiteRequests {
     }
   }
 
+  /** The same for newest ends that overtake the others. Only what an alert waits for is asked. */
+  public void followNewest(Obligation owed, LaneRule rule, Decision decision) {
+    PullPlan plan = decision.pull();
+    PullRound last = owed.newestPull;
+    KeyState key = owed.key.state;
+    if (plan == null
+        || !plan.urgent()
+        || key.parties().stream().anyMatch(party -> party.isMissing(plan.events().firstMs()))) {
+      owed.newestPull = null;
+    } else if (last == null || !last.serves(plan, state.context())) {
+      owed.newestPull = new PullRound(key, rule, plan, last, state.context(), output);
+    }
+    askForExhibits(owed.key, rule, decision.exhibits());
+  }
+
   /**
    * Asks for the next slices of the floods that a paged key's rules are gathering. Evaluating such
    * a key takes far longer than a slice does, so the pulls don't wait for that.
    */
   public void pullOn(OpenKey key) {
-    if (!key.state.isPaged() || key.backlog.isPaused()) {
+    if (!key.state.isPaged()) {
       return;
     }
     for (Obligation owed : key.obligations) {

@@ -90,6 +90,10 @@ public final class Obligation {
   int listedEpoch;
 
   public @Nullable PullRound pull;
+
+  /** For its newest ends, while those overtake the others. */
+  public @Nullable PullRound newestPull;
+
   public @Nullable Background background;
 
   /** From the first until the last instant at which its next alert has lacked exhibits. */
@@ -192,9 +196,7 @@ public final class Obligation {
     } else if (round.isUnderWay(context)) {
       return Math.min(expiryMs, Math.max(nowMs + 1, round.timeoutMs(context)));
     }
-    return key.fetch == null && round.isAnswered() && key.backlog.isDormant(nowMs)
-        ? nowMs + 1
-        : nowMs;
+    return nowMs;
   }
 
   /** Whether nothing but the answers to its urgent pull can decide these new ends and its own. */

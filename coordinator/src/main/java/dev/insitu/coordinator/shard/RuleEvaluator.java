@@ -3,7 +3,7 @@ package dev.insitu.coordinator.shard;
 import dev.insitu.coordinator.evaluation.Decision;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeyEvaluation;
-import dev.insitu.coordinator.evaluation.PausedKeySplitter;
+import dev.insitu.coordinator.evaluation.NewestWindows;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.pull.PullRound;
 import dev.insitu.coordinator.pull.SiteRequests;
@@ -61,6 +61,52 @@ final class RuleEvaluator {
       @Nullable Span fresh,
       boolean worksOff,
       long budget) {
+    return evaluateInOrder(owed, member, unweighed, fresh, worksOff, budget)
+        + overtake(owed, member, budget);
+  }
+
+  /** Raises the alerts of the {@link NewestWindows}, if older ends wait for the key's own cost. */
+  private long overtake(Obligation owed, LaneRule member, long budget) {
+    OpenKey key = owed.key;
+    EvaluationContext context = state.context();
+    if (owed.awaits != Blocker.COSTLY_KEY && key.fetch == null || owed.isPostponed(context)) {
+      return 0;
+    }
+    Obligation.Background costly = owed.background;
+    Span all = costly == null ? owed.ends : costly.ends.hull(costly.deferred);
+    Span newest = NewestWindows.ends(member, context.nowMs());
+    if (all == null
+        || newest.isEmpty()
+        || all.firstMs() >= newest.firstMs()
+        || all.lastMs() < newest.firstMs()
+        || followsUndecidedVersion(key, member)) {
+      return 0;
+    }
+    WorkBudget work = WorkBudget.of(budget);
+    KeyEvaluation.Input input =
+        input(key, member, newest, mayRaise(key, member), owed.newestPull, context);
+    Decision decision = NewestWindows.decide(input, work);
+    if (decision != null) {
+      decision
+          .alerts()
+          .forEach(
+              alert -> proposals.propose(key, member.rule(), alert, input.key().readPosition()));
+      requests.followNewest(owed, member, decision);
+      if (decision.isUrgent()) {
+        owed.ends = newest.hull(owed.ends);
+        owed.wakeBeat = Math.min(owed.wakeBeat, input.key().context().asOfBeat() + 1);
+      }
+    }
+    return work.spent();
+  }
+
+  private long evaluateInOrder(
+      Obligation owed,
+      LaneRule member,
+      @Nullable Span unweighed,
+      @Nullable Span fresh,
+      boolean worksOff,
+      long budget) {
     EvaluationContext context = state.context();
     Span all = lane.unexpired(Span.hull(unweighed, owed.takeUndecided()));
     Span ends = all == null ? null : all.within(member.fromMs(), member.untilMs() - 1);
@@ -89,7 +135,7 @@ final class RuleEvaluator {
         input(owed.key, member, ends, member.isPreparing() || isNext && mayRaise(owed.key, member));
     WorkBudget work = WorkBudget.of(budget);
     try {
-      act(owed, input, PausedKeySplitter.decide(input, resumedMs(owed.key, member), work), context);
+      act(owed, input, KeyEvaluation.decide(input, work), context);
     } catch (WorkBudget.Exceeded overrun) {
       moveToBackground(owed, input);
     }
@@ -136,10 +182,10 @@ final class RuleEvaluator {
         || !mayRaise(key, member)) {
       return false;
     }
-    KeyEvaluation.Input input = input(key, member, ends, true, context);
+    KeyEvaluation.Input input = input(key, member, ends, true, owed.pull, context);
     Decision decision;
     try {
-      decision = PausedKeySplitter.decide(input, resumedMs(key, member), work);
+      decision = KeyEvaluation.decide(input, work);
     } catch (WorkBudget.Exceeded overrun) {
       return false;
     }
@@ -151,24 +197,25 @@ final class RuleEvaluator {
     return decision.isUrgent();
   }
 
-  private long resumedMs(OpenKey key, LaneRule member) {
-    return key.backlog.resumedMs(member, environment.memory());
-  }
-
   private boolean mayRaise(OpenKey key, LaneRule member) {
     return !lane.isHeldUpElsewhere(key, member)
         && !environment.proposer().isFull(member.rule().name());
   }
 
   KeyEvaluation.Input input(OpenKey key, LaneRule member, Span ends, boolean mayRaise) {
-    return input(key, member, ends, mayRaise, state.context());
+    Obligation owed = key.of(member.id());
+    return input(key, member, ends, mayRaise, owed == null ? null : owed.pull, state.context());
   }
 
   private KeyEvaluation.Input input(
-      OpenKey key, LaneRule member, Span ends, boolean mayRaise, EvaluationContext context) {
+      OpenKey key,
+      LaneRule member,
+      Span ends,
+      boolean mayRaise,
+      @Nullable PullRound pull,
+      EvaluationContext context) {
     String rule = member.rule().name();
     Obligation owed = key.of(member.id());
-    PullRound pull = owed == null ? null : owed.pull;
     return new KeyEvaluation.Input(
         state.snapshot(key.state, member, ends, context),
         ends,
@@ -190,10 +237,10 @@ final class RuleEvaluator {
     owed.background = costly;
     owed.awaits = Blocker.COSTLY_KEY;
     owed.behindSinceMs = Time.MAX_TIME;
-    long resumedMs = resumedMs(owed.key, member);
+
     costly.work.start(
         member.rule(),
-        work -> PausedKeySplitter.decide(input, resumedMs, work),
+        work -> KeyEvaluation.decide(input, work),
         decision -> finish(owed, costly, input, decision),
         environment.workers(),
         shard);

@@ -15,12 +15,13 @@ import dev.insitu.site.lane.KeyHistory;
 import dev.insitu.site.lane.LaneCache;
 import dev.insitu.site.log.Notes;
 import dev.insitu.site.log.SiteState;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Answers one {@link Scan}, a page at a time. Each page shows its keys as they are then. */
@@ -90,12 +91,27 @@ final class KeyScanner {
     this.nextSlot = Math.min(Math.max(0, scan.fromSlot()), Slots.END);
     this.urgentClaimsLeft = URGENT_CLAIMS + SHARED_URGENT_CLAIMS / state.topology().sites().size();
     this.bytesLeft = scan.mostBytes();
-    IntStream.Builder slots = IntStream.builder();
+    // A key that the site first speaks of later is in its reports, which the answer can't pass.
+    LaneCache[] lanes = state.lanes().toArray(LaneCache[]::new);
+    IntList slots = new IntArrayList();
     Iterator<SlotSet> sets = scan.slots().iterator();
-    Shards.forEach(
-        scan.shards(),
-        shard -> (sets.hasNext() ? sets.next() : SlotSet.of()).slotsIn(shard).forEach(slots));
-    this.wanted = slots.build().toArray();
+    for (long left = scan.shards(); left != Shards.NONE && sets.hasNext(); left &= left - 1) {
+      for (int slot : sets.next().slotsIn(Long.numberOfTrailingZeros(left))) {
+        if (mayHave(lanes, slot)) {
+          slots.add(slot);
+        }
+      }
+    }
+    this.wanted = slots.toIntArray();
+  }
+
+  private static boolean mayHave(LaneCache[] lanes, int slot) {
+    for (LaneCache lane : lanes) {
+      if (lane.mayHave(slot)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Adds the statements of the next page. */

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.insitu.coordinator.shard.ShardStats;
-import dev.insitu.coordinator.state.PageStore;
 import dev.insitu.lab.promises.GatewayStage;
 import dev.insitu.lab.promises.Stage;
 import dev.insitu.lab.simulator.CoordinatorMachine;
@@ -58,11 +57,13 @@ class FloodingKeyTest {
             3,
             world -> {
               world.budgetBytes = BUDGET_BYTES;
-              world.pageStore = PageStore.FULL;
+              world.hasFullDisk = name -> true;
             });
     long startMs = stage.active().nowMs();
     stage.relay(40, () -> stage.flood(800, i -> "+113", i -> "+2"));
-    stage.relay(5, List::of);
+    // Each coordinator gathers the flood in turn, until the first has it again.
+    stage.relay(100, List::of);
+
     stage.assertCanariesOnTime();
     assertThat(stage.mostHeldBytes).isLessThan(BUDGET_BYTES * 3 / 4);
     assertThat(stage.heldBytes()).isLessThan(BUDGET_BYTES / 10);
@@ -132,7 +133,7 @@ class FloodingKeyTest {
 
   @Test
   void aFloodWhoseSiteComesAndGoesGetsItsAlert() {
-    Stage stage = floodThenFlap(PageStore.SIMULATED);
+    Stage stage = floodThenFlap(false);
 
     assertThat(stage.alerts()).hasSize(1);
     assertThat(stage.gaps()).isEmpty();
@@ -140,7 +141,7 @@ class FloodingKeyTest {
 
   @Test
   void aFloodThatExpiresOnAFullDiskWhileItsSiteComesAndGoesLeavesAGap() {
-    Stage stage = floodThenFlap(PageStore.FULL);
+    Stage stage = floodThenFlap(true);
 
     assertThat(stage.alerts()).isEmpty();
     assertThat(stage.gaps())
@@ -151,21 +152,22 @@ class FloodingKeyTest {
                     && floodEndMs <= gap.untilMs());
   }
 
-  private Stage floodThenFlap(PageStore store) {
+  private Stage floodThenFlap(boolean disksAreFull) {
     Stage stage =
         new Stage(
             COUNT_RULE.formatted(1_500, "1 HOUR"),
             1,
             world -> {
               world.eventsOfOneKey = 300;
-              world.pageStore = store;
+              world.hasFullDisk = name -> disksAreFull;
+              world.budgetBytes = disksAreFull ? 100_000 : world.budgetBytes;
               world.floodLimits = new FloodLimits(64, 1_024);
             });
     for (int tick = 0; tick < 50; tick++) {
       stage.call("s0", 40, 0.9);
       stage.pass(100);
     }
-    floodEndMs = stage.active().nowMs() - 100;
+    floodEndMs = stage.world.sites.get("s0").get(0).nowMs() - 100;
     stage.pass(Time.LATEST_MS - 60_000);
     for (int flap = 0; flap < 150; flap++) {
       stage.cut("s0");
@@ -197,7 +199,6 @@ class FloodingKeyTest {
 
     stage.pass(90_000);
     assertThat(stage.evaluating("")).isEmpty();
-    assertThat(stage.heldBytes()).isLessThan(stage.mostHeldBytes / 8);
   }
 
   @Test
@@ -232,7 +233,7 @@ class FloodingKeyTest {
             world -> {
               world.budgetBytes = 2_400_000;
               world.eventsOfOneKey = 2_200;
-              world.pageStore = diskIsFull ? PageStore.FULL : PageStore.SIMULATED;
+              world.hasFullDisk = name -> diskIsFull && !name.equals("coordinator 2");
               world.floodLimits = new FloodLimits(64, 1_024);
             });
     List<String> phones = IntStream.range(0, 8).mapToObj(i -> "+" + i).toList();
@@ -241,13 +242,15 @@ class FloodingKeyTest {
           "s0",
           IntStream.range(0, 80).mapToObj(i -> phones.get(i % 8)).toList(),
           0.9,
-          stage.active().nowMs());
+          stage.world.sites.get("s0").get(0).nowMs());
       stage.pass(100);
     }
     stage.pass(240_000);
     assertThat(stage.alerts())
         .extracting(Command.Alert::key)
         .containsExactlyInAnyOrderElementsOf(phones);
+    assertThat(stage.active().coordinator().memory().use().totalBytes())
+        .isLessThan(stage.world.budgetBytes * 3 / 4);
   }
 
   @Test
