@@ -59,7 +59,7 @@ public final class Soak implements Network, Callable<Integer> {
   private static final long WARM_MS = 60_000;
 
   private static final String LONG_RULE =
-      "CREATE RULE month ON calls PARTITION BY caller WITHIN 30 DAYS WHERE duration > 900 HAVING SUM(duration) > 100000000 QUIET 1 DAY;";
+      "CREATE RULE month ON calls PARTITION BY caller WITHIN 30 DAYS WHERE duration > 737 HAVING SUM(duration) > 100000000 QUIET 1 DAY;";
 
   enum Format {
     CSV,
