@@ -61,7 +61,9 @@ public final class Soak implements Network, Callable<Integer> {
   private static final String LONG_RULE =
       "CREATE RULE month ON calls PARTITION BY caller WITHIN 30 DAYS WHERE duration > 737 HAVING SUM(duration) > 100000000 QUIET 1 DAY;";
 
-  enum Format {
+  private static final long INDEX_BYTES = Runtime.getRuntime().maxMemory() / 4;
+
+enum Format {
     CSV,
     NDJSON,
     /** One JSON record for each event, as a topic has them. */
@@ -161,7 +163,7 @@ public final class Soak implements Network, Callable<Integer> {
     Site site =
         new Site(
             "s0a", topology, pages, this, entry -> CompletableFuture.completedFuture(log.add(entry)));
-    site.limitIndexes(Runtime.getRuntime().maxMemory() / 4); site.keepArchivesIn(archives); return site;
+    site.limitIndexes(INDEX_BYTES); site.keepArchivesIn(archives); return site;
   }
 
   private Message.Catalog catalog() throws IOException {
@@ -227,7 +229,7 @@ public final class Soak implements Network, Callable<Integer> {
     Iterator<Event> calls = Flood.calls(rate);
     List<Event> sample = Stream.generate(calls::next).limit(60L * rate).toList();
     List<Event> relevant = sample.stream().filter(month::isRelevant).toList();
-    SplittableRandom random = new SplittableRandom(1);
+    SplittableRandom random = new SplittableRandom(1); site.limitIndexes(Long.MAX_VALUE);
     for (startMs = 600_000; startMs <= 86_400_000L * days; startMs += 600_000) {
       List<Event> events = new ArrayList<>();
       for (int left = 10 * relevant.size(); left > 0; left--) {
@@ -244,7 +246,7 @@ public final class Soak implements Network, Callable<Integer> {
       applyAll(site, out);
     }
     System.out.printf("%,d events archived, which are %.2f%% of the calls%n", site.savedEvents(), 100.0 * relevant.size() / sample.size());
-    core.take(1);
+    core.take(1); site.limitIndexes(INDEX_BYTES);
   }
 
   private void save(Site site, String text, long nowMs, DataOutputStream out) throws IOException {

@@ -224,7 +224,30 @@ class StorageTest {
   }
 
   @Test
-  void aSnapshotRefillsAnEmptyMemberShortensARestartAndIsChecked() throws Exception {
+  void rotInALargeCarriedFileIsFoundAfterTheStart() throws Exception {
+    String archive = "a".repeat(5 * MEGABYTE);
+    try (Group group = new Group(root, 3)) {
+      group.startAll();
+      group.write(group.leader(), "early");
+      long marker = group.write(group.leader(), "trimmed");
+      List<String> kept = group.writeSeries(group.leader(), "kept", 5, 100);
+      group.assertAllHold(kept);
+      group.tape("m0").carried = archive;
+      group.log("m0").trimBefore(marker + 1);
+      LogFolder files = folder(group, "m0");
+      Path carried = files.snapshots().resolve("snapshot_" + marker).resolve("carried");
+      await("the marker", () -> Files.exists(carried));
+
+      group.stop("m0");
+      Files.writeString(carried, archive.replaceFirst("a", "b"));
+      group.start("m0");
+
+      await("the damage", () -> Files.exists(files.damaged()));
+      group.assertAllHold(kept);
+    }
+  }
+
+  @Test void aSnapshotRefillsAnEmptyMemberShortensARestartAndIsChecked() throws Exception {
     try (Group group = new Group(root, 3)) {
       group.startAll();
       List<String> texts = new ArrayList<>(group.writeSeries("m0", "early", 10, MEGABYTE));

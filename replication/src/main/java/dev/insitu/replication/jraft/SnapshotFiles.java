@@ -25,7 +25,10 @@ import java.util.zip.CRC32C;
  * replica's files. The library neither syncs nor checks those files.
  */
 public final class SnapshotFiles {
-  private static final String MANIFEST = "log.manifest";
+  private static final String MANIFEST = "log.manifest"; private static final String UNCHECKED = "unchecked"; private static final long SMALL_BYTES = 4 << 20;
+
+/** The file that tells a marker with files from a whole state. */
+  static final String MARKER = "log.marker";
 
   static {
     ProcessSetup.setProperties();
@@ -33,12 +36,23 @@ public final class SnapshotFiles {
 
   private SnapshotFiles() {}
 
-  /** Checks the latest snapshot before the library opens it, and returns its last entry. */
-  public static LogPosition checkLatest(LogFolder folder) throws IOException {
-    return checkLatestIn(folder.snapshots());
+  /** Checks the latest snapshot before the library opens it, and returns its last entry.
+   *
+   * <p>The large files of a marker are left to the scrubber, as they may have gigabytes. If the last run
+   * ended before that had read them all, damage may be why, and they are read now.
+   */ public static LogPosition checkLatest(LogFolder folder) throws IOException {
+    boolean defers = !Files.exists(folder.current().resolve(UNCHECKED)) && Files.isDirectory(folder.snapshots()) && Files.exists(new LatestSnapshot(folder).folder().resolve(MARKER));
+    if (defers) {
+      Files.createFile(folder.current().resolve(UNCHECKED));
+    }
+    return checkLatestIn(folder.snapshots(), defers ? SMALL_BYTES : Long.MAX_VALUE); }
+
+  /** The scrubber has read all files of the latest snapshot. */
+  public static void markChecked(LogFolder folder) throws IOException {
+    Files.deleteIfExists(folder.current().resolve(UNCHECKED));
   }
 
-  static LogPosition checkLatestIn(Path snapshots) throws IOException {
+  static LogPosition checkLatestIn(Path snapshots, long mostBytes) throws IOException {
     var storage = new LocalSnapshotStorage(snapshots.toString(), "", new RaftOptions());
     if (!storage.init(null)) {
       throw new IOException("can't use " + snapshots);
@@ -49,22 +63,24 @@ public final class SnapshotFiles {
       if (reader == null) {
         throw new DamagedFileException(snapshots, "the list of its files is unreadable");
       }
-      return check(reader);
+      return check(reader, mostBytes);
     } catch (RuntimeException | OutOfMemoryError e) {
       // The library believes any length that it finds in that list.
       throw new DamagedFileException(snapshots, "the list of its files is nonsense");
     }
   }
 
-  static LogPosition check(SnapshotReader reader) throws IOException {
+  /** Of a file with more bytes than this, only the size is checked. */
+static LogPosition check(SnapshotReader reader, long mostBytes) throws IOException {
     Path folder = Path.of(reader.getPath());
     SnapshotMeta meta = reader.load();
     var position = new LogPosition(meta.getLastIncludedTerm(), meta.getLastIncludedIndex());
     List<String> lines = new ArrayList<>(List.of(headOf(position)));
-    for (Path file : replicaFiles(folder)) {
-      lines.add(lineOf(file));
-    }
-    if (!readManifest(folder.resolve(MANIFEST)).equals(lines)) {
+    List<String> manifest = readManifest(folder.resolve(MANIFEST));
+for (Path file : replicaFiles(folder)) {
+  long bytes = Files.size(file);
+  Optional<String> unread = manifest.stream().filter(line -> bytes > mostBytes && line.startsWith(file.getFileName() + " " + bytes + " ")).findAny();
+  lines.add(unread.isPresent() ? unread.get() : lineOf(file)); } if (!manifest.equals(lines)) {
       throw new DamagedFileException(folder, "it does not match its manifest");
     }
     return position;

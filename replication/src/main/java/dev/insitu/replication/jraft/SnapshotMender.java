@@ -121,7 +121,7 @@ public final class SnapshotMender {
       LogFolder.sync(file);
     }
     LogFolder.sync(target);
-    SnapshotFiles.checkLatestIn(folder.mending());
+    SnapshotFiles.checkLatestIn(folder.mending(), Long.MAX_VALUE);
   }
 
   private byte[] ask(Peers peers, String other, Request request) throws IOException {

@@ -36,8 +36,7 @@ import org.slf4j.LoggerFactory;
 final class StateMachineBridge extends StateMachineAdapter {
   private static final Logger LOG = LoggerFactory.getLogger(StateMachineBridge.class);
 
-  /** The file that tells a marker with files from a whole state. */
-  private static final String MARKER = "log.marker";
+  
 
   /** Goes with an entry through the library, and takes the replica's answer back. */
   record Proposal(CompletableFuture<byte[]> answer) implements Closure {
@@ -143,7 +142,7 @@ final class StateMachineBridge extends StateMachineAdapter {
     try {
       queue.saveCarried(folder);
       if (!SnapshotFiles.replicaFiles(folder).isEmpty()) {
-        Files.writeString(folder.resolve(MARKER), MARKER);
+        Files.writeString(folder.resolve(SnapshotFiles.MARKER), SnapshotFiles.MARKER);
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -192,12 +191,12 @@ final class StateMachineBridge extends StateMachineAdapter {
       Path folder = Path.of(reader.getPath());
       // The snapshot that a member starts with has been checked already.
       boolean checked = reader.load().getLastIncludedIndex() == store.snapshot().index();
-      LogPosition position = checked ? store.snapshot() : SnapshotFiles.check(reader);
+      LogPosition position = checked ? store.snapshot() : SnapshotFiles.check(reader, Long.MAX_VALUE);
       store.onSnapshot(position);
       applied = position;
       if (SnapshotFiles.replicaFiles(folder).isEmpty()) {
         queue.resumeAfter(position.index());
-      } else if (Files.exists(folder.resolve(MARKER))) {
+      } else if (Files.exists(folder.resolve(SnapshotFiles.MARKER))) {
         queue.resumeAfter(position.index(), folder).join();
       } else {
         queue.loadSnapshot(position.index(), folder).join();

@@ -1,5 +1,6 @@
 package dev.insitu.site.filter;
 
+import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.clock.Time;
 import java.util.function.Supplier;
 
@@ -54,6 +55,9 @@ public final class FilterStrategy {
   private static final long SHORTEST_PUSHING_MS = 3 * HORIZON_MS;
   private static final long LONGEST_PUSHING_MS = 24 * HORIZON_MS;
 
+  /** In horizons, the time that a claim has to pay for itself. It is 1 but in a long lane. */
+  private final double horizons;
+
   private long startedMs;
   private Mode mode;
   private long changedMs;
@@ -85,7 +89,13 @@ public final class FilterStrategy {
   private double recentSaid;
   private double recentLightClaims;
 
-  public FilterStrategy(Mode mode, long nowMs) {
+  public FilterStrategy(Mode mode, long nowMs) { this(mode, 1, nowMs); }
+
+  FilterStrategy(Mode mode, Lane lane, long nowMs) {
+    this(mode, lane.selection() == null ? 1 : Math.max(1, (double) lane.withinMs() / HORIZON_MS), nowMs);
+  }
+
+  private FilterStrategy(Mode mode, double horizons, long nowMs) { this.horizons = horizons;
     this.mode = mode;
     this.startedMs = nowMs;
     this.changedMs = nowMs;
@@ -119,7 +129,7 @@ public final class FilterStrategy {
 
     credit = Math.min(credit + events * EVENT - said - owed - requests * REQUEST, recentIfPushed);
 
-    if (mode == Mode.PUSHING && nowMs - changedMs > pushingForMs) {
+    if (mode == Mode.PUSHING && nowMs - changedMs > Math.max(pushingForMs, horizons * HORIZON_MS)) {
       change(Mode.CLAIMING, nowMs);
     } else if (mode == Mode.CLAIMING && keysSeldomRecur(nowMs)) {
       tryAllowance(nowMs);
@@ -181,7 +191,7 @@ public final class FilterStrategy {
       // A young lane has seen only the first of its keys.
       double bytesEach = CLAIM * COPIES * Math.max(1, HORIZON_MS / (nowMs - startedMs + 1_000.0));
       Unclaimed estimate = unclaimed.get();
-      claimsSpared = estimate.keys() * bytesEach;
+      claimsSpared = (estimate.keys() + (horizons - 1) * estimate.novel()) * bytesEach;
       sparedPerHorizon = estimate.novel() * bytesEach;
     }
     regret = Math.max(0, regret - sparedPerHorizon * (nowMs - strayMs) / HORIZON_MS);
@@ -212,10 +222,10 @@ public final class FilterStrategy {
     }
   }
 
-  /** What pushing everything costs in a horizon, extrapolated while the lane is younger. */
+  /** What pushing everything costs in its horizons, extrapolated while the lane is younger. */
   private double horizonIfPushed(long nowMs) {
     double ageMs = Math.max(nowMs - startedMs, 1_000);
-    return recentIfPushed / -StrictMath.expm1(-ageMs / HORIZON_MS);
+    return horizons * recentIfPushed / -StrictMath.expm1(-ageMs / HORIZON_MS);
   }
 
   public void change(Mode next, long nowMs) {

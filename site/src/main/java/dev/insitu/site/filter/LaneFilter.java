@@ -93,7 +93,7 @@ public final class LaneFilter {
     this.admission = admission;
     this.state = state;
     this.cache = cache;
-    this.together = new FilterStrategy(FilterStrategy.Mode.CLAIMING, state.closedMs());
+    this.together = new FilterStrategy(FilterStrategy.Mode.CLAIMING, cache.lane(), state.closedMs());
     this.accounted = cache.indexed();
   }
 
@@ -264,7 +264,7 @@ public final class LaneFilter {
     if (changed) {
       known = cache.rules();
       // What the last rules overspent says nothing of these.
-      together = new FilterStrategy(FilterStrategy.Mode.CLAIMING, state.closedMs());
+      together = new FilterStrategy(FilterStrategy.Mode.CLAIMING, cache.lane(), state.closedMs());
       rules.keySet().removeIf(id -> cache.rule(id) == null);
       known.forEach(
           rule ->
