@@ -337,7 +337,7 @@ public final class RecoveryScheduler {
         new BulkScans.Needs(
             catchingUp && (weighing || overdue.hasWaiting(1)),
             defersTooMany(),
-            sites.stream()
+            !catchingUp &&            sites.stream()
                 .anyMatch(
                     site -> site.replaysFirstClaims && site.replay.sinceBeat() < longAgoBeat));
     bulk.poll(sites, needs, nowMs);

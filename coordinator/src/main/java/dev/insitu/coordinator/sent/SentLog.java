@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The alert log's record of what the sites have sent. Any thread may read it.
  *
- * <p>A {@link Block} becomes one row for each of its sites and {@link Period}s. Writing reads
+ * <p>A {@link Block} becomes a few rows for each of its sites and {@link Period}s. Writing reads
  * nothing and looks at no key, and a site's rows are read only while it is unheard.
  */
 public final class SentLog implements StateHandler {
@@ -46,6 +46,9 @@ public final class SentLog implements StateHandler {
 
   /** It sorts after the rows of {@link Format8Rows}, which share the table. */
   private static final byte[] PREFIX = {(byte) 0xF0};
+
+  /** A row is decoded whole for each of its keys, so a busy site's beat takes several. */
+  private static final int EVENTS_PER_ROW = 8;
 
   private static final byte[] POSITION_ROW = Rows.of("position of blocks");
 
@@ -193,12 +196,23 @@ public final class SentLog implements StateHandler {
     position++;
     parts.forEach(
         (shelf, part) -> {
-          Row row = new Row(rowOf(shelf, position), part);
-          batch.put(MARKS, row.key, CommandCodec.encode(List.of(part)));
+          int size = Math.max(part.events().size(), part.marks().size());
+          for (int first = 0; first < size; first += EVENTS_PER_ROW) {
+            Block piece = blank.apply(shelf);
+            piece.events().addAll(rowFrom(first, part.events()));
+            piece.marks().addAll(rowFrom(first, part.marks()));
+            byte[] key = rowOf(shelf, position);
+            Row row = new Row(first == 0 ? key : Rows.of(key, first), piece);
+            batch.put(MARKS, row.key, CommandCodec.encode(List.of(piece)));
+            noteWritten(shelf, row);
+          }
           lastPositions.put(shelf.site(), position);
-          noteWritten(shelf, row);
         });
     savePosition(batch);
+  }
+
+  private static <T> List<T> rowFrom(int first, List<T> all) {
+    return all.subList(Math.min(first, all.size()), Math.min(first + EVENTS_PER_ROW, all.size()));
   }
 
   private void noteWritten(Shelf shelf, Row row) {

@@ -1,5 +1,9 @@
 package dev.insitu.coordinator.shard;
 
+import dev.insitu.protocol.message.Statement;
+import dev.insitu.protocol.cluster.Shards;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import dev.insitu.protocol.cluster.Slots;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -32,6 +36,9 @@ public final class KeyCoverage {
 
   /** Those of the looked-up slots that an absent site has been left out of. */
   private IntSet lackingASite = new IntOpenHashSet();
+
+  /** By a hash of lane and key, the first end that the running replay has reopened. */
+  private Long2LongMap named = new Long2LongOpenHashMap(0);
 
   private final DeferredClaims deferred;
   private boolean loading = true;
@@ -80,6 +87,21 @@ public final class KeyCoverage {
 
   boolean wasLookedUp(String key) {
     return !lookedUp.isEmpty() && lookedUp.contains(Slots.of(key));
+  }
+
+  /**
+   * Notes that the replay names a key, and returns whether it has reopened those ends before. Each
+   * of a key's sites names it in each pass, and one evaluation does for them all.
+   */
+  boolean isNamedAgain(Statement.Claim mention) {
+    long hash = Shards.hash(mention.key()) + mention.lane();
+    long fromMs = named.getOrDefault(hash, Long.MAX_VALUE);
+    named.put(hash, Math.min(fromMs, mention.fromMs()));
+    return fromMs <= mention.fromMs();
+  }
+
+  void forgetNames() {
+    named = named.isEmpty() ? named : new Long2LongOpenHashMap(0);
   }
 
   /** Has the key looked up, unless it is complete. Returns whether it is. */

@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.shard;
 
+import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeySnapshot;
 import dev.insitu.coordinator.memory.LeftoverEvictor;
@@ -183,7 +184,8 @@ public final class LaneState {
     OpenKey key = open.get(head.key());
     boolean again = !coverage.isLoading() || key != null && key.loaded.contains(site);
     // A snapshot reaches back less far than a lookup, and must not undo one or a fetch.
-    if (!again || state.isMissing(site, head.fromMs())) {
+    boolean isNew = !again || state.isMissing(site, head.fromMs());
+    if (isNew) {
       state.apply(lane(), site, head);
       own.forEach(statement -> state.apply(lane(), site, statement));
       state.noteNearness(lane(), context.horizonMs() - lane().withinMs());
@@ -193,9 +195,9 @@ public final class LaneState {
       key = open.reopen(head.key(), deferred.ends(), deferred.sinceBeat());
       open.hurry(key);
     }
-    if (key != null || head.changedFromMs() < Time.MAX_TIME) {
+    if (key != null && isNew || head.changedFromMs() < Time.MAX_TIME) {
       open.onLoaded(site, head);
-    } else {
+    } else if (key == null) {
       store.close(state, evictBeforeMs());
     }
   }
@@ -214,12 +216,28 @@ public final class LaneState {
         }
       }
     }
-    if (key == null && areHarmless(state, own, from)) {
+    if (isReopenedAlready(from, own)) {
+      if (key == null) {
+        store.close(state, evictBeforeMs());
+      }
+    } else if (key == null && areHarmless(state, own, from)) {
       rebalancer.shrinkClaims(state, context);
       store.close(state, evictBeforeMs());
     } else {
       own.forEach(statement -> open.onStatement(from, statement));
     }
+  }
+
+  private boolean isReopenedAlready(ShardBatch.Statements from, List<Statement.OfKey> own) {
+    if (from.kind() == ShardBatch.Kind.REPLAYED
+        && own.size() == 1
+        && own.get(0) instanceof Statement.Claim mention
+        && mention.level() == WeightLevel.NONE
+        && coverage.isNamedAgain(mention)) {
+      long sinceBeat = undecidedSinceBeat(mention.key());
+      return sinceBeat <= from.sinceBeat() || sinceBeat == OpenKey.NO_BEAT;
+    }
+    return false;
   }
 
   /**

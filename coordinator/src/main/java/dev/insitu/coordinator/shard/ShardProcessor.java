@@ -139,8 +139,9 @@ final class ShardProcessor {
     boolean returned = progress.update(batch.sites());
     if (begins || returned || progress.hasAskedForReplay()) {
       owedReplay.onAsked(nowMs);
+      coverage.forgetNames();
     }
-    if (!unheardBefore.containsAll(unheard)) {
+    if (!unheardBefore.containsAll(unheard) || !progress.hasAbsentSite()) {
       absentScan.restart(progress.absent());
     }
     if (returned) {
@@ -165,6 +166,9 @@ final class ShardProcessor {
 
     recorder.update(batch.sites());
     replayed = !Shards.contains(batch.sites().replaying(), id);
+    if (replayed) {
+      coverage.forgetNames();
+    }
     progress.onOpened(rescans.sinceBeat());
     if (batch.moved()) {
       moved = true;

@@ -79,13 +79,13 @@ class SentLogTest {
   }
 
   @Test
-  void aBlockIsOneRowForEachSiteUntilItsWindowsHaveExpired() {
+  void aBlockIsARowForEachEightEventsOfASiteUntilItsWindowsHaveExpired() {
     Block all = Block.growing(0, false);
     for (int key = 0; key < 300; key++) {
       all.events().addAll(block("s" + key % 2, "+" + key, 1_000_000).events());
     }
     log.apply(all);
-    assertThat(rows()).isEqualTo(2);
+    assertThat(rows()).isEqualTo(2 * 19);
 
     log.apply(settled(1_000_000 + Time.KEPT_MS));
     assertThat(log.state.isDue(alert("each", "+2", 1_000_000, "s0"), 0)).isFalse();
