@@ -337,9 +337,10 @@ public final class RecoveryScheduler {
         new BulkScans.Needs(
             catchingUp && (weighing || overdue.hasWaiting(1)),
             defersTooMany(),
-            !catchingUp &&            sites.stream()
-                .anyMatch(
-                    site -> site.replaysFirstClaims && site.replay.sinceBeat() < longAgoBeat));
+            !catchingUp
+                && sites.stream()
+                    .anyMatch(
+                        site -> site.replaysFirstClaims && site.replay.sinceBeat() < longAgoBeat));
     bulk.poll(sites, needs, nowMs);
   }
 

@@ -1,12 +1,12 @@
 package dev.insitu.coordinator.shard;
 
-import dev.insitu.protocol.message.Statement;
 import dev.insitu.protocol.cluster.Shards;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import dev.insitu.protocol.cluster.Slots;
+import dev.insitu.protocol.message.Statement;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
