@@ -59,7 +59,7 @@ public final class Soak implements Network, Callable<Integer> {
   private static final long WARM_MS = 60_000;
 
   private static final String LONG_RULE =
-      "CREATE RULE month ON calls PARTITION BY caller WITHIN 30 DAYS WHERE duration > 737 HAVING SUM(duration) > 100000000 QUIET 1 DAY;";
+      "CREATE RULE month ON calls PARTITION BY caller WITHIN 30 DAYS WHERE %s HAVING SUM(duration) > 100000000 QUIET 1 DAY;";
 
   private static final long INDEX_BYTES = Runtime.getRuntime().maxMemory() / 4;
 
@@ -88,8 +88,10 @@ enum Format {
   @Option(names = "--rules", description = "So many random rules instead of the examples.")
   private int randomRules;
 
-  @Option(names = "--days", description = "Adds a rule of 30 days that reads 1%% of the calls, and first gives it so many days of those.")
+  @Option(names = "--days", description = "Adds a rule of 30 days, and first gives it so many days of its calls.")
   private int days = -1;
+
+@Option(names = "--where", description = "What that rule reads.") private String where = "duration > 737";
 
   private final Queue<byte[]> log = new ArrayDeque<>();
   private final Meter parsing = new Meter();
@@ -176,8 +178,8 @@ enum Format {
       lanes.add(LaneSpec.of(lanes.size(), Plan.ADAPTIVE, group));
     }
     if (days >= 0) {
-      List<Rule> month = List.of(Script.parseRule(LONG_RULE, script.streams()));
-      lanes.add(LaneSpec.of(lanes.size(), Plan.ADAPTIVE, month).keeping(new LaneSpec.Keep(LONG_RULE, Time.MIN_TIME)));
+      List<Rule> month = List.of(Script.parseRule(LONG_RULE.formatted(where), script.streams()));
+      lanes.add(LaneSpec.of(lanes.size(), Plan.ADAPTIVE, month).keeping(new LaneSpec.Keep(LONG_RULE.formatted(where), Time.MIN_TIME)));
     }
     return new Message.Catalog(1, 0, script.streams(), lanes);
   }
@@ -225,7 +227,7 @@ enum Format {
     if (days <= 0) {
       return;
     }
-    Evaluator month = Evaluator.of(Script.parseRule(LONG_RULE, List.of(Traffic.CALLS)));
+    Evaluator month = Evaluator.of(Script.parseRule(LONG_RULE.formatted(where), List.of(Traffic.CALLS)));
     Iterator<Event> calls = Flood.calls(rate);
     List<Event> sample = Stream.generate(calls::next).limit(60L * rate).toList();
     List<Event> relevant = sample.stream().filter(month::isRelevant).toList();

@@ -39,7 +39,10 @@ public final class ArchivedEvents implements LaneEvents {
     this.firstCountedSeq = countsFromMs == Time.MIN_TIME ? 0 : -1;
   }
 
-  public Archive archive() {
+  /** What it keeps in the heap. */
+ public long heldBytes() { return reader.heldBytes(); }
+
+ public Archive archive() {
     return archive;
   }
 

@@ -24,7 +24,7 @@ final class KeyReader {
   /** What a key takes besides its numbers, in numbers. */
   private static final int SEQS_A_KEY = 128;
 
-  private static final int MOST_ROW_BYTES = 2 << 20;
+  private static final int FEWEST_KEPT_SEQS = 8192; private static final int MOST_ROW_BYTES = 2 << 20;
   private static final int BYTES_A_ROW = 48;
 
   /** The numbers of all of a key's events in a range, the highest first. */
@@ -106,6 +106,19 @@ final class KeyReader {
           return seqs.size() < most;
         });
     return seqs;
+  }
+
+  /** Forgets all but the numbers of large keys. */
+  void endBeat() {
+    rows = rows.isEmpty() ? rows : new Long2ObjectOpenHashMap<>();
+    rowBytes = 0;
+    if (known.values().removeIf(own -> own.seqs.size() < FEWEST_KEPT_SEQS)) {
+      knownSeqs = known.values().stream().mapToLong(own -> SEQS_A_KEY + own.seqs.size()).sum();
+    }
+  }
+
+  long heldBytes() {
+    return Long.BYTES * knownSeqs + rowBytes;
   }
 
   byte @Nullable [] row(long seq) {

@@ -23,7 +23,7 @@ public final class Indexer {
   private static final double MOST_WITH_HISTORIES = 2.5;
 
   /** The histories that long lanes keep in the heap take one part in so many of the budget. */
-  private static final int BUDGETS_PER_STORED_SHARE = 16;
+  private static final int BUDGETS_PER_STORED_SHARE = 3;
 
   private final SiteState state;
   private long budgetBytes = Long.MAX_VALUE;

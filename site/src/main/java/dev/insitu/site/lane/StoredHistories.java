@@ -31,7 +31,10 @@ public final class StoredHistories implements Histories {
   private static final int SWEEP_EVERY_BEATS = 4;
   private static final int FEWEST_SWEPT = 64;
   private static final int MOST_SWEPT = 8192;
-  private static final int MOST_IDLE = 1 << 17;
+  /** Keys that come less often are too seldom to be worth their room in the heap. */
+ private static final int CACHED_BEATS = 240;
+
+ private static final int MOST_IDLE = 1 << 17;
 
   /** A history, or the knowledge that the key has none. */
   private static final class Entry {
@@ -237,12 +240,11 @@ public final class StoredHistories implements Histories {
   public void endMove(long budgetBytes) {
     changed.forEach(rows::write);
     changed.clear();
-    for (Iterator<Entry> each = cached.values().iterator();
-        cachedBytes > budgetBytes;
-        each.remove()) {
+    for (Iterator<Entry> each = cached.values().iterator(); each.hasNext(); each.remove()) {
       Entry oldest = each.next();
       // A key that floods would otherwise be read anew for every beat.
-      if (oldest.usedBeat >= beat - 1 && oldest.bytes > budgetBytes / 16) {
+      boolean floods = oldest.usedBeat >= beat - 1 && oldest.bytes > budgetBytes / 16;
+      if (floods || (cachedBytes <= budgetBytes && oldest.usedBeat > beat - CACHED_BEATS)) {
         return;
       } else if (oldest.history != null && oldest.history.load != null) {
         rows.write(oldest.history);
