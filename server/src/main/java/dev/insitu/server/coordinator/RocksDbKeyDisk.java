@@ -2,6 +2,7 @@ package dev.insitu.server.coordinator;
 
 import dev.insitu.coordinator.state.KeyDisk;
 import dev.insitu.host.Folders;
+import dev.insitu.server.runtime.RocksDbFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -17,7 +18,6 @@ import org.rocksdb.BloomFilter;
 import org.rocksdb.CompressionType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
-import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -104,9 +104,7 @@ final class RocksDbKeyDisk implements KeyDisk, AutoCloseable {
     Folders.delete(folder);
     this.folder = Files.createDirectories(folder);
     this.reserveBytes = reserveBytes;
-    // By default each start would leave a copy of the library in the system's temporary folder.
-    NativeLibraryLoader.getInstance().loadLibrary(folder.toString());
-    RocksDB.loadLibrary();
+    RocksDbFiles.loadLibrary(folder);
   }
 
   @Override
