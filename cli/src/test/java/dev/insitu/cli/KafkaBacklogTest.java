@@ -1,5 +1,6 @@
 package dev.insitu.cli;
 
+import dev.insitu.host.config.AlertChoice;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -213,7 +214,8 @@ class KafkaBacklogTest implements SiteApi, Connector.Assignment {
               case "nextOffset" -> LongStream.of(offsets).max().orElse(-1) + 1;
               case "seenBefore" -> Optional.of(new Seen((long) arguments[0] - 1, -1, 7));
               case "witness" -> completedFuture(witnessed.add((Seen) arguments[0]));
-              default -> 0L;
+              case "severityOf" -> Optional.empty();
+default -> 0L;
             };
     var coordinator =
         (CoordinatorApi)
@@ -221,9 +223,9 @@ class KafkaBacklogTest implements SiteApi, Connector.Assignment {
                 getClass().getClassLoader(), new Class<?>[] {CoordinatorApi.class}, log);
     var kafka =
         new KafkaSettings(
-            Map.of("bootstrap.servers", broker.address), List.of(), Optional.of(topic));
+            Map.of("bootstrap.servers", broker.address), List.of(), List.of());
     recordsLeft = Integer.MAX_VALUE;
-    new KafkaSink(kafka, topic, coordinator, () -> completedFuture(true)).work(this);
+    new KafkaSink(kafka, new KafkaSettings.Sink(topic, AlertChoice.ALL), coordinator, () -> completedFuture(true)).work(this);
   }
 
   /** The turn ends with the log. */
@@ -526,7 +528,7 @@ class KafkaBacklogTest implements SiteApi, Connector.Assignment {
     var source = new KafkaSettings.Source(topic, "calls", topic + "-dead");
     var kafka =
         new KafkaSettings(
-            Map.of("bootstrap.servers", broker.address), List.of(source), Optional.empty());
+            Map.of("bootstrap.servers", broker.address), List.of(source), List.of());
     allocatedAtLastSave = THREADS.getCurrentThreadAllocatedBytes();
     new KafkaSource(kafka, source, this, () -> completedFuture(bookmarks)).work(this);
   }

@@ -24,7 +24,7 @@ final class ShadowTour {
   }
 
   private static String rule(String name, int bound) {
-    return "CREATE RULE %s ON calls\nPARTITION BY caller WITHIN 1 MINUTE\nWHERE callee = '%s'\nHAVING SUM(duration) > %d;"
+    return "CREATE RULE %s ON calls\nPARTITION BY caller WITHIN 1 MINUTE\nWHERE callee = '%s'\nHAVING SUM(duration) > %d SEVERITY HIGH;"
         .formatted(name, name, bound);
   }
 
@@ -49,7 +49,8 @@ final class ShadowTour {
     page.click("#shadow-counts a:has-text('2 alerts')");
     page.click("#found a:has-text('short')");
     assertThat(page.locator("#found-evidence h2")).containsText("seen shadow v1");
-    photographBoth("shadow-alerts");
+    assertThat(page.locator("#found-evidence .severity")).hasText("high");
+photographBoth("shadow-alerts");
     browser.open("watch");
     assertThat(page.locator("#alerts")).containsText("long");
     assertThat(page.locator("#alerts")).not().containsText("short");
@@ -113,10 +114,10 @@ final class ShadowTour {
     assertThat(cluster.run("rules", "history", "typed").out())
         .containsSubsequence(
             "version 3 (live), from",
-            "> 900;",
+            "> 900 ",
             "version 2 (ended), from",
             " until ",
-            "> 90;",
+            "> 90 ",
             "version 1 (ended)");
     cluster.run("rules", "put", "--shadow", cluster.file("typed.sql", rule("typed", 900)));
     assertThat(cluster.run("rules", "promote", "typed").out())

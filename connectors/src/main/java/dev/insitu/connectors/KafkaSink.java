@@ -1,5 +1,6 @@
 package dev.insitu.connectors;
 
+import dev.insitu.host.config.AlertChoice;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.insitu.api.http.Problem;
@@ -48,6 +49,7 @@ public final class KafkaSink implements Connector {
 
   private final KafkaSettings kafka;
   private final String topic;
+private final AlertChoice choice;
   private final String id;
   private final TopicPartition positionKey;
   private final CoordinatorApi coordinator;
@@ -70,17 +72,16 @@ public final class KafkaSink implements Connector {
 
   /** The barrier completes once this coordinator has applied all that the log has committed. */
   public KafkaSink(
-      KafkaSettings kafka,
-      String topic,
+      KafkaSettings kafka, KafkaSettings.Sink sink,
       CoordinatorApi coordinator,
       Supplier<CompletableFuture<?>> barrier) {
     this.barrier = barrier;
     this.kafka = kafka;
-    this.topic = topic;
+    this.topic = sink.topic(); this.choice = sink.choice();
     this.id = "insitu-" + topic;
     this.positionKey = new TopicPartition(topic, 0);
     this.coordinator = coordinator;
-    this.json = new RecordJson(coordinator::streams);
+    this.json = new RecordJson(coordinator);
   }
 
   @Override
@@ -102,10 +103,10 @@ public final class KafkaSink implements Connector {
             AlertTail.read(coordinator, assignment, offset, RECORDS_PER_TRANSACTION, Time.MAX_TIME);
         // A broker forgets an offset that nobody commits, so it is renewed even without records.
         if (page.next() > offset || coordinator.monotonicMs() - committedMs > CHECKPOINT_MS) {
-          commit(clients, page);
+          assignment.carried(commit(clients, page));
           committedMs = coordinator.monotonicMs();
           offset = page.next();
-          assignment.carried(page.items().size());
+          
         }
       }
     }
@@ -182,13 +183,14 @@ public final class KafkaSink implements Connector {
     return newestCopiedMs > 0 ? text.toString() : "";
   }
 
-  private void commit(KafkaClients clients, AlertPage page) {
+  /** Returns how many of the records were chosen. The position passes the others too. */
+private int commit(KafkaClients clients, AlertPage page) { int sent = 0;
     Producer<byte[], byte[]> producer = clients.producer();
     producer.beginTransaction();
     for (AlertPage.Item item : page.items()) {
       keptOffset = item.offset() + 1;
       newestCopiedMs = Math.max(newestCopiedMs, item.record().raisedAtMs());
-      producer.send(recordOf(topic, item, json));
+      if (AlertTail.isChosen(item.record(), choice, coordinator)) { producer.send(recordOf(topic, item, json)); sent++; }
     }
     if (!page.items().isEmpty()) {
       ends.onCopiedUpTo(page.items().get(page.items().size() - 1));
@@ -198,7 +200,7 @@ public final class KafkaSink implements Connector {
     producer.sendOffsetsToTransaction(
         Map.of(positionKey, new OffsetAndMetadata(keptOffset, metadata())),
         clients.consumer().groupMetadata());
-    producer.commitTransaction();
+    producer.commitTransaction(); return sent;
   }
 
   /** A record that the broker refuses would hold up all later ones for ever. */

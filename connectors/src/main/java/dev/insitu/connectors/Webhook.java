@@ -85,12 +85,12 @@ public final class Webhook implements Connector {
     this.settings = settings;
     this.coordinator = coordinator;
     this.progress = progress;
-    this.json = new RecordJson(coordinator::streams);
+    this.json = new RecordJson(coordinator);
   }
 
   @Override
   public String name() {
-    return "webhook";
+    return settings.name().isEmpty() ? "webhook" : "webhook:" + settings.name();
   }
 
   @Override
@@ -113,7 +113,8 @@ public final class Webhook implements Connector {
         if (!assignment.lasts()) {
           return;
         }
-        offset = item.offset();
+        if (!AlertTail.isChosen(item.record(), settings.choice(), coordinator)) { continue; }
+offset = item.offset();
         assignment.reached(Math.min(waitingSinceMs(), item.record().raisedAtMs()));
         deliver(item);
         offset++;
@@ -182,7 +183,7 @@ public final class Webhook implements Connector {
     retryAsideMs = endMs + Math.max(TIMEOUT_MS, 9 * (endMs - startMs));
   }
 
-  /** Returns whether the receiver has now accepted this record, which was set aside. */
+  /** Returns whether the receiver has now accepted this record, which was set aside, or no longer wants it. */
   private boolean postAgain(long refused)
       throws IOException, ExecutionException, InterruptedException {
     if (refused < coordinator.firstOffset()) {
@@ -196,7 +197,7 @@ public final class Webhook implements Connector {
     if (!found.isEmpty() && refused == setAside.first()) {
       oldestAsideMs = found.get(0).record().raisedAtMs();
     }
-    return !found.isEmpty() && post(found.get(0)) / 100 == 2 && setAside.remove(refused);
+    return !found.isEmpty() && (!AlertTail.isChosen(found.get(0).record(), settings.choice(), coordinator) || post(found.get(0)) / 100 == 2) && setAside.remove(refused);
   }
 
   /** Receivers drop an id that they have seen, so a revision can't have just its alert's. */

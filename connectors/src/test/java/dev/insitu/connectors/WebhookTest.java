@@ -1,5 +1,8 @@
 package dev.insitu.connectors;
 
+import dev.insitu.host.config.AlertChoice;
+import java.util.Set;
+import dev.insitu.rules.Severity;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -34,7 +37,8 @@ class WebhookTest implements Webhook.Progress, Connector.Assignment {
   private final HttpServer receiver =
       HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
   private volatile IntUnaryOperator statusOfOffset = offset -> 200;
-  private long posted;
+  private AlertChoice choice = AlertChoice.ALL;
+private long posted;
   private List<Long> refused = List.of();
   private int checksLeft;
   private long reachedMs;
@@ -101,9 +105,20 @@ class WebhookTest implements Webhook.Progress, Connector.Assignment {
     assertThat(accepted).containsExactly(1, 0, 2, 3);
   }
 
-  private Webhook webhook() {
+  @Test
+void aWebhookForSomeRulesGetsTheirGapsAndThoseOfAllRules() throws Exception {
+  choice = new AlertChoice(Set.of("two"), Optional.of(Severity.HIGH));
+  coordinator.publish(List.of(new Command.Gap("*", 1, 2, 3, "two"), new Command.Gap("*", 1, 2, 3, "other")));
+
+  run(webhook());
+
+  assertThat(accepted).containsExactly(0, 1, 2, 3, 4);
+  assertThat(posted).isEqualTo(6);
+}
+
+private Webhook webhook() {
     URI url = URI.create("http://localhost:" + receiver.getAddress().getPort());
-    return new Webhook(new WebhookSettings(url, Optional.empty()), coordinator, this);
+    return new Webhook(new WebhookSettings(url, Optional.empty(), "", choice), coordinator, this);
   }
 
   /** Tries again after each failure, as a node does, until its turn is over. */

@@ -47,7 +47,7 @@ final class AlertRoutes {
 
   AlertRoutes(CoordinatorApi coordinator) {
     this.coordinator = coordinator;
-    this.recordJson = new RecordJson(coordinator::streams);
+    this.recordJson = new RecordJson(coordinator);
   }
 
   List<Route> routes() {

@@ -103,7 +103,8 @@ final class BacktestRoutes {
     BacktestsApi.Status status = find(request);
     long from = request.number("from", 0);
     long until = Math.min(status.alerts().size(), from + request.limit(MAX_PAGE, MAX_PAGE));
-    RecordJson records = new RecordJson(status.spec().rule().stream()::sources);
+    Rule rule = status.spec().rule();
+RecordJson records = new RecordJson(rule.stream()::sources, alert -> rule.severity());
     Set<String> columns = status.spec().columnNames();
     return CompletableFuture.completedFuture(
         Reply.json(

@@ -1,5 +1,6 @@
 package dev.insitu.api.routes;
 
+import dev.insitu.rules.Severity;
 import dev.insitu.api.console.Explanation;
 import dev.insitu.api.console.OverviewCollector;
 import dev.insitu.api.health.HealthCollector;
@@ -132,6 +133,9 @@ public interface CoordinatorApi extends NodeApi {
   Explanation explain(Rule rule);
 
   CompletableFuture<Rule> ruleOf(Command.Alert alert);
+
+/** That of the version which raised the alert. Any thread may ask. */
+default Optional<Severity> severityOf(Command.Alert alert) { return Optional.empty(); }
 
   /** Has the samples of traffic after this instant. */
   CompletableFuture<Standing> overview(long sinceMs);

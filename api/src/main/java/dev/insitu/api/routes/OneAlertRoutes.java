@@ -37,7 +37,7 @@ final class OneAlertRoutes {
 
   OneAlertRoutes(CoordinatorApi coordinator) {
     this.coordinator = coordinator;
-    this.recordJson = new RecordJson(coordinator::streams);
+    this.recordJson = new RecordJson(coordinator);
   }
 
   List<Route> routes() {

@@ -154,7 +154,7 @@ final class RuleRoutes {
   }
 
   private static void write(JsonGenerator json, RuleStatus.Version version) throws IOException {
-    json.writeNumberField("version", version.number());
+    json.writeNumberField("version", version.number()); RecordJson.writeSeverity(json, version.rule().severity());
     json.writeStringField("text", Shadow.plainText(version.rule().text()));
     if (version.countsFromMs() >= 0) {
       json.writeNumberField("counts_from", version.countsFromMs());
@@ -247,7 +247,7 @@ final class RuleRoutes {
     if (Script.needsLevel9(rule)) {
       coordinator.requireLevel(
           FeatureLevel.V9,
-          "lists, several streams, windows over a day, FROM NOW, CASE, COALESCE and LENGTH");
+          "lists, several streams, windows over a day, FROM NOW, SEVERITY, CASE, COALESCE and LENGTH");
     }
     return rule;
   }

@@ -30,7 +30,7 @@ final class SearchRoutes {
 
   SearchRoutes(CoordinatorApi coordinator) {
     this.coordinator = coordinator;
-    this.recordJson = new RecordJson(coordinator::streams);
+    this.recordJson = new RecordJson(coordinator);
   }
 
   List<Route> routes() {

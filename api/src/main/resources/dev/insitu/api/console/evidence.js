@@ -5,6 +5,7 @@ import { byId, html, link, span, svg } from "./dom.js";
 import { LEFT, columnsOf, eventTable, isMet, scale, scoresOf, timeAxis, timeline, totalBars, widthOf } from "./events.js";
 import { count, dateTime, duration, percent, some } from "./format.js";
 import { load } from "./loading.js";
+import { severityOf } from "./records.js";
 
 const PLOT = 84;
 const LEAST_SHOWN = 0.001;
@@ -36,7 +37,7 @@ function heading(alert, window) {
   const { stream, column } = window ?? {};
   return [
     html("h2", {}, span("key", alert.key), span("pill", `${alert.rule}${alert.shadow ? " shadow" : ""} v${alert.version}`),
-      span("aside", percent(alert.probability))),
+      severityOf(alert), span("aside", percent(alert.probability))),
     html("p", { class: "note" },
       `${alert.type === "revision" ? "Revised" : "Raised"} ${dateTime(alert.raised_at)}, ` +
       `${duration(alert.raised_at - alert.end)} after the window's last event`),

@@ -774,6 +774,7 @@ components:
         offset: {type: integer}
         type: {enum: [alert, revision, gap]}
         shadow: {type: boolean, description: Only in the records of a shadow.}
+        severity: {enum: [low, medium, high, critical], description: Only if the version that raised it has one.}
         raised_at: {type: integer}
         id: {type: string}
         rule: {type: string}
@@ -856,6 +857,7 @@ components:
             properties:
               name: {type: string}
               shadow: {type: boolean, description: Only for a shadow.}
+              severity: {enum: [low, medium, high, critical]}
               etag: {type: string, description: "For If-Match. It changes with each put or deletion."}
               status:
                 description: The first of these that holds.
@@ -869,11 +871,11 @@ components:
               preparing:
                 type: object
                 required: [version, text, percent]
-                properties: {version: {type: integer}, text: {type: string}, percent: {type: integer}}
+                properties: {version: {type: integer}, text: {type: string}, severity: {type: string}, percent: {type: integer}}
               refused:
                 type: object
                 required: [version, text]
-                properties: {version: {type: integer}, text: {type: string}}
+                properties: {version: {type: integer}, text: {type: string}, severity: {type: string}}
               reason: {type: string, description: Why that version was refused.}
     Verdict:
       type: object

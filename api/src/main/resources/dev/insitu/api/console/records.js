@@ -11,6 +11,9 @@ import { dateTime, percent, some } from "./format.js";
 export const recordRow = (record, beside, open) =>
   html("li", {}, record.type === "gap" ? gapRow(record) : alertRow(record, beside, open));
 
+/** Of an alert or a rule. */
+export const severityOf = ({ severity }) => Boolean(severity) && [" ", span(`severity ${severity}`, severity)];
+
 export function markRow(list, offset) {
   for (const row of list.querySelectorAll("a.row")) row.ariaCurrent = row.dataset.offset === String(offset) || null;
 }
@@ -32,7 +35,7 @@ function alertRow(alert, beside, open) {
     { class: "row", href: address("#alert", { offset: alert.offset, shadow: alert.shadow }), "data-offset": alert.offset, onclick },
     span("key", alert.key),
     span("", percent(alert.probability)),
-    span("note", alert.rule),
+    span("note", alert.rule, severityOf(alert)),
     span("note", dateTime(alert.end)),
     remarks.length > 0 && span("note whole", remarks.join(" · ")),
   );

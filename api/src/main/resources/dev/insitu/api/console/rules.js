@@ -3,6 +3,7 @@
 import { address, getStatus, whileSeen } from "./api.js";
 import { byId, html, show, span } from "./dom.js";
 import { amount, duration, some } from "./format.js";
+import { severityOf } from "./records.js";
 
 const EVERY_MS = 1000;
 
@@ -44,7 +45,7 @@ export function ruleRow(rule, href, ...more) {
     ...more,
   ];
   return html("li", {}, html("a", { class: "row", href },
-    span("", rule.name, span("note", `${rule.shadow ? " shadow" : ""} v${rule.version}`)),
+    span("", rule.name, span("note", `${rule.shadow ? " shadow" : ""} v${rule.version}`), severityOf(rule)),
     span(`pill ${state}`, state),
     notes.filter(Boolean).map((note) => span("note whole", note))));
 }

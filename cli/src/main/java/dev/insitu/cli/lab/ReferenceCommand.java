@@ -43,7 +43,7 @@ public final class ReferenceCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Script script = rules.parse();
-    RecordJson json = new RecordJson(script::streams);
+    RecordJson json = new RecordJson(script);
     Consumer<Match> print =
         match -> command.commandLine().getOut().println(json.render(alerts++, recordOf(match)));
     RulebookMatcher matcher =

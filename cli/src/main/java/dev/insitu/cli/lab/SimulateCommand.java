@@ -89,7 +89,7 @@ public final class SimulateCommand implements Callable<Integer> {
   }
 
   private Replay.Outcome play(Script script, Trace trace) throws IOException {
-    RecordJson json = new RecordJson(script::streams);
+    RecordJson json = new RecordJson(script);
     List<String> sites = trace.sites();
     RulesFile.warnOfAbsentSites(script, sites, command.commandLine().getErr());
     Replay replay =

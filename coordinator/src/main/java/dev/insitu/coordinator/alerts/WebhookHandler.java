@@ -1,41 +1,56 @@
 package dev.insitu.coordinator.alerts;
 
-import dev.insitu.coordinator.log.CommandRouter;
+import dev.insitu.protocol.proto.CommandBody;
+import dev.insitu.protocol.proto.NotePosted;
+import java.util.Objects;
 import dev.insitu.coordinator.log.KeyValueStore.Batch;
+import java.util.List;
+import dev.insitu.protocol.message.Command;
 import dev.insitu.coordinator.log.StateHandler;
 import dev.insitu.coordinator.log.StateMap;
 import dev.insitu.coordinator.log.StateMaps;
-import dev.insitu.protocol.message.Command;
-import java.util.List;
+import dev.insitu.coordinator.log.CommandRouter;
 
-/** How far the records have been posted to the webhook. */
+/** How far the records have been posted to each webhook. The one without a name has the command and the row of level 8. */
 public final class WebhookHandler implements StateHandler {
-  private final StateMap<Command.Posted> posted;
+  private final StateMap<Command.Posted> unnamed;
+  private final StateMap<NotePosted> named;
 
   public WebhookHandler(StateMaps maps) {
-    posted = maps.ofCommands("posted", Command.Posted.class);
+    unnamed = maps.ofCommands("posted", Command.Posted.class);
+    named = maps.ofRows("webhooks", NotePosted.parser());
+  }
+
+  /** The command that notes a webhook's progress. */
+  public static Command noteOf(String webhook, Command.Posted progress) {
+    NotePosted.Builder note = NotePosted.newBuilder().setWebhook(webhook).setCount(progress.count()).addAllRefused(progress.refused());
+    return webhook.isEmpty() ? progress : new Command.Envelope(CommandBody.newBuilder().setNotePosted(note).build());
   }
 
   @Override
   public void register(CommandRouter router) {
-    router.on(Command.Posted.class, this::notePosted);
+    router.on(Command.Posted.class, this::noteUnnamed);
+    router.on(CommandBody.KindCase.NOTE_POSTED, (batch, body) -> noteNamed(batch, body.getNotePosted()));
   }
 
-  /** How many records the webhook has accepted. */
-  public long posted() {
-    Command.Posted last = posted.get(StateMap.LATEST);
-    return last == null ? 0 : last.count();
+  /** The offset that a webhook has reached, and those below it that it has yet to accept. */
+  public Command.Posted postedTo(String webhook) {
+    if (webhook.isEmpty()) {
+      return Objects.requireNonNullElse(unnamed.get(StateMap.LATEST), new Command.Posted(0, List.of()));
+    }
+    NotePosted note = Objects.requireNonNullElse(named.get(webhook), NotePosted.getDefaultInstance());
+    return new Command.Posted(note.getCount(), note.getRefusedList());
   }
 
-  /** The offsets below {@link #posted} that the webhook has yet to accept. */
-  public List<Long> refusedByWebhook() {
-    Command.Posted last = posted.get(StateMap.LATEST);
-    return last == null ? List.of() : last.refused();
+  private void noteUnnamed(Batch batch, Command.Posted progress) {
+    if (progress.count() >= postedTo("").count()) {
+      unnamed.put(batch, StateMap.LATEST, progress);
+    }
   }
 
-  private void notePosted(Batch batch, Command.Posted progress) {
-    if (progress.count() >= posted()) {
-      posted.put(batch, StateMap.LATEST, progress);
+  private void noteNamed(Batch batch, NotePosted note) {
+    if (note.getCount() >= postedTo(note.getWebhook()).count()) {
+      named.put(batch, note.getWebhook(), note);
     }
   }
 }

@@ -198,13 +198,7 @@ public final class AlertLogStateMachine {
     return alerts.counted();
   }
 
-  public long posted() {
-    return webhook.posted();
-  }
-
-  public List<Long> refusedByWebhook() {
-    return webhook.refusedByWebhook();
-  }
+  public Command.Posted postedTo(String name) { return webhook.postedTo(name); }
 
   // Streams and rules.
 

@@ -92,7 +92,7 @@ class SnapshotTest {
         state.catalog(),
         state.rules(),
         state.sent().position(),
-        List.of(state.posted(), state.settledBeat("s1"), state.owedFromMs("s1")),
+        List.of(state.postedTo("").count(), state.settledBeat("s1"), state.owedFromMs("s1")),
         state.records().read(AlertFilter.ALL, 0, 1000));
   }
 

@@ -1,5 +1,7 @@
 package dev.insitu.host.config;
 
+import java.util.List;
+import java.util.stream.Stream;
 import java.util.Optional;
 
 /**
@@ -10,12 +12,18 @@ import java.util.Optional;
  * in topics already or alerts must reach one exactly once, and the webhook for a receiver that can
  * drop repeats. See journal/kafka-exactly-once.md.
  */
-public record Connections(Optional<KafkaSettings> kafka, Optional<WebhookSettings> webhook) {
-  public static final Connections NONE = new Connections(Optional.empty(), Optional.empty());
+public record Connections(Optional<KafkaSettings> kafka, List<WebhookSettings> webhooks) {
+  public static final Connections NONE = new Connections(Optional.empty(), List.of());
 
-  static Connections read(Setting node, boolean coordinator) {
+  /** The rules that some connector chooses by name. */
+public Stream<String> chosenRules() {
+  return Stream.concat(kafka.stream().flatMap(it -> it.alerts().stream()).map(KafkaSettings.Sink::choice), webhooks.stream().map(WebhookSettings::choice))
+      .flatMap(choice -> choice.rules().stream()).sorted();
+}
+
+static Connections read(Setting node, boolean coordinator) {
     return new Connections(
         node.find("kafka").map(kafka -> KafkaSettings.read(kafka, coordinator)),
-        node.find("webhook").map(webhook -> WebhookSettings.read(webhook, coordinator)));
+        WebhookSettings.readAll(node, coordinator));
   }
 }

@@ -8,29 +8,43 @@ import java.util.Optional;
 import java.util.regex.Pattern;
 
 /**
- * What a node has to do with Kafka. A site's member has sources, and a coordinator a topic for the
+ * What a node has to do with Kafka. A site's member has sources, and a coordinator topics for the
  * alerts.
  *
  * @param client Kafka's own properties, for all of its clients
  */
 public record KafkaSettings(
-    Map<String, String> client, List<Source> sources, Optional<String> alerts) {
+    Map<String, String> client, List<Source> sources, List<Sink> alerts) {
   private static final Pattern TOPIC = Pattern.compile("[A-Za-z0-9._-]{1,249}");
 
   /** A topic of events, and the topic for its records that can't be saved. */
   public record Source(String topic, String stream, String deadLetters) {}
 
-  static KafkaSettings read(Setting setting, boolean coordinator) {
+  /** A topic of alerts. */
+public record Sink(String topic, AlertChoice choice) {}
+
+static KafkaSettings read(Setting setting, boolean coordinator) {
     setting.allow("client", coordinator ? "alerts" : "sources");
     Map<String, String> client = new HashMap<>();
     setting.get("client").get("bootstrap.servers");
     setting.get("client").fields().forEach((name, value) -> client.put(name, value.text()));
     return coordinator
-        ? new KafkaSettings(client, List.of(), Optional.of(topic(setting.get("alerts"))))
-        : new KafkaSettings(client, sources(setting.get("sources")), Optional.empty());
+        ? new KafkaSettings(client, List.of(), sinks(setting.get("alerts")))
+        : new KafkaSettings(client, sources(setting.get("sources")), List.of());
   }
 
-  private static List<Source> sources(Setting list) {
+  private static List<Sink> sinks(Setting alerts) {
+  if (!alerts.isList()) { return List.of(new Sink(topic(alerts), AlertChoice.ALL)); }
+  List<Sink> sinks = new ArrayList<>();
+  for (Setting sink : alerts.items()) {
+    String topic = topic(sink.allow("topic", "rules", "minSeverity").get("topic"));
+    if (sinks.stream().anyMatch(other -> other.topic().equals(topic))) { throw sink.mistake("a topic is used twice", "list each once"); }
+    sinks.add(new Sink(topic, AlertChoice.read(sink)));
+  }
+  return sinks;
+}
+
+private static List<Source> sources(Setting list) {
     List<Source> sources = new ArrayList<>();
     List<String> topics = new ArrayList<>();
     for (Setting source : list.items()) {

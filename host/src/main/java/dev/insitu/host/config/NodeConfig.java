@@ -88,7 +88,7 @@ public record NodeConfig(
                 "listen",
                 "dial",
                 "kafka",
-                "webhook",
+                "webhook", "webhooks",
                 "retention");
     Path deploymentFile = root.get("deployment").readableFile();
     FileTime version = Files.getLastModifiedTime(deploymentFile);
@@ -132,7 +132,7 @@ public record NodeConfig(
   /** What must not reach a log. */
   public List<String> secrets() {
     List<String> secrets = new ArrayList<>(tokens.written());
-    connections.webhook().flatMap(WebhookSettings::token).ifPresent(secrets::add);
+    connections.webhooks().forEach(webhook -> webhook.token().ifPresent(secrets::add));
     return secrets;
   }
 

@@ -95,7 +95,9 @@ final class Setting {
         .orElseThrow(() -> mistake(label + " lacks '" + name + "'", "add \"" + name + "\": ..."));
   }
 
-  List<Setting> items() {
+  boolean isList() { return kind == JsonToken.START_ARRAY; }
+
+List<Setting> items() {
     expect(JsonToken.START_ARRAY, "a list", "write it as [first, second, ...]");
     if (items.isEmpty()) {
       throw mistake(label + " is empty", "list at least one");

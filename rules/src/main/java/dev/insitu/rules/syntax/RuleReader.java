@@ -1,5 +1,7 @@
 package dev.insitu.rules.syntax;
 
+import java.util.Optional;
+import dev.insitu.rules.Severity;
 import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Expressions;
 import dev.insitu.rules.PartitionKey;
@@ -55,7 +57,7 @@ final class RuleReader {
             rule.WAIT() != null,
             "CREATE " + Mistakes.source(rule) + ";",
             List.copyOf(totals),
-            rule.FROM() != null);
+            rule.FROM() != null, Optional.ofNullable(rule.severity).map(RuleReader::severity));
     if (rule.SETTLE() != null) {
       throw Mistakes.at(
           rule.SETTLE().getSymbol(),
@@ -80,7 +82,11 @@ final class RuleReader {
     }
   }
 
-  private static String site(SiteContext site) {
+  private static Severity severity(NameContext name) {
+  return Severity.named(name.getText()).orElseThrow(() -> Mistakes.at(name, "there is no severity " + name.getText(), "use LOW, MEDIUM, HIGH or CRITICAL"));
+}
+
+private static String site(SiteContext site) {
     return site.STRING() == null ? site.getText() : Literals.text(site.STRING());
   }
 

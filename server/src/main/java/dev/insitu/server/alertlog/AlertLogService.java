@@ -39,7 +39,7 @@ import java.util.function.Supplier;
  * Runs a coordinator's alert log. Entries are applied on a thread that does nothing else, so
  * neither evaluation nor liveness waits for the log, and the log waits for neither.
  */
-public final class AlertLogService implements Webhook.Progress {
+public final class AlertLogService  {
   private static final long SCRUB_STEP_MS = 1000;
 
   /** Longer than an ordinary election, through which readers should just go on waiting. */
@@ -309,25 +309,7 @@ public final class AlertLogService implements Webhook.Progress {
             : Problem.notFound("there has never been a rule named " + rule));
   }
 
-  @Override
-  public CompletableFuture<Long> posted() {
-    return runtime.askUpToDate(state::posted);
-  }
-
-  @Override
-  public CompletableFuture<List<Long>> refused() {
-    return runtime.askUpToDate(state::refusedByWebhook);
-  }
-
-  @Override
-  public CompletableFuture<?> notePosted(long count) {
-    return notePosted(count, List.of());
-  }
-
-  @Override
-  public CompletableFuture<?> notePosted(long count, List<Long> refused) {
-    return append(new Command.Posted(count, refused));
-  }
+public Webhook.Progress progressOf(String webhook) { return new WebhookProgress(webhook, runtime, state, this::append); }
 
   private CompletableFuture<?> append(Command command) {
     return runtime.forClient(

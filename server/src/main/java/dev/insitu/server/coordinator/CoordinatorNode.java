@@ -1,5 +1,7 @@
 package dev.insitu.server.coordinator;
 
+import dev.insitu.host.config.KafkaSettings;
+import dev.insitu.rules.Severity;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.insitu.api.console.Explanation;
@@ -212,16 +214,10 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   public List<Connector> connectors() {
     Connections connections = runtime.config().connections();
     List<Connector> connectors = new ArrayList<>();
-    connections
-        .kafka()
-        .ifPresent(
-            kafka ->
-                connectors.add(
-                    new KafkaSink(
-                        kafka, kafka.alerts().orElseThrow(), this, () -> runtime.log().barrier())));
-    connections
-        .webhook()
-        .ifPresent(webhook -> connectors.add(new Webhook(webhook, this, logService)));
+for (KafkaSettings kafka : connections.kafka().stream().toList()) {
+  kafka.alerts().forEach(sink -> connectors.add(new KafkaSink(kafka, sink, this, () -> runtime.log().barrier())));
+}
+connections.webhooks().forEach(it -> connectors.add(new Webhook(it, this, logService.progressOf(it.name()))));
     return connectors;
   }
 
@@ -406,12 +402,18 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   public Optional<String> warning() {
     return coordinator.liveness().isDrained()
         ? Optional.of("it is drained, and can be stopped and removed")
-        : Stream.of(lags.warning(), whyFileIsBehind(), whyFileIsAhead())
+        : Stream.of(lags.warning(), whyFileIsBehind(), whyFileIsAhead(), whyAConnectorIsIdle())
             .flatMap(Optional::stream)
             .reduce((first, second) -> first + "; " + second);
   }
 
-  private Optional<String> whyFileIsBehind() {
+  private Optional<String> whyAConnectorIsIdle() {
+  Set<String> known = logService.state().ruleSet().named().keySet();
+  return runtime.config().connections().chosenRules().filter(name -> ready && !known.contains(name)).findFirst()
+      .map(name -> "one of its connectors chooses the rule " + name + ", which the cluster lacks");
+}
+
+private Optional<String> whyFileIsBehind() {
     SiteList file = runtime.sitesInFile();
     return file.merge(sites).equals(file)
         ? Optional.empty()
@@ -466,6 +468,8 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   public BacktestsApi backtests() {
     return backtests;
   }
+
+@Override public Optional<Severity> severityOf(Command.Alert alert) { return logService.state().ruleSet().history().severityOf(alert.rule(), alert.version()); }
 
   @Override
   public List<RuleHistory.Recorded> versionsOf(String name) {

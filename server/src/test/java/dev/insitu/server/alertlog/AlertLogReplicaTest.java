@@ -31,7 +31,7 @@ class AlertLogReplicaTest implements AlertLogReplica.Listener {
       AlertLogStateMachine state = new AlertLogStateMachine(TOPOLOGY, target);
       new AlertLogReplica(target, state, this, () -> 0).loadSnapshot(7, snapshot);
       assertThat(state.appliedIndex()).isEqualTo(7);
-      assertThat(state.posted()).isEqualTo(2);
+      assertThat(state.postedTo("").count()).isEqualTo(2);
     }
   }
 

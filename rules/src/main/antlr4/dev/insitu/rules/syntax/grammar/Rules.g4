@@ -26,6 +26,7 @@ createRule
     (SETTLE duration)?
     (QUIET quiet=duration)?
     (WAIT FOR ALL SITES)?
+    (SEVERITY severity=name)?
   ;
 
 site     : name | STRING ;
@@ -69,7 +70,7 @@ name
   : NAME | ALL | AT | BOOLEAN | HOURS | INT | MILLISECONDS | MINUTES | PATTERN | PROBABILITY
   | QUIET | RULE | SECONDS | SITES | STREAM | TEXT | UNCERTAIN | WAIT | DEFAULT | IS | NULL
   | BETWEEN | DAYS | DECIMAL | FILTER | LIST | PERMUTE | SETTLE | STARTS | STRICT
-  | CASE | WHEN | THEN | ELSE | END | FROM | NOW
+  | CASE | WHEN | THEN | ELSE | END | FROM | NOW | SEVERITY
   ;
 
 ALL          : 'ALL' ;
@@ -114,6 +115,7 @@ QUIET        : 'QUIET' ;
 RULE         : 'RULE' ;
 SECONDS      : 'SECOND' 'S'? ;
 SETTLE       : 'SETTLE' ;
+SEVERITY     : 'SEVERITY' ;
 SITES        : 'SITES' ;
 STARTS       : 'STARTS' ;
 STREAM       : 'STREAM' ;

@@ -1,0 +1,19 @@
+package dev.insitu.rules;
+
+import java.util.stream.Stream;
+import java.util.Optional;
+import java.util.Locale;
+/** How much a rule's alerts matter, from the least up. It changes no verdict, and lets connectors choose. */
+public enum Severity {
+  LOW, MEDIUM, HIGH, CRITICAL;
+
+  /** In any letter case. */
+  public static Optional<Severity> named(String name) {
+    return Stream.of(values()).filter(it -> it.name().equalsIgnoreCase(name)).findAny();
+  }
+
+  /** As records and settings spell it. */
+  public String label() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}
