@@ -1,11 +1,11 @@
 package dev.insitu.connectors;
 
-import dev.insitu.host.config.AlertChoice;
-import dev.insitu.protocol.message.Command;
 import dev.insitu.api.routes.CoordinatorApi;
 import dev.insitu.coordinator.alerts.AlertFilter;
 import dev.insitu.coordinator.alerts.AlertPage;
+import dev.insitu.host.config.AlertChoice;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.message.Command;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import org.slf4j.Logger;
@@ -17,12 +17,15 @@ public final class AlertTail {
 
   private AlertTail() {}
 
-/** A gap is chosen unless it names a rule that is not, since it may hide an alert of any severity. */
-static boolean isChosen(Command.Published record, AlertChoice choice, CoordinatorApi coordinator) {
-  return record instanceof Command.Alert alert
-      ? choice.admitsRule(alert.rule()) && choice.admitsSeverity(coordinator.severityOf(alert))
-      : record.rule().isEmpty() || choice.admitsRule(record.rule());
-}
+  /**
+   * A gap is chosen unless it names a rule that is not, since it may hide an alert of any severity.
+   */
+  static boolean isChosen(
+      Command.Published record, AlertChoice choice, CoordinatorApi coordinator) {
+    return record instanceof Command.Alert alert
+        ? choice.admitsRule(alert.rule()) && choice.admitsSeverity(coordinator.severityOf(alert))
+        : record.rule().isEmpty() || choice.admitsRule(record.rule());
+  }
 
   /**
    * Where a connector must go on that knows only its position and a time. That is the position

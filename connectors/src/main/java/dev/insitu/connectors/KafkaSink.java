@@ -1,6 +1,5 @@
 package dev.insitu.connectors;
 
-import dev.insitu.host.config.AlertChoice;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.insitu.api.http.Problem;
@@ -9,6 +8,7 @@ import dev.insitu.api.routes.RecordJson;
 import dev.insitu.api.routes.Seen;
 import dev.insitu.coordinator.alerts.AlertPage;
 import dev.insitu.coordinator.liveness.Assignment;
+import dev.insitu.host.config.AlertChoice;
 import dev.insitu.host.config.KafkaSettings;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.Command;
@@ -49,7 +49,7 @@ public final class KafkaSink implements Connector {
 
   private final KafkaSettings kafka;
   private final String topic;
-private final AlertChoice choice;
+  private final AlertChoice choice;
   private final String id;
   private final TopicPartition positionKey;
   private final CoordinatorApi coordinator;
@@ -72,12 +72,14 @@ private final AlertChoice choice;
 
   /** The barrier completes once this coordinator has applied all that the log has committed. */
   public KafkaSink(
-      KafkaSettings kafka, KafkaSettings.Sink sink,
+      KafkaSettings kafka,
+      KafkaSettings.Sink sink,
       CoordinatorApi coordinator,
       Supplier<CompletableFuture<?>> barrier) {
     this.barrier = barrier;
     this.kafka = kafka;
-    this.topic = sink.topic(); this.choice = sink.choice();
+    this.topic = sink.topic();
+    this.choice = sink.choice();
     this.id = "insitu-" + topic;
     this.positionKey = new TopicPartition(topic, 0);
     this.coordinator = coordinator;
@@ -106,7 +108,6 @@ private final AlertChoice choice;
           assignment.carried(commit(clients, page));
           committedMs = coordinator.monotonicMs();
           offset = page.next();
-          
         }
       }
     }
@@ -184,13 +185,17 @@ private final AlertChoice choice;
   }
 
   /** Returns how many of the records were chosen. The position passes the others too. */
-private int commit(KafkaClients clients, AlertPage page) { int sent = 0;
+  private int commit(KafkaClients clients, AlertPage page) {
+    int sent = 0;
     Producer<byte[], byte[]> producer = clients.producer();
     producer.beginTransaction();
     for (AlertPage.Item item : page.items()) {
       keptOffset = item.offset() + 1;
       newestCopiedMs = Math.max(newestCopiedMs, item.record().raisedAtMs());
-      if (AlertTail.isChosen(item.record(), choice, coordinator)) { producer.send(recordOf(topic, item, json)); sent++; }
+      if (AlertTail.isChosen(item.record(), choice, coordinator)) {
+        producer.send(recordOf(topic, item, json));
+        sent++;
+      }
     }
     if (!page.items().isEmpty()) {
       ends.onCopiedUpTo(page.items().get(page.items().size() - 1));
@@ -200,7 +205,8 @@ private int commit(KafkaClients clients, AlertPage page) { int sent = 0;
     producer.sendOffsetsToTransaction(
         Map.of(positionKey, new OffsetAndMetadata(keptOffset, metadata())),
         clients.consumer().groupMetadata());
-    producer.commitTransaction(); return sent;
+    producer.commitTransaction();
+    return sent;
   }
 
   /** A record that the broker refuses would hold up all later ones for ever. */

@@ -113,8 +113,10 @@ public final class Webhook implements Connector {
         if (!assignment.lasts()) {
           return;
         }
-        if (!AlertTail.isChosen(item.record(), settings.choice(), coordinator)) { continue; }
-offset = item.offset();
+        if (!AlertTail.isChosen(item.record(), settings.choice(), coordinator)) {
+          continue;
+        }
+        offset = item.offset();
         assignment.reached(Math.min(waitingSinceMs(), item.record().raisedAtMs()));
         deliver(item);
         offset++;
@@ -183,7 +185,10 @@ offset = item.offset();
     retryAsideMs = endMs + Math.max(TIMEOUT_MS, 9 * (endMs - startMs));
   }
 
-  /** Returns whether the receiver has now accepted this record, which was set aside, or no longer wants it. */
+  /**
+   * Returns whether the receiver has now accepted this record, which was set aside, or no longer
+   * wants it.
+   */
   private boolean postAgain(long refused)
       throws IOException, ExecutionException, InterruptedException {
     if (refused < coordinator.firstOffset()) {
@@ -197,7 +202,10 @@ offset = item.offset();
     if (!found.isEmpty() && refused == setAside.first()) {
       oldestAsideMs = found.get(0).record().raisedAtMs();
     }
-    return !found.isEmpty() && (!AlertTail.isChosen(found.get(0).record(), settings.choice(), coordinator) || post(found.get(0)) / 100 == 2) && setAside.remove(refused);
+    return !found.isEmpty()
+        && (!AlertTail.isChosen(found.get(0).record(), settings.choice(), coordinator)
+            || post(found.get(0)) / 100 == 2)
+        && setAside.remove(refused);
   }
 
   /** Receivers drop an id that they have seen, so a revision can't have just its alert's. */

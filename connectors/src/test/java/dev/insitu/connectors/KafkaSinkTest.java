@@ -1,6 +1,5 @@
 package dev.insitu.connectors;
 
-import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,6 +16,7 @@ import dev.insitu.rules.Value;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
@@ -61,7 +61,9 @@ class KafkaSinkTest {
         new Command.Alert(false, "r", 1, "s", key, 9, 1, 9, 9, List.of(), evidence);
     ProducerRecord<byte[], byte[]> record =
         KafkaSink.recordOf(
-            "out", new AlertPage.Item(0, alert), new RecordJson(() -> List.of(WIDE), any -> Optional.empty()));
+            "out",
+            new AlertPage.Item(0, alert),
+            new RecordJson(() -> List.of(WIDE), any -> Optional.empty()));
     JsonNode copy = new ObjectMapper().readTree(record.value());
 
     assertThat(record.key().length + record.value().length).isLessThan(KAFKAS_LIMIT);

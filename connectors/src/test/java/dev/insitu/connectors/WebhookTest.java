@@ -1,8 +1,5 @@
 package dev.insitu.connectors;
 
-import dev.insitu.host.config.AlertChoice;
-import java.util.Set;
-import dev.insitu.rules.Severity;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,8 +7,10 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.insitu.api.routes.FakeCoordinator;
+import dev.insitu.host.config.AlertChoice;
 import dev.insitu.host.config.WebhookSettings;
 import dev.insitu.protocol.message.Command;
+import dev.insitu.rules.Severity;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -19,6 +18,7 @@ import java.net.URI;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -38,7 +38,7 @@ class WebhookTest implements Webhook.Progress, Connector.Assignment {
       HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
   private volatile IntUnaryOperator statusOfOffset = offset -> 200;
   private AlertChoice choice = AlertChoice.ALL;
-private long posted;
+  private long posted;
   private List<Long> refused = List.of();
   private int checksLeft;
   private long reachedMs;
@@ -106,17 +106,18 @@ private long posted;
   }
 
   @Test
-void aWebhookForSomeRulesGetsTheirGapsAndThoseOfAllRules() throws Exception {
-  choice = new AlertChoice(Set.of("two"), Optional.of(Severity.HIGH));
-  coordinator.publish(List.of(new Command.Gap("*", 1, 2, 3, "two"), new Command.Gap("*", 1, 2, 3, "other")));
+  void aWebhookForSomeRulesGetsTheirGapsAndThoseOfAllRules() throws Exception {
+    choice = new AlertChoice(Set.of("two"), Optional.of(Severity.HIGH));
+    coordinator.publish(
+        List.of(new Command.Gap("*", 1, 2, 3, "two"), new Command.Gap("*", 1, 2, 3, "other")));
 
-  run(webhook());
+    run(webhook());
 
-  assertThat(accepted).containsExactly(0, 1, 2, 3, 4);
-  assertThat(posted).isEqualTo(6);
-}
+    assertThat(accepted).containsExactly(0, 1, 2, 3, 4);
+    assertThat(posted).isEqualTo(6);
+  }
 
-private Webhook webhook() {
+  private Webhook webhook() {
     URI url = URI.create("http://localhost:" + receiver.getAddress().getPort());
     return new Webhook(new WebhookSettings(url, Optional.empty(), "", choice), coordinator, this);
   }

@@ -11,6 +11,8 @@ import dev.insitu.lab.traffic.RandomRules;
 import dev.insitu.lab.traffic.Scenario;
 import dev.insitu.lab.traffic.Traffic;
 import dev.insitu.lab.traffic.TrafficSpec;
+import dev.insitu.protocol.catalog.LaneSpec;
+import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.reference.Lists;
@@ -228,6 +230,34 @@ class BacktestTest {
     assertThat(recent.isExact()).isTrue();
     assertThat(all.keptFromMs().orElseThrow()).isGreaterThan(START_MS);
     assertThat(all.counts().alerts()).isEqualTo(1);
+  }
+
+  @Test
+  void aRuleOverDaysReadsTheArchiveOfARunningOneThatHasItsEvents() {
+    String running =
+        "CREATE RULE long ON calls PARTITION BY caller WITHIN 2 DAYS WHERE duration > 10 HAVING SUM(duration) > 9000;";
+    var member = new LaneSpec.Member(0, running, 1, 0, Time.MIN_TIME, Time.MAX_TIME, false);
+    LaneSpec lane =
+        new LaneSpec(0, Plan.ADAPTIVE, List.of(member), new LaneSpec.Keep(running, Time.MIN_TIME));
+    BacktestedSites sites = new BacktestedSites(2, List.of(CALLS), Map.of(), lane);
+    sites.save(
+        CALLS,
+        IntStream.range(0, 600).mapToObj(i -> call("s0", "k" + i / 2, i % 2 * 600)).toList());
+    sites.pass(Time.KEPT_MS + 4_000_000);
+    sites.save(CALLS, List.of(new Event(sites.nowMs, "s1", call("s1", "k299", 600).values())));
+    String lower = running.replace("9000", "1000");
+
+    BacktestedSites.Outcome covered = sites.backtest(lower, sites.nowMs - 60_000, sites.nowMs);
+    BacktestReport wider =
+        sites.backtest(lower.replace("> 10 ", "> 5 "), sites.nowMs - 60_000, sites.nowMs).report();
+
+    assertThat(covered.report().isExact()).isTrue();
+    assertThat(covered.alerts())
+        .flatMap(Command.Alert::evidence)
+        .map(it -> it.event().site() + "/" + it.seq())
+        .containsExactly("s0/599", "s1/0");
+    assertThat(wider.counts().alerts()).isZero();
+    assertThat(wider.keptFromMs()).isPresent();
   }
 
   /** Each key is a hit only with the calls of all three sites. */

@@ -7,6 +7,7 @@ import dev.insitu.coordinator.backtest.BacktestReport;
 import dev.insitu.coordinator.backtest.BacktestSpec;
 import dev.insitu.coordinator.backtest.ListedAlerts;
 import dev.insitu.coordinator.backtest.TaskCourier;
+import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.list.Change;
 import dev.insitu.protocol.list.ChangeWriter;
@@ -88,7 +89,8 @@ final class BacktestedSites {
       new PriorityQueue<>(Comparator.comparingLong(Delivery::atMs));
   private long index;
 
-  BacktestedSites(int count, List<Schema> streams, Map<String, Set<String>> lists) {
+  BacktestedSites(
+      int count, List<Schema> streams, Map<String, Set<String>> lists, LaneSpec... lanes) {
     this.streams = streams;
     topology =
         new Topology(
@@ -111,7 +113,8 @@ final class BacktestedSites {
             .addAllFilledLists(new TreeSet<>(lists.keySet()))
             .build();
     sites.forEach(
-        site -> site.receive("c0", new Message.Catalog(1, 0, streams, List.of()).with(extras)));
+        site ->
+            site.receive("c0", new Message.Catalog(1, 0, streams, List.of(lanes)).with(extras)));
     pass(1_000);
     lists.forEach(this::fill);
   }
@@ -194,7 +197,7 @@ final class BacktestedSites {
       throw new CancellationException();
     }
     CompletableFuture<Map<String, BacktestResult>> results = new CompletableFuture<>();
-    couriers.get("c0").send(task, asked, results, progress, nowMs);
+    couriers.get("c0").send(task, asked, results, progress);
     while (!results.isDone()) {
       pass(STEP_MS);
       onEachStep.run();

@@ -42,7 +42,8 @@ public record Rule(
     boolean waitsForAllSites,
     String text,
     List<Total> totals,
-    boolean fromNow, Optional<Severity> severity) {
+    boolean fromNow,
+    Optional<Severity> severity) {
 
   /** A rule that is only evaluated, and never shown. */
   public Rule(
@@ -68,7 +69,8 @@ public record Rule(
         waitsForAllSites,
         text,
         List.of(),
-        false, Optional.empty());
+        false,
+        Optional.empty());
   }
 
   /** A window is a hit if its probability falls short of the threshold by no more than this. */
@@ -190,7 +192,8 @@ public record Rule(
                     waitsForAllSites,
                     text,
                     totals,
-                    fromNow, severity));
+                    fromNow,
+                    severity));
   }
 
   private static boolean hasOnlyGrown(Schema old, List<Schema> streams) {
@@ -212,7 +215,8 @@ public record Rule(
         waitsForAllSites,
         otherText,
         totals,
-        fromNow, severity);
+        fromNow,
+        severity);
   }
 
   /** A short name for the text, for the parts of a rule that would each keep a copy of it. */

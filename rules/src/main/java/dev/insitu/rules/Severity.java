@@ -1,11 +1,18 @@
 package dev.insitu.rules;
 
-import java.util.stream.Stream;
-import java.util.Optional;
 import java.util.Locale;
-/** How much a rule's alerts matter, from the least up. It changes no verdict, and lets connectors choose. */
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * How much a rule's alerts matter, from the least up. It changes no verdict, and lets connectors
+ * choose.
+ */
 public enum Severity {
-  LOW, MEDIUM, HIGH, CRITICAL;
+  LOW,
+  MEDIUM,
+  HIGH,
+  CRITICAL;
 
   /** In any letter case. */
   public static Optional<Severity> named(String name) {

@@ -11,6 +11,7 @@ import dev.insitu.rules.Predicate.Not;
 import dev.insitu.rules.Rule.Aggregate;
 import dev.insitu.rules.Rule.Demand;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -53,7 +54,8 @@ class ScriptTest {
                     new Total("SUM(duration)", Total.Kind.SUM, PREMIUM, duration, ">=", 60),
                     new Total(
                         "COUNT(distinct SITE)", Total.Kind.COUNT_DISTINCT, PREMIUM, site, ">", -5)),
-                false));
+                false,
+                Optional.empty()));
   }
 
   @Test

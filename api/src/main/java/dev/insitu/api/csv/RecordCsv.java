@@ -23,7 +23,8 @@ public final class RecordCsv {
           "summary",
           "unheard",
           "raised_at",
-          "id", "severity");
+          "id",
+          "severity");
 
   private RecordCsv() {}
 
@@ -44,7 +45,8 @@ public final class RecordCsv {
             Csv.text(
                 record.path("unheard").valueStream().map(JsonNode::asText).collect(joining(" "))),
             Csv.time(record.get("raised_at").asLong()),
-            Csv.text(record.path("id").asText()), record.path("severity").asText()));
+            Csv.text(record.path("id").asText()),
+            record.path("severity").asText()));
   }
 
   /** One of an alert's totals against its bound, in words. */

@@ -1,6 +1,5 @@
 package dev.insitu.api.routes;
 
-import dev.insitu.rules.Severity;
 import dev.insitu.api.console.Explanation;
 import dev.insitu.api.console.OverviewCollector;
 import dev.insitu.api.health.HealthCollector;
@@ -24,6 +23,7 @@ import dev.insitu.protocol.message.PendingWindow;
 import dev.insitu.protocol.proto.ChangeSetId;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
+import dev.insitu.rules.Severity;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -134,8 +134,10 @@ public interface CoordinatorApi extends NodeApi {
 
   CompletableFuture<Rule> ruleOf(Command.Alert alert);
 
-/** That of the version which raised the alert. Any thread may ask. */
-default Optional<Severity> severityOf(Command.Alert alert) { return Optional.empty(); }
+  /** That of the version which raised the alert. Any thread may ask. */
+  default Optional<Severity> severityOf(Command.Alert alert) {
+    return Optional.empty();
+  }
 
   /** Has the samples of traffic after this instant. */
   CompletableFuture<Standing> overview(long sinceMs);

@@ -1,10 +1,5 @@
 package dev.insitu.api.routes;
 
-import java.util.function.Function;
-import java.util.Optional;
-import dev.insitu.rules.Script;
-import dev.insitu.rules.Rule;
-import dev.insitu.rules.Severity;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -15,12 +10,17 @@ import dev.insitu.protocol.message.AlertSummary;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Join;
+import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
+import dev.insitu.rules.Script;
+import dev.insitu.rules.Severity;
 import dev.insitu.rules.Shadow;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Renders the records of the alert log as users see them. Safe for concurrent use. */
@@ -29,17 +29,29 @@ public final class RecordJson {
   private static final ObjectMapper TREES = new ObjectMapper();
 
   private final Supplier<List<Schema>> streams;
-private final Function<Command.Alert, Optional<Severity>> severities;
+  private final Function<Command.Alert, Optional<Severity>> severities;
 
   /** A stream only gains columns at its end, so its latest version names those of any record. */
-  public RecordJson(Supplier<List<Schema>> streams, Function<Command.Alert, Optional<Severity>> severities) { this.streams = streams; this.severities = severities; }
+  public RecordJson(
+      Supplier<List<Schema>> streams, Function<Command.Alert, Optional<Severity>> severities) {
+    this.streams = streams;
+    this.severities = severities;
+  }
 
-public RecordJson(CoordinatorApi coordinator) { this(coordinator::streams, coordinator::severityOf); }
+  public RecordJson(CoordinatorApi coordinator) {
+    this(coordinator::streams, coordinator::severityOf);
+  }
 
-/** For the alerts of rules that never change. */
-public RecordJson(Script script) {
-  this(script::streams, alert -> script.rules().stream().filter(it -> it.name().equals(alert.rule())).findAny().flatMap(Rule::severity));
-}
+  /** For the alerts of rules that never change. */
+  public RecordJson(Script script) {
+    this(
+        script::streams,
+        alert ->
+            script.rules().stream()
+                .filter(it -> it.name().equals(alert.rule()))
+                .findAny()
+                .flatMap(Rule::severity));
+  }
 
   /** The record as one line of JSON, without a line break. */
   public String render(long offset, Command.Published record) {
@@ -124,7 +136,8 @@ public RecordJson(Script script) {
     json.writeStringField("type", alert.revision() ? "revision" : "alert");
     json.writeStringField("id", alert.id());
     json.writeStringField("rule", Shadow.plainName(alert.rule()));
-    json.writeNumberField("version", alert.version()); writeSeverity(json, severities.apply(alert));
+    json.writeNumberField("version", alert.version());
+    writeSeverity(json, severities.apply(alert));
     json.writeStringField("key", alert.key());
     json.writeNumberField("end", alert.endMs());
     json.writeNumberField("probability", alert.probability());
@@ -153,9 +166,13 @@ public RecordJson(Script script) {
     }
   }
 
-  static void writeSeverity(JsonGenerator json, Optional<Severity> severity) throws IOException { if (severity.isPresent()) { json.writeStringField("severity", severity.get().label()); } }
+  static void writeSeverity(JsonGenerator json, Optional<Severity> severity) throws IOException {
+    if (severity.isPresent()) {
+      json.writeStringField("severity", severity.get().label());
+    }
+  }
 
-static void writeTotals(JsonGenerator json, AlertSummary summary) throws IOException {
+  static void writeTotals(JsonGenerator json, AlertSummary summary) throws IOException {
     json.writeNumberField("event_count", summary.eventCount());
     json.writeArrayFieldStart("totals");
     for (AlertSummary.Total total : summary.totals()) {

@@ -154,7 +154,8 @@ final class RuleRoutes {
   }
 
   private static void write(JsonGenerator json, RuleStatus.Version version) throws IOException {
-    json.writeNumberField("version", version.number()); RecordJson.writeSeverity(json, version.rule().severity());
+    json.writeNumberField("version", version.number());
+    RecordJson.writeSeverity(json, version.rule().severity());
     json.writeStringField("text", Shadow.plainText(version.rule().text()));
     if (version.countsFromMs() >= 0) {
       json.writeNumberField("counts_from", version.countsFromMs());

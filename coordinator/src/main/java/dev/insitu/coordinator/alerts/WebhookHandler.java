@@ -1,17 +1,20 @@
 package dev.insitu.coordinator.alerts;
 
-import dev.insitu.protocol.proto.CommandBody;
-import dev.insitu.protocol.proto.NotePosted;
-import java.util.Objects;
+import dev.insitu.coordinator.log.CommandRouter;
 import dev.insitu.coordinator.log.KeyValueStore.Batch;
-import java.util.List;
-import dev.insitu.protocol.message.Command;
 import dev.insitu.coordinator.log.StateHandler;
 import dev.insitu.coordinator.log.StateMap;
 import dev.insitu.coordinator.log.StateMaps;
-import dev.insitu.coordinator.log.CommandRouter;
+import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.proto.CommandBody;
+import dev.insitu.protocol.proto.NotePosted;
+import java.util.List;
+import java.util.Objects;
 
-/** How far the records have been posted to each webhook. The one without a name has the command and the row of level 8. */
+/**
+ * How far the records have been posted to each webhook. The one without a name has the command and
+ * the row of level 8.
+ */
 public final class WebhookHandler implements StateHandler {
   private final StateMap<Command.Posted> unnamed;
   private final StateMap<NotePosted> named;
@@ -23,22 +26,31 @@ public final class WebhookHandler implements StateHandler {
 
   /** The command that notes a webhook's progress. */
   public static Command noteOf(String webhook, Command.Posted progress) {
-    NotePosted.Builder note = NotePosted.newBuilder().setWebhook(webhook).setCount(progress.count()).addAllRefused(progress.refused());
-    return webhook.isEmpty() ? progress : new Command.Envelope(CommandBody.newBuilder().setNotePosted(note).build());
+    NotePosted.Builder note =
+        NotePosted.newBuilder()
+            .setWebhook(webhook)
+            .setCount(progress.count())
+            .addAllRefused(progress.refused());
+    return webhook.isEmpty()
+        ? progress
+        : new Command.Envelope(CommandBody.newBuilder().setNotePosted(note).build());
   }
 
   @Override
   public void register(CommandRouter router) {
     router.on(Command.Posted.class, this::noteUnnamed);
-    router.on(CommandBody.KindCase.NOTE_POSTED, (batch, body) -> noteNamed(batch, body.getNotePosted()));
+    router.on(
+        CommandBody.KindCase.NOTE_POSTED, (batch, body) -> noteNamed(batch, body.getNotePosted()));
   }
 
   /** The offset that a webhook has reached, and those below it that it has yet to accept. */
   public Command.Posted postedTo(String webhook) {
     if (webhook.isEmpty()) {
-      return Objects.requireNonNullElse(unnamed.get(StateMap.LATEST), new Command.Posted(0, List.of()));
+      return Objects.requireNonNullElse(
+          unnamed.get(StateMap.LATEST), new Command.Posted(0, List.of()));
     }
-    NotePosted note = Objects.requireNonNullElse(named.get(webhook), NotePosted.getDefaultInstance());
+    NotePosted note =
+        Objects.requireNonNullElse(named.get(webhook), NotePosted.getDefaultInstance());
     return new Command.Posted(note.getCount(), note.getRefusedList());
   }
 

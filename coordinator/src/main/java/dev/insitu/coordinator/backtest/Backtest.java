@@ -1,9 +1,13 @@
 package dev.insitu.coordinator.backtest;
 
+import com.google.protobuf.ByteString;
+import dev.insitu.coordinator.backtest.Candidates.Candidate;
+import dev.insitu.protocol.backtest.FetchedEvents;
 import dev.insitu.protocol.backtest.KeyHashes;
-import dev.insitu.protocol.backtest.PackedEvents;
+import dev.insitu.protocol.backtest.TimeSlots;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.codec.ByteWriter;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.proto.BacktestResult;
 import dev.insitu.protocol.proto.BacktestTask;
@@ -14,7 +18,6 @@ import dev.insitu.protocol.proto.WeighKeys;
 import dev.insitu.rules.Filter;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.syntax.Variants;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -45,6 +48,7 @@ public final class Backtest {
   public static final int MOST_ALERTS = 100_000;
 
   private static final int MOST_FILTERS = 3;
+  private static final int MOST_CANDIDATES = 1 << 20;
 
   /** What all sites together may leave unlisted of a key's weight. */
   private static final double ALLOWANCES = 0.1;
@@ -135,11 +139,11 @@ public final class Backtest {
   public void run() {
     try {
       while (goesOnTo(KeyHashes.END)) {
-        IntList candidates = weigh();
+        List<Candidate> candidates = weigh();
         while (goesOnTo(weighedUntil)) {
           onReport.accept(report());
           fetch(candidates);
-          candidates.removeIf((int hash) -> hash < judgedUntil);
+          candidates.removeIf(it -> it.hash() < judgedUntil);
         }
       }
     } catch (CancellationException stopped) {
@@ -157,8 +161,8 @@ public final class Backtest {
     return judgedUntil < untilHash && judge.alerts() < MOST_ALERTS;
   }
 
-  /** Weighs the next keys, and returns the hashes of those that may have a hit. */
-  private IntList weigh() {
+  /** Weighs the next keys, and returns those that may have a hit. */
+  private List<Candidate> weigh() {
     int filters = Math.min(MOST_FILTERS, Filter.of(loosest).size());
     WeighKeys.Builder weigh =
         WeighKeys.newBuilder()
@@ -182,23 +186,34 @@ public final class Backtest {
                   it -> (double) it.getWeights().getClaims() * KeyHashes.END / it.getUntilHash())
               .sum();
     }
-    return Candidates.among(weights, filters, weighedUntil);
+    int most = (int) Math.min(MOST_CANDIDATES, memoryBytes / BYTES_PER_EVENT + 2);
+    List<Candidate> found =
+        new Candidates(weights, filters, TimeSlots.of(task, loosest.withinMs()))
+            .first(most, weighedUntil);
+    weighedUntil = found.size() < most ? weighedUntil : found.remove(most - 1).hash();
+    return found;
   }
 
   /** Fetches and judges the first of these keys. */
-  private void fetch(IntList candidates) {
+  private void fetch(List<Candidate> candidates) {
     if (candidates.isEmpty()) {
       judgedUntil = weighedUntil;
       return;
     }
     int count = Math.min(candidates.size(), Math.max(1, fetchBytes / BYTES_PER_CANDIDATE));
     FetchKeys.Builder fetch = FetchKeys.newBuilder().setMostKeyBytes(mostResultBytes);
-    for (int i = 0; i < count; i++) {
-      fetch.addHashSteps(candidates.getInt(i) - (i == 0 ? 0 : candidates.getInt(i - 1)));
+    ByteWriter slots = new ByteWriter();
+    int lastHash = 0;
+    for (Candidate candidate : candidates.subList(0, count)) {
+      fetch.addHashSteps(candidate.hash() - lastHash);
+      lastHash = candidate.hash();
+      slots.writeByte(candidate.firstSlot());
+      slots.writeByte(candidate.lastSlot());
     }
+    fetch.setSlots(ByteString.copyFrom(slots.toByteArray()));
     Arrays.stream(columns)
         .forEach(column -> fetch.addColumns(spec.rule().stream().columns().get(column).name()));
-    int untilHash = count < candidates.size() ? candidates.getInt(count) : weighedUntil;
+    int untilHash = count < candidates.size() ? candidates.get(count).hash() : weighedUntil;
     BacktestTask task = task(untilHash, fetchBytes).setFetch(fetch).build();
     fetchBytes = Math.min(mostResultBytes, 4 * fetchBytes);
     Map<String, BacktestResult> results = ask(task);
@@ -210,7 +225,7 @@ public final class Backtest {
     results.forEach(
         (site, result) -> {
           for (FetchedKey fetched : result.getKeysList()) {
-            String key = PackedEvents.keyOf(fetched);
+            String key = FetchedEvents.keyOf(fetched);
             int hash = KeyHashes.of(key, secret);
             byHash
                 .computeIfAbsent(hash, unused -> new TreeMap<>())
@@ -232,7 +247,7 @@ public final class Backtest {
   private void judge(String key, List<Part> parts, List<String> unheard) {
     List<Command.Exhibit> all = new ArrayList<>();
     for (Part part : parts) {
-      all.addAll(PackedEvents.unpack(part.fetched(), part.site(), spec.rule(), columns));
+      all.addAll(FetchedEvents.unpack(part.fetched(), part.site(), spec.rule(), columns));
       if (part.fetched().getEvents().isEmpty() || all.size() > memoryBytes / BYTES_PER_EVENT) {
         judge.skip(key);
         return;

@@ -54,11 +54,10 @@ public final class TaskCourier {
       BacktestTask task,
       Collection<String> sites,
       CompletableFuture<Map<String, BacktestResult>> results,
-      DoubleConsumer progress,
-      long nowMs) {
+      DoubleConsumer progress) {
     ByteString bytes = task.toByteString();
     Map<String, Transfer> bySite = new LinkedHashMap<>();
-    sites.forEach(site -> bySite.put(site, new Transfer(bytes, nowMs)));
+    sites.forEach(site -> bySite.put(site, new Transfer(bytes, sites.size())));
     errands.put(++lastId, new Errand(bySite, results, progress));
   }
 

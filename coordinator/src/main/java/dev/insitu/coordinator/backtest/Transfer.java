@@ -32,6 +32,7 @@ final class Transfer {
   private static final int MOST_RESULT_BYTES = 16 << 20;
 
   private final ByteString task;
+  private final long idleMs;
   private int taskOffset;
   private int percent;
   private ByteString received = ByteString.EMPTY;
@@ -39,27 +40,29 @@ final class Transfer {
   private int checksum;
   private @Nullable BacktestResult result;
   private long askedMs = Time.MIN_TIME;
-  private boolean isAnswered;
+  private boolean isAnswered = true;
   private long silentSinceMs;
   private int failures;
   private int failuresInARow;
 
-  Transfer(ByteString task, long nowMs) {
+  /** While they only work, many sites are each asked less often than a few. */
+  Transfer(ByteString task, int sites) {
     this.task = task;
-    this.silentSinceMs = nowMs;
+    this.idleMs = Math.max(ROUND_MS, Math.min(REPEAT_MS, 5L * sites));
   }
 
   /** Gives the next question if one is due, and takes it to be asked. */
   BacktestQuestion.@Nullable Builder takeDue(long nowMs) {
     if (result != null) {
       return null;
-    } else if (nowMs - silentSinceMs >= SILENCE_MS) {
+    } else if (!isAnswered && nowMs - silentSinceMs >= SILENCE_MS) {
       silentSinceMs = nowMs;
       failures++;
       failuresInARow++;
-    } else if (nowMs - askedMs < (isAnswered ? ROUND_MS : REPEAT_MS)) {
+    } else if (nowMs - askedMs < pauseMs()) {
       return null;
     }
+    silentSinceMs = isAnswered ? nowMs : silentSinceMs;
     askedMs = nowMs;
     isAnswered = false;
     return BacktestQuestion.newBuilder()
@@ -67,6 +70,11 @@ final class Transfer {
         .setTaskOffset(taskOffset)
         .setTaskPart(task.substring(taskOffset, Math.min(task.size(), taskOffset + PART_BYTES)))
         .setResultOffset(received.size());
+  }
+
+  private long pauseMs() {
+    boolean isCarrying = taskOffset < task.size() || resultBytes > 0;
+    return !isAnswered ? REPEAT_MS : isCarrying ? ROUND_MS : idleMs;
   }
 
   void receive(BacktestAnswer answer, long nowMs) {

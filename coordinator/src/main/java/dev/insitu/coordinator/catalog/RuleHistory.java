@@ -1,6 +1,5 @@
 package dev.insitu.coordinator.catalog;
 
-import dev.insitu.rules.Severity;
 import static dev.insitu.coordinator.log.KeyValueStore.Table.STATE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -17,6 +16,7 @@ import dev.insitu.protocol.proto.RuleStamp;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
+import dev.insitu.rules.Severity;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -47,7 +47,7 @@ public final class RuleHistory {
   private static final String VERSIONS = "rule version/";
   private static final String TENURES = "rule tenure/";
   private static final String SEVERITIES = "rule severity/";
-private static final byte[] FORGOTTEN = {};
+  private static final byte[] FORGOTTEN = {};
 
   /** Two coordinators' readings of cluster time are closer than this. */
   private static final long CLOCKS_DIFFER_MS = 2 * Time.CLOCK_TOLERANCE_MS;
@@ -114,10 +114,12 @@ private static final byte[] FORGOTTEN = {};
     streams.stream().skip(1).forEach(further -> row.writeString(further.storedText()));
     unwritten.put(versionRow(rule.name(), version), row.toByteArray());
     held.put(new VersionId(rule.name(), version), rule);
-// A restored log may use a number again.
-if (rule.severity().isPresent() || get(severityRow(rule.name(), version)) != null) {
-  unwritten.put(severityRow(rule.name(), version), rule.severity().map(it -> Rows.of(it.name())).orElse(FORGOTTEN));
-}
+    // A restored log may use a number again.
+    if (rule.severity().isPresent() || get(severityRow(rule.name(), version)) != null) {
+      unwritten.put(
+          severityRow(rule.name(), version),
+          rule.severity().map(it -> Rows.of(it.name())).orElse(FORGOTTEN));
+    }
     OfName old = of(rule.name());
     long reachMs = Math.max(old.reachMs(), Math.max(rule.quietMs(), rule.withinMs()));
     unwritten.put(
@@ -125,13 +127,18 @@ if (rule.severity().isPresent() || get(severityRow(rule.name(), version)) != nul
         Rows.of(Math.max(old.lastVersion(), version), old.requestedMs(), old.changedMs(), reachMs));
   }
 
-  /** That of a version. It has a row of its own, since it is read for every record that is served. */
-public Optional<Severity> severityOf(String name, int version) {
-  Rule rule = held.get(new VersionId(name, version));
-  return rule != null ? rule.severity() : Optional.ofNullable(get(severityRow(name, version))).flatMap(row -> Severity.named(new String(row, UTF_8)));
-}
+  /**
+   * That of a version. It has a row of its own, since it is read for every record that is served.
+   */
+  public Optional<Severity> severityOf(String name, int version) {
+    Rule rule = held.get(new VersionId(name, version));
+    return rule != null
+        ? rule.severity()
+        : Optional.ofNullable(get(severityRow(name, version)))
+            .flatMap(row -> Severity.named(new String(row, UTF_8)));
+  }
 
-void noteEnded(RuleVersion version, long untilMs) {
+  void noteEnded(RuleVersion version, long untilMs) {
     unwritten.put(
         TENURES + version.version() + "/" + version.rule().name(),
         Rows.of(version.fromMs(), untilMs));
@@ -359,9 +366,11 @@ void noteEnded(RuleVersion version, long untilMs) {
     return VERSIONS + version + "/" + name;
   }
 
-  private static String severityRow(String name, int version) { return SEVERITIES + version + "/" + name; }
+  private static String severityRow(String name, int version) {
+    return SEVERITIES + version + "/" + name;
+  }
 
-private static String catalogRow(long version) {
+  private static String catalogRow(long version) {
     return "catalog version/" + version;
   }
 }

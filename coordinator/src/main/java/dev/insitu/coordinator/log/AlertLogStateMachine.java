@@ -198,7 +198,9 @@ public final class AlertLogStateMachine {
     return alerts.counted();
   }
 
-  public Command.Posted postedTo(String name) { return webhook.postedTo(name); }
+  public Command.Posted postedTo(String name) {
+    return webhook.postedTo(name);
+  }
 
   // Streams and rules.
 

@@ -1,8 +1,8 @@
 package dev.insitu.host.config;
 
 import java.util.List;
-import java.util.stream.Stream;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * The other systems that a node takes events from, or gives alerts to.
@@ -16,12 +16,15 @@ public record Connections(Optional<KafkaSettings> kafka, List<WebhookSettings> w
   public static final Connections NONE = new Connections(Optional.empty(), List.of());
 
   /** The rules that some connector chooses by name. */
-public Stream<String> chosenRules() {
-  return Stream.concat(kafka.stream().flatMap(it -> it.alerts().stream()).map(KafkaSettings.Sink::choice), webhooks.stream().map(WebhookSettings::choice))
-      .flatMap(choice -> choice.rules().stream()).sorted();
-}
+  public Stream<String> chosenRules() {
+    return Stream.concat(
+            kafka.stream().flatMap(it -> it.alerts().stream()).map(KafkaSettings.Sink::choice),
+            webhooks.stream().map(WebhookSettings::choice))
+        .flatMap(choice -> choice.rules().stream())
+        .sorted();
+  }
 
-static Connections read(Setting node, boolean coordinator) {
+  static Connections read(Setting node, boolean coordinator) {
     return new Connections(
         node.find("kafka").map(kafka -> KafkaSettings.read(kafka, coordinator)),
         WebhookSettings.readAll(node, coordinator));

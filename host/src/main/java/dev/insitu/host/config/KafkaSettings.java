@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.regex.Pattern;
 
 /**
@@ -13,17 +12,16 @@ import java.util.regex.Pattern;
  *
  * @param client Kafka's own properties, for all of its clients
  */
-public record KafkaSettings(
-    Map<String, String> client, List<Source> sources, List<Sink> alerts) {
+public record KafkaSettings(Map<String, String> client, List<Source> sources, List<Sink> alerts) {
   private static final Pattern TOPIC = Pattern.compile("[A-Za-z0-9._-]{1,249}");
 
   /** A topic of events, and the topic for its records that can't be saved. */
   public record Source(String topic, String stream, String deadLetters) {}
 
   /** A topic of alerts. */
-public record Sink(String topic, AlertChoice choice) {}
+  public record Sink(String topic, AlertChoice choice) {}
 
-static KafkaSettings read(Setting setting, boolean coordinator) {
+  static KafkaSettings read(Setting setting, boolean coordinator) {
     setting.allow("client", coordinator ? "alerts" : "sources");
     Map<String, String> client = new HashMap<>();
     setting.get("client").get("bootstrap.servers");
@@ -34,17 +32,21 @@ static KafkaSettings read(Setting setting, boolean coordinator) {
   }
 
   private static List<Sink> sinks(Setting alerts) {
-  if (!alerts.isList()) { return List.of(new Sink(topic(alerts), AlertChoice.ALL)); }
-  List<Sink> sinks = new ArrayList<>();
-  for (Setting sink : alerts.items()) {
-    String topic = topic(sink.allow("topic", "rules", "minSeverity").get("topic"));
-    if (sinks.stream().anyMatch(other -> other.topic().equals(topic))) { throw sink.mistake("a topic is used twice", "list each once"); }
-    sinks.add(new Sink(topic, AlertChoice.read(sink)));
+    if (!alerts.isList()) {
+      return List.of(new Sink(topic(alerts), AlertChoice.ALL));
+    }
+    List<Sink> sinks = new ArrayList<>();
+    for (Setting sink : alerts.items()) {
+      String topic = topic(sink.allow("topic", "rules", "minSeverity").get("topic"));
+      if (sinks.stream().anyMatch(other -> other.topic().equals(topic))) {
+        throw sink.mistake("a topic is used twice", "list each once");
+      }
+      sinks.add(new Sink(topic, AlertChoice.read(sink)));
+    }
+    return sinks;
   }
-  return sinks;
-}
 
-private static List<Source> sources(Setting list) {
+  private static List<Source> sources(Setting list) {
     List<Source> sources = new ArrayList<>();
     List<String> topics = new ArrayList<>();
     for (Setting source : list.items()) {

@@ -88,7 +88,8 @@ public record NodeConfig(
                 "listen",
                 "dial",
                 "kafka",
-                "webhook", "webhooks",
+                "webhook",
+                "webhooks",
                 "retention");
     Path deploymentFile = root.get("deployment").readableFile();
     FileTime version = Files.getLastModifiedTime(deploymentFile);

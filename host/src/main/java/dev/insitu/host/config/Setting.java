@@ -95,9 +95,11 @@ final class Setting {
         .orElseThrow(() -> mistake(label + " lacks '" + name + "'", "add \"" + name + "\": ..."));
   }
 
-  boolean isList() { return kind == JsonToken.START_ARRAY; }
+  boolean isList() {
+    return kind == JsonToken.START_ARRAY;
+  }
 
-List<Setting> items() {
+  List<Setting> items() {
     expect(JsonToken.START_ARRAY, "a list", "write it as [first, second, ...]");
     if (items.isEmpty()) {
       throw mistake(label + " is empty", "list at least one");

@@ -1,9 +1,9 @@
 package dev.insitu.host.config;
 
-import java.util.List;
-import java.util.ArrayList;
 import java.net.URI;
 import java.net.http.HttpRequest;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -13,29 +13,36 @@ import java.util.Optional;
  * @param token what it presents there as {@code Authorization: Bearer}
  */
 public record WebhookSettings(URI url, Optional<String> token, String name, AlertChoice choice) {
-/** Reads a node's {@code webhook} and its {@code webhooks}. */
-static List<WebhookSettings> readAll(Setting node, boolean coordinator) {
-  List<WebhookSettings> all = new ArrayList<>();
-  node.find("webhook").ifPresent(one -> all.add(read(one.allow("url", "token", "rules", "minSeverity"), "", coordinator)));
-  for (Setting item : node.find("webhooks").map(Setting::items).orElse(List.of())) {
-    Setting name = item.allow("name", "url", "token", "rules", "minSeverity").get("name");
-    if (!name.text().matches("[\\w-]{1,64}")) {
-      throw name.mistake("this is no webhook's name", "use up to 64 letters, digits, '_' and '-'");
-    } else if (all.stream().anyMatch(other -> other.name().equals(name.text()))) {
-      throw name.mistake("'" + name.text() + "' is taken", "choose another name");
+  /** Reads a node's {@code webhook} and its {@code webhooks}. */
+  static List<WebhookSettings> readAll(Setting node, boolean coordinator) {
+    List<WebhookSettings> all = new ArrayList<>();
+    node.find("webhook")
+        .ifPresent(
+            one ->
+                all.add(read(one.allow("url", "token", "rules", "minSeverity"), "", coordinator)));
+    for (Setting item : node.find("webhooks").map(Setting::items).orElse(List.of())) {
+      Setting name = item.allow("name", "url", "token", "rules", "minSeverity").get("name");
+      if (!name.text().matches("[\\w-]{1,64}")) {
+        throw name.mistake(
+            "this is no webhook's name", "use up to 64 letters, digits, '_' and '-'");
+      } else if (all.stream().anyMatch(other -> other.name().equals(name.text()))) {
+        throw name.mistake("'" + name.text() + "' is taken", "choose another name");
+      }
+      all.add(read(item, name.text(), coordinator));
     }
-    all.add(read(item, name.text(), coordinator));
+    return List.copyOf(all);
   }
-  return List.copyOf(all);
-}
 
-private static WebhookSettings read(Setting setting, String name, boolean coordinator) {
+  private static WebhookSettings read(Setting setting, String name, boolean coordinator) {
     if (!coordinator) {
       throw setting.mistake("a site has no alerts to post", "move this to the coordinators' files");
     }
-    
+
     return new WebhookSettings(
-        url(setting.get("url")), setting.find("token").map(WebhookSettings::token), name, AlertChoice.read(setting));
+        url(setting.get("url")),
+        setting.find("token").map(WebhookSettings::token),
+        name,
+        AlertChoice.read(setting));
   }
 
   private static URI url(Setting setting) {

@@ -1,6 +1,8 @@
 package dev.insitu.protocol.backtest;
 
+import dev.insitu.protocol.codec.Numeral;
 import dev.insitu.rules.KeyedHash;
+import it.unimi.dsi.fastutil.HashCommon;
 
 /**
  * A backtest goes through the keys in the order of these hashes. So wherever it has to stop, it has
@@ -15,6 +17,12 @@ public final class KeyHashes {
   private KeyHashes() {}
 
   public static int of(String key, long secret) {
-    return (int) (KeyedHash.of(key, secret, 0) >>> (Long.SIZE - BITS));
+    long code = Numeral.codeOf(key);
+    return ofCode(code == Numeral.NO_CODE ? KeyedHash.of(key, secret, 0) : code, secret);
+  }
+
+  /** The same for a key that has this {@link Numeral#codeOf code}. */
+  public static int ofCode(long code, long secret) {
+    return (int) (HashCommon.murmurHash3(code ^ secret) >>> (Long.SIZE - BITS));
   }
 }

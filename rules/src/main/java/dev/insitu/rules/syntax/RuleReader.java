@@ -1,15 +1,15 @@
 package dev.insitu.rules.syntax;
 
-import java.util.Optional;
-import dev.insitu.rules.Severity;
 import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Expressions;
 import dev.insitu.rules.PartitionKey;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
+import dev.insitu.rules.Severity;
 import dev.insitu.rules.Total;
 import dev.insitu.rules.syntax.grammar.RulesParser.CreateRuleContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.DurationContext;
+import dev.insitu.rules.syntax.grammar.RulesParser.NameContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.NumberContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.SiteContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.SumContext;
@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Checks the clauses that every rule has. */
@@ -57,7 +58,8 @@ final class RuleReader {
             rule.WAIT() != null,
             "CREATE " + Mistakes.source(rule) + ";",
             List.copyOf(totals),
-            rule.FROM() != null, Optional.ofNullable(rule.severity).map(RuleReader::severity));
+            rule.FROM() != null,
+            Optional.ofNullable(rule.severity).map(RuleReader::severity));
     if (rule.SETTLE() != null) {
       throw Mistakes.at(
           rule.SETTLE().getSymbol(),
@@ -83,10 +85,16 @@ final class RuleReader {
   }
 
   private static Severity severity(NameContext name) {
-  return Severity.named(name.getText()).orElseThrow(() -> Mistakes.at(name, "there is no severity " + name.getText(), "use LOW, MEDIUM, HIGH or CRITICAL"));
-}
+    return Severity.named(name.getText())
+        .orElseThrow(
+            () ->
+                Mistakes.at(
+                    name,
+                    "there is no severity " + name.getText(),
+                    "use LOW, MEDIUM, HIGH or CRITICAL"));
+  }
 
-private static String site(SiteContext site) {
+  private static String site(SiteContext site) {
     return site.STRING() == null ? site.getText() : Literals.text(site.STRING());
   }
 

@@ -98,7 +98,8 @@ public final class ScriptReader {
         .anyMatch(
             part ->
                 (part instanceof TestContext test && test.LIST() != null)
-                    || part instanceof ChoiceContext || (part instanceof CreateRuleContext whole && whole.severity != null)
+                    || part instanceof ChoiceContext
+                    || (part instanceof CreateRuleContext whole && whole.severity != null)
                     || (part instanceof CreateRuleContext whole && needsLevel9(whole))
                     || (part instanceof PrimaryContext term
                         && List.of("COALESCE", "LENGTH")

@@ -39,7 +39,7 @@ import java.util.function.Supplier;
  * Runs a coordinator's alert log. Entries are applied on a thread that does nothing else, so
  * neither evaluation nor liveness waits for the log, and the log waits for neither.
  */
-public final class AlertLogService  {
+public final class AlertLogService {
   private static final long SCRUB_STEP_MS = 1000;
 
   /** Longer than an ordinary election, through which readers should just go on waiting. */
@@ -309,7 +309,9 @@ public final class AlertLogService  {
             : Problem.notFound("there has never been a rule named " + rule));
   }
 
-public Webhook.Progress progressOf(String webhook) { return new WebhookProgress(webhook, runtime, state, this::append); }
+  public Webhook.Progress progressOf(String webhook) {
+    return new WebhookProgress(webhook, runtime, state, this::append);
+  }
 
   private CompletableFuture<?> append(Command command) {
     return runtime.forClient(

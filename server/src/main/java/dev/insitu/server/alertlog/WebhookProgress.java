@@ -1,17 +1,26 @@
 package dev.insitu.server.alertlog;
 
-import java.util.function.Function;
-import dev.insitu.coordinator.log.AlertLogStateMachine;
-import dev.insitu.protocol.cluster.FeatureLevel;
+import dev.insitu.api.http.FeatureGate;
 import dev.insitu.connectors.Webhook;
 import dev.insitu.coordinator.alerts.WebhookHandler;
-import java.util.List;
-import dev.insitu.api.http.FeatureGate;
+import dev.insitu.coordinator.log.AlertLogStateMachine;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.server.runtime.NodeRuntime;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
-/** Keeps one webhook's progress in the coordinators' log. One with a name can't begin below feature level 9. */
-record WebhookProgress(String name, NodeRuntime runtime, AlertLogStateMachine state, Function<Command, CompletableFuture<?>> append) implements Webhook.Progress {
+import java.util.function.Function;
+
+/**
+ * Keeps one webhook's progress in the coordinators' log. One with a name can't begin below feature
+ * level 9.
+ */
+record WebhookProgress(
+    String name,
+    NodeRuntime runtime,
+    AlertLogStateMachine state,
+    Function<Command, CompletableFuture<?>> append)
+    implements Webhook.Progress {
   @Override
   public CompletableFuture<Long> posted() {
     requireLevel();

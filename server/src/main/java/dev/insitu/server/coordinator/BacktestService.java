@@ -87,8 +87,7 @@ final class BacktestService implements BacktestsApi, AutoCloseable {
   private CompletableFuture<Map<String, BacktestResult>> send(
       BacktestTask task, List<String> sites, DoubleConsumer progress) {
     CompletableFuture<Map<String, BacktestResult>> results = new CompletableFuture<>();
-    courierThread.execute(
-        () -> courier.send(task, sites, results, progress, runtime.monotonicMs()));
+    courierThread.execute(() -> courier.send(task, sites, results, progress));
     return results;
   }
 

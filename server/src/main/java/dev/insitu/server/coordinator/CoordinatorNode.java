@@ -1,7 +1,5 @@
 package dev.insitu.server.coordinator;
 
-import dev.insitu.host.config.KafkaSettings;
-import dev.insitu.rules.Severity;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.insitu.api.console.Explanation;
@@ -38,6 +36,7 @@ import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.coordinator.memory.MemoryBudget;
 import dev.insitu.host.config.Connections;
+import dev.insitu.host.config.KafkaSettings;
 import dev.insitu.host.config.NodeConfig;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.cluster.FeatureLevel;
@@ -53,6 +52,7 @@ import dev.insitu.protocol.message.PendingWindow;
 import dev.insitu.replication.ReplicatedLog;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
+import dev.insitu.rules.Severity;
 import dev.insitu.rules.Shadow;
 import dev.insitu.server.alertlog.AlertLogService;
 import dev.insitu.server.list.ListService;
@@ -214,10 +214,16 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   public List<Connector> connectors() {
     Connections connections = runtime.config().connections();
     List<Connector> connectors = new ArrayList<>();
-for (KafkaSettings kafka : connections.kafka().stream().toList()) {
-  kafka.alerts().forEach(sink -> connectors.add(new KafkaSink(kafka, sink, this, () -> runtime.log().barrier())));
-}
-connections.webhooks().forEach(it -> connectors.add(new Webhook(it, this, logService.progressOf(it.name()))));
+    for (KafkaSettings kafka : connections.kafka().stream().toList()) {
+      kafka
+          .alerts()
+          .forEach(
+              sink ->
+                  connectors.add(new KafkaSink(kafka, sink, this, () -> runtime.log().barrier())));
+    }
+    connections
+        .webhooks()
+        .forEach(it -> connectors.add(new Webhook(it, this, logService.progressOf(it.name()))));
     return connectors;
   }
 
@@ -408,12 +414,18 @@ connections.webhooks().forEach(it -> connectors.add(new Webhook(it, this, logSer
   }
 
   private Optional<String> whyAConnectorIsIdle() {
-  Set<String> known = logService.state().ruleSet().named().keySet();
-  return runtime.config().connections().chosenRules().filter(name -> ready && !known.contains(name)).findFirst()
-      .map(name -> "one of its connectors chooses the rule " + name + ", which the cluster lacks");
-}
+    Set<String> known = logService.state().ruleSet().named().keySet();
+    return runtime
+        .config()
+        .connections()
+        .chosenRules()
+        .filter(name -> ready && !known.contains(name))
+        .findFirst()
+        .map(
+            name -> "one of its connectors chooses the rule " + name + ", which the cluster lacks");
+  }
 
-private Optional<String> whyFileIsBehind() {
+  private Optional<String> whyFileIsBehind() {
     SiteList file = runtime.sitesInFile();
     return file.merge(sites).equals(file)
         ? Optional.empty()
@@ -469,7 +481,10 @@ private Optional<String> whyFileIsBehind() {
     return backtests;
   }
 
-@Override public Optional<Severity> severityOf(Command.Alert alert) { return logService.state().ruleSet().history().severityOf(alert.rule(), alert.version()); }
+  @Override
+  public Optional<Severity> severityOf(Command.Alert alert) {
+    return logService.state().ruleSet().history().severityOf(alert.rule(), alert.version());
+  }
 
   @Override
   public List<RuleHistory.Recorded> versionsOf(String name) {

@@ -29,7 +29,7 @@ public final class BacktestServer {
 
   private static final int MOST_TASKS = 4;
   private static final int MOST_TASK_BYTES = 1 << 20;
-  private static final long ABANDONED_NANOS = 3_000_000_000L;
+  private static final long ABANDONED_NANOS = 4_000_000_000L;
 
   /**
    * What a member gives its backtests.

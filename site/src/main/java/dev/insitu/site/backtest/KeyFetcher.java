@@ -1,15 +1,18 @@
 package dev.insitu.site.backtest;
 
-import dev.insitu.protocol.backtest.KeyHashes;
-import dev.insitu.protocol.backtest.PackedEvents;
+import static dev.insitu.rules.EventBlock.MOST_ROWS;
+import static dev.insitu.rules.EventBlock.first;
+import static dev.insitu.rules.EventBlock.next;
+
+import dev.insitu.protocol.backtest.FetchedEvents;
+import dev.insitu.protocol.backtest.TimeSlots;
 import dev.insitu.protocol.proto.BacktestResult;
 import dev.insitu.protocol.proto.BacktestTask;
 import dev.insitu.protocol.proto.FetchedKey;
 import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Rule;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -27,8 +30,12 @@ final class KeyFetcher implements Pass.Collector {
   private final BacktestTask task;
   private final int[] columns;
   private final Evaluator evaluator;
-  private final IntSet wanted = new IntOpenHashSet();
-  private final NavigableMap<Integer, Map<String, PackedEvents>> byHash = new TreeMap<>();
+  private final TimeSlots slots;
+
+  /** The place of each hash in the task. */
+  private final Int2IntOpenHashMap wanted = new Int2IntOpenHashMap();
+
+  private final NavigableMap<Integer, Map<String, FetchedEvents>> byHash = new TreeMap<>();
   private final Set<String> tooLarge = new HashSet<>();
   private int untilHash;
   private long heldBytes;
@@ -39,32 +46,44 @@ final class KeyFetcher implements Pass.Collector {
     this.columns = columns;
     evaluator = Evaluator.of(rule);
     untilHash = task.getUntilHash();
+    slots = TimeSlots.of(task, rule.withinMs());
     int hash = 0;
     for (int step : task.getFetch().getHashStepsList()) {
       hash += step;
-      wanted.add(hash);
+      wanted.put(hash, wanted.size());
     }
   }
 
   @Override
-  public void add(long seq, Event event) {
+  public void add(HeldEvents.Block block, long keyed, int[] hashes) {
+    for (int row = first(keyed); row < MOST_ROWS; row = next(keyed, row)) {
+      if (hashes[row] < untilHash && isWanted(hashes[row], block.events().timeMs(row))) {
+        addEvent(block.publicSeq().applyAsLong(row), block.events().event(row), hashes[row]);
+      }
+    }
+  }
+
+  private boolean isWanted(int hash, long timeMs) {
+    int place = wanted.getOrDefault(hash, -1);
+    return place >= 0
+        && slots.slotOf(timeMs) >= task.getFetch().getSlots().byteAt(2 * place)
+        && slots.slotOf(timeMs) <= task.getFetch().getSlots().byteAt(2 * place + 1);
+  }
+
+  private void addEvent(long seq, Event event, int hash) {
     String key = rule.keyOf(event);
-    int hash = KeyHashes.of(key, task.getSecret());
-    if (hash >= untilHash
-        || !wanted.contains(hash)
-        || tooLarge.contains(key)
-        || !evaluator.isRelevant(event)) {
+    if (tooLarge.contains(key) || !evaluator.isRelevant(event)) {
       return;
     }
-    Map<String, PackedEvents> keys = byHash.computeIfAbsent(hash, unused -> new TreeMap<>());
+    Map<String, FetchedEvents> keys = byHash.computeIfAbsent(hash, unused -> new TreeMap<>());
     heldBytes += keys.containsKey(key) ? 0 : key.length();
-    PackedEvents events = keys.computeIfAbsent(key, unused -> new PackedEvents());
+    FetchedEvents events = keys.computeIfAbsent(key, unused -> new FetchedEvents());
     heldBytes += events.add(seq, event, columns);
     long mostKeyBytes = task.getFetch().getMostKeyBytes();
     if (events.size() > mostKeyBytes) {
       tooLarge.add(key);
       heldBytes -= events.size();
-      keys.put(key, new PackedEvents());
+      keys.put(key, new FetchedEvents());
     }
     while (heldBytes > ROOM_IN_KEYS * mostKeyBytes && byHash.size() > 1) {
       untilHash = byHash.lastKey();
@@ -78,7 +97,7 @@ final class KeyFetcher implements Pass.Collector {
   @Override
   public void finish(BacktestResult.Builder result) {
     for (long bytes = 0; !byHash.isEmpty() && bytes < task.getMostBytes(); ) {
-      for (Map.Entry<String, PackedEvents> key : byHash.pollFirstEntry().getValue().entrySet()) {
+      for (Map.Entry<String, FetchedEvents> key : byHash.pollFirstEntry().getValue().entrySet()) {
         FetchedKey fetched = key.getValue().under(key.getKey());
         result.addKeys(fetched);
         bytes += fetched.getSerializedSize();

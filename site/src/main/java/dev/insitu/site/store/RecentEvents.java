@@ -14,8 +14,12 @@ public final class RecentEvents implements LaneEvents {
   private Schema rows;
 
   public RecentEvents(EventStore store, Lane lane) {
+    this(store, lane.stream());
+  }
+
+  public RecentEvents(EventStore store, Schema rows) {
     this.store = store;
-    this.rows = lane.stream();
+    this.rows = rows;
   }
 
   @Override

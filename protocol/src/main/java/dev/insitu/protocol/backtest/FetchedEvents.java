@@ -13,7 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 
 /** Some columns of one key's events at one site. Each event is relative to the last. */
-public final class PackedEvents {
+public final class FetchedEvents {
   private final ByteWriter out = new ByteWriter();
   private long lastSeq;
   private long lastMs;
