@@ -108,6 +108,9 @@ public final class OpenKeys {
       if (owed != null && owed.pull != null) {
         owed.pull.requests.answeredBy(from.site());
       }
+      if (owed != null && owed.newestPull != null) {
+        owed.newestPull.requests.answeredBy(from.site());
+      }
     }
   }
 
@@ -117,6 +120,8 @@ public final class OpenKeys {
     addFresh(key, Span.from(head.changedFromMs()));
     if (!key.awaitsLookup()) {
       wake(key);
+    } else if (key.loaded.isEmpty()) {
+      lane.coverage().corroborate(key);
     }
     key.hasStatements = true;
     if (!key.loaded.contains(site)) {

@@ -36,6 +36,11 @@ public interface Histories {
    */
   List<KeyHistory> bucketOf(int slot, long sinceMs);
 
+  /** If it is false, no history is in this slot. */
+  default boolean mayHave(int slot) {
+    return true;
+  }
+
   /** The same, but perhaps only those with these slots, which are of one bucket and rising. */
   default List<KeyHistory> ofSlots(int[] slots) {
     return bucketOf(slots[0], Time.MIN_TIME);

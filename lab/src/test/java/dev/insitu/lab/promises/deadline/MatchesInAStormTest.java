@@ -9,7 +9,6 @@ import dev.insitu.protocol.catalog.Plan;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Many phones make one call each while no coordinator runs, and slow ones then take over. See
@@ -29,9 +28,6 @@ class MatchesInAStormTest {
 
   /** Of a plain match, as of a key of the storm, only one call comes after the checkpoint. */
   @Test
-  @ExpectedToFail(
-      value = "Such a match waits for its turn among all keys of the replay.",
-      withExceptions = AssertionError.class)
   void matchesThatLookNoLikelierThanTheStormComeWithinFiveSeconds() {
     List<String> plain = phones("+1", 20);
     List<String> likely = phones("+2", 3);
