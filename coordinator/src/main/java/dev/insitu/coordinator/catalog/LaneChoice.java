@@ -6,6 +6,8 @@ import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.catalog.Selection;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.rules.Rule;
+import dev.insitu.rules.Shadow;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -33,10 +35,10 @@ record LaneChoice(OptionalInt lane, HeldRules.@Nullable Kept kept) {
         covering.stream()
             .filter(
                 it ->
-                    it.rule().name().equals(rule.name())
+                    Shadow.plainName(it.rule().name()).equals(Shadow.plainName(rule.name()))
                         && !it.preparing()
                         && it.untilMs() == Time.MAX_TIME)
-            .findFirst();
+            .min(Comparator.comparingInt(it -> distance(it.rule(), rule)));
     if (rule.fromNow() && predecessor.filter(it -> keepsItsInstant(rule, it, fromMs)).isPresent()) {
       return new LaneChoice(OptionalInt.of(predecessor.get().lane()), predecessor.get().kept());
     }
@@ -95,6 +97,16 @@ record LaneChoice(OptionalInt lane, HeldRules.@Nullable Kept kept) {
     return before.rule().fromNow()
         && (rule.withinMs() <= keptMs
             || Objects.requireNonNull(before.kept()).countsFromMs() > fromMs - keptMs);
+  }
+
+  /**
+   * A shadow goes on counting from where its rule does, and so does a rule from where its promoted
+   * shadow did.
+   */
+  private static int distance(Rule before, Rule rule) {
+    return Shadow.plainText(before.text()).equals(rule.text())
+        ? 0
+        : before.name().equals(rule.name()) ? 1 : 2;
   }
 
   private static Rule selectionOf(Held held) {

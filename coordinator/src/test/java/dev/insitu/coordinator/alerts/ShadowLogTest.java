@@ -53,6 +53,24 @@ class ShadowLogTest {
   }
 
   @Test
+  void aPromotedRuleKeepsWhatItsShadowHasCountedSinceItsFromNow() {
+    Rule weekly =
+        Script.parseRule(
+            "CREATE RULE weekly ON calls PARTITION BY caller WITHIN 7 DAYS FROM NOW HAVING COUNT(*) >= 9",
+            TestLog.SCRIPT.streams());
+    log.apply(
+        new Command.PutRule(Shadow.of(weekly).text(), 10),
+        new Command.ActivateRule(Shadow.nameOf("weekly"), 1, 20));
+
+    log.apply(new Command.PutRule(weekly.text(), TestLog.DAY_MS));
+
+    assertThat(log.state.catalog().lanes())
+        .filteredOn(lane -> lane.keep() != null)
+        .map(lane -> lane.members().size() + " from " + lane.countsFromMs())
+        .containsExactly("2 from 10");
+  }
+
+  @Test
   void itsRecordsGoAfterAWeek() {
     log.apply(TestLog.alert(SHADOW, "+1", 10), TestLog.alert(SHADOW, "+2", 3 * TestLog.DAY_MS));
     for (long hour = 1; hour <= 8 * 24; hour++) {
