@@ -1,33 +1,36 @@
 package dev.insitu.cli;
 
-import dev.insitu.lab.cluster.LocalCluster;
-import java.util.List;
-import java.util.ArrayList;
+import static dev.insitu.cli.Caller.JSON;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.databind.JsonNode;
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Path;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import org.junit.jupiter.api.Tag;
 import dev.insitu.lab.cluster.ClusterSpec;
-import org.junit.jupiter.api.Timeout;
+import dev.insitu.lab.cluster.LocalCluster;
 import dev.insitu.lab.cluster.LocalNode;
+import dev.insitu.protocol.catalog.Plan;
 import java.io.IOException;
 import java.nio.file.Files;
-import dev.insitu.protocol.catalog.Plan;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static dev.insitu.cli.Caller.JSON;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Topics and webhooks that take only some rules' alerts, with real processes and a real broker. */
 @Tag("slow")
 class ChosenAlertsTest {
-  private static final String RULES = """
+  private static final String RULES =
+      """
       CREATE STREAM calls (caller TEXT, amount INT);
       CREATE RULE plain ON calls PARTITION BY caller WITHIN 1 MINUTE HAVING SUM(amount) >= 1;
       CREATE RULE mild ON calls PARTITION BY caller WITHIN 1 MINUTE HAVING SUM(amount) >= 10 SEVERITY MEDIUM;
       CREATE RULE grave ON calls PARTITION BY caller WITHIN 1 MINUTE HAVING SUM(amount) >= 100 SEVERITY critical;
       """;
-  private static final String CONNECTIONS = """
+  private static final String CONNECTIONS =
+      """
       {"kafka": {"client": {"bootstrap.servers": "%s"},
                  "alerts": [{"topic": "severe", "minSeverity": "high"}, {"topic": "named", "rules": ["plain"]}]},
        "webhook": {"url": "%s", "token": "%4$s", "rules": ["mild"]},
@@ -37,28 +40,42 @@ class ChosenAlertsTest {
 
   @Test
   @Timeout(300)
-  void eachGetsItsOwnAlertsThroughAFailoverAndBesideOneThatIsBroken(@TempDir Path root) throws Exception {
-    ClusterSpec shape = new ClusterSpec(1, Files.writeString(root.resolve("rules.sql"), RULES), Plan.ADAPTIVE);
+  void eachGetsItsOwnAlertsThroughAFailoverAndBesideOneThatIsBroken(@TempDir Path root)
+      throws Exception {
+    ClusterSpec shape =
+        new ClusterSpec(1, Files.writeString(root.resolve("rules.sql"), RULES), Plan.ADAPTIVE);
     try (Broker broker = new Broker(root.resolve("kafka"));
         Receiver mild = new Receiver();
         Receiver bar = new Receiver();
-        LocalCluster nodes = LocalCluster.prepare(root.resolve("cluster"), shape, System.err::println)) {
+        LocalCluster nodes =
+            LocalCluster.prepare(root.resolve("cluster"), shape, System.err::println)) {
       broker.create("severe", "named");
       connect(nodes, CONNECTIONS.formatted(broker.address, mild.url(), bar.url(), Receiver.TOKEN));
       nodes.startAll(System.err::println);
       TestCluster cluster = new TestCluster(root.resolve("cluster"), nodes);
 
-      cluster.run("send", "--site", "s0", cluster.file("first.csv", "caller,amount\na,1\nb,10\nc,100\n"));
+      cluster.run(
+          "send", "--site", "s0", cluster.file("first.csv", "caller,amount\na,1\nb,10\nc,100\n"));
       Caller.await(() -> matches(bar).size() == 1);
-      cluster.run("rules", "put", cluster.file("raised.sql", RULES.replace("MEDIUM", "HIGH")), "mild");
+      cluster.run(
+          "rules", "put", cluster.file("raised.sql", RULES.replace("MEDIUM", "HIGH")), "mild");
       nodes.kill(carrierOf(nodes));
       cluster.run("send", "--site", "s0", cluster.file("second.csv", "caller,amount\nd,10\n"));
-      Caller.await(() -> matches(bar).size() >= 2 && matches(mild).size() >= 3 && broker.read("severe").size() >= 2 && broker.read("named").size() >= 4);
+      Caller.await(
+          () ->
+              matches(bar).size() >= 2
+                  && matches(mild).size() >= 3
+                  && broker.read("severe").size() >= 2
+                  && broker.read("named").size() >= 4);
 
       assertThat(matches(bar)).containsExactly("grave c critical", "mild d high");
-      assertThat(matches(mild)).containsExactlyInAnyOrder("mild b medium", "mild c medium", "mild d high");
-      assertThat(matches(broker, "severe")).containsExactlyInAnyOrder("grave c critical", "mild d high");
-      assertThat(matches(broker, "named")).containsExactlyInAnyOrder("plain a none", "plain b none", "plain c none", "plain d none");
+      assertThat(matches(mild))
+          .containsExactlyInAnyOrder("mild b medium", "mild c medium", "mild d high");
+      assertThat(matches(broker, "severe"))
+          .containsExactlyInAnyOrder("grave c critical", "mild d high");
+      assertThat(matches(broker, "named"))
+          .containsExactlyInAnyOrder(
+              "plain a none", "plain b none", "plain c none", "plain d none");
     }
   }
 
@@ -73,7 +90,9 @@ class ChosenAlertsTest {
   private static String carrierOf(LocalCluster nodes) throws Exception {
     while (true) {
       for (LocalNode node : coordinators(nodes)) {
-        if (new Caller(nodes.token(), List.of(node.url())).get("/metrics").contains("insitu_connector_records_total{connector=\"webhook:bar\"} 1")) {
+        if (new Caller(nodes.token(), List.of(node.url()))
+            .get("/metrics")
+            .contains("insitu_connector_records_total{connector=\"webhook:bar\"} 1")) {
           return node.name();
         }
       }
@@ -97,6 +116,10 @@ class ChosenAlertsTest {
   }
 
   private static String describe(JsonNode alert) {
-    return String.join(" ", alert.get("rule").asText(), alert.get("key").asText(), alert.path("severity").asText("none"));
+    return String.join(
+        " ",
+        alert.get("rule").asText(),
+        alert.get("key").asText(),
+        alert.path("severity").asText("none"));
   }
 }

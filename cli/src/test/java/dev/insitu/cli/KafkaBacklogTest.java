@@ -1,6 +1,5 @@
 package dev.insitu.cli;
 
-import dev.insitu.host.config.AlertChoice;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,6 +15,7 @@ import dev.insitu.connectors.Connector;
 import dev.insitu.connectors.KafkaSink;
 import dev.insitu.connectors.KafkaSource;
 import dev.insitu.coordinator.alerts.AlertPage;
+import dev.insitu.host.config.AlertChoice;
 import dev.insitu.host.config.KafkaSettings;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.rules.Schema;
@@ -215,17 +215,21 @@ class KafkaBacklogTest implements SiteApi, Connector.Assignment {
               case "seenBefore" -> Optional.of(new Seen((long) arguments[0] - 1, -1, 7));
               case "witness" -> completedFuture(witnessed.add((Seen) arguments[0]));
               case "severityOf" -> Optional.empty();
-default -> 0L;
+              default -> 0L;
             };
     var coordinator =
         (CoordinatorApi)
             Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {CoordinatorApi.class}, log);
     var kafka =
-        new KafkaSettings(
-            Map.of("bootstrap.servers", broker.address), List.of(), List.of());
+        new KafkaSettings(Map.of("bootstrap.servers", broker.address), List.of(), List.of());
     recordsLeft = Integer.MAX_VALUE;
-    new KafkaSink(kafka, new KafkaSettings.Sink(topic, AlertChoice.ALL), coordinator, () -> completedFuture(true)).work(this);
+    new KafkaSink(
+            kafka,
+            new KafkaSettings.Sink(topic, AlertChoice.ALL),
+            coordinator,
+            () -> completedFuture(true))
+        .work(this);
   }
 
   /** The turn ends with the log. */
@@ -527,8 +531,7 @@ default -> 0L;
     recordsLeft = records;
     var source = new KafkaSettings.Source(topic, "calls", topic + "-dead");
     var kafka =
-        new KafkaSettings(
-            Map.of("bootstrap.servers", broker.address), List.of(source), List.of());
+        new KafkaSettings(Map.of("bootstrap.servers", broker.address), List.of(source), List.of());
     allocatedAtLastSave = THREADS.getCurrentThreadAllocatedBytes();
     new KafkaSource(kafka, source, this, () -> completedFuture(bookmarks)).work(this);
   }

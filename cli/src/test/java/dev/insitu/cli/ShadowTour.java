@@ -50,7 +50,7 @@ final class ShadowTour {
     page.click("#found a:has-text('short')");
     assertThat(page.locator("#found-evidence h2")).containsText("seen shadow v1");
     assertThat(page.locator("#found-evidence .severity")).hasText("high");
-photographBoth("shadow-alerts");
+    photographBoth("shadow-alerts");
     browser.open("watch");
     assertThat(page.locator("#alerts")).containsText("long");
     assertThat(page.locator("#alerts")).not().containsText("short");

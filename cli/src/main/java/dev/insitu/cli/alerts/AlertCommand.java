@@ -43,8 +43,10 @@ public final class AlertCommand implements Callable<Integer> {
                 alert.get("version").asInt(),
                 alert.get("probability").asDouble(),
                 Output.preciseTime(alert.get("end").asLong())));
-    if (alert.has("severity")) { output.line("Its severity is " + alert.get("severity").asText() + "."); }
-if (!alert.get("unheard").isEmpty()) {
+    if (alert.has("severity")) {
+      output.line("Its severity is " + alert.get("severity").asText() + ".");
+    }
+    if (!alert.get("unheard").isEmpty()) {
       output.line("It leaves out the unreachable " + names(alert.get("unheard")) + ".");
     }
     if (alert.has("event_count")) {
