@@ -61,7 +61,7 @@ One file for each key decision: the problem, the options with their numbers, and
 **The language**
 - [Filters for a larger language](implied-filters.md), from the simple rules that a rule implies.
 - [Evidence that shows each step of a pattern](pattern-evidence.md).
-- [Lists](lists.md).
+- [Lists](lists.md), [several streams](several-streams.md), [windows of days](windows-of-days.md) and [two uncertain steps](two-uncertain-steps.md).
 
 **Running it**
 - [The console](console.md), [Kafka](kafka-exactly-once.md), and adding and removing [sites](changing-sites.md) and [coordinators](changing-coordinators.md).

@@ -1,5 +1,7 @@
 package dev.insitu.lab;
 
+import dev.insitu.protocol.catalog.Selection;
+import dev.insitu.protocol.clock.Time;
 import dev.insitu.coordinator.investigation.EventSearch;
 import dev.insitu.coordinator.investigation.Findings;
 import dev.insitu.coordinator.investigation.Investigator;
@@ -71,7 +73,7 @@ final class InvestigatedSites {
     }
     topology.sites().forEach(group -> start(group.members().get(0)));
     pass(100);
-    List<LaneSpec> lanes = List.of(LaneSpec.of(0, Plan.ADAPTIVE, script.rules()));
+    List<LaneSpec> lanes = List.of(LaneSpec.of(0, Plan.ADAPTIVE, script.rules()).keeping(Selection.isNeededBy(script.rules().get(0)) ? new LaneSpec.Keep(rule, Time.MIN_TIME) : null));
     sites.forEach(site -> site.receive("c0", new Message.Catalog(1, 0, script.streams(), lanes)));
     pass(1_000);
   }

@@ -1,5 +1,6 @@
 package dev.insitu.lab;
 
+import java.util.HashSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.coordinator.investigation.EventCursor;
@@ -67,7 +68,30 @@ class InvestigationTest {
   }
 
   @Test
-  void aSiteThatHasJustBeenCutOffIsNamed() {
+  void thePagesGoOnIntoTheArchiveOfALongRule() {
+    InvestigatedSites sites = new InvestigatedSites(2, "CREATE RULE r ON calls PARTITION BY caller WITHIN 3 DAYS HAVING SUM(duration) > 1000000000;");
+    for (int hour = 0; hour < 12; hour++) {
+      sites.nowMs += 3_600_000;
+      sites.pass(1_000);
+      for (int batch = 0; batch < 3; batch++) {
+        sites.save(batch % 2, IntStream.range(0, 900).mapToObj(i -> call(sites.nowMs - i, "k" + i % 3)).toList());
+      }
+    }
+
+    for (int limit : List.of(250, 10_000)) {
+      List<FoundEvent> found = new ArrayList<>();
+      for (EventCursor next = EventCursor.END; next != null; ) {
+        Findings page = sites.find(search("k1", Time.MIN_TIME, Time.MAX_TIME, next, limit));
+        found.addAll(page.events());
+        next = page.next();
+        assertThat(page.keptFromMs()).hasSize(2);
+      }
+      assertThat(found).hasSize(10_800);
+      assertThat(new HashSet<>(found)).isEqualTo(new HashSet<>(sites.saved("k1", Time.MIN_TIME, Time.MAX_TIME)));
+    }
+  }
+
+  @Test void aSiteThatHasJustBeenCutOffIsNamed() {
     InvestigatedSites sites = new InvestigatedSites(3, RULE.formatted(""));
     sites.dead.addAll(List.of("s1a", "s1b", "s1c"));
 

@@ -1,5 +1,6 @@
 package dev.insitu.rules;
 
+import dev.insitu.rules.probability.UncertainPair;
 import dev.insitu.rules.syntax.ScriptReader;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -59,7 +60,7 @@ public record Script(List<Schema> streams, List<Rule> rules, List<String> lists)
 
   /** Whether a rule has anything that nodes below level 9 can't parse. */
   public static boolean needsLevel9(Rule rule) {
-    return ScriptReader.needsLevel9(rule.text());
+    return (rule.body() instanceof Rule.Sequence steps && UncertainPair.of(rule.stream(), rule.sites(), steps).isPresent()) || ScriptReader.needsLevel9(rule.text());
   }
 
   /** Whether a rule could name a list so. */

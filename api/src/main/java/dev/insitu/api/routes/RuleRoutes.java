@@ -248,7 +248,7 @@ final class RuleRoutes {
     if (Script.needsLevel9(rule)) {
       coordinator.requireLevel(
           FeatureLevel.V9,
-          "lists, several streams, windows over a day, FROM NOW, SEVERITY, CASE, COALESCE and LENGTH");
+          "lists, several streams, compared uncertain steps, windows over a day, FROM NOW, SEVERITY, CASE, COALESCE and LENGTH");
     }
     return rule;
   }

@@ -2,7 +2,7 @@
 
 import { address, getStatus, whileSeen } from "./api.js";
 import { byId, html, show, span } from "./dom.js";
-import { amount, duration, some } from "./format.js";
+import { amount, dateTime, duration, some } from "./format.js";
 import { severityOf } from "./records.js";
 
 const EVERY_MS = 1000;
@@ -40,6 +40,7 @@ export function ruleRow(rule, href, ...more) {
   const notes = [
     rule.unreachable.length > 0 && `can't reach ${some(rule.unreachable)}`,
     "lag_ms" in rule && `alerts are ${duration(rule.lag_ms)} late`,
+    rule.counts_from > 0 && `counts events saved since ${dateTime(rule.counts_from)}`,
     "preparing" in rule && `v${rule.preparing.version} is ${rule.preparing.percent}% prepared`,
     "refused" in rule && `v${rule.refused.version} was not accepted${state === "refused" ? "" : `, so v${rule.version} stays`}: ${rule.reason}`,
     ...more,

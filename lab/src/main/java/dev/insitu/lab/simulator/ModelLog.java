@@ -92,7 +92,10 @@ public final class ModelLog {
     return List.copyOf(entries);
   }
 
-  /** Puts back a copy from when the log had this length. All its members must be down. */
+  /** Gives the log an entry before any member has started. */
+ public void beginWith(byte[] entry) { entries.add(entry); }
+
+ /** Puts back a copy from when the log had this length. All its members must be down. */
   public void restore(int length) {
     entries.subList(length, entries.size()).clear();
     term++;

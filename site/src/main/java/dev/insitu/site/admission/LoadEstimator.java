@@ -1,5 +1,6 @@
 package dev.insitu.site.admission;
 
+import dev.insitu.protocol.catalog.Selection;
 import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
@@ -28,6 +29,9 @@ public final class LoadEstimator {
 
   /** What storing and indexing an event costs, besides the rules' tests. */
   private static final int EVENT_UNITS = 300;
+
+/** What a long lane takes to archive an event, and to read its key now and then. */
+ private static final int ARCHIVE_UNITS = 8_000;
 
   /**
    * An event that is claimed or pushed is tested about so many times. That is lost in the cost of
@@ -70,7 +74,7 @@ public final class LoadEstimator {
       boolean isPushed = false;
       for (LaneCache cache : lanes) {
         Event row = cache.lane().stream().rowOf(batch.stream().name(), event);
-        units += addUnits(cache, row, unitsByRule) + keyUnits(cache.lane(), row);
+        units += addUnits(cache, row, unitsByRule) + keyUnits(cache.lane(), row) + archiveUnits(cache.lane(), row);
         isPushed =
             isPushed
                 || (isLikelyPushed(cache, row, state.closedMs())
@@ -84,6 +88,11 @@ public final class LoadEstimator {
     unitsByRule.replaceAll((rule, part) -> Math.round(scale * part));
     return new LoadEstimate(
         new Load(Math.round(scale * units), Math.round(scale * pushed * pushesEach)), unitsByRule);
+  }
+
+  private static long archiveUnits(Lane lane, Event event) {
+    Selection selection = lane.selection();
+    return selection != null && selection.evaluator().isRelevant(event) ? ARCHIVE_UNITS : 0;
   }
 
   private static long keyUnits(Lane lane, Event event) {
