@@ -10,7 +10,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * The heap that a coordinator may fill with what it knows of keys. Sources are refused once it is
- * all used by recent keys, and the {@link KeySpiller} moves others to the disk. Large keys are
+ * all used by recent keys, and the {@link KeyEvictor} moves others to the disk. Large keys are
  * paged well before that, so that they are never the reason. Safe for concurrent use.
  */
 public final class MemoryBudget {

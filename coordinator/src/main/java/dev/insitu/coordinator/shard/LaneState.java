@@ -1,4 +1,5 @@
 package dev.insitu.coordinator.shard;
+import dev.insitu.coordinator.state.KeyWeigher;
 
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeySnapshot;
@@ -230,7 +231,7 @@ public final class LaneState {
     if (!again || state.isMissing(site, head.fromMs())) {
       state.apply(lane(), site, head);
       own.forEach(statement -> state.apply(lane(), site, statement));
-      state.noteNearness(lane(), context.horizonMs() - lane().withinMs());
+      KeyWeigher.noteNearness(state, lane(), context.horizonMs() - lane().withinMs());
     }
     DeferredClaims deferred = coverage.deferred();
     if (deferred.mayContain(head.key()) && !rulesInDoubt(state, deferred.ends()).isEmpty()) {
@@ -393,14 +394,14 @@ public final class LaneState {
   }
 
   List<LaneRule> rulesInDoubt(KeyState state, Span ends, List<LaneRule> rules) {
-    return rulesInDoubt(state, ends, rules, () -> WorkBudget.of(KeyState.WEIGHING_UNITS));
+    return rulesInDoubt(state, ends, rules, () -> WorkBudget.of(KeyWeigher.MOST_UNITS));
   }
 
   private List<LaneRule> rulesInDoubt(
       KeyState state, Span ends, List<LaneRule> rules, Supplier<WorkBudget> budgets) {
     Span span = ends.events(lane().withinMs());
 
-    state.noteSharedClaims(lane(), span.firstMs());
+    KeyWeigher.noteSharedClaims(state, lane(), span.firstMs());
     List<LaneRule> doubted = new ArrayList<>(0);
     for (LaneRule rule : rules) {
       Span own = ends.within(rule.fromMs(), rule.untilMs() - 1);
@@ -461,11 +462,7 @@ public final class LaneState {
         allowed += rule.partOfHit(rule.roomForAFew());
       }
     }
-    try {
-      return state.isPlainlyClear(lane(), rule, ends, allowed, work);
-    } catch (WorkBudget.Exceeded overrun) {
-      return false;
-    }
+    return KeyWeigher.isPlainlyClear(state, lane(), rule, ends, allowed, work);
   }
 
   /** Drops what no window that is still evaluated can hold. */

@@ -27,18 +27,12 @@ import org.jspecify.annotations.Nullable;
 public final class ParkedKeys {
   /** The kinds of open keys that can be parked, from the cheapest to the dearest. */
   public enum Tier {
-    /** Only a replay has named it, and nothing of its lookup has come. */
-    REPLAYED,
-    /** It waits only for rules that lag or are preparing. */
-    BACKLOG,
+    /** No deadline runs: it waits for a replay's lookup, or for rules that lag or prepare. */
+    COLD,
     /** It waits only for unheard sites. */
     PENDING,
-    /** It waits for its turn in a replay, or in a backlog that no site holds back. */
-    POSTPONED,
-    /** It waits for sites that are heard. */
-    WAITING,
-    /** The same, or it waits for its lookup. */
-    LOOKUP
+    /** It waits for anything but a live turn. */
+    WAITING
   }
 
   private final LaneState lane;
@@ -80,34 +74,28 @@ public final class ParkedKeys {
   private Stream<Obligation> obligationsIn(Tier tier) {
     Obligations table = lane.open().table;
     return switch (tier) {
-      case REPLAYED -> table.waitingFor(Blocker.REPLAY);
-      case BACKLOG -> table.waitingFor(Blocker.BACKLOG, Blocker.BEAT, Blocker.ANSWER);
+      case COLD -> table.waitingFor(Blocker.REPLAY, Blocker.BACKLOG, Blocker.BEAT, Blocker.ANSWER);
       case PENDING -> table.waitingFor(Blocker.SITE);
-      case POSTPONED -> table.waitingFor(Blocker.TURN);
-      case WAITING -> table.waitingFor(Blocker.SITE, Blocker.BACKLOG, Blocker.BEAT, Blocker.ANSWER);
-      case LOOKUP -> table.waitingFor(Blocker.values());
+      case WAITING -> table.waitingFor(Blocker.values());
     };
   }
 
   private boolean isIn(Tier tier, OpenKey key) {
     EvaluationContext context = lane.context();
-    if (tier == Tier.POSTPONED) {
-      return !key.any(
+    if (key.fresh != null || key.any(Obligation::isDue)) { return tier == Tier.WAITING && !key.any(
           owed ->
               owed == key.ofAllRules
                   ? owed.isDue() && (key.isUrgent() || key.holdsHit) || key.awaitsLookup()
                   : !owed.isPostponed(context) || !isLiveAtAllSites(owed.rule));
     }
-    return key.fresh == null
-        && !key.any(Obligation::isDue)
-        && switch (tier) {
-          case REPLAYED -> key.origin == OpenKey.Origin.REPLAY && key.loaded.isEmpty();
-          case BACKLOG ->
-              !key.any(
-                  owed -> owed.pending != null || owed.ends != null && !owed.isPostponed(context));
-          case PENDING -> key.isOnlyPending();
-          default -> tier == Tier.LOOKUP || !key.awaitsLookup();
-        };
+    return switch (tier) {
+      case COLD ->
+          key.awaitsLookup()
+              ? key.origin == OpenKey.Origin.REPLAY && key.loaded.isEmpty()
+              : !key.any(owed -> owed.pending != null || owed.ends != null && !owed.isPostponed(context));
+      case PENDING -> key.isOnlyPending();
+      case WAITING -> true;
+    };
   }
 
   private boolean isLiveAtAllSites(int id) {

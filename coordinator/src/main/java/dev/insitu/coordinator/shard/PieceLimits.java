@@ -7,7 +7,7 @@ package dev.insitu.coordinator.shard;
  * @param mostItems caps each limit on the keys, steps, alerts or slots of a turn, page or round
  * @param mostBytes caps a part of a scan, a message of requests, and the keys of a checkpoint
  * @param mostTurnUnits caps the work of a shard's turn
- * @param mostHeapBytes caps the budget that the {@code KeySpiller} goes by
+ * @param mostHeapBytes caps the budget that the {@code KeyEvictor} goes by
  */
 public record PieceLimits(int mostItems, int mostBytes, long mostTurnUnits, long mostHeapBytes) {
   public static final PieceLimits USUAL =

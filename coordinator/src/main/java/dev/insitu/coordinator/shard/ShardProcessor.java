@@ -2,7 +2,7 @@ package dev.insitu.coordinator.shard;
 
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.SitePosition;
-import dev.insitu.coordinator.memory.KeySpiller;
+import dev.insitu.coordinator.memory.KeyEvictor;
 import dev.insitu.coordinator.pending.ListedKeyScan;
 import dev.insitu.coordinator.pending.ListedWindows;
 import dev.insitu.coordinator.query.QueryExecutor;
@@ -66,7 +66,7 @@ final class ShardProcessor {
   private final ListedKeyScan listedScan;
   private final Revisions revisions;
   private final QueryExecutor queries;
-  private final KeySpiller spiller;
+  private final KeyEvictor evictor;
   private final Scheduler scheduler = new Scheduler();
 
   private Set<String> unheard = Set.of();
@@ -116,7 +116,7 @@ final class ShardProcessor {
             () -> owedReplay.isOverdue(nowMs),
             environment,
             mailbox);
-    this.spiller = new KeySpiller(id, environment, lanes);
+    this.evictor = new KeyEvictor(id, environment, lanes);
     addJobs();
     first.contexts().forEach(this::addLane);
     for (Command.Checkpoint.OpenKey open : start.openKeys()) {
@@ -150,7 +150,7 @@ final class ShardProcessor {
     coverage.deferred().setHasNearKeys(!Shards.contains(batch.sites().lackingNearKeys(), id));
     StatementPrefetcher.forEach(batch.statements(), lanes.values(), this::apply);
     if (!batch.statements().isEmpty()) {
-      spiller.onApplied();
+      evictor.onApplied();
     }
     // Lookups that ended just before a site returned have left it out. Their keys ask again.
     if (returned || progress.hasAbsentSite()) {
@@ -209,7 +209,7 @@ final class ShardProcessor {
     evaluators.values().forEach(LaneEvaluator::cancelBackground);
     revisions.restart();
     queries.cancelAll();
-    spiller.close();
+    evictor.close();
   }
 
   private void addJobs() {
@@ -227,7 +227,7 @@ final class ShardProcessor {
         STEP_UNITS,
         () ->
             isOverdueQueueShort()
-                && spiller.hasRoomToOpen()
+                && evictor.hasRoomToOpen()
                 && listedScan.advance(environment.limits()));
     scheduler.addScan(
         WorkClass.OVERDUE,
@@ -319,7 +319,7 @@ final class ShardProcessor {
     lanes.values().forEach(lane -> lane.leftovers().evictSome());
     lanes.values().forEach(lane -> lane.unheardEvents().tick(lane.context()));
     evaluators.values().forEach(LaneEvaluator::tick);
-    spiller.tick();
+    evictor.tick();
     owedReplay.tick(hasAllKeys(), nowMs);
     listedScan.tick(
         unheard.isEmpty()

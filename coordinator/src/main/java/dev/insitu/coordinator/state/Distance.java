@@ -41,7 +41,7 @@ final class Distance {
         distance.part += distance.part < 1 ? rule.partOfHit(pushed.event()) : 0;
       }
     }
-    if (distance.part + unseenPart >= KeyState.WHOLE) {
+    if (distance.part + unseenPart >= KeyWeigher.WHOLE) {
       distance.unseenPart = unseenPart;
       distance.headroom = rule.headroom(known, unseenPart, work);
     }
@@ -54,7 +54,11 @@ final class Distance {
     return uncounted.size();
   }
 
-  double part() {
+  boolean holdsEvents() {
+return !uncounted.isEmpty();
+}
+
+double part() {
     return part;
   }
 
@@ -69,6 +73,6 @@ final class Distance {
       }
       uncounted = new ArrayList<>(0);
     }
-    return part + unseenNow < KeyState.WHOLE || headroom > 0 && unseenNow <= unseenPart;
+    return part + unseenNow < KeyWeigher.WHOLE || headroom > 0 && unseenNow <= unseenPart;
   }
 }

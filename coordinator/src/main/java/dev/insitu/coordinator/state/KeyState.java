@@ -19,20 +19,12 @@ import org.jspecify.annotations.Nullable;
 
 /** All that this coordinator knows of one key in one lane. It belongs to its shard's thread. */
 public final class KeyState {
-  /** What a hit needs, less a margin for rounding. */
-  static final double WHOLE = 1 - 1e-9;
-
-  /** More events than this are weighed only by an evaluation, which has a budget. */
-  private static final int MOST_WEIGHED = 1024;
+  
 
   /** A key keeps its old events until it has so many, since evicting a few saves nothing. */
   private static final int LEAST_EVICTED = 8;
 
-  /** So few events are weighed again in less time than it takes to keep their distance. */
-  private static final int FEW_WEIGHED = 32;
-
-  /** The most that weighing a key under one rule may take. */
-  public static final long WEIGHING_UNITS = WorkBudget.UNITS_PER_MILLISECOND / 2;
+  
 
   /** Evicting fewer harmless events than this saves less than fetching them might cost. */
   private static final int LEAST_HARMLESS = 2;
@@ -144,7 +136,7 @@ public final class KeyState {
   long lastBeat;
 
   /** At most one for each rule. They are not packed. */
-  private final List<Distance> distances = new ArrayList<>(0);
+  final List<Distance> distances = new ArrayList<>(0);
 
   /** Null unless the key has had too many events for the heap. */
   private @Nullable PagedEvents pages;
@@ -356,6 +348,8 @@ public final class KeyState {
   }
 
   private void onShrunk() {
+// They would stay true, but hold on to events.
+distances.removeIf(Distance::holdsEvents);
     heaviest = null;
     onChange.run();
   }
@@ -400,7 +394,7 @@ public final class KeyState {
       unpackFrom(push.timeMs());
       lastBeat = Math.max(lastBeat, push.savedBeat());
       if (!distances.isEmpty()) {
-        distances.removeIf(distance -> distance.add(pushed) > MOST_WEIGHED);
+        distances.removeIf(distance -> distance.add(pushed) > KeyWeigher.MOST_EVENTS);
       }
       if (push.replaces() == null || !replace(pushed, push.replaces())) {
         if (unmerged > 0
@@ -476,95 +470,6 @@ public final class KeyState {
     return false;
   }
 
-  /**
-   * Whether the key's {@link Distance} rules out a hit in these windows.
-   *
-   * @param allowed what the sites may give toward a hit beside their claims and pushed events
-   * @throws WorkBudget.Exceeded if the budget runs out
-   */
-  public boolean isPlainlyClear(
-      Lane lane, LaneRule rule, Span ends, double allowed, WorkBudget work) {
-    Span span = ends.events(rule.withinMs());
-    double claimed = claimedPartOfHit(rule, span);
-    boolean wasNotable = notable || claimed + lane.allowances() >= WHOLE;
-    if (!hasEvents()) {
-      notable = wasNotable;
-      return claimed + allowed < WHOLE;
-    }
-    notable = true;
-    Distance distance =
-        claimed + allowed < WHOLE ? distance(rule, span, claimed + allowed, work) : null;
-    if (distance == null) {
-      return false;
-    }
-    notable = wasNotable || claimed + distance.part() + lane.allowances() >= WHOLE;
-    return distance.rulesOut(rule, claimed + allowed, work);
-  }
-
-  /** Null if the events are too many. */
-  private @Nullable Distance distance(LaneRule rule, Span span, double unseen, WorkBudget work) {
-    for (int i = 0; i < distances.size(); i++) {
-      Distance kept = distances.get(i);
-      if (kept.rule == rule.id()
-          && kept.fromMs <= span.firstMs()
-          && kept.rulesOut(rule, unseen, work)) {
-        return kept;
-      }
-    }
-    List<PushedEvent> newer = eventsFrom(span.firstMs());
-    List<PushedEvent> pushed = PushedEvent.between(newer, span.firstMs(), span.lastMs());
-    if (pushed.size() > MOST_WEIGHED) {
-      return null;
-    }
-    Distance distance = Distance.of(rule, span.firstMs(), pushed, unseen, work);
-    if (pushed.size() > FEW_WEIGHED
-        && PushedEvent.indexOf(newer, span.lastMs() + 1) == newer.size()) {
-      distances.removeIf(kept -> kept.rule == rule.id());
-      distances.add(distance);
-    }
-    return distance;
-  }
-
-  /** Notes whether the claims that all rules share are too many for a rule that may yet join. */
-  public void noteSharedClaims(Lane lane, long fromMs) {
-    double weight = lane.allowances();
-    for (Party party : parties) {
-      weight += WeightLevel.weight(party.terms.shared().highest(fromMs, Time.MAX_TIME));
-    }
-    notable |= weight >= WHOLE;
-  }
-
-  /** The most that the claims in a span give toward a hit, or at least 1. */
-  private double claimedPartOfHit(LaneRule rule, Span span) {
-    double part = 0;
-    for (Party party : parties) {
-      part +=
-          party.isMissing(span.firstMs())
-              ? 1
-              : rule.partOfHit(party.terms.highest(rule.id(), span.firstMs(), span.lastMs()));
-    }
-    return part;
-  }
-
-  /** The same with the pushed events. */
-  private double partOfHit(LaneRule rule, Span span) {
-    double part = claimedPartOfHit(rule, span);
-    if (!hasEvents()) {
-      return part;
-    }
-    List<PushedEvent> pushed = PushedEvent.between(events(), span.firstMs(), span.lastMs());
-    part += pushed.size() > MOST_WEIGHED ? 1 : 0;
-    WorkBudget work = WorkBudget.of(WEIGHING_UNITS);
-    try {
-      for (int i = 0; i < pushed.size() && part < 1; i++) {
-        part += pushed.get(i).countsFor(rule, work) ? rule.partOfHit(pushed.get(i).event()) : 0;
-      }
-    } catch (WorkBudget.Exceeded overrun) {
-      return part + 1;
-    }
-    return part;
-  }
-
   /** Drops the events before an instant. Their sites still have them, and can be asked again. */
   public void evictBefore(long timeMs) {
     for (SiteId site : dropBefore(timeMs)) {
@@ -605,7 +510,7 @@ public final class KeyState {
     Span span = Span.from(timeMs - lane.withinMs());
     if (PushedEvent.indexOf(events(), timeMs) < LEAST_HARMLESS
         || lane.members().stream()
-            .anyMatch(rule -> rule.untilMs() > timeMs && partOfHit(rule, span) >= WHOLE / 2)) {
+            .anyMatch(rule -> rule.untilMs() > timeMs && KeyWeigher.partOfHit(this, rule, span) >= KeyWeigher.WHOLE / 2)) {
       return;
     }
     evictBefore(timeMs);
@@ -641,20 +546,11 @@ public final class KeyState {
     heaviest = null;
     if (notable) {
       notable = false;
-      noteNearness(lane, timeMs);
+      KeyWeigher.noteNearness(this, lane, timeMs);
     }
   }
 
-  /**
-   * Notes whether a higher allowance or a new rule could make a hit of the events from this instant
-   * on.
-   */
-  public void noteNearness(Lane lane, long fromMs) {
-    noteSharedClaims(lane, fromMs);
-    for (int i = 0; i < lane.members().size() && !notable; i++) {
-      notable = partOfHit(lane.members().get(i), Span.from(fromMs)) + lane.allowances() >= WHOLE;
-    }
-  }
+  
 
   /** Has the site count as one that has spoken of the key, if only to say nothing. */
   public void addParty(SiteId site) {

@@ -105,15 +105,15 @@ class KeyStateTest {
     state.apply(lane, new SiteId(0, "s0"), push);
     BooleanSupplier isClear =
         () ->
-            state.isPlainlyClear(
+            KeyWeigher.isPlainlyClear(state, 
                 lane,
                 lane.members().get(0),
                 Span.from(0),
                 0,
-                WorkBudget.of(KeyState.WEIGHING_UNITS));
+                WorkBudget.of(KeyWeigher.MOST_UNITS));
     assertThat(isClear.getAsBoolean()).isTrue();
     IntStream.range(0, 500).forEach(i -> state.apply(lane, new SiteId(0, "s0"), push));
-    assertThatThrownBy(isClear::getAsBoolean).isInstanceOf(WorkBudget.Exceeded.class);
+    assertThat(isClear.getAsBoolean()).isFalse();
   }
 
   @Test

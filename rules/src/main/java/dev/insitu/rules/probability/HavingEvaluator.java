@@ -1,4 +1,5 @@
 package dev.insitu.rules.probability;
+import java.util.Arrays;
 
 import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Event;
@@ -20,6 +21,9 @@ import java.util.List;
 public final class HavingEvaluator implements Evaluator {
   /** A demand that fails, or holds, less often than this is taken never to. */
   private static final double NEVER = 1e-15;
+
+/** Demands that fail less often than this hardly lower the probability of the first. */
+private static final double CLOSE = 0.02;
 
   private final Rule rule;
   private final Predicate where;
@@ -62,7 +66,7 @@ public final class HavingEvaluator implements Evaluator {
   public double probability(List<Event> window, WorkBudget work) {
     EventSeries events = EventSeries.of(window);
     Tally[] tallies = new Tally[measures.size()];
-    return tallyUnlessUnder(NEVER, events, tallies, work) ? exact(events, tallies, work) : 0;
+    return tallyUnlessUnder(NEVER, events, tallies, work) ? joint(events, tallies, Distribution.Grid.EXACT, work) : 0;
   }
 
   @Override
@@ -82,8 +86,18 @@ public final class HavingEvaluator implements Evaluator {
       misses[i] = tallies[i].missesAtMost();
       units[i] = misses[i] < NEVER ? 0 : tallies[i].coarsestUnit();
     }
+    int lastUnit = 1;
     for (boolean refined = true; refined; ) {
       refined = false;
+      // Demands that each nearly suffice fail together, which a rounded first total can show.
+      if (lastUnit > 1
+          && units[0] == 1
+          && !provesHit(misses)
+          && misses[0] < Arrays.stream(misses).sum() - CLOSE
+          && joint(events, tallies, new Distribution.Grid(lastUnit, true), work) < threshold.lenient()) {
+        return false;
+      }
+      lastUnit = units.length == 0 ? 1 : units[0];
       for (int i = 0; i < tallies.length; i++) {
         if (provesHit(misses)) {
           return true;
@@ -101,7 +115,7 @@ public final class HavingEvaluator implements Evaluator {
         }
       }
     }
-    return exact(events, tallies, work) >= threshold.exact();
+    return joint(events, tallies, Distribution.Grid.EXACT, work) >= threshold.exact();
   }
 
   private boolean provesHit(double[] misses) {
@@ -124,7 +138,8 @@ public final class HavingEvaluator implements Evaluator {
     return !events.isEmpty();
   }
 
-  private double exact(EventSeries events, Tally[] tallies, WorkBudget work) {
+  /** The grid is that of the first demand which is not sure to hold. */
+private double joint(EventSeries events, Tally[] tallies, Distribution.Grid grid, WorkBudget work) {
     List<Demand> open = new ArrayList<>();
     int last = 0;
     for (int i = 0; i < tallies.length; i++) {
@@ -135,10 +150,10 @@ public final class HavingEvaluator implements Evaluator {
     }
     return switch (open.size()) {
       case 0 -> 1;
-      case 1 -> tallies[last].reaches(1, true);
+      case 1 -> tallies[last].reaches(grid.unit(), true);
       default ->
           Totals.of(rule, jointOdds, open)
-              .distribution(events, Distribution.Grid.EXACT, work)
+              .distribution(events, grid, work)
               .probability(work);
     };
   }

@@ -14,22 +14,15 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Moves one shard's idle keys from the heap to the disk, where they count as before.
+ * Keeps one shard's part of the heap within the budget, by writing keys back to the disk, where they count as before. An open key that only waits is first <em>parked</em>: closed, with a note of its undecided ends. It is opened again in turn, or by its next statement.
  *
- * <p>Old keys go well before the budget is used up, so only the rate of recent pushes can get a
- * source refused. All others go once the budget is passed by a margin, since nothing holds back a
- * backlog, a successor's fetches, or a site that ignores backpressure.
- *
- * <p>If open keys alone take too much, those that only wait for sites or in a backlog are
- * <em>parked</em>: closed, with a note of their undecided ends. They are opened again in turn, or
- * by their next statement.
+ * <p>Cold keys go well before the budget is used up, so only the rate of recent pushes can get a source refused. Any key goes once the budget is passed by a margin, since nothing holds back a backlog, a successor's fetches, or a site that ignores backpressure.
  */
-public final class KeySpiller {
+public final class KeyEvictor {
   /** A key is old if none of its pushed events was saved within this time. */
   private static final long OLD_MS = 600_000;
 
-  /** A rule that lags gives way before it is paused, and before any source is refused. */
-  private static final double SHARE_FOR_BACKLOGS = 0.85;
+  
 
   /** Sources stay refused at this share. */
   private static final double SHARE_FOR_ANY = 1.25;
@@ -37,8 +30,7 @@ public final class KeySpiller {
   /** Above this, even the keys are parked that wait for a site which is heard. */
   private static final double SHARE_FOR_WAITING = 1.5;
 
-  /** Above this, so are those that wait for a lookup, whose answer would soon be refused. */
-  private static final double SHARE_FOR_LOOKUPS = 1.625;
+  
 
   private static final double SHARE_FOR_RESUMED = 1.4;
   private static final double SHARE_SPARED = 0.125;
@@ -66,7 +58,7 @@ public final class KeySpiller {
 
   private long countedBytes;
 
-  public KeySpiller(int shard, ShardEnvironment environment, Map<Integer, LaneState> lanes) {
+  public KeyEvictor(int shard, ShardEnvironment environment, Map<Integer, LaneState> lanes) {
     this.shard = shard;
     this.environment = environment;
     this.lanes = lanes;
@@ -98,15 +90,11 @@ public final class KeySpiller {
   public void tick() {
     count();
     if (excessOver(MemoryBudget.SHARE_FOR_COLD) > 0) {
-      parkReplayed();
+      park(Tier.COLD, excessOver(MemoryBudget.SHARE_FOR_COLD));
       spillOld();
-      parkBacklogs();
       spillAny();
-      MemoryBudget memory = environment.memory();
       park(Tier.PENDING, excessOver(SHARE_FOR_ANY));
-      park(Tier.POSTPONED, excessOver(SHARE_FOR_RESUMED));
       park(Tier.WAITING, excessOver(SHARE_FOR_WAITING));
-      park(Tier.LOOKUP, excessOver(0) - (long) (SHARE_FOR_LOOKUPS * memory.quotaBytes()));
       spillAny();
     }
     long keys = openKeys();
@@ -158,66 +146,34 @@ public final class KeySpiller {
     return freed;
   }
 
-  private void parkOne(LaneState lane, OpenKey key) {
-    lane.parked().park(key);
-    isCounted = false;
-  }
-
   /**
-   * A replay names keys much faster than they are looked up. If they all stayed open, it would have
-   * to rest, and the chores of each beat would leave little time for the lookups.
-   */
-  private void parkReplayed() {
-    for (LaneState lane : lanes.values()) {
-      List<OpenKey> keys = lane.parked().candidates(Tier.REPLAYED, environment.memory()).toList();
-      keys.stream().skip(LEAST_SPARED).forEach(key -> parkOne(lane, key));
-    }
-  }
-
-  /** The keys that other rules bring would else stay open for as long as one rule lags. */
-  private void parkBacklogs() {
-    long bytes = excessOver(SHARE_FOR_BACKLOGS);
-    for (LaneState lane : lanes.values()) {
-      for (OpenKey key :
-          lane.parked()
-              .candidates(Tier.BACKLOG, environment.memory())
-              .limit(keysToFree(bytes))
-              .toList()) {
-        if (bytes > 0) {
-          bytes -= HeapUse.OPEN_KEY_BYTES + key.state.heapBytes();
-          resumedPerTick = key.isUrgent() ? resumedPerTick : 0;
-          parkOne(lane, key);
-        }
-      }
-    }
-  }
-
-  /**
-   * Only the sites that hold the most give way, and their keys that were opened first. A few stay,
-   * so that no verdict is put off for memory that something else has taken.
+   * The keys that were opened first give way, and beyond the cold ones only those of the sites that
+   * hold the most. A few stay, so that no verdict is put off for memory that others have taken.
    */
   private void park(Tier tier, long bytes) {
-    if (bytes <= 0 || lanes.isEmpty()) {
+    if (bytes <= 0 || openKeys() == 0) {
       return;
     }
     MemoryBudget memory = environment.memory();
-    Set<SiteId> heaviest = memory.use().heaviest(environment.sites());
+    Set<SiteId> heaviest = tier == Tier.COLD ? Set.of() : memory.use().heaviest(environment.sites());
     long spared =
         Math.max(LEAST_SPARED, keysIn((long) (SHARE_SPARED * budgetBytes())) / lanes.size());
     for (LaneState lane : lanes.values()) {
       List<OpenKey> keys =
           lane.parked()
               .candidates(tier, memory)
-              .filter(key -> heaviest.contains(key.state.chargedSite()))
+              .filter(key -> tier == Tier.COLD || heaviest.contains(key.state.chargedSite()))
               .limit(spared + keysToFree(bytes))
               .toList();
-      long freed = 0;
-      for (int i = 0; i < keys.size() - spared && freed < bytes; i++) {
-        freed += HeapUse.OPEN_KEY_BYTES + keys.get(i).state.heapBytes();
-        parkOne(lane, keys.get(i));
+      for (int i = 0; i < keys.size() - spared && bytes > 0; i++) {
+        OpenKey key = keys.get(i);
+        bytes -= HeapUse.OPEN_KEY_BYTES + key.state.heapBytes();
+        // Only a key that may have been resumed shows that the pace was too high.
+        boolean isNew = tier == Tier.COLD && (key.isUrgent() || key.awaitsLookup());
+        resumedPerTick = isNew ? resumedPerTick : 0;
+        lane.parked().park(key);
+        isCounted = false;
       }
-      bytes -= freed;
-      resumedPerTick = freed > 0 ? 0 : resumedPerTick;
     }
   }
 

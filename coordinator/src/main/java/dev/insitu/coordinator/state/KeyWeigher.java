@@ -1,0 +1,127 @@
+package dev.insitu.coordinator.state;
+
+import dev.insitu.protocol.bounds.WeightLevel;
+import dev.insitu.protocol.catalog.Lane;
+import dev.insitu.protocol.catalog.LaneRule;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.rules.WorkBudget;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Tells how near a key is to a hit, without an evaluation, and notes whether it is notable. */
+public final class KeyWeigher {
+  /** The most that weighing a key under one rule may take. */
+  public static final long MOST_UNITS = WorkBudget.UNITS_PER_MILLISECOND / 2;
+
+  /** What a hit needs, less a margin for rounding. */
+  static final double WHOLE = 1 - 1e-9;
+
+  /** More events than this are weighed only by an evaluation. */
+  static final int MOST_EVENTS = 1024;
+
+  /** So few events are weighed again in less time than it takes to keep their distance. */
+  private static final int FEW_EVENTS = 32;
+
+  private KeyWeigher() {}
+
+  /**
+   * Whether the key's {@link Distance} rules out a hit in these windows.
+   *
+   * @param allowed what the sites may give toward a hit beside their claims and pushed events
+   */
+  public static boolean isPlainlyClear(
+      KeyState key, Lane lane, LaneRule rule, Span ends, double allowed, WorkBudget work) {
+    Span span = ends.events(rule.withinMs());
+    double claimed = claimedPart(key, rule, span);
+    double unseen = claimed + allowed;
+    double known = key.hasEvents() ? 1 : 0;
+    boolean isClear = known + unseen < WHOLE;
+    try {
+      Distance distance =
+          known > 0 && unseen < WHOLE ? distance(key, rule, span, unseen, work) : null;
+      if (distance != null) {
+        isClear = distance.rulesOut(rule, unseen, work);
+        known = distance.part();
+      }
+    } catch (WorkBudget.Exceeded overrun) {
+      isClear = false;
+    }
+    key.notable |= claimed + known + lane.allowances() >= WHOLE;
+    return isClear;
+  }
+
+  /** Null if the events are too many. */
+  private static @Nullable Distance distance(
+      KeyState key, LaneRule rule, Span span, double unseen, WorkBudget work) {
+    for (int i = 0; i < key.distances.size(); i++) {
+      Distance kept = key.distances.get(i);
+      if (kept.rule == rule.id()
+          && kept.fromMs <= span.firstMs()
+          && kept.rulesOut(rule, unseen, work)) {
+        return kept;
+      }
+    }
+    List<PushedEvent> newer = key.eventsFrom(span.firstMs());
+    List<PushedEvent> pushed = PushedEvent.between(newer, span.firstMs(), span.lastMs());
+    if (pushed.size() > MOST_EVENTS) {
+      return null;
+    }
+    Distance distance = Distance.of(rule, span.firstMs(), pushed, unseen, work);
+    if (pushed.size() > FEW_EVENTS
+        && !key.isPaged()
+        && PushedEvent.indexOf(newer, span.lastMs() + 1) == newer.size()) {
+      key.distances.removeIf(kept -> kept.rule == rule.id());
+      key.distances.add(distance);
+    }
+    return distance;
+  }
+
+  /** Notes whether the claims that all rules share are too many for a rule that may yet join. */
+  public static void noteSharedClaims(KeyState key, Lane lane, long fromMs) {
+    double weight = lane.allowances();
+    for (KeyState.Party party : key.parties) {
+      weight += WeightLevel.weight(party.terms.shared().highest(fromMs, Time.MAX_TIME));
+    }
+    key.notable |= weight >= WHOLE;
+  }
+
+  /** Notes whether a higher allowance or a new rule could make a hit from this instant on. */
+  public static void noteNearness(KeyState key, Lane lane, long fromMs) {
+    noteSharedClaims(key, lane, fromMs);
+    for (int i = 0; i < lane.members().size() && !key.notable; i++) {
+      key.notable =
+          partOfHit(key, lane.members().get(i), Span.from(fromMs)) + lane.allowances() >= WHOLE;
+    }
+  }
+
+  /** The most that the claims in a span give toward a hit, or at least 1. */
+  private static double claimedPart(KeyState key, LaneRule rule, Span span) {
+    double part = 0;
+    for (KeyState.Party party : key.parties) {
+      part +=
+          party.isMissing(span.firstMs())
+              ? 1
+              : rule.partOfHit(party.terms.highest(rule.id(), span.firstMs(), span.lastMs()));
+    }
+    return part;
+  }
+
+  /** The same with the pushed events. */
+  static double partOfHit(KeyState key, LaneRule rule, Span span) {
+    double part = claimedPart(key, rule, span);
+    if (!key.hasEvents() || part >= 1) {
+      return part;
+    }
+    List<PushedEvent> pushed = PushedEvent.between(key.events(), span.firstMs(), span.lastMs());
+    part += pushed.size() > MOST_EVENTS ? 1 : 0;
+    WorkBudget work = WorkBudget.of(MOST_UNITS);
+    try {
+      for (int i = 0; i < pushed.size() && part < 1; i++) {
+        part += pushed.get(i).countsFor(rule, work) ? rule.partOfHit(pushed.get(i).event()) : 0;
+      }
+    } catch (WorkBudget.Exceeded overrun) {
+      return part + 1;
+    }
+    return part;
+  }
+}
