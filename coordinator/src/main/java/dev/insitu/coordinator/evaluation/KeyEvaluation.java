@@ -249,12 +249,16 @@ public final class KeyEvaluation {
 
   /** The first of the open ends at which an event is known, so that a window ends there. */
   private @Nullable Span nextEnded(Span ends) {
-    for (Span next; (next = nextOpen(all, ends, false)) != null; ) {
-      long eventMs = firstEventFrom(next.firstMs());
-      if (eventMs <= next.lastMs()) {
-        return new Span(eventMs, eventMs);
+    long eventMs = firstEventFrom(ends.firstMs());
+    while (eventMs <= Math.min(ends.lastMs(), Time.MAX_TIME - 1)) {
+      // One test tells of this end, where a search would take several.
+      Span own = nextOpen(all, new Span(eventMs, eventMs), false);
+      long laterMs = firstEventFrom(eventMs + 1);
+      if (own != null || laterMs > Math.min(ends.lastMs(), Time.MAX_TIME - 1)) {
+        return own;
       }
-      ends = new Span(eventMs, ends.lastMs());
+      Span next = nextOpen(all, new Span(laterMs, ends.lastMs()), false);
+      eventMs = next == null ? Time.MAX_TIME : firstEventFrom(next.firstMs());
     }
     return null;
   }

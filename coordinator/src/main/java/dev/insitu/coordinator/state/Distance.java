@@ -41,7 +41,11 @@ final class Distance {
         distance.part += distance.part < 1 ? rule.partOfHit(pushed.event()) : 0;
       }
     }
-    if (distance.part + unseenPart >= KeyWeigher.WHOLE) {
+    // The events of two windows together are a hit if either is near one.
+    boolean isWide =
+        !known.isEmpty()
+            && known.get(known.size() - 1).time() - known.get(0).time() > 3 * rule.withinMs() / 2;
+    if (distance.part + unseenPart >= KeyWeigher.WHOLE && !isWide) {
       distance.unseenPart = unseenPart;
       distance.headroom = rule.headroom(known, unseenPart, work);
     }
