@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.evaluation;
 
+import java.util.Iterator;
 import dev.insitu.coordinator.alerts.Evidence;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
@@ -129,8 +130,11 @@ public record EvaluationContext(
 
   /** Whether some heard site has yet to open the rule. */
   public boolean isOpening(LaneRule rule) {
-    return allowances.opened(rule) < covered.size()
-        && covered.stream().anyMatch(site -> hears(site) && allowances.of(rule, site) == null);
+    int missing = covered.size() - allowances.opened(rule);
+    for (Iterator<SiteId> each = unheard.iterator(); missing > 0 && each.hasNext(); ) {
+      missing -= allowances.of(rule, each.next()) == null ? 1 : 0;
+    }
+    return missing > 0;
   }
 
   /**

@@ -208,7 +208,7 @@ public final class RecoveryScheduler {
       stream.replay.queue(dueReplays);
       stream.replaysFirstClaims = false;
     }
-    overdue.forgetWeights(dueReplays.keySet().stream().mapToLong(Shards::only).sum());
+    dueReplays.keySet().forEach(overdue::forgetWeights);
     dueReplays.clear();
   }
 
@@ -252,7 +252,7 @@ public final class RecoveryScheduler {
   /** Counts a slot as named by one more site. */
   public void favour(int slot) {
     if (Shards.contains(dispatcher.owned(), Slots.shardOf(slot))) {
-      overdue.weigh(slot, WeightLevel.atLeast(LEAST_SUSPECT_WEIGHT));
+      overdue.weigh(slot, LEAST_SUSPECT_WEIGHT);
     }
   }
 
@@ -261,7 +261,7 @@ public final class RecoveryScheduler {
     List<Statement> mentions = new ArrayList<>(page.size());
     for (Statement statement : page) {
       if (statement instanceof Statement.Claim claim) {
-        overdue.weigh(Slots.of(claim.key()), claim.level());
+        overdue.weigh(Slots.of(claim.key()), WeightLevel.weight(claim.level()));
         mentions.add(
             new Statement.Claim(
                 claim.lane(), claim.key(), Statement.ALL_RULES, claim.fromMs(), WeightLevel.NONE));

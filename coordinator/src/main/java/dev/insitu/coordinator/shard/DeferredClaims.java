@@ -18,6 +18,8 @@ import java.util.function.Consumer;
  *
  * <p>Only a key that is near a hit can be made one by a first claim or two, and sites restate those
  * keys first. Until they have, deferred keys are still looked up, as far as there is room.
+ *
+ * <p>So it is with any key that is weighed while a site is absent, until that site's snapshot is in.
  */
 final class DeferredClaims {
   /** With claims at more sites than this, a key may be near a hit by its claims alone. */
@@ -33,6 +35,7 @@ final class DeferredClaims {
   private long fromMs = Time.MAX_TIME;
   private long sinceBeat = OpenKey.NO_BEAT;
   private boolean hasNearKeys;
+  private boolean followsReturn;
 
   DeferredClaims(Consumer<ShardOutput> output) {
     this.output = output;
@@ -43,8 +46,7 @@ final class DeferredClaims {
     if (claim.level() == WeightLevel.NONE
         || claim.level() > Lane.STANDARD_CLAIM
         || sites > MOST_SITES
-        // Its windows must outlast the load, since nothing would log their gap.
-        || claim.fromMs() < context.horizonMs() + Time.LATEST_MS / 2) {
+        || !outlastsLoad(claim.fromMs(), context.horizonMs())) {
       return false;
     }
     for (LaneRule rule : context.lane().members()) {
@@ -67,6 +69,34 @@ final class DeferredClaims {
     }
   }
 
+  /** Notes that a key has been weighed without what an absent site has said of it. */
+  void addWithoutASite(String key, Span ends) {
+    slots.set(Slots.of(key) % SLOTS);
+    fromMs = Math.min(fromMs, ends.firstMs());
+  }
+
+  /**
+   * An absent site is back. Returns whether its snapshot will stand in for a replay from the beat.
+   */
+  boolean standInForReplay(long beat, long horizonMs) {
+    if (!outlastsLoad(fromMs, horizonMs)) {
+      return false;
+    }
+    sinceBeat = Math.min(sinceBeat, beat);
+    followsReturn = true;
+    return true;
+  }
+
+  /** Nothing would log the gap of windows that expire meanwhile. */
+  private static boolean outlastsLoad(long endMs, long horizonMs) {
+    return endMs >= horizonMs + Time.LATEST_MS / 2;
+  }
+
+  /** Whether the alerts of its keys may still be on time. */
+  boolean isLive() {
+    return !followsReturn;
+  }
+
   boolean mayContain(String key) {
     return fromMs < Time.MAX_TIME && slots.get(Slots.of(key) % SLOTS);
   }
@@ -85,11 +115,17 @@ final class DeferredClaims {
     hasNearKeys = has;
   }
 
+  /** Every heard site's snapshot is in. */
+  void onLoaded() {
+    sinceBeat = OpenKey.NO_BEAT;
+    followsReturn = false;
+  }
+
+  /** So is every other site's. */
   void clear() {
     if (fromMs < Time.MAX_TIME) {
       slots = new BitSet();
       fromMs = Time.MAX_TIME;
-      sinceBeat = OpenKey.NO_BEAT;
     }
   }
 }

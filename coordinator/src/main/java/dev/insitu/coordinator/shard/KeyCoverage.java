@@ -162,7 +162,7 @@ public final class KeyCoverage {
   void setLoading(boolean stillLoading) {
     loading = stillLoading;
     if (!loading) {
-      deferred.clear();
+      deferred.onLoaded();
     }
     if (!loading && !(lookedUp.isEmpty() && underWay.isEmpty() && forParked.isEmpty())) {
       forgetLookups();

@@ -235,9 +235,11 @@ public final class LaneState {
       state.noteNearness(lane(), context.horizonMs() - lane().withinMs());
     }
     DeferredClaims deferred = coverage.deferred();
-    if (deferred.mayContain(head.key()) && !rulesInDoubt(state, deferred.ends()).isEmpty()) {
+    if (coverage.isLoading() && deferred.mayContain(head.key()) && !rulesInDoubt(state, deferred.ends()).isEmpty()) {
       key = open.reopen(head.key(), deferred.ends(), deferred.sinceBeat());
-      open.hurry(key);
+      if (deferred.isLive()) {
+ open.hurry(key);
+ }
     }
     if (key != null && isNew || head.changedFromMs() < Time.MAX_TIME) {
       open.onLoaded(site, head);
@@ -419,6 +421,9 @@ public final class LaneState {
     Span span = ends.events(lane().withinMs());
 
     state.noteSharedClaims(lane(), span.firstMs());
+    if (lacksAnUnheardSite) {
+      coverage.deferred().addWithoutASite(state.key, ends);
+    }
     List<LaneRule> doubted = new ArrayList<>(0);
     for (LaneRule rule : rules) {
       Span own = ends.within(rule.fromMs(), rule.untilMs() - 1);

@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.shard;
 
+import org.jspecify.annotations.Nullable;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.state.KeyStateStore;
 import dev.insitu.coordinator.state.Span;
@@ -118,15 +119,29 @@ final class Rescans {
 
   private List<RescanRequest.Scope> scopes = List.of();
 
+  /** It serves for all passes that may have run without an absent site's keys. */
+  private @Nullable RescanRequest lackingASite;
+
   Rescans(Map<Integer, LaneState> lanes) {
     this.lanes = lanes;
   }
 
   /** An unfinished pass of the same scope starts anew. */
   void add(RescanRequest request) {
+    RescanRequest ofAll = new RescanRequest(RescanRequest.Scope.ALL_RULES, request.fromMs(), request.sinceBeat());
+    lackingASite = lackingASite == null ? ofAll : ofAll.merge(lackingASite);
     Pass before = passes.get(request.scope());
     passes.put(request.scope(), new Pass(before == null ? request : request.merge(before.request)));
     scopes = List.copyOf(passes.keySet());
+  }
+
+  /** Makes the passes again that a site has missed, once it is back. */
+  void onAbsences(boolean anyHasEnded, boolean anyLasts) {
+    if (anyHasEnded && lackingASite != null) {
+      add(lackingASite);
+    } else if (!anyLasts && passes.isEmpty()) {
+      lackingASite = null;
+    }
   }
 
   /** Those of the unfinished passes. The list is immutable. */

@@ -163,6 +163,10 @@ final class ShardProcessor {
       coverage.forgetPartialLookups();
     }
     coverage.setLoading(Shards.contains(batch.sites().loading(), id));
+    if (!coverage.isLoading() && !progress.hasAbsentSite()) {
+      coverage.deferred().clear();
+    }
+    rescans.onAbsences(returned, progress.hasAbsentSite());
 
     recorder.update(batch.sites());
     replayed = !Shards.contains(batch.sites().replaying(), id);

@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.shard;
 
+import java.util.HashSet;
 import dev.insitu.coordinator.evaluation.SitePosition;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.protocol.clock.Time;
@@ -21,7 +22,8 @@ import java.util.stream.Stream;
  *
  * <p>A site is <em>absent</em> while it is unheard and its snapshot is unfinished. A key that is
  * evaluated then may be ruled out only for lack of what that site had said. So the site is owed a
- * replay of all sites' mentions, from the oldest that was evaluated without it.
+ * replay of all sites' mentions, from the oldest that was evaluated without it. As a rule only
+ * a later owner needs that, since this one knows which keys those were ({@link DeferredClaims}).
  */
 final class ShardProgress {
   /** The keys in a shard's checkpoint take about so many bytes. More would hold its beat back. */
@@ -33,8 +35,12 @@ final class ShardProgress {
   private final ShardEnvironment environment;
   private final Collection<LaneState> lanes;
   private final Map<SiteId, Long> owedSinceBeat = new LinkedHashMap<>();
+  private final Set<SiteId> inherited = new HashSet<>();
   private List<SiteId> absent = List.of();
   private boolean hasAskedForReplay;
+
+  /** Each absent site is owed a replay from this beat or an earlier one. */
+  private long owedToAllBeat = OpenKey.NO_BEAT;
 
   ShardProgress(
       int shard, ShardEnvironment environment, Collection<LaneState> lanes, Checkpoint start) {
@@ -48,6 +54,7 @@ final class ShardProgress {
               SiteId site = environment.sites().named(name);
               if (site != null) {
                 owedSinceBeat.put(site, beat);
+ inherited.add(site);
               }
             });
   }
@@ -60,7 +67,9 @@ final class ShardProgress {
         sites.unheard().stream()
             .filter(site -> Shards.contains(sites.positions().get(site.seat()).loading(), shard))
             .toList();
-    if (!before.containsAll(absent)) {
+    boolean isSame = absent.equals(before);
+    if (!isSame && !before.containsAll(absent)) {
+      owedToAllBeat = OpenKey.NO_BEAT;
       lanes.forEach(lane -> onOpened(lane.open().sinceBeat()));
       lanes.forEach(lane -> onOpened(lane.parked().sinceBeat()));
       lanes.forEach(lane -> onOpened(lane.coverage().deferred().sinceBeat()));
@@ -69,12 +78,20 @@ final class ShardProgress {
       Map.Entry<SiteId, Long> owed = each.next();
       SitePosition position = sites.positions().get(owed.getKey().seat());
       if (position.heard() && !Shards.contains(position.recovering(), shard)) {
-        environment.output().accept(new ShardOutput.Replay(shard, owed.getValue()));
-        hasAskedForReplay = true;
+        if (inherited.remove(owed.getKey()) || !leaveToSnapshot(owed.getValue())) {
+          environment.output().accept(new ShardOutput.Replay(shard, owed.getValue()));
+          hasAskedForReplay = true;
+        }
         each.remove();
       }
     }
-    return !absent.containsAll(before);
+    return !isSame && !absent.containsAll(before);
+  }
+
+  private boolean leaveToSnapshot(long sinceBeat) {
+    return lanes.stream()
+        .allMatch(
+            lane -> lane.coverage().deferred().standInForReplay(sinceBeat, lane.context().horizonMs()));
   }
 
   /** Whether the last {@link #update} did. */
@@ -92,7 +109,8 @@ final class ShardProgress {
 
   /** Notes that windows are to be evaluated which a replay from this beat would reopen. */
   void onOpened(long sinceBeat) {
-    if (sinceBeat != OpenKey.NO_BEAT) {
+    if (sinceBeat < owedToAllBeat) {
+      owedToAllBeat = sinceBeat;
       absent.forEach(site -> owedSinceBeat.merge(site, sinceBeat, Math::min));
     }
   }

@@ -96,7 +96,23 @@ class ShardProgressTest {
   }
 
   @Test
+  void anAbsentSitesSnapshotStandsInForItsReplayAndHoldsTheBeatBackMeanwhile() {
+    progress.update(ABSENT);
+    progress.onOpened(40);
+    lane.coverage().deferred().addWithoutASite("k", Span.from(0));
+
+    assertThat(progress.update(HEARD)).isTrue();
+
+    assertThat(output).isEmpty();
+    assertThat(checkpoint().beat()).isEqualTo(40);
+    lane.coverage().setLoading(false);
+    assertThat(checkpoint().beat()).isEqualTo(1000);
+  }
+
+  /** That is so if some of their windows may expire before its snapshot is in. */
+  @Test
   void anAbsentSiteIsOwedOneReplayFromTheOldestKeyThatWasEvaluatedWithoutIt() {
+    lane.coverage().deferred().addWithoutASite("k", Span.from(-Time.LATEST_MS));
     progress.update(ABSENT);
     progress.onOpened(40);
     progress.onOpened(50);

@@ -36,6 +36,11 @@ public interface Histories {
    */
   List<KeyHistory> bucketOf(int slot, long sinceMs);
 
+  /** If it is false, no key in this slot's bucket was mentioned since the instant. */
+  default boolean mayHaveMentioned(int slot, long sinceMs) {
+    return true;
+  }
+
   /** If it is false, no history is in this slot. */
   default boolean mayHave(int slot) {
     return true;

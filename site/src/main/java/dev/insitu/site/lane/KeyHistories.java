@@ -71,9 +71,7 @@ public final class KeyHistories implements Histories {
 
   private static final int COMMON_TERMS = 1024;
 
-  /** Knowing when its keys were last mentioned lets a scan for mentions pass over most buckets. */
   private final class Bucket extends AbstractList<KeyHistory> implements RandomAccess {
-    long mentionedMs = Time.MIN_TIME;
 
     // Those of the histories, in order.
     private final IntArrayList numbers = new IntArrayList(2);
@@ -122,6 +120,9 @@ public final class KeyHistories implements Histories {
   private final Map<Terms, Terms> commonTerms = new HashMap<>();
   private final Int2ObjectMap<Bucket> buckets = new Int2ObjectOpenHashMap<>();
 
+  /** For each bucket, so that a scan for mentions can pass over most of them. */
+  private final long[] mentionedMs = new long[Slots.END / SLOTS_PER_BUCKET];
+
   /** For each bucket, which 64ths of it are in use. Most lookups are for keys of other sites. */
   private final long[] occupied = new long[Slots.END / SLOTS_PER_BUCKET];
 
@@ -138,6 +139,7 @@ public final class KeyHistories implements Histories {
   KeyHistories(LaneEvents store, PagedLog tape) {
     this.store = store;
     this.tape = tape;
+    Arrays.fill(mentionedMs, Time.MIN_TIME);
   }
 
   @Override
@@ -193,7 +195,7 @@ public final class KeyHistories implements Histories {
   public List<KeyHistory> bucketOf(int slot, long sinceMs) {
     int number = slot / SLOTS_PER_BUCKET;
     Bucket bucket = buckets.get(number);
-    List<KeyHistory> inHeap = bucket == null || bucket.mentionedMs < sinceMs ? List.of() : bucket;
+    List<KeyHistory> inHeap = bucket == null || mentionedMs[number] < sinceMs ? List.of() : bucket;
     if (shelf == null || !shelf.has(number) || shelf.mentionedMs(number) < sinceMs) {
       return inHeap;
     }
@@ -205,8 +207,7 @@ public final class KeyHistories implements Histories {
   @Override
   public void mention(KeyHistory history, long nowMs, long fromMs) {
     history.mention(nowMs, fromMs);
-    Bucket bucket = bucketOf(history);
-    bucket.mentionedMs = Math.max(bucket.mentionedMs, nowMs);
+    noteMention(history);
     recount(history);
   }
 
@@ -233,6 +234,17 @@ public final class KeyHistories implements Histories {
   @Override
   public boolean mayHave(int slot) {
     return shelf != null || (occupied[slot / SLOTS_PER_BUCKET] & bitOf(slot)) != 0;
+  }
+
+  private void noteMention(KeyHistory history) {
+    int bucket = history.slot / SLOTS_PER_BUCKET;
+    mentionedMs[bucket] = Math.max(mentionedMs[bucket], history.mentionedMs());
+  }
+
+  @Override
+  public boolean mayHaveMentioned(int slot, long sinceMs) {
+    int bucket = slot / SLOTS_PER_BUCKET;
+    return shelf != null || (occupied[bucket] != 0 && mentionedMs[bucket] >= sinceMs);
   }
 
   private static long bitOf(int slot) {
@@ -301,8 +313,7 @@ public final class KeyHistories implements Histories {
     shelvedBytes -= history.countedBytes;
     history.countedBytes = 0;
     add(history);
-    Bucket bucket = bucketOf(history);
-    bucket.mentionedMs = Math.max(bucket.mentionedMs, history.mentionedMs());
+    noteMention(history);
   }
 
   private KeyHistory.Sent canonical(KeyHistory.Sent how) {

@@ -218,11 +218,6 @@ public final class LaneCache {
     return histories.bucketOf(slot, mentionedSinceMs);
   }
 
-  /** If it is false, no history is in this slot. */
-  public boolean mayHave(int slot) {
-    return histories.mayHave(slot);
-  }
-
   public @Nullable KeyHistory find(String key) {
     return histories.get(key);
   }

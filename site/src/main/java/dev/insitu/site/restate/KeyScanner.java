@@ -107,7 +107,7 @@ final class KeyScanner {
 
   private static boolean mayHave(LaneCache[] lanes, int slot) {
     for (LaneCache lane : lanes) {
-      if (lane.mayHave(slot)) {
+      if (lane.histories().mayHave(slot)) {
         return true;
       }
     }
@@ -122,7 +122,11 @@ final class KeyScanner {
     // A request can only name a slot, so an answer must not end within one.
     int room = Math.min(pageBytes, passed == null ? bytesLeft : Math.max(1, bytesLeft));
     int bytes = 0;
+    LaneCache[] lanes = state.lanes().toArray(LaneCache[]::new);
     for (skipUnwanted(); nextSlot < Slots.END && bytes < room && !isSpent(); skipUnwanted()) {
+      if (scan.scope() != Scan.Scope.LOOKUP) {
+ skipQuietBuckets(lanes);
+ }
       bytes += addFromBucket(statements, room - bytes);
     }
     bytesLeft -= scan.isUrgent() ? 0 : bytes;
@@ -165,11 +169,27 @@ final class KeyScanner {
     }
   }
 
+  /** Most buckets have nothing for a scan of mentions. This stops at the last of the shard. */
+  private void skipQuietBuckets(LaneCache[] lanes) {
+    int lastSlot = Slots.firstOf(Slots.shardOf(nextSlot) + 1) - KeyHistories.SLOTS_PER_BUCKET;
+    for (; nextSlot < lastSlot && passed == null; nextSlot = endOfBucket()) {
+      for (LaneCache lane : lanes) {
+        if (lane.histories().mayHaveMentioned(nextSlot, isOfMentions() ? sinceMs : Time.MIN_TIME)) {
+          return;
+        }
+      }
+    }
+  }
+
+  private int endOfBucket() {
+    return (nextSlot | KeyHistories.SLOTS_PER_BUCKET - 1) + 1;
+  }
+
   /**
    * Goes on until the next slot's bucket ends or the room is taken, and returns the bytes added.
    */
   private int addFromBucket(List<Statement> statements, int room) {
-    int endSlot = (nextSlot | KeyHistories.SLOTS_PER_BUCKET - 1) + 1;
+    int endSlot = endOfBucket();
     int bytes = 0;
     List<Found> selected = select(endSlot);
     for (Found key : selected) {

@@ -1,5 +1,6 @@
 package dev.insitu.protocol.codec.link;
 
+import dev.insitu.protocol.codec.coding.FlagModel;
 import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.cluster.FeatureLevel;
@@ -78,8 +79,11 @@ final class ControlModel {
   private final Lazy<ProtoModel> protos;
 
   private final boolean hasLongLanes;
+  private final @Nullable FlagModel repeatsSlots;
+  private List<SlotSet> lastSlots = List.of();
 
   ControlModel(Coder coder) {
+    this.repeatsSlots = coder.format() >= FeatureLevel.V9.linkFormat() ? new FlagModel(coder, 1) : null;
     this.hasLongLanes = coder.format() >= FeatureLevel.V9.linkFormat();
     this.numbers = new NumberModel(coder, last.length);
     this.hasCredits = coder.format() >= FeatureLevel.V9.linkFormat();
@@ -111,8 +115,16 @@ final class ControlModel {
         number(Field.SINCE_BEAT, given.sinceBeat()),
         number(Field.SETTLED_BEAT, given.settledBeat()),
         (int) number(Field.MOST_BYTES, given.mostBytes()),
-        counts.list(
-            0, given.slots(), BLANK_SLOTS, set -> new SlotSet(bytes.get().entry(set.bytes()))));
+        slots(given.slots()));
+  }
+
+  /** An owner sends the same lookup to each site of a teammate, and its slots cross only once. */
+  private List<SlotSet> slots(List<SlotSet> given) {
+    if (repeatsSlots == null || !repeatsSlots.code(0, given.equals(lastSlots))) {
+      lastSlots =
+          counts.list(0, given, BLANK_SLOTS, set -> new SlotSet(bytes.get().entry(set.bytes())));
+    }
+    return lastSlots;
   }
 
   Announcement code(Announcement given) {
