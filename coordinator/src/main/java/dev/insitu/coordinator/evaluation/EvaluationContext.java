@@ -1,6 +1,5 @@
 package dev.insitu.coordinator.evaluation;
 
-import java.util.Iterator;
 import dev.insitu.coordinator.alerts.Evidence;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
@@ -15,6 +14,7 @@ import dev.insitu.protocol.message.Command;
 import dev.insitu.rules.PagedList;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.WorkBudget;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;

@@ -1,14 +1,14 @@
 package dev.insitu.coordinator.recovery;
 
-import java.util.ArrayList;
-import java.util.stream.Collectors;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.cluster.Slots;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -26,7 +26,9 @@ final class OverdueLookups {
 
   /** By shard, and then by slot. */
   private final List<Int2IntMap> ranks =
-      Stream.<Int2IntMap>generate(() -> new Int2IntOpenHashMap(0)).limit(Shards.COUNT).collect(Collectors.toCollection(ArrayList::new));
+      Stream.<Int2IntMap>generate(() -> new Int2IntOpenHashMap(0))
+          .limit(Shards.COUNT)
+          .collect(Collectors.toCollection(ArrayList::new));
 
   /** By rank, each in the order of its turns. */
   private final List<IntLinkedOpenHashSet> waiting =

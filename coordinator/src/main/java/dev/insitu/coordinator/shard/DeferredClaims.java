@@ -19,7 +19,8 @@ import java.util.function.Consumer;
  * <p>Only a key that is near a hit can be made one by a first claim or two, and sites restate those
  * keys first. Until they have, deferred keys are still looked up, as far as there is room.
  *
- * <p>So it is with any key that is weighed while a site is absent, until that site's snapshot is in.
+ * <p>So it is with any key that is weighed while a site is absent, until that site's snapshot is
+ * in.
  */
 final class DeferredClaims {
   /** With claims at more sites than this, a key may be near a hit by its claims alone. */

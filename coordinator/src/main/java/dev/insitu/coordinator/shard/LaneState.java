@@ -235,11 +235,13 @@ public final class LaneState {
       state.noteNearness(lane(), context.horizonMs() - lane().withinMs());
     }
     DeferredClaims deferred = coverage.deferred();
-    if (coverage.isLoading() && deferred.mayContain(head.key()) && !rulesInDoubt(state, deferred.ends()).isEmpty()) {
+    if (coverage.isLoading()
+        && deferred.mayContain(head.key())
+        && !rulesInDoubt(state, deferred.ends()).isEmpty()) {
       key = open.reopen(head.key(), deferred.ends(), deferred.sinceBeat());
       if (deferred.isLive()) {
- open.hurry(key);
- }
+        open.hurry(key);
+      }
     }
     if (key != null && isNew || head.changedFromMs() < Time.MAX_TIME) {
       open.onLoaded(site, head);

@@ -1,6 +1,5 @@
 package dev.insitu.coordinator.shard;
 
-import org.jspecify.annotations.Nullable;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.state.KeyStateStore;
 import dev.insitu.coordinator.state.Span;
@@ -13,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A shard's passes over its keys for the rules that have asked for one. Each rule has its own, and
@@ -128,7 +128,8 @@ final class Rescans {
 
   /** An unfinished pass of the same scope starts anew. */
   void add(RescanRequest request) {
-    RescanRequest ofAll = new RescanRequest(RescanRequest.Scope.ALL_RULES, request.fromMs(), request.sinceBeat());
+    RescanRequest ofAll =
+        new RescanRequest(RescanRequest.Scope.ALL_RULES, request.fromMs(), request.sinceBeat());
     lackingASite = lackingASite == null ? ofAll : ofAll.merge(lackingASite);
     Pass before = passes.get(request.scope());
     passes.put(request.scope(), new Pass(before == null ? request : request.merge(before.request)));

@@ -1,6 +1,5 @@
 package dev.insitu.coordinator.shard;
 
-import java.util.HashSet;
 import dev.insitu.coordinator.evaluation.SitePosition;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.protocol.clock.Time;
@@ -9,6 +8,7 @@ import dev.insitu.protocol.message.Command.Checkpoint;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,8 +22,8 @@ import java.util.stream.Stream;
  *
  * <p>A site is <em>absent</em> while it is unheard and its snapshot is unfinished. A key that is
  * evaluated then may be ruled out only for lack of what that site had said. So the site is owed a
- * replay of all sites' mentions, from the oldest that was evaluated without it. As a rule only
- * a later owner needs that, since this one knows which keys those were ({@link DeferredClaims}).
+ * replay of all sites' mentions, from the oldest that was evaluated without it. As a rule only a
+ * later owner needs that, since this one knows which keys those were ({@link DeferredClaims}).
  */
 final class ShardProgress {
   /** The keys in a shard's checkpoint take about so many bytes. More would hold its beat back. */
@@ -54,7 +54,7 @@ final class ShardProgress {
               SiteId site = environment.sites().named(name);
               if (site != null) {
                 owedSinceBeat.put(site, beat);
- inherited.add(site);
+                inherited.add(site);
               }
             });
   }
@@ -91,7 +91,8 @@ final class ShardProgress {
   private boolean leaveToSnapshot(long sinceBeat) {
     return lanes.stream()
         .allMatch(
-            lane -> lane.coverage().deferred().standInForReplay(sinceBeat, lane.context().horizonMs()));
+            lane ->
+                lane.coverage().deferred().standInForReplay(sinceBeat, lane.context().horizonMs()));
   }
 
   /** Whether the last {@link #update} did. */

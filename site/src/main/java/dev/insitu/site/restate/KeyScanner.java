@@ -125,8 +125,8 @@ final class KeyScanner {
     LaneCache[] lanes = state.lanes().toArray(LaneCache[]::new);
     for (skipUnwanted(); nextSlot < Slots.END && bytes < room && !isSpent(); skipUnwanted()) {
       if (scan.scope() != Scan.Scope.LOOKUP) {
- skipQuietBuckets(lanes);
- }
+        skipQuietBuckets(lanes);
+      }
       bytes += addFromBucket(statements, room - bytes);
     }
     bytesLeft -= scan.isUrgent() ? 0 : bytes;

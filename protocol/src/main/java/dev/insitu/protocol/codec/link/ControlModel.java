@@ -1,12 +1,12 @@
 package dev.insitu.protocol.codec.link;
 
-import dev.insitu.protocol.codec.coding.FlagModel;
 import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.SlotSet;
 import dev.insitu.protocol.codec.Plain;
 import dev.insitu.protocol.codec.coding.Coder;
+import dev.insitu.protocol.codec.coding.FlagModel;
 import dev.insitu.protocol.codec.coding.NumberModel;
 import dev.insitu.protocol.codec.coding.SymbolModel;
 import dev.insitu.protocol.codec.coding.TextModel;
@@ -83,7 +83,8 @@ final class ControlModel {
   private List<SlotSet> lastSlots = List.of();
 
   ControlModel(Coder coder) {
-    this.repeatsSlots = coder.format() >= FeatureLevel.V9.linkFormat() ? new FlagModel(coder, 1) : null;
+    this.repeatsSlots =
+        coder.format() >= FeatureLevel.V9.linkFormat() ? new FlagModel(coder, 1) : null;
     this.hasLongLanes = coder.format() >= FeatureLevel.V9.linkFormat();
     this.numbers = new NumberModel(coder, last.length);
     this.hasCredits = coder.format() >= FeatureLevel.V9.linkFormat();
