@@ -15,6 +15,7 @@ import dev.insitu.connectors.Connector;
 import dev.insitu.connectors.KafkaSink;
 import dev.insitu.connectors.KafkaSource;
 import dev.insitu.coordinator.alerts.AlertPage;
+import dev.insitu.host.config.AlertChoice;
 import dev.insitu.host.config.KafkaSettings;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.rules.Schema;
@@ -213,6 +214,7 @@ class KafkaBacklogTest implements SiteApi, Connector.Assignment {
               case "nextOffset" -> LongStream.of(offsets).max().orElse(-1) + 1;
               case "seenBefore" -> Optional.of(new Seen((long) arguments[0] - 1, -1, 7));
               case "witness" -> completedFuture(witnessed.add((Seen) arguments[0]));
+              case "severityOf" -> Optional.empty();
               default -> 0L;
             };
     var coordinator =
@@ -220,10 +222,14 @@ class KafkaBacklogTest implements SiteApi, Connector.Assignment {
             Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {CoordinatorApi.class}, log);
     var kafka =
-        new KafkaSettings(
-            Map.of("bootstrap.servers", broker.address), List.of(), Optional.of(topic));
+        new KafkaSettings(Map.of("bootstrap.servers", broker.address), List.of(), List.of());
     recordsLeft = Integer.MAX_VALUE;
-    new KafkaSink(kafka, topic, coordinator, () -> completedFuture(true)).work(this);
+    new KafkaSink(
+            kafka,
+            new KafkaSettings.Sink(topic, AlertChoice.ALL),
+            coordinator,
+            () -> completedFuture(true))
+        .work(this);
   }
 
   /** The turn ends with the log. */
@@ -525,8 +531,7 @@ class KafkaBacklogTest implements SiteApi, Connector.Assignment {
     recordsLeft = records;
     var source = new KafkaSettings.Source(topic, "calls", topic + "-dead");
     var kafka =
-        new KafkaSettings(
-            Map.of("bootstrap.servers", broker.address), List.of(source), Optional.empty());
+        new KafkaSettings(Map.of("bootstrap.servers", broker.address), List.of(source), List.of());
     allocatedAtLastSave = THREADS.getCurrentThreadAllocatedBytes();
     new KafkaSource(kafka, source, this, () -> completedFuture(bookmarks)).work(this);
   }

@@ -10,12 +10,17 @@ import dev.insitu.protocol.message.AlertSummary;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Join;
+import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
+import dev.insitu.rules.Script;
+import dev.insitu.rules.Severity;
 import dev.insitu.rules.Shadow;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Renders the records of the alert log as users see them. Safe for concurrent use. */
@@ -24,10 +29,28 @@ public final class RecordJson {
   private static final ObjectMapper TREES = new ObjectMapper();
 
   private final Supplier<List<Schema>> streams;
+  private final Function<Command.Alert, Optional<Severity>> severities;
 
   /** A stream only gains columns at its end, so its latest version names those of any record. */
-  public RecordJson(Supplier<List<Schema>> streams) {
+  public RecordJson(
+      Supplier<List<Schema>> streams, Function<Command.Alert, Optional<Severity>> severities) {
     this.streams = streams;
+    this.severities = severities;
+  }
+
+  public RecordJson(CoordinatorApi coordinator) {
+    this(coordinator::streams, coordinator::severityOf);
+  }
+
+  /** For the alerts of rules that never change. */
+  public RecordJson(Script script) {
+    this(
+        script::streams,
+        alert ->
+            script.rules().stream()
+                .filter(it -> it.name().equals(alert.rule()))
+                .findAny()
+                .flatMap(Rule::severity));
   }
 
   /** The record as one line of JSON, without a line break. */
@@ -114,6 +137,7 @@ public final class RecordJson {
     json.writeStringField("id", alert.id());
     json.writeStringField("rule", Shadow.plainName(alert.rule()));
     json.writeNumberField("version", alert.version());
+    writeSeverity(json, severities.apply(alert));
     json.writeStringField("key", alert.key());
     json.writeNumberField("end", alert.endMs());
     json.writeNumberField("probability", alert.probability());
@@ -139,6 +163,12 @@ public final class RecordJson {
       }
       json.writeEndArray();
       writeTotals(json, summary);
+    }
+  }
+
+  static void writeSeverity(JsonGenerator json, Optional<Severity> severity) throws IOException {
+    if (severity.isPresent()) {
+      json.writeStringField("severity", severity.get().label());
     }
   }
 
