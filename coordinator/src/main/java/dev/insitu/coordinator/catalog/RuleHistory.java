@@ -16,6 +16,7 @@ import dev.insitu.protocol.proto.RuleStamp;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
+import dev.insitu.rules.Severity;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -45,6 +46,7 @@ public final class RuleHistory {
   private static final String SET = "rule set/";
   private static final String VERSIONS = "rule version/";
   private static final String TENURES = "rule tenure/";
+  private static final String SEVERITIES = "rule severity/";
   private static final byte[] FORGOTTEN = {};
 
   /** Two coordinators' readings of cluster time are closer than this. */
@@ -112,11 +114,28 @@ public final class RuleHistory {
     streams.stream().skip(1).forEach(further -> row.writeString(further.storedText()));
     unwritten.put(versionRow(rule.name(), version), row.toByteArray());
     held.put(new VersionId(rule.name(), version), rule);
+    // A restored log may use a number again.
+    if (rule.severity().isPresent() || get(severityRow(rule.name(), version)) != null) {
+      unwritten.put(
+          severityRow(rule.name(), version),
+          rule.severity().map(it -> Rows.of(it.name())).orElse(FORGOTTEN));
+    }
     OfName old = of(rule.name());
     long reachMs = Math.max(old.reachMs(), Math.max(rule.quietMs(), rule.withinMs()));
     unwritten.put(
         NAMES + rule.name(),
         Rows.of(Math.max(old.lastVersion(), version), old.requestedMs(), old.changedMs(), reachMs));
+  }
+
+  /**
+   * That of a version. It has a row of its own, since it is read for every record that is served.
+   */
+  public Optional<Severity> severityOf(String name, int version) {
+    Rule rule = held.get(new VersionId(name, version));
+    return rule != null
+        ? rule.severity()
+        : Optional.ofNullable(get(severityRow(name, version)))
+            .flatMap(row -> Severity.named(new String(row, UTF_8)));
   }
 
   void noteEnded(RuleVersion version, long untilMs) {
@@ -345,6 +364,10 @@ public final class RuleHistory {
 
   private static String versionRow(String name, int version) {
     return VERSIONS + version + "/" + name;
+  }
+
+  private static String severityRow(String name, int version) {
+    return SEVERITIES + version + "/" + name;
   }
 
   private static String catalogRow(long version) {
