@@ -7,3 +7,5 @@
    The smallest cluster that shows it has three real coordinators of 8 cores, small standbys, and 400 sites of one member each.
 3. **Which Java options let 18 members share 8 virtual cores through a cold start?** The probe's sites starved there, partly because these machines pay for memory that is first touched, which ours does not.
    Eight such machines answer it: four with the optimizing compiler and four without.
+4. **With that mended, does the full load hold into the storm's second window and through the hot number, and how long do takeovers of 30 million keys take?** The first probe broke down before any of these.
+   It is the same probe, with standbys of the full size.
