@@ -20,6 +20,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - [The baseline](baseline.md), and [the comparison with Flink](comparison.md).
 - [One table of obligations, and one scheduler](obligations-and-scheduler.md), in place of the shards' flags and queues.
 - [The full size](full-size.md): 400 sites on real machines, and [how such a run is checked](field-test.md).
+- [The full size, on limited lines](full-size-on-limited-lines.md): what only many machines showed.
 - [Fifty sites](fifty-sites.md) on the sharded coordinator: bytes, faults and six failures, and [what it can carry](coordinator-capacity.md).
 
 **Keeping data**
@@ -245,6 +246,7 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [A busy leader gave its site away](busy-leader-hands-over.md)
 - [On a site's full line, some answers never got their turn](turns-on-a-full-line.md)
 - [One site's backlog filled its quota, and all verdicts waited](full-quota-stalls-all-keys.md)
+- [Credits in place of dropped reports, and backpressure that did not hold](credits.md)
 - [`insitu replace` under a clock that was over 30 days ahead locked the node out](certificate-from-the-future.md)
 
 **Late answers**
