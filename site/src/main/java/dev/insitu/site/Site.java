@@ -18,6 +18,8 @@ import dev.insitu.rules.Schema;
 import dev.insitu.site.admission.AdmissionControl;
 import dev.insitu.site.admission.LoadEstimate;
 import dev.insitu.site.admission.LoadEstimator;
+import dev.insitu.site.archive.HeapStore;
+import dev.insitu.site.archive.SortedStore;
 import dev.insitu.site.filter.InvariantAudit;
 import dev.insitu.site.lane.FloodLimits;
 import dev.insitu.site.lane.LaneCache;
@@ -89,6 +91,7 @@ public final class Site {
   private @Nullable SiteState state;
 
   private SiteLists lists;
+  private SortedStore archived = new HeapStore();
   private @Nullable ListKeeper listKeeper;
 
   private WorkLimits limits = WorkLimits.USUAL;
@@ -295,6 +298,11 @@ public final class Site {
     lists = new SiteLists(new PagedLog(pages));
   }
 
+  /** Gives long lanes a store in place of the heap. Call it before the first entry. */
+  public void keepArchivesIn(SortedStore store) {
+    archived = store;
+  }
+
   public SiteLists lists() {
     return lists;
   }
@@ -368,7 +376,13 @@ public final class Site {
       forgetState();
       state =
           new SiteState(
-              topology.sites().get(position).name(), topology, floodLimits, tape, lists, start);
+              topology.sites().get(position).name(),
+              topology,
+              floodLimits,
+              tape,
+              lists,
+              archived,
+              start);
       state.indexer().setBudget(indexBudgetBytes);
       state.setLimits(limits);
       inTurn = true;
@@ -489,6 +503,7 @@ public final class Site {
   public void reset() {
     forgetState();
     lists = lists.cleared();
+    archived.clear();
   }
 
   private void forgetState() {
@@ -506,7 +521,9 @@ public final class Site {
     standDown();
   }
 
-  /** The entries before this index are no longer needed. */
+  /**
+   * The entries before this index are no longer needed, given a copy of the archives from now on.
+   */
   public long trimIndex() {
     return state == null ? 0 : trimPoints.latest(state.store().firstSeq());
   }

@@ -53,10 +53,10 @@ public final class ExplainCommand implements Callable<Integer> {
 
   @Option(
       names = "--trace",
-      paramLabel = "FILE",
+      paramLabel = "[STREAM=]FILE",
       description =
-          "Simulates the rules on this trace, alone and together, and adds each one's share of the bytes.")
-  @Nullable Path trace;
+          "Simulates the rules on this trace, alone and together, and adds each one's share of the bytes. Repeat it for several streams.")
+  @Nullable List<String> trace;
 
   @Mixin TimeUnitOption timeUnit;
 

@@ -18,6 +18,7 @@ import dev.insitu.replication.disk.LogStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -28,11 +29,15 @@ import org.slf4j.LoggerFactory;
 /**
  * What the library takes for its state machine. It passes everything on to the {@link ApplyQueue}.
  *
- * <p>A snapshot either holds the replica's files, or is a <em>marker</em> without any. A marker
- * names the last entry that may be forgotten, for a replica whose state the later entries give.
+ * <p>A snapshot either holds the replica's files, or is a <em>marker</em>. A marker names the last
+ * entry that may be forgotten, for a replica whose state the later entries give. It has any files
+ * that the replica carries over from the earlier ones.
  */
 final class StateMachineBridge extends StateMachineAdapter {
   private static final Logger LOG = LoggerFactory.getLogger(StateMachineBridge.class);
+
+  /** The file that tells a marker with files from a whole state. */
+  private static final String MARKER = "log.marker";
 
   /** Goes with an entry through the library, and takes the replica's answer back. */
   record Proposal(CompletableFuture<byte[]> answer) implements Closure {
@@ -119,7 +124,8 @@ final class StateMachineBridge extends StateMachineAdapter {
                   .saveSnapshot(last.index(), Path.of(writer.getPath()))
                   .thenApply(reached -> endOfSnapshot(last, reached))
               : CompletableFuture.completedFuture(
-                  store.log.read(marker).map(LogRecord::position).orElseThrow());
+                      store.log.read(marker).map(LogRecord::position).orElseThrow())
+                  .whenCompleteAsync((position, none) -> carry(Path.of(writer.getPath())), workers);
     } catch (IOException | RuntimeException e) {
       saved = CompletableFuture.failedFuture(e);
     }
@@ -131,6 +137,17 @@ final class StateMachineBridge extends StateMachineAdapter {
               done.run(new Status(RaftError.ECANCELED, "it was not saved"));
               return null;
             });
+  }
+
+  private void carry(Path folder) {
+    try {
+      queue.saveCarried(folder);
+      if (!SnapshotFiles.replicaFiles(folder).isEmpty()) {
+        Files.writeString(folder.resolve(MARKER), MARKER);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /**
@@ -180,6 +197,8 @@ final class StateMachineBridge extends StateMachineAdapter {
       applied = position;
       if (SnapshotFiles.replicaFiles(folder).isEmpty()) {
         queue.resumeAfter(position.index());
+      } else if (Files.exists(folder.resolve(MARKER))) {
+        queue.resumeAfter(position.index(), folder).join();
       } else {
         queue.loadSnapshot(position.index(), folder).join();
       }

@@ -24,6 +24,7 @@ import dev.insitu.coordinator.alerts.AlertPage;
 import dev.insitu.coordinator.alerts.OlderPage;
 import dev.insitu.coordinator.backtest.TaskCourier;
 import dev.insitu.coordinator.catalog.HeldRules;
+import dev.insitu.coordinator.catalog.RuleHistory;
 import dev.insitu.coordinator.catalog.RuleSet;
 import dev.insitu.coordinator.catalog.RuleStatus;
 import dev.insitu.coordinator.investigation.EventSearch;
@@ -50,6 +51,7 @@ import dev.insitu.protocol.message.PendingWindow;
 import dev.insitu.replication.ReplicatedLog;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
+import dev.insitu.rules.Shadow;
 import dev.insitu.server.alertlog.AlertLogService;
 import dev.insitu.server.list.ListService;
 import dev.insitu.server.runtime.CoreThread;
@@ -92,7 +94,6 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   private final OverviewCollector overviews;
   private final InvestigationService investigations;
   private final BacktestService backtests;
-  private final ScratchFile scratch;
   private final WorkerPool workers;
   private final RocksDbKeyDisk keyDisk;
   private final CoreThread livenessThread;
@@ -117,7 +118,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
     keyDisk =
         new RocksDbKeyDisk(
             runtime.config().data().resolve("scratch"), RocksDbKeyDisk.RESERVE_BYTES);
-    scratch = new ScratchFile(runtime.config().data().resolve("scratch/large-keys"));
+
     workers =
         new WorkerPool(
             Runtime.getRuntime().availableProcessors(),
@@ -163,9 +164,19 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
     metrics.coreGauge("insitu_unreachable_sites", "Sites not heard", () -> unreachable.size());
   }
 
+  private Optional<String> keysHindrance() {
+    return coordinator.memory().isOutOfRoom()
+        ? Optional.of("a key has outgrown its heap, and its disk is full")
+        : workers.hindrance();
+  }
+
   private void sampleLags() {
     long nowMs = runtime.nowMs();
-    List<String> rules = logService.state().rules().stream().map(it -> it.rule().name()).toList();
+    List<String> rules =
+        logService.state().rules().stream()
+            .map(it -> it.rule().name())
+            .filter(name -> !Shadow.isShadow(name))
+            .toList();
     lags.sample(coordinator.progress(nowMs), coordinator.stats(), rules, nowMs);
   }
 
@@ -176,7 +187,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
         config.topology(),
         runtime.script(),
         config.plan(),
-        MemoryBudget.forHeap(Runtime.getRuntime().maxMemory(), keyDisk, scratch),
+        MemoryBudget.forHeap(Runtime.getRuntime().maxMemory(), keyDisk),
         runtime.links(),
         logService.state(),
         logService.proposer(),
@@ -233,7 +244,6 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
     workers.close();
     keyDisk.close();
     logService.close();
-    scratch.close();
   }
 
   @Override
@@ -276,10 +286,13 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
       LivenessTracker liveness = coordinator.liveness();
       Runnable poll =
           () -> {
-            liveness.setWarm(WarmupCluster.isDone() && coordinator.hasCompiledRules());
+            liveness.setWarm(
+                WarmupCluster.isDone()
+                    && coordinator.hasCompiledRules()
+                    && !coordinator.memory().isDiskFull());
             liveness.setCommitting(runtime.log().reachesLeader(Timeouts.LOG_SILENCE_MS));
             workers.watch(monotonicMs());
-            boolean fit = runtime.hindrance().or(workers::hindrance).isEmpty();
+            boolean fit = runtime.hindrance().or(this::keysHindrance).isEmpty();
             liveness.poll(fit, monotonicMs(), runtime.nowMs());
           };
       // While the links are not read, silence says nothing, so their stalls must count as pauses.
@@ -382,7 +395,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   public Optional<String> hindrance() {
     return runtime
         .hindrance()
-        .or(workers::hindrance)
+        .or(this::keysHindrance)
         .or(
             () ->
                 coordinator
@@ -459,6 +472,11 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   @Override
   public BacktestsApi backtests() {
     return backtests;
+  }
+
+  @Override
+  public List<RuleHistory.Recorded> versionsOf(String name) {
+    return logService.state().ruleSet().history().versionsOf(name);
   }
 
   @Override
