@@ -9,3 +9,4 @@
    Eight such machines answer it: four with the optimizing compiler and four without.
 4. **With that mended, does the full load hold into the storm's second window and through the hot number, and how long do takeovers of 30 million keys take?** The first probe broke down before any of these.
    It is the same probe, with standbys of the full size.
+5. **Does a site of the largest size, with three members, get through a cold start on its line? And does a site keep what it acknowledged when its machines really lose power?** Six machines, for three minutes each.

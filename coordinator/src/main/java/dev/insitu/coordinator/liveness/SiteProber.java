@@ -77,7 +77,8 @@ final class SiteProber {
   void receive(String site, Message.ProbeAck ack, long nowMs) {
     anyAnsweredMs.put(site, nowMs);
     Probing probing = sites.get(site);
-    if (probing != null && ack.state() != Message.ProbeAck.State.FOLLOWING) {
+    // A leader that is behind with its beats may be just as late in answering its gateway.
+    if (probing != null && ack.state() == Message.ProbeAck.State.WORKING) {
       leaderAnsweredMs.put(site, nowMs);
     }
     if (probing != null
@@ -89,7 +90,7 @@ final class SiteProber {
     }
   }
 
-  /** The sites whose leaders have answered so lately that the next answer may be on its way. */
+  /** The sites whose leaders have said that they work, so lately that they may soon do so again. */
   List<String> answering(long nowMs) {
     leaderAnsweredMs.values().removeIf(atMs -> nowMs - atMs > 3 * Timeouts.ROUND_TRIP_MS);
     return List.copyOf(leaderAnsweredMs.keySet());

@@ -41,6 +41,18 @@ class SiteProberTest implements Network {
   }
 
   @Test
+  void aBusyLeadersAnswerIsNotHeldAgainstAGatewayThatHasNone() {
+    SiteProber prober = new SiteProber(TOPOLOGY, this);
+    prober.suspect(0, 0);
+    prober.suspect(1, 0);
+
+    prober.receive("s0", new Message.ProbeAck(State.BUSY), 100);
+    prober.receive("s1", new Message.ProbeAck(State.WORKING), 100);
+
+    assertThat(prober.answering(100)).containsExactly("s1");
+  }
+
+  @Test
   void noSiteVouchesForAnother() {
     assertThat(silentAfterMs(Map.of("s1a", State.WORKING))).isEqualTo(silentAfterMs(Map.of()));
   }
