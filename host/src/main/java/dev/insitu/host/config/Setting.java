@@ -95,6 +95,10 @@ final class Setting {
         .orElseThrow(() -> mistake(label + " lacks '" + name + "'", "add \"" + name + "\": ..."));
   }
 
+  boolean isList() {
+    return kind == JsonToken.START_ARRAY;
+  }
+
   List<Setting> items() {
     expect(JsonToken.START_ARRAY, "a list", "write it as [first, second, ...]");
     if (items.isEmpty()) {
