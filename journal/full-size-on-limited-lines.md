@@ -10,3 +10,4 @@
 4. **With that mended, does the full load hold into the storm's second window and through the hot number, and how long do takeovers of 30 million keys take?** The first probe broke down before any of these.
    It is the same probe, with standbys of the full size.
 5. **Does a site of the largest size, with three members, get through a cold start on its line? And does a site keep what it acknowledged when its machines really lose power?** Six machines, for three minutes each.
+6. **Does a takeover of 30 million keys end, and how late are its alerts?** The second probe broke down before its kills. This one kills early in the storm, and lasts five minutes.

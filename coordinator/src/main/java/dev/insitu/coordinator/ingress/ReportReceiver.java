@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.ingress;
 
+import java.util.function.IntFunction;
 import dev.insitu.coordinator.catalog.FilterPlanner;
 import dev.insitu.coordinator.gaps.GapTracker;
 import dev.insitu.coordinator.gateway.SiteGateway;
@@ -61,6 +62,7 @@ public final class ReportReceiver implements SiteGateway.Owner {
   private final StalledSites stalled = new StalledSites();
   private final UnansweringSites unanswering = new UnansweringSites();
 
+  private IntFunction<String> gatewayOf = position -> "";
   private long nowMs;
   private long judgedBeat;
 
@@ -116,7 +118,7 @@ public final class ReportReceiver implements SiteGateway.Owner {
       if (stream.heard
           && stream.maySendBacklog(nowMs)
           && stream.hasStarted()
-          && !isCurrent(stream)
+          && !keepsUp(stream)
           && dispatcher.owned() != Shards.NONE) {
         leaveOut(stream);
       }
@@ -180,6 +182,7 @@ public final class ReportReceiver implements SiteGateway.Owner {
 
   /** Such a site is taken back as one that was unreachable is: when it has caught up. */
   public void leaveOutStalledSites(Assignment assignment) {
+    gatewayOf = assignment::gatewayOf;
     long beat = topology.beatOf(nowMs);
     stalled.poll(dispatcher.delayMs(nowMs), nowMs);
     if (dispatcher.owned() == Shards.NONE) {
@@ -250,7 +253,12 @@ public final class ReportReceiver implements SiteGateway.Owner {
   }
 
   private boolean hasCaughtUp(SiteStream stream) {
-    return stream.isComplete() && isCurrent(stream) && !stream.isRefused;
+    return stream.isComplete() && keepsUp(stream) && !stream.isRefused;
+  }
+
+  /** A queue at its gateway, or between that and this coordinator, is not held against a site. */
+  private boolean keepsUp(SiteStream stream) {
+    return isCurrent(stream) || streams.keepsPace(stream, gatewayOf);
   }
 
   private boolean isCurrent(SiteStream stream) {

@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.ingress;
 
+import java.util.function.IntFunction;
 import dev.insitu.coordinator.evaluation.SitePosition;
 import dev.insitu.coordinator.shard.ShardBatch;
 import dev.insitu.coordinator.state.SiteId;
@@ -14,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** An owner's place in every site's reports. */
 public final class SiteStreams {
+  /** Fewer sites may well be stalled at the same time. */
+  private static final int FEWEST_TO_SET_THE_PACE = 3;
+
   private final List<SiteStream> all;
   private final @Nullable SiteStream[] bySeat;
 
@@ -70,6 +74,22 @@ public final class SiteStreams {
   ShardBatch.Sites forShards() {
     return new ShardBatch.Sites(
         positions(), unheardSites, lackingNearKeys(), loading(), unrestated(), replaying());
+  }
+
+  /** Whether the site is as far as all the heard ones that come by its gateway, however late that is. */
+  boolean keepsPace(SiteStream stream, IntFunction<String> gatewayOf) {
+    String gateway = gatewayOf.apply(all.indexOf(stream));
+    int others = 0;
+    for (int position = 0; position < all.size(); position++) {
+      SiteStream other = all.get(position);
+      if (other != stream && other.heard && gateway.equals(gatewayOf.apply(position))) {
+        if (other.closedBeat > stream.closedBeat) {
+          return false;
+        }
+        others++;
+      }
+    }
+    return others >= FEWEST_TO_SET_THE_PACE;
   }
 
   public List<SiteStream> all() {
