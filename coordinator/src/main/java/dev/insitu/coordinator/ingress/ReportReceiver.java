@@ -1,6 +1,5 @@
 package dev.insitu.coordinator.ingress;
 
-import java.util.function.IntFunction;
 import dev.insitu.coordinator.catalog.FilterPlanner;
 import dev.insitu.coordinator.gaps.GapTracker;
 import dev.insitu.coordinator.gateway.SiteGateway;
@@ -33,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.IntFunction;
 
 /**
  * Takes in this coordinator's share of each site's reports, in order and once each.

@@ -1,6 +1,5 @@
 package dev.insitu.coordinator.ingress;
 
-import java.util.function.IntFunction;
 import dev.insitu.coordinator.evaluation.SitePosition;
 import dev.insitu.coordinator.shard.ShardBatch;
 import dev.insitu.coordinator.state.SiteId;
@@ -10,6 +9,7 @@ import dev.insitu.protocol.cluster.Shards;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntFunction;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -76,7 +76,10 @@ public final class SiteStreams {
         positions(), unheardSites, lackingNearKeys(), loading(), unrestated(), replaying());
   }
 
-  /** Whether the site is as far as all the heard ones that come by its gateway, however late that is. */
+  /**
+   * Whether the site is as far as all the heard ones that come by its gateway, however late that
+   * is.
+   */
   boolean keepsPace(SiteStream stream, IntFunction<String> gatewayOf) {
     String gateway = gatewayOf.apply(all.indexOf(stream));
     int others = 0;

@@ -14,7 +14,9 @@ class SiteStreamsTest {
       new SiteStreams(
           new SiteIds(
               new Topology(
-                  IntStream.range(0, 5).mapToObj(n -> new Topology.Group("s" + n, List.of("s" + n + "a"))).toList(),
+                  IntStream.range(0, 5)
+                      .mapToObj(n -> new Topology.Group("s" + n, List.of("s" + n + "a")))
+                      .toList(),
                   List.of(new Topology.Group("here", List.of("c0", "c1"))),
                   500)));
 
