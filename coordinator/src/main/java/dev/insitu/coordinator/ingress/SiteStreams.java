@@ -9,11 +9,15 @@ import dev.insitu.protocol.cluster.Shards;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntFunction;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** An owner's place in every site's reports. */
 public final class SiteStreams {
+  /** Fewer sites may well be stalled at the same time. */
+  private static final int FEWEST_TO_SET_THE_PACE = 3;
+
   private final List<SiteStream> all;
   private final @Nullable SiteStream[] bySeat;
 
@@ -70,6 +74,25 @@ public final class SiteStreams {
   ShardBatch.Sites forShards() {
     return new ShardBatch.Sites(
         positions(), unheardSites, lackingNearKeys(), loading(), unrestated(), replaying());
+  }
+
+  /**
+   * Whether the site is as far as all the heard ones that come by its gateway, however late that
+   * is.
+   */
+  boolean keepsPace(SiteStream stream, IntFunction<String> gatewayOf) {
+    String gateway = gatewayOf.apply(all.indexOf(stream));
+    int others = 0;
+    for (int position = 0; position < all.size(); position++) {
+      SiteStream other = all.get(position);
+      if (other != stream && other.heard && gateway.equals(gatewayOf.apply(position))) {
+        if (other.closedBeat > stream.closedBeat) {
+          return false;
+        }
+        others++;
+      }
+    }
+    return others >= FEWEST_TO_SET_THE_PACE;
   }
 
   public List<SiteStream> all() {
