@@ -14,23 +14,23 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Keeps one shard's part of the heap within the budget, by writing keys back to the disk, where they count as before. An open key that only waits is first <em>parked</em>: closed, with a note of its undecided ends. It is opened again in turn, or by its next statement.
+ * Keeps one shard's part of the heap within the budget, by writing keys back to the disk, where
+ * they count as before. An open key that only waits is first <em>parked</em>: closed, with a note
+ * of its undecided ends. It is opened again in turn, or by its next statement.
  *
- * <p>Cold keys go well before the budget is used up, so only the rate of recent pushes can get a source refused. Any key goes once the budget is passed by a margin, since nothing holds back a backlog, a successor's fetches, or a site that ignores backpressure.
+ * <p>Cold keys go well before the budget is used up, so only the rate of recent pushes can get a
+ * source refused. Any key goes once the budget is passed by a margin, since nothing holds back a
+ * backlog, a successor's fetches, or a site that ignores backpressure.
  */
 public final class KeyEvictor {
   /** A key is old if none of its pushed events was saved within this time. */
   private static final long OLD_MS = 600_000;
-
-  
 
   /** Sources stay refused at this share. */
   private static final double SHARE_FOR_ANY = 1.25;
 
   /** Above this, even the keys are parked that wait for a site which is heard. */
   private static final double SHARE_FOR_WAITING = 1.5;
-
-  
 
   private static final double SHARE_FOR_RESUMED = 1.4;
   private static final double SHARE_SPARED = 0.125;
@@ -155,7 +155,8 @@ public final class KeyEvictor {
       return;
     }
     MemoryBudget memory = environment.memory();
-    Set<SiteId> heaviest = tier == Tier.COLD ? Set.of() : memory.use().heaviest(environment.sites());
+    Set<SiteId> heaviest =
+        tier == Tier.COLD ? Set.of() : memory.use().heaviest(environment.sites());
     long spared =
         Math.max(LEAST_SPARED, keysIn((long) (SHARE_SPARED * budgetBytes())) / lanes.size());
     for (LaneState lane : lanes.values()) {

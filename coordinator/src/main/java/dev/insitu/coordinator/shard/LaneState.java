@@ -1,5 +1,4 @@
 package dev.insitu.coordinator.shard;
-import dev.insitu.coordinator.state.KeyWeigher;
 
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeySnapshot;
@@ -11,6 +10,7 @@ import dev.insitu.coordinator.sent.SentRecorder;
 import dev.insitu.coordinator.sent.UnheardEvents;
 import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.coordinator.state.KeyStateStore;
+import dev.insitu.coordinator.state.KeyWeigher;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.Span;

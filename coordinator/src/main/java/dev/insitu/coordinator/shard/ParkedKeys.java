@@ -82,17 +82,20 @@ public final class ParkedKeys {
 
   private boolean isIn(Tier tier, OpenKey key) {
     EvaluationContext context = lane.context();
-    if (key.fresh != null || key.any(Obligation::isDue)) { return tier == Tier.WAITING && !key.any(
-          owed ->
-              owed == key.ofAllRules
-                  ? owed.isDue() && (key.isUrgent() || key.holdsHit) || key.awaitsLookup()
-                  : !owed.isPostponed(context) || !isLiveAtAllSites(owed.rule));
+    if (key.fresh != null || key.any(Obligation::isDue)) {
+      return tier == Tier.WAITING
+          && !key.any(
+              owed ->
+                  owed == key.ofAllRules
+                      ? owed.isDue() && (key.isUrgent() || key.holdsHit) || key.awaitsLookup()
+                      : !owed.isPostponed(context) || !isLiveAtAllSites(owed.rule));
     }
     return switch (tier) {
       case COLD ->
           key.awaitsLookup()
               ? key.origin == OpenKey.Origin.REPLAY && key.loaded.isEmpty()
-              : !key.any(owed -> owed.pending != null || owed.ends != null && !owed.isPostponed(context));
+              : !key.any(
+                  owed -> owed.pending != null || owed.ends != null && !owed.isPostponed(context));
       case PENDING -> key.isOnlyPending();
       case WAITING -> true;
     };

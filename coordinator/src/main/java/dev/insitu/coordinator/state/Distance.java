@@ -59,10 +59,10 @@ final class Distance {
   }
 
   boolean holdsEvents() {
-return !uncounted.isEmpty();
-}
+    return !uncounted.isEmpty();
+  }
 
-double part() {
+  double part() {
     return part;
   }
 

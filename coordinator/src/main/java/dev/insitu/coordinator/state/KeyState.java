@@ -1,14 +1,12 @@
 package dev.insitu.coordinator.state;
 
 import dev.insitu.protocol.bounds.Terms;
-import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.Projection;
 import dev.insitu.protocol.message.Statement;
 import dev.insitu.rules.PagedList;
-import dev.insitu.rules.WorkBudget;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -19,12 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** All that this coordinator knows of one key in one lane. It belongs to its shard's thread. */
 public final class KeyState {
-  
 
   /** A key keeps its old events until it has so many, since evicting a few saves nothing. */
   private static final int LEAST_EVICTED = 8;
-
-  
 
   /** Evicting fewer harmless events than this saves less than fetching them might cost. */
   private static final int LEAST_HARMLESS = 2;
@@ -348,8 +343,8 @@ public final class KeyState {
   }
 
   private void onShrunk() {
-// They would stay true, but hold on to events.
-distances.removeIf(Distance::holdsEvents);
+    // They would stay true, but hold on to events.
+    distances.removeIf(Distance::holdsEvents);
     heaviest = null;
     onChange.run();
   }
@@ -510,7 +505,10 @@ distances.removeIf(Distance::holdsEvents);
     Span span = Span.from(timeMs - lane.withinMs());
     if (PushedEvent.indexOf(events(), timeMs) < LEAST_HARMLESS
         || lane.members().stream()
-            .anyMatch(rule -> rule.untilMs() > timeMs && KeyWeigher.partOfHit(this, rule, span) >= KeyWeigher.WHOLE / 2)) {
+            .anyMatch(
+                rule ->
+                    rule.untilMs() > timeMs
+                        && KeyWeigher.partOfHit(this, rule, span) >= KeyWeigher.WHOLE / 2)) {
       return;
     }
     evictBefore(timeMs);
@@ -549,8 +547,6 @@ distances.removeIf(Distance::holdsEvents);
       KeyWeigher.noteNearness(this, lane, timeMs);
     }
   }
-
-  
 
   /** Has the site count as one that has spoken of the key, if only to say nothing. */
   public void addParty(SiteId site) {

@@ -1,7 +1,6 @@
 package dev.insitu.coordinator.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneSpec;
@@ -105,7 +104,8 @@ class KeyStateTest {
     state.apply(lane, new SiteId(0, "s0"), push);
     BooleanSupplier isClear =
         () ->
-            KeyWeigher.isPlainlyClear(state, 
+            KeyWeigher.isPlainlyClear(
+                state,
                 lane,
                 lane.members().get(0),
                 Span.from(0),

@@ -1,5 +1,4 @@
 package dev.insitu.rules.probability;
-import java.util.Arrays;
 
 import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Event;
@@ -10,6 +9,7 @@ import dev.insitu.rules.Rule;
 import dev.insitu.rules.Rule.Demand;
 import dev.insitu.rules.WorkBudget;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 
@@ -22,8 +22,8 @@ public final class HavingEvaluator implements Evaluator {
   /** A demand that fails, or holds, less often than this is taken never to. */
   private static final double NEVER = 1e-15;
 
-/** Demands that fail less often than this hardly lower the probability of the first. */
-private static final double CLOSE = 0.02;
+  /** Demands that fail less often than this hardly lower the probability of the first. */
+  private static final double CLOSE = 0.02;
 
   private final Rule rule;
   private final Predicate where;
@@ -66,7 +66,9 @@ private static final double CLOSE = 0.02;
   public double probability(List<Event> window, WorkBudget work) {
     EventSeries events = EventSeries.of(window);
     Tally[] tallies = new Tally[measures.size()];
-    return tallyUnlessUnder(NEVER, events, tallies, work) ? joint(events, tallies, Distribution.Grid.EXACT, work) : 0;
+    return tallyUnlessUnder(NEVER, events, tallies, work)
+        ? joint(events, tallies, Distribution.Grid.EXACT, work)
+        : 0;
   }
 
   @Override
@@ -94,7 +96,8 @@ private static final double CLOSE = 0.02;
           && units[0] == 1
           && !provesHit(misses)
           && misses[0] < Arrays.stream(misses).sum() - CLOSE
-          && joint(events, tallies, new Distribution.Grid(lastUnit, true), work) < threshold.lenient()) {
+          && joint(events, tallies, new Distribution.Grid(lastUnit, true), work)
+              < threshold.lenient()) {
         return false;
       }
       lastUnit = units.length == 0 ? 1 : units[0];
@@ -139,7 +142,8 @@ private static final double CLOSE = 0.02;
   }
 
   /** The grid is that of the first demand which is not sure to hold. */
-private double joint(EventSeries events, Tally[] tallies, Distribution.Grid grid, WorkBudget work) {
+  private double joint(
+      EventSeries events, Tally[] tallies, Distribution.Grid grid, WorkBudget work) {
     List<Demand> open = new ArrayList<>();
     int last = 0;
     for (int i = 0; i < tallies.length; i++) {
@@ -152,9 +156,7 @@ private double joint(EventSeries events, Tally[] tallies, Distribution.Grid grid
       case 0 -> 1;
       case 1 -> tallies[last].reaches(grid.unit(), true);
       default ->
-          Totals.of(rule, jointOdds, open)
-              .distribution(events, grid, work)
-              .probability(work);
+          Totals.of(rule, jointOdds, open).distribution(events, grid, work).probability(work);
     };
   }
 }

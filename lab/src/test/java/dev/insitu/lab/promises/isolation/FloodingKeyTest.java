@@ -68,8 +68,9 @@ class FloodingKeyTest {
     assertThat(stage.mostHeldBytes).isLessThan(BUDGET_BYTES * 3 / 4);
     assertThat(stage.heldBytes()).isLessThan(BUDGET_BYTES / 10);
 
-    // The other sites rule the main rule out. The pattern needs every call, under each of its filters.
-assertThat(stage.evaluating("+113")).containsOnly("probe_then_pump");
+    // The other sites rule the main rule out. The pattern needs every call, under each of its
+    // filters.
+    assertThat(stage.evaluating("+113")).containsOnly("probe_then_pump");
     assertThat(stage.status("probe_then_pump", "+113"))
         .usingRecursiveComparison()
         .ignoringFields("endMs")
