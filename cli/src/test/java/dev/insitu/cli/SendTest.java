@@ -84,6 +84,25 @@ class SendTest {
   }
 
   @Test
+  void soIsOneThatMixesRowsOfAllAges() throws IOException {
+    Random random = new Random(1);
+    Path file = append("a.csv", HEADER);
+    List<Integer> due = new ArrayList<>();
+    for (int run = 0, n = 0; run < 20; run++) {
+      site.nowMs += random.nextInt(1_500_000);
+      for (int left = random.nextInt(60); left >= 0; left--, n++) {
+        long ageMs = random.nextLong(2 * Time.LATEST_MS);
+        append("a.csv", (site.nowMs - ageMs) + ",," + n + "\n");
+        if (ageMs <= Time.LATEST_MS) {
+          due.add(n);
+        }
+      }
+      assertThat(site.send(file).err()).doesNotContain("another file");
+      assertThat(site.numbers()).isEqualTo(due);
+    }
+  }
+
+  @Test
   void badRowsOfEveryKindAreSetAsideAsTheyWereWritten() throws IOException {
     List<String> bad =
         List.of(

@@ -76,7 +76,7 @@ final class OpenFile implements Closeable {
 
   private EventFile fromTheTop(Consumer<String> notes) throws IOException {
     Lines lines = Lines.open(path.toString(), Channels.newInputStream(channel.position(0)));
-    lines.setGrowing(!complete);
+    lines.follow(!complete);
     return EventFile.open(lines, reading.stream(), reading.form(), notes);
   }
 

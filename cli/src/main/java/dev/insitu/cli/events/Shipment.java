@@ -2,20 +2,19 @@ package dev.insitu.cli.events;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.insitu.cli.client.Nodes;
+import dev.insitu.cli.events.Destination.Held;
 import dev.insitu.protocol.clock.Time;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,42 +52,6 @@ final class Shipment {
   private int heldRows;
 
   /**
-   * @param index counts the rows that leave together
-   * @param reach a batch that begins with this row ends before that index
-   */
-  private record Held(Row row, int index, int reach) {}
-
-  /** One site, and the rows that wait for it. */
-  private static final class Destination {
-    final String site;
-    final BatchKeys keys;
-    final List<Held> rows = new ArrayList<>();
-
-    /** The most rows that the site takes at once. */
-    int mostRows = MOST_ROWS;
-
-    /** The site is known to refuse what is older. */
-    long oldestMs = Long.MIN_VALUE;
-
-    Destination(String site, BatchKeys keys) {
-      this.site = site;
-      this.keys = keys;
-    }
-
-    Row row(int position) {
-      return rows.get(position).row();
-    }
-
-    boolean isTooOld(int position) {
-      return row(position).timeMs() < oldestMs;
-    }
-
-    boolean reaches(int first, int last) {
-      return last < rows.size() && rows.get(last).index() < rows.get(first).reach();
-    }
-  }
-
-  /**
    * @param parcel null for a file, which stops at a row that a site refuses for more than its age.
    *     Otherwise the id of rows in time order, of which that row and the rest are rejected.
    */
@@ -115,23 +78,11 @@ final class Shipment {
       to = new Destination(row.site(), new BatchKeys(sites.path() + header));
       destinations.put(row.site(), to);
     }
-    to.rows.add(new Held(row, heldRows, reachAfter(to.rows)));
+    to.add(row, heldRows);
     heldCharacters += row.text().length();
     if (++heldRows == MOST_ROWS || heldCharacters >= MOST_CHARACTERS) {
       flush();
     }
-  }
-
-  /**
-   * Batches are aligned to powers of two. So a later run, for which the first keys have expired,
-   * need try only 13 rows to find the start of the batch that holds a given one.
-   */
-  private int reachAfter(List<Held> before) {
-    if (before.isEmpty()) {
-      return MOST_ROWS;
-    }
-    int length = Integer.highestOneBit(heldRows ^ before.get(before.size() - 1).index());
-    return (heldRows & -length) + length;
   }
 
   private void checkSite(Row row) throws IOException {
@@ -152,7 +103,7 @@ final class Shipment {
         done.forEach(held -> to.keys.pass(held.row().text()));
         done.clear();
       }
-      to.mostRows = MOST_ROWS;
+      to.mostRows = Integer.MAX_VALUE;
     }
     heldRows = 0;
     heldCharacters = 0;
@@ -183,52 +134,92 @@ final class Shipment {
    * @return the number of rows that are settled, or 0 if the key is another file's
    */
   private int settleUnder(String key, Destination to) throws IOException, InterruptedException {
-    Set<Integer> ruledOut = new HashSet<>();
-    int count = 1;
-    while (count < to.mostRows && !to.isTooOld(0) && to.reaches(0, count) && !to.isTooOld(count)) {
-      count++;
-    }
-    while (count > 0) {
+    for (int most = to.mostRows; ; ) {
+      // An old row is sent only to learn whether its key is taken.
+      List<Held> batch = to.isTooOld(0) ? to.pick(Long.MIN_VALUE, 1) : to.pick(to.oldestMs, most);
       try {
-        post(to, count, key);
-        return count;
+        return save(to, batch, key);
       } catch (Nodes.Overloaded tooCostly) {
-        if (tooCostly.maxEvents >= count) {
+        if (tooCostly.maxEvents >= batch.size()) {
           throw new IllegalArgumentException(tooCostly.getMessage(), tooCostly);
         }
-        count = tooCostly.maxEvents;
-        to.mostRows = count;
+        most = tooCostly.maxEvents;
+        to.mostRows = most;
       } catch (Nodes.Refused refused) {
         JsonNode problem = refused.problem;
         if (problem.path("status").asInt() == KEY_IS_TAKEN) {
-          ruledOut.add(count);
-          count =
-              IntStream.of(problem.path("count").asInt(), to.rows.size())
-                  .filter(
-                      other -> other > 0 && other <= to.rows.size() && !ruledOut.contains(other))
-                  .findFirst()
-                  .orElse(0);
+          int settled = repeatEarlier(key, to, problem.path("count").asInt());
+          return settled > 0 ? settled : repeatEarlier(key, to, to.rows.size());
         } else if (problem.path("status").asInt() != BAD_BATCH) {
           throw refused;
         } else if (!agedWhileItWaited(problem)) {
-          int blamed = blamedRow(problem, to);
-          learnFrom(refused, blamed, to);
-          if (blamed <= 0) {
-            return to.isTooOld(0) ? rejectOldRows(to) : rejectAll(to, problem);
+          int blamed = blamedRow(problem, batch);
+          Matcher tooOld = TOO_OLD.matcher(problem.path("reason").asText());
+          if (blamed >= 0 && tooOld.matches()) {
+            long nowMs = Long.parseLong(tooOld.group(1));
+            to.oldestMs = Math.max(batch.get(blamed).row().timeMs() + 1, nowMs - Time.LATEST_MS);
+            if (to.isTooOld(0)) {
+              return rejectOldRows(to);
+            }
+          } else if (parcel == null) {
+            throw blamed < 0
+                ? refused
+                : mistake(batch.get(blamed).row(), problem.path("reason").asText());
+          } else if (blamed <= 0) {
+            return rejectAll(to, problem);
+          } else {
+            most = blamed;
           }
-          count = blamed;
+        }
+      }
+    }
+  }
+
+  /**
+   * Finds the batch of so many rows that has the key. Its run left out what was too old then, which
+   * is not known, but was older than the first row.
+   */
+  private int repeatEarlier(String key, Destination to, int count)
+      throws IOException, InterruptedException {
+    List<Long> limits = new ArrayList<>(List.of(Long.MIN_VALUE));
+    to.rows.stream()
+        .map(held -> held.row().timeMs())
+        .filter(timeMs -> timeMs <= to.row(0).timeMs())
+        .distinct()
+        .sorted(Comparator.reverseOrder())
+        .forEach(limits::add);
+    List<Held> tried = List.of();
+    for (long oldestMs : limits) {
+      List<Held> batch = to.pick(oldestMs, count);
+      if (batch.size() == count && !batch.equals(tried)) {
+        tried = batch;
+        try {
+          return save(to, batch, key);
+        } catch (Nodes.Refused refused) {
+          if (refused.problem.path("status").asInt() != KEY_IS_TAKEN) {
+            throw refused;
+          }
         }
       }
     }
     return 0;
   }
 
-  private void post(Destination to, int count, String key)
+  /** Rejects the rows that the batch passes over, and returns how many it settles in all. */
+  private int save(Destination to, List<Held> batch, String key)
       throws IOException, InterruptedException {
     StringBuilder body = new StringBuilder(header);
-    to.rows.subList(0, count).forEach(held -> body.append(held.row().text()));
+    batch.forEach(held -> body.append(held.row().text()));
     JsonNode receipt = sites.post(to.site, body.toString(), key);
     listener.onSaved(receipt.get("site").asText(), receipt.get("count").asLong());
+    int position = 0;
+    for (Held saved : batch) {
+      while (to.rows.get(position).index() < saved.index()) {
+        rejectAsOld(to.row(position++));
+      }
+      position++;
+    }
+    return position;
   }
 
   /** Such a refusal names no row, but that of the next try does. */
@@ -237,23 +228,12 @@ final class Shipment {
   }
 
   /** Negative if the problem names no row. */
-  private static int blamedRow(JsonNode problem, Destination to) {
+  private static int blamedRow(JsonNode problem, List<Held> batch) {
     int position = -1;
-    for (long line = 2; line <= problem.path("line").asLong() && position + 1 < to.rows.size(); ) {
-      line += to.row(++position).text().lines().count();
+    for (long line = 2; line <= problem.path("line").asLong() && position + 1 < batch.size(); ) {
+      line += batch.get(++position).row().text().lines().count();
     }
     return position;
-  }
-
-  private void learnFrom(Nodes.Refused refused, int blamed, Destination to) {
-    String reason = refused.problem.path("reason").asText();
-    Matcher tooOld = TOO_OLD.matcher(reason);
-    if (blamed >= 0 && tooOld.matches()) {
-      long nowMs = Long.parseLong(tooOld.group(1));
-      to.oldestMs = Math.max(to.row(blamed).timeMs() + 1, nowMs - Time.LATEST_MS);
-    } else if (parcel == null) {
-      throw blamed < 0 ? refused : mistake(to.row(blamed), reason);
-    }
   }
 
   /** Stops at any row with which an earlier run may have begun a batch that is not all too old. */
@@ -264,12 +244,15 @@ final class Shipment {
     }
     int count = 0;
     do {
-      Row row = to.row(count++);
-      listener.onRejected(
-          row.rejected(
-              "time " + Instant.ofEpochMilli(row.timeMs()) + " is too old: over an hour ago"));
+      rejectAsOld(to.row(count++));
     } while (count < young && !to.reaches(count, young));
     return count;
+  }
+
+  private void rejectAsOld(Row row) throws IOException {
+    listener.onRejected(
+        row.rejected(
+            "time " + Instant.ofEpochMilli(row.timeMs()) + " is too old: over an hour ago"));
   }
 
   private int rejectAll(Destination to, JsonNode problem) throws IOException {

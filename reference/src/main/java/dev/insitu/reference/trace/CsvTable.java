@@ -5,7 +5,9 @@ import de.siegmar.fastcsv.reader.CsvReader;
 import dev.insitu.ingest.BadValue;
 import dev.insitu.ingest.ColumnNames;
 import dev.insitu.ingest.CsvRow;
+import java.util.AbstractList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,7 @@ final class CsvTable implements Table {
   private final List<@Nullable String> headerCells;
   private final List<String> header = new ArrayList<>();
   private List<@Nullable String> cells = List.of();
+  private final PlainCells plainCells = new PlainCells();
   private long line;
   private String written = "";
 
@@ -36,7 +39,7 @@ final class CsvTable implements Table {
     if (hasHeader && !read()) {
       throw new TraceException(lines.source(), 1, "it is empty, and has no header");
     }
-    headerCells = hasHeader ? cells : new ArrayList<>(form.columns());
+    headerCells = new ArrayList<>(hasHeader ? cells : form.columns());
     List<String> names = new CsvRow(line, headerCells).names().stream().map(form::nameOf).toList();
     names.forEach(name -> header.add(spelling(name, names, expected)));
     for (String column : expected) {
@@ -187,12 +190,36 @@ final class CsvTable implements Table {
         return false;
       }
     }
-    cells = new ArrayList<>(cells.size());
-    for (int start = 0, end; start <= row.length(); start = end + 1) {
-      end = row.indexOf(layout.separator(), start);
-      end = end < 0 ? row.length() : end;
-      cells.add(end == start ? null : row.substring(start, end));
-    }
+    cells = plainCells.of(row, layout.separator());
     return true;
+  }
+
+  /** The cells of a row without quotes. Each is cut out only if it is asked for. */
+  private static final class PlainCells extends AbstractList<@Nullable String> {
+    private String row = "";
+    private int[] starts = new int[16];
+    private int size;
+
+    PlainCells of(String next, char separator) {
+      row = next;
+      size = 0;
+      while (starts[size] <= row.length()) {
+        int end = row.indexOf(separator, starts[size++]);
+        starts = size < starts.length ? starts : Arrays.copyOf(starts, 2 * size);
+        starts[size] = (end < 0 ? row.length() : end) + 1;
+      }
+      return this;
+    }
+
+    @Override
+    public @Nullable String get(int position) {
+      int end = starts[position + 1] - 1;
+      return starts[position] == end ? null : row.substring(starts[position], end);
+    }
+
+    @Override
+    public int size() {
+      return size;
+    }
   }
 }

@@ -29,7 +29,7 @@ public final class Lines implements Closeable {
   /**
    * A place between two lines.
    *
-   * @param checksum of all lines before it
+   * @param checksum of all lines before it if the file is followed, and otherwise 0
    */
   public record Place(long lines, long checksum) {
     public static final Place START = new Place(0, 0);
@@ -47,6 +47,7 @@ public final class Lines implements Closeable {
   private final char[] buffer = new char[BUFFER_SIZE];
   private int position;
   private int limit;
+  private boolean followed;
   private boolean growing;
 
   // The line that is being read.
@@ -119,10 +120,11 @@ public final class Lines implements Closeable {
   }
 
   /**
-   * While a file is growing, its last line counts only once it has ended. A file that is not
-   * compressed can then be read on after it has given no line.
+   * Call it before the first line is read. While a file is growing, its last line counts only once
+   * it has ended. A file that is not compressed can then be read on after it has given no line.
    */
-  public void setGrowing(boolean growing) {
+  public void follow(boolean growing) {
+    this.followed = true;
     this.growing = growing;
   }
 
@@ -209,9 +211,8 @@ public final class Lines implements Closeable {
 
   private Line end(String line, String lineBreak) {
     Place start = newest;
-    newest =
-        new Place(
-            start.lines() + 1, (start.checksum() + line.hashCode() + 1) * 0x9E3779B97F4A7C15L);
+    long checksum = followed ? (start.checksum() + line.hashCode() + 1) * 0x9E3779B97F4A7C15L : 0;
+    newest = new Place(start.lines() + 1, checksum);
     Line ended = new Line(start, newest, before, line, flaw);
     before = lineBreak;
     flaw = null;
