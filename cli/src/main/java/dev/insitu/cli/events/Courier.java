@@ -23,6 +23,12 @@ import java.util.concurrent.TimeUnit;
 final class Courier implements AutoCloseable {
   static final long RETRY_PAUSE_MS = 200;
 
+  /**
+   * A site decodes one batch while it saves another. So the halves of a large parcel leave side by
+   * side, if that can put them out of order by no more than this.
+   */
+  private static final long MOST_DISORDER_MS = 1_000;
+
   /** By then a site has forgotten the keys, so that it can't be asked. */
   private static final String IN_DOUBT =
       "its site did not confirm it within an hour, so it may or may not be saved";
@@ -30,13 +36,15 @@ final class Courier implements AutoCloseable {
   private record Report(String file, long line, long saved, long rejected) {}
 
   private final Sites sites;
+  private final Sites otherConnections;
   private final Ledger ledger;
   private final Output output;
-  private final ExecutorService thread = Executors.newSingleThreadExecutor();
+  private final ExecutorService threads = Executors.newFixedThreadPool(2);
   private Future<?> underway = CompletableFuture.completedFuture(true);
 
   Courier(Sites sites, Ledger ledger, Output output) {
-    this.sites = sites;
+    this.sites = sites.forAnotherThread();
+    this.otherConnections = sites.forAnotherThread();
     this.ledger = ledger;
     this.output = output;
   }
@@ -49,20 +57,25 @@ final class Courier implements AutoCloseable {
     }
   }
 
-  void deliver(Parcel parcel) throws InterruptedException {
+  void deliver(Parcel parcel) throws IOException, InterruptedException {
+    byte[] encoded = Ledger.encode(parcel);
     await();
     underway =
-        thread.submit(
+        threads.submit(
             () -> {
-              finish(ledger.begin(parcel));
+              finish(ledger.begin(parcel, encoded));
               return true;
             });
   }
 
   /** After this, the caller may use the ledger until the next delivery. */
   void await() throws InterruptedException {
+    resultOf(underway);
+  }
+
+  private static <T> T resultOf(Future<T> task) throws InterruptedException {
     try {
-      underway.get();
+      return task.get();
     } catch (ExecutionException failed) {
       throw new CompletionException(failed.getCause());
     }
@@ -70,9 +83,9 @@ final class Courier implements AutoCloseable {
 
   @Override
   public void close() {
-    thread.shutdownNow();
+    threads.shutdownNow();
     try {
-      thread.awaitTermination(1, TimeUnit.MINUTES);
+      threads.awaitTermination(1, TimeUnit.MINUTES);
     } catch (InterruptedException again) {
       Thread.currentThread().interrupt();
     }
@@ -80,7 +93,7 @@ final class Courier implements AutoCloseable {
 
   private void finish(Ledger.Outgoing outgoing) throws IOException, InterruptedException {
     Parcel parcel = outgoing.parcel();
-    List<Reject> rejected = new ArrayList<>(shipUntilAnswered(parcel));
+    List<Reject> rejected = ship(parcel);
     int saved = parcel.rows().size() - rejected.size();
     rejected.addAll(parcel.rejects());
     rejected.sort(Comparator.comparingLong(Reject::line));
@@ -97,32 +110,38 @@ final class Courier implements AutoCloseable {
     }
   }
 
-  private List<Reject> shipUntilAnswered(Parcel parcel) throws InterruptedException {
+  private List<Reject> ship(Parcel parcel) throws InterruptedException {
+    List<Row> rows = parcel.rows();
+    boolean dense =
+        rows.size() > Shipment.MOST_ROWS
+            && Math.abs(rows.get(rows.size() - 1).timeMs() - rows.get(0).timeMs()) <= MOST_DISORDER_MS;
+    int half = dense ? rows.size() / 2 : rows.size();
+    Future<List<Reject>> second =
+        threads.submit(() -> shipUntilAnswered(parcel, half, rows.size(), otherConnections));
+    List<Reject> rejected = new ArrayList<>(shipUntilAnswered(parcel, 0, half, sites));
+    rejected.addAll(resultOf(second));
+    return rejected;
+  }
+
+  private List<Reject> shipUntilAnswered(Parcel parcel, int from, int until, Sites to)
+      throws InterruptedException {
+    List<Row> rows = parcel.rows().subList(from, until);
     while (System.currentTimeMillis() - parcel.readMs() < Time.LATEST_MS) {
+      List<Reject> rejected = new ArrayList<>();
+      Shipment shipment =
+          new Shipment(
+              parcel.bookmark().name(), to, parcel.header(), parcel.id() + " " + from, rejected::add, output::note);
       try {
-        return ship(parcel);
+        for (Row row : rows) {
+          shipment.add(row);
+        }
+        shipment.flush();
+        return rejected;
       } catch (IOException unanswered) {
         output.note("warning: " + Failures.describe(unanswered) + "; trying again");
         Thread.sleep(RETRY_PAUSE_MS);
       }
     }
-    return parcel.rows().stream().map(row -> row.rejected(IN_DOUBT)).toList();
-  }
-
-  private List<Reject> ship(Parcel parcel) throws IOException, InterruptedException {
-    List<Reject> rejected = new ArrayList<>();
-    Shipment shipment =
-        new Shipment(
-            parcel.bookmark().name(),
-            sites,
-            parcel.header(),
-            parcel.id(),
-            rejected::add,
-            output::note);
-    for (Row row : parcel.rows()) {
-      shipment.add(row);
-    }
-    shipment.flush();
-    return rejected;
+    return rows.stream().map(row -> row.rejected(IN_DOUBT)).toList();
   }
 }

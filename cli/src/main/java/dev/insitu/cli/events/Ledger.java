@@ -65,9 +65,15 @@ final class Ledger implements Closeable {
     return Files.exists(outbox) ? Optional.of(read(outbox, Outgoing.class)) : Optional.empty();
   }
 
-  Outgoing begin(Parcel parcel) throws IOException {
+  /** Any thread may do this, the slow part of {@link #begin}. */
+  static byte[] encode(Parcel parcel) throws IOException {
+    return Output.JSON.writeValueAsBytes(parcel);
+  }
+
+  Outgoing begin(Parcel parcel, byte[] encoded) throws IOException {
     Outgoing outgoing = new Outgoing(parcel, rejectsOf(parcel).toFile().length());
-    replace(outbox, outgoing);
+    String start = "{\"rejects_bytes\":" + outgoing.rejectsBytes() + ",\"parcel\":";
+    replace(outbox, start.getBytes(UTF_8), encoded, "}".getBytes(UTF_8));
     return outgoing;
   }
 
@@ -80,7 +86,7 @@ final class Ledger implements Closeable {
     }
     Bookmark bookmark = outgoing.parcel().bookmark();
     Files.deleteIfExists(refusalOf(bookmark.name()));
-    replace(folder.resolve(bookmark.id() + BOOKMARK), bookmark);
+    replace(folder.resolve(bookmark.id() + BOOKMARK), Output.JSON.writeValueAsBytes(bookmark));
     bookmarks.put(bookmark.id(), bookmark);
     Files.delete(outbox);
   }
@@ -111,17 +117,17 @@ final class Ledger implements Closeable {
     }
   }
 
-  private void replace(Path file, Object value) throws IOException {
+  private void replace(Path file, byte[]... parts) throws IOException {
     Path draft = folder.resolve("draft");
-    writeFrom(0, draft, Output.JSON.writeValueAsBytes(value));
+    writeFrom(0, draft, parts);
     Files.move(draft, file, ATOMIC_MOVE);
     sync(folder);
   }
 
-  private static void writeFrom(long offset, Path file, byte[] bytes) throws IOException {
+  private static void writeFrom(long offset, Path file, byte[]... parts) throws IOException {
     try (FileChannel channel = FileChannel.open(file, CREATE, WRITE)) {
       channel.truncate(offset).position(channel.size());
-      Channels.newOutputStream(channel).write(bytes);
+for (byte[] part : parts) { Channels.newOutputStream(channel).write(part); }
       channel.force(false);
     }
   }

@@ -1,5 +1,7 @@
 package dev.insitu.cli.events;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 /**
  * A row of a file on its way to a site.
  *
@@ -7,6 +9,8 @@ package dev.insitu.cli.events;
  * @param text its line of a batch
  * @param written as the file has it
  */
+@JsonFormat(shape = JsonFormat.Shape.ARRAY)
+@JsonPropertyOrder({"site", "line", "time_ms", "text", "written"})
 record Row(String site, long line, long timeMs, String text, String written) {
   /** The time of a row that has none, and so is never too old. */
   static final long UNTIMED = Long.MAX_VALUE;

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * leave together, to stay near time order. Rows that are too old are passed over.
  */
 final class Shipment {
-  private static final int MOST_ROWS = 5_000;
+  static final int MOST_ROWS = 5_000;
   private static final int MOST_CHARACTERS = 1 << 20;
   private static final int BAD_BATCH = 400;
   private static final int KEY_IS_TAKEN = 422;

@@ -13,7 +13,7 @@ import java.util.Map;
 final class Sites {
   private final Target target;
   private final boolean reachesOnlyOne;
-  private final String path;
+  private final String stream;
   private final Map<String, Nodes> members = new HashMap<>();
 
   /** Names each site's last receipt, so that a site which has lost that batch notices. */
@@ -24,11 +24,15 @@ final class Sites {
   Sites(Target target, String stream) {
     this.target = target;
     this.reachesOnlyOne = !target.isLocal();
-    this.path = "/v1/streams/" + Nodes.segment(stream) + "/events";
+    this.stream = stream;
+  }
+
+  Sites forAnotherThread() {
+    return new Sites(target, stream);
   }
 
   String path() {
-    return path;
+    return "/v1/streams/" + Nodes.segment(stream) + "/events";
   }
 
   boolean reachesOnlyOne() {
@@ -68,7 +72,7 @@ final class Sites {
     // Rows that name no site must at least go where the first batch went.
     String meant = site.isEmpty() ? lastToSave : site;
     String query = meant.isEmpty() ? "" : "?site=" + Nodes.segment(meant);
-    JsonNode receipt = nodes.call("POST", path + query, csv, headers.toArray(String[]::new));
+    JsonNode receipt = nodes.call("POST", path() + query, csv, headers.toArray(String[]::new));
     lastToSave = receipt.get("site").asText();
     if (receipt.has("seen")) {
       seen.put(nodes, receipt.get("seen").asText());

@@ -46,15 +46,6 @@ class ListsOnASlowLineTest {
       stage.pass(100);
     }
     stage.pass(Timeouts.ALERT_DEADLINE_MS);
-    System.out.println(
-        "XX "
-            + count
-            + " slowest "
-            + stage.alerts().stream().mapToLong(a -> stage.servedMs(a) - a.endMs()).max()
-            + " named "
-            + stage.alerts().stream().filter(a -> !a.unheard().isEmpty()).count()
-            + " of "
-            + stage.alerts().size());
 
     assertThat(stage.alerts())
         .hasSize(MATCHES)
