@@ -38,9 +38,9 @@ public record Decision(
    */
   public record Raised(Command.Alert alert, long savedAfterMs, List<Command.Counted> counted) {}
 
-  /** Whether no end is left open, for whatever reason. */
-  public boolean isFinal() {
-    return waiting == null && pending == null && suspended == null;
+  /** The same, for ends that follow some pending ones. */
+  Decision afterPending(@Nullable Span earlier) {
+    return earlier == null ? this : leaving(waiting, earlier.hull(pending));
   }
 
   /** Whether it raises an alert, or waits for nothing slower than a beat or an urgent pull. */
@@ -53,8 +53,7 @@ public record Decision(
     return leaving(Span.hull(waiting, pending), null);
   }
 
-  /** The same, with other ends left open. */
-  Decision leaving(@Nullable Span nowWaiting, @Nullable Span nowPending) {
+  private Decision leaving(@Nullable Span nowWaiting, @Nullable Span nowPending) {
     return new Decision(
         alerts,
         nowWaiting,
@@ -65,13 +64,6 @@ public record Decision(
         needsBeat,
         cutShort,
         quietUntilMs);
-  }
-
-  /** The same, with a pull that leaves out the sites which hold floods. */
-  Decision sparingUnlimited() {
-    PullPlan sparing = pull == null ? null : pull.sparingUnlimited();
-    return new Decision(
-        alerts, waiting, pending, suspended, sparing, exhibits, needsBeat, cutShort, quietUntilMs);
   }
 
   /** The same for a longer stretch, whose later ends are left to the next turn, as is any pull. */

@@ -2,6 +2,7 @@ package dev.insitu.coordinator.shard;
 
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeySnapshot;
+import dev.insitu.coordinator.memory.HeapUse;
 import dev.insitu.coordinator.memory.LeftoverEvictor;
 import dev.insitu.coordinator.memory.MemoryBudget;
 import dev.insitu.coordinator.pull.ClaimRebalancer;
@@ -12,6 +13,7 @@ import dev.insitu.coordinator.state.KeyStateStore;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.Span;
+import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
@@ -96,6 +98,11 @@ public final class LaneState {
     }
   }
 
+  /** Whether the key must gather no flood for now. */
+  public boolean lacksRoomFor(@Nullable OpenKey key) {
+    return key != null && key.backlog.hasDropped && memory.isDiskFull();
+  }
+
   public ClaimRebalancer rebalancer() {
     return rebalancer;
   }
@@ -136,13 +143,51 @@ public final class LaneState {
     return store.keysOf(part, selection);
   }
 
+  /** About the heap that its keys take, with the work that is open on them. */
+  public long heapBytes() {
+    return store.heldBytes() + (long) HeapUse.OPEN_KEY_BYTES * open.size();
+  }
+
   public void addHeldBytes(long[] bySeat) {
     store.addHeldBytes(bySeat);
   }
 
-  /** Moves idle keys to the disk, and returns how much heap that has freed. Large ones stay. */
-  public long spill(KeyStateStore.Spill wanted, MemoryBudget memory) {
-    return store.spill(wanted, state -> open.contains(state.key) || memory.isLarge(state));
+  /** Moves idle keys to the disk, and returns how much heap that has freed. */
+  public long spill(KeyStateStore.Spill wanted) {
+    long freed = 0;
+    for (KeyState state : store.idleObjects()) {
+      if (freed < wanted.bytes() && memory.isLarge(state)) {
+        freed += state.heapBytes();
+        page(state);
+        freed -= state.heapBytes();
+      }
+    }
+    return freed + store.spill(wanted, memory::isLarge);
+  }
+
+  /** Pages a key that is too large, and returns whether it has more to write at its next turn. */
+  boolean keepWithinHeap(OpenKey key) {
+    if (memory.mayHold(key.state)) {
+      return false;
+    }
+    // A pulled event has the window before its own looked at again.
+    long neededFromMs =
+        Math.min(key.openFromMs(), context.nowMs()) - 2 * (lane().withinMs() + Time.GRAIN_MS);
+    key.state.evictBefore(Time.floor(Math.min(neededFromMs, evictBeforeMs())));
+    if (!memory.mayHold(key.state) && !page(key.state)) {
+      key.backlog.hasDropped = true;
+      memory.onNoRoomForKey();
+    }
+    return key.state.needsPaging() && !memory.isDiskFull();
+  }
+
+  /** Returns false if the events fit nowhere, and were dropped. Their sites still have them. */
+  private boolean page(KeyState state) {
+    if (memory.page(state) || memory.hasRoom()) {
+      return true;
+    }
+    state.evictBefore(Time.floor(context.nowMs()));
+    return false;
   }
 
   public void discard() {
@@ -183,7 +228,8 @@ public final class LaneState {
     OpenKey key = open.get(head.key());
     boolean again = !coverage.isLoading() || key != null && key.loaded.contains(site);
     // A snapshot reaches back less far than a lookup, and must not undo one or a fetch.
-    if (!again || state.isMissing(site, head.fromMs())) {
+    boolean isNew = !again || state.isMissing(site, head.fromMs());
+    if (isNew) {
       state.apply(lane(), site, head);
       own.forEach(statement -> state.apply(lane(), site, statement));
       state.noteNearness(lane(), context.horizonMs() - lane().withinMs());
@@ -193,9 +239,9 @@ public final class LaneState {
       key = open.reopen(head.key(), deferred.ends(), deferred.sinceBeat());
       open.hurry(key);
     }
-    if (key != null || head.changedFromMs() < Time.MAX_TIME) {
+    if (key != null && isNew || head.changedFromMs() < Time.MAX_TIME) {
       open.onLoaded(site, head);
-    } else {
+    } else if (key == null) {
       store.close(state, evictBeforeMs());
     }
   }
@@ -214,12 +260,28 @@ public final class LaneState {
         }
       }
     }
-    if (key == null && areHarmless(state, own, from)) {
+    if (isReopenedAlready(from, own)) {
+      if (key == null) {
+        store.close(state, evictBeforeMs());
+      }
+    } else if (key == null && areHarmless(state, own, from)) {
       rebalancer.shrinkClaims(state, context);
       store.close(state, evictBeforeMs());
     } else {
       own.forEach(statement -> open.onStatement(from, statement));
     }
+  }
+
+  private boolean isReopenedAlready(ShardBatch.Statements from, List<Statement.OfKey> own) {
+    if (from.kind() == ShardBatch.Kind.REPLAYED
+        && own.size() == 1
+        && own.get(0) instanceof Statement.Claim mention
+        && mention.level() == WeightLevel.NONE
+        && coverage.isNamedAgain(mention)) {
+      long sinceBeat = undecidedSinceBeat(mention.key());
+      return sinceBeat <= from.sinceBeat() || sinceBeat == OpenKey.NO_BEAT;
+    }
+    return false;
   }
 
   /**
