@@ -34,7 +34,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - Memory and processor time of [a site](site-memory-and-cpu.md) and of [a coordinator](coordinator-memory.md).
 - [A feature level](feature-level.md), so that a change of format needs no empty disks.
 - [Clients as witnesses](clients-as-witnesses.md) against a rollback.
-- [One reader for users' files](one-reader-of-files.md), and [Kafka events that went unseen](unseen-kafka-events.md).
+- [One reader for users' files](one-reader-of-files.md), [following a folder](following-a-folder.md), and [Kafka events that went unseen](unseen-kafka-events.md).
 
 **Alerts on time**
 - [Shards and budgets](shards-and-budgets.md): why a costly key delays only itself.

@@ -75,9 +75,21 @@ The next run took 60 s, but had half the traffic, as had an earlier one that too
 - **A site stayed on an old version.** A former leader's stale word reached the gateway last, and the new leader dropped the gateway's repeats in silence. The ordeal found it in its sixth seed. A refused update is now answered.
 - **A replay could differ from the live members.** It began at a whole list, knew no earlier version, and so took a late repeat of the list's very first edit. A property test found it in 2 of 150 seeds.
 
+## Transfers that held up pulls
+
+In about 150 seeds of the ordeal with lists, on lines of 1 Mbit/s, nine had late alerts, and 900000000112 named a healthy site as unheard. Its diary showed two causes.
+Each list had a window of its own, so three lists put three pieces of 65 ms each ahead of a pull. And the gateway did not count pieces among what takes up the line, so it gave that pull up after 220 ms.
+
+| `ListsOnASlowLineTest`: 1.5 MB in | 1 list | 10 lists | 100 lists |
+| --- | --- | --- | --- |
+| slowest alert, with a window for each list | 0.90 s | 1.14 s | 7.3 s, and 145 of 160 not yet raised |
+| with one window for the site | 0.90 s | 0.90 s | 1.00 s |
+| and up to 250 ms more patience behind pieces | 0.90 s | 0.90 s | 0.96 s |
+
+With the window alone, the 20 seeds from 900000000100 on kept every promise under `--apart`. The patience is there because two pieces may still be ahead of a pull.
+It is capped, since a fast line would otherwise count as busy for seconds, and a deaf site would be named late. We did not stop pieces while a pull is unanswered: in a storm one always is.
+
 ## Still open
 
-- In about 150 seeds of the ordeal with lists, no probability was wrong and no alert was missed or repeated. Nine had late alerts, and one named a healthy site as unheard. Its lines carry 1 Mbit/s.
-  Of two that were run again with short lists, one was then on time, so transfers are one cause. A site's transfers each have a window of their own, and do not give way to pulls.
 - After a restore, an operator must take a list back from a site. Doing that unasked would let one site write a list for all, and would turn expiring entries into lasting ones.
 - The rows of removed entries stay until the list's next upload.
