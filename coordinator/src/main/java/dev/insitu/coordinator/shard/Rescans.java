@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A shard's passes over its keys for the rules that have asked for one. Each rule has its own, and
@@ -118,15 +119,30 @@ final class Rescans {
 
   private List<RescanRequest.Scope> scopes = List.of();
 
+  /** It serves for all passes that may have run without an absent site's keys. */
+  private @Nullable RescanRequest lackingASite;
+
   Rescans(Map<Integer, LaneState> lanes) {
     this.lanes = lanes;
   }
 
   /** An unfinished pass of the same scope starts anew. */
   void add(RescanRequest request) {
+    RescanRequest ofAll =
+        new RescanRequest(RescanRequest.Scope.ALL_RULES, request.fromMs(), request.sinceBeat());
+    lackingASite = lackingASite == null ? ofAll : ofAll.merge(lackingASite);
     Pass before = passes.get(request.scope());
     passes.put(request.scope(), new Pass(before == null ? request : request.merge(before.request)));
     scopes = List.copyOf(passes.keySet());
+  }
+
+  /** Makes the passes again that a site has missed, once it is back. */
+  void onAbsences(boolean anyHasEnded, boolean anyLasts) {
+    if (anyHasEnded && lackingASite != null) {
+      add(lackingASite);
+    } else if (!anyLasts && passes.isEmpty()) {
+      lackingASite = null;
+    }
   }
 
   /** Those of the unfinished passes. The list is immutable. */

@@ -36,6 +36,7 @@ import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.coordinator.memory.MemoryBudget;
 import dev.insitu.host.config.Connections;
+import dev.insitu.host.config.KafkaSettings;
 import dev.insitu.host.config.NodeConfig;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.cluster.FeatureLevel;
@@ -51,6 +52,7 @@ import dev.insitu.protocol.message.PendingWindow;
 import dev.insitu.replication.ReplicatedLog;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
+import dev.insitu.rules.Severity;
 import dev.insitu.rules.Shadow;
 import dev.insitu.server.alertlog.AlertLogService;
 import dev.insitu.server.list.ListService;
@@ -217,16 +219,16 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   public List<Connector> connectors() {
     Connections connections = runtime.config().connections();
     List<Connector> connectors = new ArrayList<>();
+    for (KafkaSettings kafka : connections.kafka().stream().toList()) {
+      kafka
+          .alerts()
+          .forEach(
+              sink ->
+                  connectors.add(new KafkaSink(kafka, sink, this, () -> runtime.log().barrier())));
+    }
     connections
-        .kafka()
-        .ifPresent(
-            kafka ->
-                connectors.add(
-                    new KafkaSink(
-                        kafka, kafka.alerts().orElseThrow(), this, () -> runtime.log().barrier())));
-    connections
-        .webhook()
-        .ifPresent(webhook -> connectors.add(new Webhook(webhook, this, logService)));
+        .webhooks()
+        .forEach(it -> connectors.add(new Webhook(it, this, logService.progressOf(it.name()))));
     return connectors;
   }
 
@@ -413,9 +415,21 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   public Optional<String> warning() {
     return coordinator.liveness().isDrained()
         ? Optional.of("it is drained, and can be stopped and removed")
-        : Stream.of(lags.warning(), whyFileIsBehind(), whyFileIsAhead())
+        : Stream.of(lags.warning(), whyFileIsBehind(), whyFileIsAhead(), whyAConnectorIsIdle())
             .flatMap(Optional::stream)
             .reduce((first, second) -> first + "; " + second);
+  }
+
+  private Optional<String> whyAConnectorIsIdle() {
+    Set<String> known = logService.state().ruleSet().named().keySet();
+    return runtime
+        .config()
+        .connections()
+        .chosenRules()
+        .filter(name -> ready && !known.contains(name))
+        .findFirst()
+        .map(
+            name -> "one of its connectors chooses the rule " + name + ", which the cluster lacks");
   }
 
   private Optional<String> whyFileIsBehind() {
@@ -472,6 +486,11 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   @Override
   public BacktestsApi backtests() {
     return backtests;
+  }
+
+  @Override
+  public Optional<Severity> severityOf(Command.Alert alert) {
+    return logService.state().ruleSet().history().severityOf(alert.rule(), alert.version());
   }
 
   @Override
