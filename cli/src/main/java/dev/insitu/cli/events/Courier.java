@@ -114,7 +114,8 @@ final class Courier implements AutoCloseable {
     List<Row> rows = parcel.rows();
     boolean dense =
         rows.size() > Shipment.MOST_ROWS
-            && Math.abs(rows.get(rows.size() - 1).timeMs() - rows.get(0).timeMs()) <= MOST_DISORDER_MS;
+            && Math.abs(rows.get(rows.size() - 1).timeMs() - rows.get(0).timeMs())
+                <= MOST_DISORDER_MS;
     int half = dense ? rows.size() / 2 : rows.size();
     Future<List<Reject>> second =
         threads.submit(() -> shipUntilAnswered(parcel, half, rows.size(), otherConnections));
@@ -130,7 +131,12 @@ final class Courier implements AutoCloseable {
       List<Reject> rejected = new ArrayList<>();
       Shipment shipment =
           new Shipment(
-              parcel.bookmark().name(), to, parcel.header(), parcel.id() + " " + from, rejected::add, output::note);
+              parcel.bookmark().name(),
+              to,
+              parcel.header(),
+              parcel.id() + " " + from,
+              rejected::add,
+              output::note);
       try {
         for (Row row : rows) {
           shipment.add(row);

@@ -127,7 +127,9 @@ final class Ledger implements Closeable {
   private static void writeFrom(long offset, Path file, byte[]... parts) throws IOException {
     try (FileChannel channel = FileChannel.open(file, CREATE, WRITE)) {
       channel.truncate(offset).position(channel.size());
-for (byte[] part : parts) { Channels.newOutputStream(channel).write(part); }
+      for (byte[] part : parts) {
+        Channels.newOutputStream(channel).write(part);
+      }
       channel.force(false);
     }
   }

@@ -2,6 +2,7 @@ package dev.insitu.cli.events;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonPropertyOrder;
+
 /**
  * A row of a file on its way to a site.
  *
