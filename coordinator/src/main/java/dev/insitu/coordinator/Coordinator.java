@@ -387,6 +387,7 @@ public final class Coordinator {
     recovery.passOnProgress(nowMs);
     overload.onDelay(dispatcher.delayMs(nowMs));
     dispatcher.poll(nowMs);
+    dispatcher.followChangelogs(!isActive());
     queryClient.poll(view.assignment(), knowsWhoIsHeard(view, nowMs), nowMs);
     receiveFromSelf(nowMs);
     queryServer.poll(nowMs);

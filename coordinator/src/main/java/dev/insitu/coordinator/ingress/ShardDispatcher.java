@@ -31,10 +31,13 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
@@ -86,6 +89,7 @@ public final class ShardDispatcher {
   /** The same, once compiling has ended. */
   private volatile long compiledVersion;
 
+  private final Map<Integer, Command.Changes> heads = new HashMap<>();
   private long owned;
 
   // Sets of shards: with statements, that must hear of a change, and that have missed a move.
@@ -217,6 +221,35 @@ public final class ShardDispatcher {
       acquiredMs = nowMs;
       Shards.forEach(start.shards(), id -> shards.get(id).acquire(start, first));
     }
+  }
+
+  /** Passes the changelogs' new blocks on. Only a standby location keeps replicas. */
+  public void followChangelogs(boolean isStandby) {
+    Queue<Command.Changes> blocks = environment.alertLog().sent().changes();
+    for (Command.Changes block = blocks.poll(); block != null; block = blocks.poll()) {
+      Command.Changes last = heads.remove(block.shard());
+      if (isStandby
+          && (block.before() == Command.Changes.NO_LINK
+              || (last != null && last.link() == block.before()))) {
+        followCatalog();
+        Map<Integer, Lane> known = new HashMap<>();
+        lanes.forEach((id, entry) -> known.put(id, entry.lane));
+        heads.put(block.shard(), block);
+        shards.get(block.shard()).follow(block, known);
+      } else if (last != null) {
+        shards.get(block.shard()).dropReplica();
+      }
+    }
+  }
+
+  /** The last block of a shard whose replica can be trusted. Any other replica is dropped. */
+  public Optional<Command.Changes> claimReplica(int shard) {
+    Optional<Command.Changes> head =
+        Optional.ofNullable(heads.remove(shard)).filter(Command.Changes::isWhole);
+    if (head.isEmpty()) {
+      shards.get(shard).dropReplica();
+    }
+    return head;
   }
 
   /** Drops all other shards, and the allowances too if no more reports will come. */

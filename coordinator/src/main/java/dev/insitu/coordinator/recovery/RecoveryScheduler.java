@@ -158,9 +158,27 @@ public final class RecoveryScheduler {
     Map<Integer, Long> beats = new TreeMap<>(dueReplays);
     beats.keySet().removeIf(shard -> !Shards.contains(acquired, shard));
     beginReplays();
+    List<Command.Changes> heads = new ArrayList<>();
+    Shards.forEach(acquired, shard -> dispatcher.claimReplica(shard).ifPresent(heads::add));
     for (SiteStream stream : streams.all()) {
-      stream.recent.add(acquired, Scan.Scope.MENTIONS, topology.beatOf(nowMs - RECENT_MS));
+      long warm = Shards.NONE;
+      long sinceBeat = topology.beatOf(nowMs - RECENT_MS);
+      for (Command.Changes head : heads) {
+        if (!head.unheard().contains(stream.site.name())) {
+          warm |= Shards.only(head.shard());
+          sinceBeat = Math.min(sinceBeat, head.beat());
+        }
+      }
+      // The site restates what a replica has missed, and then need send only the other keys'
+      // claims.
+      stream.recent.add(
+          acquired, warm == Shards.NONE ? Scan.Scope.MENTIONS : Scan.Scope.MISSED, sinceBeat);
       queueSnapshot(stream, beats);
+      if (warm != Shards.NONE) {
+        stream.nearKeys.retain(~warm);
+        stream.events.retain(~warm);
+        stream.nearKeysBeat = Math.min(stream.nearKeysBeat, sinceBeat);
+      }
     }
     dispatcher.acquire(starts, nowMs);
   }

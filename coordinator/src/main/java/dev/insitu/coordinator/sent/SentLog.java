@@ -25,8 +25,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -66,6 +68,7 @@ public final class SentLog implements StateHandler {
   final SentIndex index = new SentIndex(this);
   final Overlaps overlaps;
   private final Format8Rows format8;
+  private final Queue<Command.Changes> changes = new ConcurrentLinkedQueue<>();
   private final KeyValueStore store;
   private final CatalogState catalog;
   private final LongSupplier appliedIndex;
@@ -97,9 +100,15 @@ public final class SentLog implements StateHandler {
   @Override
   public void register(CommandRouter router) {
     router.on(Block.class, this::add);
+    router.on(Command.Changes.class, (batch, block) -> changes.add(block));
     router.on(Command.Fence.class, this::setFence);
     router.on(Command.Sent.class, format8::add);
     router.on(Command.Known.class, format8::add);
+  }
+
+  /** The blocks of the changelogs that have yet to be passed to their replicas. */
+  public Queue<Command.Changes> changes() {
+    return changes;
   }
 
   public Format8Rows format8() {

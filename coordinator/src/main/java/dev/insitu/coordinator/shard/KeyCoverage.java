@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -35,6 +36,7 @@ public final class KeyCoverage {
 
   private final DeferredClaims deferred;
   private boolean loading = true;
+  private Set<String> warm = Set.of();
 
   KeyCoverage(Consumer<ShardOutput> output) {
     this.output = output;
@@ -79,7 +81,12 @@ public final class KeyCoverage {
   }
 
   boolean wasLookedUp(String key) {
-    return !lookedUp.isEmpty() && lookedUp.contains(Slots.of(key));
+    return warm.contains(key) || (!lookedUp.isEmpty() && lookedUp.contains(Slots.of(key)));
+  }
+
+  /** The changelog has brought all that the heard sites have said of these keys. */
+  void setWarm(Set<String> keys) {
+    warm = keys;
   }
 
   /** Has the key looked up, unless it is complete. Returns whether it is. */
@@ -143,6 +150,7 @@ public final class KeyCoverage {
    * snapshot would, and it must answer those that are under way.
    */
   void forgetPartialLookups() {
+    warm = Set.of();
     lackingASite.forEach((int slot) -> lookedUp.remove(slot));
     lackingASite = new IntOpenHashSet();
   }

@@ -2,12 +2,14 @@ package dev.insitu.coordinator.shard;
 
 import dev.insitu.coordinator.pending.PendingWindowScan;
 import dev.insitu.coordinator.sent.Outbox;
+import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.KeyStatus;
 import dev.insitu.protocol.message.PendingPage;
 import dev.insitu.protocol.message.PendingWindow;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -41,6 +43,7 @@ public final class Shard {
   private final Queue<RescanRequest.Scope> postedRescans = new ConcurrentLinkedQueue<>();
 
   private @Nullable ShardProcessor processor;
+  private NearKeyReplica replica;
   private volatile List<RescanRequest.Scope> rescanning = List.of();
 
   private volatile Interest interest = Interest.STATEMENTS;
@@ -61,6 +64,7 @@ public final class Shard {
   public Shard(int id, ShardEnvironment environment) {
     this.id = id;
     this.environment = environment;
+    this.replica = new NearKeyReplica(environment);
   }
 
   public Interest interest() {
@@ -89,7 +93,23 @@ public final class Shard {
 
   /** Starts to evaluate, with no state but the checkpoint. The batch gives the lanes. */
   public void acquire(Command.Checkpoint start, ShardBatch first) {
-    post(() -> processor = new ShardProcessor(id, environment, start, first, this::post));
+    post(
+        () -> {
+          processor = new ShardProcessor(id, environment, start, first, this::post, replica);
+          replica = new NearKeyReplica(environment);
+        });
+  }
+
+  /** Takes the next block of the changelog, while another location owns the shard. */
+  public void follow(Command.Changes block, Map<Integer, Lane> lanes) {
+    if (block.before() == Command.Changes.NO_LINK) {
+      dropReplica();
+    }
+    post(() -> replica.apply(block, lanes));
+  }
+
+  public void dropReplica() {
+    post(() -> replica = new NearKeyReplica(environment));
   }
 
   /** Drops all state, as another coordinator has taken the shard. */

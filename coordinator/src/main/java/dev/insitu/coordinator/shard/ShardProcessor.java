@@ -14,6 +14,7 @@ import dev.insitu.coordinator.state.KeyStateStore;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.Span;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Statement;
@@ -61,6 +62,8 @@ final class ShardProcessor {
   private final Rescans rescans = new Rescans(lanes);
   private final OwedReplay owedReplay = new OwedReplay(lanes.values());
   private final SentRecorder recorder;
+  private final NearKeyReplica replica;
+  private final ChangelogWriter changelog;
   private final AbsentKeyScan absentScan;
   private final ListedWindows listed;
   private final ListedKeyScan listedScan;
@@ -96,8 +99,11 @@ final class ShardProcessor {
       ShardEnvironment environment,
       Command.Checkpoint start,
       ShardBatch first,
-      Executor mailbox) {
+      Executor mailbox,
+      NearKeyReplica replica) {
     this.id = id;
+    this.replica = replica;
+    this.changelog = new ChangelogWriter(id, environment, lanes.values(), replica);
     this.environment = environment;
     this.mailbox = mailbox;
     this.coverage = new KeyCoverage(environment.output());
@@ -117,6 +123,7 @@ final class ShardProcessor {
             environment,
             mailbox);
     this.spiller = new KeySpiller(id, environment, lanes);
+    coverage.setWarm(replica.keys);
     addJobs();
     first.contexts().forEach(this::addLane);
     for (Command.Checkpoint.OpenKey open : start.openKeys()) {
@@ -170,6 +177,9 @@ final class ShardProcessor {
       moved = true;
       positions = batch.sites().positions();
       revisions.wake();
+      if (environment.alertLog().catalog().level().allows(FeatureLevel.V9)) {
+        changelog.onBatch(batch.sites(), nowMs);
+      }
       listed.retry();
     }
     queries.wakeAll();
@@ -190,6 +200,7 @@ final class ShardProcessor {
       }
       LaneState lane = lanes.get(head.lane());
       if (lane != null && lane.lane().covers(statements.site().name())) {
+        changelog.take(statements, list.subList(first, end));
         lane.apply(statements, list.subList(first, end));
       }
     }
@@ -416,7 +427,7 @@ final class ShardProcessor {
     LaneState state =
         new LaneState(
             context.forShard(id),
-            new KeyStateStore(environment.sites(), environment.memory().spillArea()),
+            replica.storeOf(context.lane().id()),
             recorder,
             new UnheardEvents(id, context.lane(), environment),
             coverage);

@@ -15,6 +15,7 @@ import dev.insitu.protocol.message.Projection;
 import dev.insitu.protocol.proto.CommandBody;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Value;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -70,6 +71,7 @@ public final class CommandCodec {
   private static final int ALERT_WITH_SUMMARY = 90;
   private static final int BLOCK = 51;
   private static final int FENCE = 52;
+  private static final int CHANGES = 53;
 
   /** Far more than any stream has. It bounds what a garbled entry can allocate. */
   private static final int MOST_COLUMNS = 1 << 12;
@@ -119,6 +121,7 @@ public final class CommandCodec {
       level = level.max(since);
     }
 
+    @SuppressWarnings("ByteBufferBackingArray") // It wraps a whole array.
     void command(Command command) {
       if (command instanceof Command.Envelope envelope) {
         needs(FeatureLevel.V9);
@@ -270,6 +273,16 @@ public final class CommandCodec {
         out.writeBoolean(block.keptLong());
         out.writeList(block.events(), this::sentEvent);
         out.writeList(block.marks(), this::mark);
+      } else if (command instanceof Command.Changes changes) {
+        needs(FeatureLevel.V9);
+        out.writeByte(CHANGES);
+        out.writeByte(changes.shard());
+        out.writeLong(changes.before());
+        out.writeLong(changes.link());
+        out.writeSignedLong(changes.beat());
+        out.writeBoolean(changes.isWhole());
+        out.writeList(changes.unheard(), this::name);
+        out.writeBytes(changes.statements().array());
       } else if (command instanceof Command.Fence fence) {
         needs(FeatureLevel.V9);
         out.writeByte(FENCE);
@@ -512,6 +525,15 @@ public final class CommandCodec {
                 in.readBoolean(),
                 in.readList(this::sentEvent),
                 in.readList(this::mark));
+        case CHANGES ->
+            new Command.Changes(
+                in.readByte(),
+                in.readLong(),
+                in.readLong(),
+                in.readSignedLong(),
+                in.readBoolean(),
+                in.readList(this::name),
+                ByteBuffer.wrap(in.readBytes()));
         case FENCE -> new Command.Fence(in.readVarLong());
         case SENT -> new Command.Sent(in.readSignedLong(), in.readList(this::mark));
         default -> throw new UnknownFormatException("commands of kind " + kind);

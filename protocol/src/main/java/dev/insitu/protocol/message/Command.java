@@ -9,6 +9,7 @@ import dev.insitu.protocol.proto.CommandBody;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.KeyedHash;
 import dev.insitu.rules.Schema;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -416,6 +417,25 @@ public sealed interface Command {
     public SentEvent times(int count) {
       return new SentEvent(stream, event, columns, count);
     }
+  }
+
+  /**
+   * One block of a shard's changelog. With those before it, it has all that was said of the near
+   * keys before a beat, but by the unheard sites.
+   *
+   * @param before the link of the block before it
+   * @param isWhole whether the owner had loaded the shard
+   */
+  record Changes(
+      int shard,
+      long before,
+      long link,
+      long beat,
+      boolean isWhole,
+      List<String> unheard,
+      ByteBuffer statements)
+      implements Command {
+    public static final long NO_LINK = 0;
   }
 
   /** The owner of the alerts that follow in this entry had read so many blocks of the log. */
