@@ -427,7 +427,7 @@ final class ShardProcessor {
     LaneState state =
         new LaneState(
             context.forShard(id),
-            replica.storeOf(context.lane().id()),
+            environment, replica.storeOf(context.lane().id()),
             recorder,
             new UnheardEvents(id, context.lane(), environment),
             coverage);

@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.shard;
 
+import dev.insitu.coordinator.state.KeyStateStore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.coordinator.evaluation.EvaluationContext;
@@ -12,7 +13,6 @@ import dev.insitu.coordinator.log.InMemoryStore;
 import dev.insitu.coordinator.memory.MemoryBudget;
 import dev.insitu.coordinator.sent.SentRecorder;
 import dev.insitu.coordinator.sent.UnheardEvents;
-import dev.insitu.coordinator.state.KeyStateStore;
 import dev.insitu.coordinator.state.SiteIds;
 import dev.insitu.coordinator.state.Span;
 import dev.insitu.protocol.catalog.Plan;
@@ -149,8 +149,8 @@ class ShardProgressTest {
     dispatcher.followCatalog();
     return new LaneState(
         dispatcher.contexts(0).get(0),
-        new KeyStateStore(SITES),
-        new SentRecorder(0, environment, List.of(), RECEIVED),
+        environment,
+        new KeyStateStore(SITES), new SentRecorder(0, environment, List.of(), RECEIVED),
         new UnheardEvents(0, dispatcher.contexts(0).get(0).lane(), environment),
         new KeyCoverage(output::add));
   }
