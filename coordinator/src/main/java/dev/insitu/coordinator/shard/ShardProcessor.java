@@ -200,13 +200,19 @@ final class ShardProcessor {
       }
       LaneState lane = lanes.get(head.lane());
       if (lane != null && lane.lane().covers(statements.site().name())) {
-        changelog.take(statements, list.subList(first, end));
-        lane.apply(statements, list.subList(first, end));
+        List<Statement.OfKey> own = withoutIdleHead(list.subList(first, end), statements.kind());
+changelog.take(statements, own); lane.apply(statements, own);
       }
     }
   }
 
-  /** The scan is not over until all keys are loaded. */
+  /** A first claim that a replica has missed is deferred like any other, and needs no lookup. */
+private List<Statement.OfKey> withoutIdleHead(List<Statement.OfKey> own, ShardBatch.Kind kind) {
+return kind == ShardBatch.Kind.RESTATED && own.size() == 2 && own.get(0) instanceof Statement.Resend head && head.fromMs() == Time.MIN_TIME
+ && own.get(1) instanceof Statement.Claim && !coverage.isComplete(head.key()) ? own.subList(1, 2) : own;
+}
+
+/** The scan is not over until all keys are loaded. */
   void rescan(RescanRequest request) {
     progress.onOpened(request.sinceBeat());
     rescans.add(request);
