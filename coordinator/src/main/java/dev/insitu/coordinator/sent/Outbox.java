@@ -15,8 +15,9 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.Deque;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -59,6 +60,8 @@ public final class Outbox {
     private final long sinceBeat;
     private final boolean isFormat8;
     private final int bytes;
+    private final int seat;
+    private final long timeMs;
     private State state = State.WAITING;
     private @Nullable CompletableFuture<Void> logged;
 
@@ -83,10 +86,8 @@ public final class Outbox {
         size += KeyStateStore.OBJECT_BYTES * (PushedEvent.unitsOf(sent.event().values()) - 1);
       }
       this.bytes = size;
-    }
-
-    private long timeMs() {
-      return block.events().isEmpty() ? 0 : block.events().get(0).event().time();
+      this.seat = site.seat();
+      this.timeMs = block.events().isEmpty() ? 0 : block.events().get(0).event().time();
     }
   }
 
@@ -101,11 +102,14 @@ public final class Outbox {
   }
 
   private static final Comparator<Part> ORDER =
-      Comparator.<Part>comparingInt(part -> part.site.seat()).thenComparingLong(Part::timeMs);
+      Comparator.<Part>comparingInt(part -> part.seat).thenComparingLong(part -> part.timeMs);
 
   /** By shard, the oldest first. Logged parts leave only from the front. */
   private final List<Deque<Part>> byShard =
       Stream.<Deque<Part>>generate(ArrayDeque::new).limit(Shards.COUNT).toList();
+
+  /** The same by key. */
+  private final Map<String, Deque<Part>> byKey = new HashMap<>();
 
   // Both may also hold parts that have been taken out of their turn.
   private final List<Part> gathering = new ArrayList<>();
@@ -124,6 +128,7 @@ public final class Outbox {
       return;
     }
     byShard.get(part.shard).add(part);
+    byKey.computeIfAbsent(part.key, unused -> new ArrayDeque<>(1)).add(part);
     gathering.add(part);
     partsBySite.addTo(part.site.name(), 1);
     bytes += part.bytes;
@@ -144,7 +149,7 @@ public final class Outbox {
   /** Completes when the log has all that these keys have here now. That goes first, and at once. */
   public synchronized CompletableFuture<Void> whenLogged(Collection<String> keys) {
     List<CompletableFuture<Void>> awaited = new ArrayList<>();
-    for (Part part : partsOf(new HashSet<>(keys))) {
+    for (Part part : keys.stream().flatMap(this::partsOf).toList()) {
       if (part.logged == null) {
         part.logged = new CompletableFuture<>();
         due.addFirst(part);
@@ -210,26 +215,36 @@ public final class Outbox {
    * may be lost while a later one is not. A flood waits for its turn, and marks stand in for it.
    */
   public synchronized Taken takeAll(List<Shown> shown) {
-    Set<String> keys = new HashSet<>();
-    shown.forEach(one -> keys.addAll(one.keys()));
-    Object2IntOpenHashMap<String> bytesByKey = new Object2IntOpenHashMap<>();
     List<Part> taken = new ArrayList<>();
     List<Part> sent = new ArrayList<>();
-    for (Part part : partsOf(keys)) {
-      if (bytesByKey.addTo(part.key, part.bytes) < ENTRY_BYTES) {
-        take(part, taken);
-        sent.add(part);
-      } else {
-        List<Mark> marks = new ArrayList<>(part.block.marks());
-        marks.addAll(part.keying.marksOf(part.key, part.block.events()));
-        sent.add(piece(part, List.of(), marks));
-      }
-    }
+    shown.stream()
+        .flatMap(one -> one.keys().stream())
+        .distinct()
+        .forEach(key -> takeKey(key, taken, sent));
     for (Shown one : shown) {
       one.others().forEach(part -> take(part, taken));
       sent.addAll(one.others());
     }
     return new Taken(taken, commandsFor(sent));
+  }
+
+  private void takeKey(String key, List<Part> taken, List<Part> sent) {
+    List<Part> own = partsOf(key).toList();
+    List<Mark> standIns = new ArrayList<>(0);
+    int room = ENTRY_BYTES;
+    for (Part part : own) {
+      if (room > 0) {
+        room -= part.bytes;
+        take(part, taken);
+        sent.add(part);
+      } else {
+        standIns.addAll(part.block.marks());
+        standIns.addAll(part.keying.marksOf(key, part.block.events()));
+      }
+    }
+    if (!standIns.isEmpty()) {
+      sent.add(piece(own.get(own.size() - 1), List.of(), Mark.joined(standIns)));
+    }
   }
 
   /** The entry that took these has been applied here, or else may be lost. */
@@ -256,10 +271,15 @@ public final class Outbox {
   private void forget(Part logged) {
     bytes -= logged.bytes;
     partsBySite.addTo(logged.site.name(), -1);
-    Deque<Part> own = byShard.get(logged.shard);
-    while (!own.isEmpty() && own.element().state == State.LOGGED) {
-      own.remove();
+    withoutLogged(byShard.get(logged.shard));
+    byKey.computeIfPresent(logged.key, (key, own) -> withoutLogged(own).isEmpty() ? null : own);
+  }
+
+  private static Deque<Part> withoutLogged(Deque<Part> parts) {
+    while (!parts.isEmpty() && parts.element().state == State.LOGGED) {
+      parts.remove();
     }
+    return parts;
   }
 
   private void take(Part part, List<Part> taken) {
@@ -274,14 +294,10 @@ public final class Outbox {
     return byShard.get(shard).stream().filter(part -> part.state != State.LOGGED);
   }
 
-  private List<Part> partsOf(Set<String> keys) {
-    return keys.stream()
-        .map(Shards::of)
-        .distinct()
-        .sorted()
-        .flatMap(this::unlogged)
-        .filter(part -> keys.contains(part.key))
-        .toList();
+  private Stream<Part> partsOf(String key) {
+    return Stream.ofNullable(byKey.get(key))
+        .flatMap(Deque::stream)
+        .filter(part -> part.state != State.LOGGED);
   }
 
   /** One block for the parts that are kept long, and one for the others. */

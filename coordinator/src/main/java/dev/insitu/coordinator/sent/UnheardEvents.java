@@ -144,7 +144,7 @@ public final class UnheardEvents {
   /** The rule's events at unheard sites that the log has, and the state lacks. */
   private List<PushedEvent> lacking(
       KeyTrace trace, KeyState state, LaneRule rule, Span span, EvaluationContext context) {
-    record Sending(SiteId site, long timeMs, Projection columns) {}
+    record Sending(SiteId site, long timeMs, Projection columns, int width) {}
     Map<Sending, List<PushedEvent>> sendings = new LinkedHashMap<>();
     trace.events.forEach(
         (sent, copies) -> {
@@ -161,13 +161,15 @@ public final class UnheardEvents {
                     sent.event(), site, PushedEvent.NEVER, Statement.Push.NO_SEQ, sent.columns());
             sendings
                 .computeIfAbsent(
-                    new Sending(site, timeMs, sent.columns()), unused -> new ArrayList<>())
+                    new Sending(site, timeMs, sent.columns(), sent.event().values().size()),
+                    unused -> new ArrayList<>())
                 .addAll(Collections.nCopies(copies, event));
           }
         });
-    // An event may have been sent again with other columns, so only one sending of an instant
-    // counts.
-    // To miss an event only understates a window, which its mark still holds.
+    // An event may have been sent again with other columns, or once its stream had more. So only
+    // one
+    // sending of an instant counts. To miss an event understates a window, which its mark still
+    // holds.
     Map<Map.Entry<SiteId, Long>, List<PushedEvent>> largest = new LinkedHashMap<>();
     sendings.forEach(
         (sending, events) ->

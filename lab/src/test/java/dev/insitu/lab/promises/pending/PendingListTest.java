@@ -6,16 +6,23 @@ import dev.insitu.coordinator.pending.PendingRows;
 import dev.insitu.lab.promises.Stage;
 import dev.insitu.lab.simulator.CoordinatorMachine;
 import dev.insitu.lab.simulator.Machine;
+import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.message.Command.Block;
+import dev.insitu.protocol.message.Command.SentEvent;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.PendingWindow;
+import dev.insitu.protocol.message.Projection;
+import dev.insitu.rules.Event;
 import dev.insitu.rules.Script;
+import dev.insitu.rules.Value;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -107,6 +114,35 @@ class PendingListTest {
 
     assertThat(listedKeys(stage)).isEmpty();
     assertThat(rows(stage)).isEmpty();
+  }
+
+  /** An owner may log a restated event again, and the stream may have gained a column by then. */
+  @Test
+  void anEventThatWasLoggedBeforeAndAfterItsStreamGrewCountsOnce() {
+    Stage stage = new Stage(Stage.RULES, 1, Plan.CENTRAL, world -> {});
+    long timeMs = nowMs(stage) - 100_000;
+    List<Value> row = List.of(new Value.Text("+2"), new Value.Chance(0.9));
+    List<Value> wider = List.of(row.get(0), row.get(1), Value.ABSENT);
+    List<SentEvent> twice =
+        Stream.of(row, wider)
+            .map(
+                values ->
+                    new SentEvent("calls", new Event(timeMs, "s0", values), Projection.of(row)))
+            .toList();
+    stage.world.alertLog.append(
+        stage.active(), CommandCodec.encode(List.of(new Block(0, false, twice, List.of()))));
+    stage.pass(1_500);
+    stage.cut("s0");
+    stage.restartCoordinators();
+    stage.pass(15_000);
+    stage.save("s1", List.of("+2"), 0.9, nowMs(stage));
+    stage.pass(2_000);
+
+    assertThat(stage.pending(stage.active(), 10))
+        .filteredOn(window -> window.key().equals("+2"))
+        .map(PendingWindow::atLeast)
+        .anyMatch(known -> known > 0.8)
+        .allMatch(known -> known < 0.82);
   }
 
   /** The new owner knows those calls only from the log, and they are all alike. */
