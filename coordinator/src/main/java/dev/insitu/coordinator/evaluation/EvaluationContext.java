@@ -14,6 +14,7 @@ import dev.insitu.protocol.message.Command;
 import dev.insitu.rules.PagedList;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.WorkBudget;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -129,8 +130,11 @@ public record EvaluationContext(
 
   /** Whether some heard site has yet to open the rule. */
   public boolean isOpening(LaneRule rule) {
-    return allowances.opened(rule) < covered.size()
-        && covered.stream().anyMatch(site -> hears(site) && allowances.of(rule, site) == null);
+    int missing = covered.size() - allowances.opened(rule);
+    for (Iterator<SiteId> each = unheard.iterator(); missing > 0 && each.hasNext(); ) {
+      missing -= allowances.of(rule, each.next()) == null ? 1 : 0;
+    }
+    return missing > 0;
   }
 
   /**

@@ -6,6 +6,7 @@ import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.SlotSet;
 import dev.insitu.protocol.codec.Plain;
 import dev.insitu.protocol.codec.coding.Coder;
+import dev.insitu.protocol.codec.coding.FlagModel;
 import dev.insitu.protocol.codec.coding.NumberModel;
 import dev.insitu.protocol.codec.coding.SymbolModel;
 import dev.insitu.protocol.codec.coding.TextModel;
@@ -78,8 +79,12 @@ final class ControlModel {
   private final Lazy<ProtoModel> protos;
 
   private final boolean hasLongLanes;
+  private final @Nullable FlagModel repeatsSlots;
+  private List<SlotSet> lastSlots = List.of();
 
   ControlModel(Coder coder) {
+    this.repeatsSlots =
+        coder.format() >= FeatureLevel.V9.linkFormat() ? new FlagModel(coder, 1) : null;
     this.hasLongLanes = coder.format() >= FeatureLevel.V9.linkFormat();
     this.numbers = new NumberModel(coder, last.length);
     this.hasCredits = coder.format() >= FeatureLevel.V9.linkFormat();
@@ -111,8 +116,16 @@ final class ControlModel {
         number(Field.SINCE_BEAT, given.sinceBeat()),
         number(Field.SETTLED_BEAT, given.settledBeat()),
         (int) number(Field.MOST_BYTES, given.mostBytes()),
-        counts.list(
-            0, given.slots(), BLANK_SLOTS, set -> new SlotSet(bytes.get().entry(set.bytes()))));
+        slots(given.slots()));
+  }
+
+  /** An owner sends the same lookup to each site of a teammate, and its slots cross only once. */
+  private List<SlotSet> slots(List<SlotSet> given) {
+    if (repeatsSlots == null || !repeatsSlots.code(0, given.equals(lastSlots))) {
+      lastSlots =
+          counts.list(0, given, BLANK_SLOTS, set -> new SlotSet(bytes.get().entry(set.bytes())));
+    }
+    return lastSlots;
   }
 
   Announcement code(Announcement given) {
