@@ -38,6 +38,9 @@ public final class Outbox {
   /** An entry stays small enough to be compressed on its way. */
   private static final int ENTRY_BYTES = 6 << 10;
 
+  /** Waiting for more would save nothing, and make a burst that alerts wait behind. */
+  private static final int MOST_GATHERED_BYTES = 4 * ENTRY_BYTES;
+
   /** About what an ordinary event or a mark takes in an entry. */
   private static final int ITEM_BYTES = 16;
 
@@ -63,6 +66,7 @@ public final class Outbox {
     private final int seat;
     private final long timeMs;
     private State state = State.WAITING;
+    private boolean isReleased;
     private @Nullable CompletableFuture<Void> logged;
 
     /** A replay from the beat would bring it again. */
@@ -118,6 +122,7 @@ public final class Outbox {
   private final Object2IntOpenHashMap<String> partsBySite = new Object2IntOpenHashMap<>();
   private long bytes;
   private long bytesInFlight;
+  private long bytesGathered;
 
   /** A flood is cut up, so that each of its parts fits an entry. */
   synchronized void add(Part part) {
@@ -132,6 +137,10 @@ public final class Outbox {
     gathering.add(part);
     partsBySite.addTo(part.site.name(), 1);
     bytes += part.bytes;
+    bytesGathered += part.bytes;
+    if (bytesGathered >= MOST_GATHERED_BYTES) {
+      release();
+    }
   }
 
   private static Part piece(Part of, List<SentEvent> events, List<Mark> marks) {
@@ -142,8 +151,10 @@ public final class Outbox {
   /** Lets all go that has gathered. It goes site by site, so that each site gets one row of it. */
   public synchronized void release() {
     gathering.sort(ORDER);
+    gathering.forEach(part -> part.isReleased = true);
     due.addAll(gathering);
     gathering.clear();
+    bytesGathered = 0;
   }
 
   /** Completes when the log has all that these keys have here now. That goes first, and at once. */
@@ -168,9 +179,13 @@ public final class Outbox {
     return bytes >= MANY_BYTES && !due.isEmpty();
   }
 
-  /** Adds the heap that a shard's parts take, to an array that is indexed by seat. */
+  /**
+   * Adds the heap of a shard's parts that wait for room in the log, to an array that is indexed by
+   * seat.
+   */
   public synchronized void addHeldBytes(int shard, long[] bySeat) {
     unlogged(shard)
+        .filter(part -> part.isReleased && part.state == State.WAITING)
         .filter(part -> part.site.seat() < bySeat.length)
         .forEach(
             part ->

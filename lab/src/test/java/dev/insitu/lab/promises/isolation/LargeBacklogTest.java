@@ -73,11 +73,10 @@ class LargeBacklogTest {
     assertAlerted(matching);
   }
 
-  /** The successor has only the site's marks of these keys, and no statement. */
-  @Test
-  void keysThatOnlyTheMarksOfAnAbsentSiteHoldAreCountedAndParked() {
-    stage.save("s0", phones(0, KEYS), 0.9, nowMs());
-    stage.save("s0", phones(0, 10), 0.9, nowMs());
+  /** The successor knows these keys only from the log, and has no statement. */
+@Test void keysThatOnlyTheLoggedEventsOfAnAbsentSiteHoldAreCountedAndParked() {
+stage.save("s0", phones(0, KEYS), 0.9, nowMs());
+stage.save("s0", phones(0, KEYS), 0.9, nowMs());
     stage.pass(1_000);
     stage.cut("s0");
     stage.active().kill();
@@ -87,9 +86,7 @@ class LargeBacklogTest {
     assertThat(heldBytes()).isBetween(BUDGET_BYTES / 10, BUDGET_BYTES * 2);
 
     stage.heal("s0");
-    stage.pass(60_000);
-    assertAlerted(phones(0, 10));
-    assertThat(openKeys()).isZero();
+    stage.pass(60_000); assertAlerted(phones(0, KEYS)); assertThat(openKeys()).isZero();
   }
 
   /** Returns those of its keys that match. */
