@@ -36,10 +36,10 @@ public final class Outbox {
   private static final int MANY_BYTES = 1 << 20;
 
   /** An entry stays small enough to be compressed on its way. */
-  private static final int ENTRY_BYTES = 6 << 10;
+  private static final int ENTRY_BYTES = 4 << 10;
 
   /** Waiting for more would save nothing, and make a burst that alerts wait behind. */
-  private static final int MOST_GATHERED_BYTES = 4 * ENTRY_BYTES;
+  private static final int MOST_GATHERED_BYTES = 6 * ENTRY_BYTES;
 
   /** About what an ordinary event or a mark takes in an entry. */
   private static final int ITEM_BYTES = 16;

@@ -112,8 +112,10 @@ class OutboxTest {
     Command.Alert alert = alert("each", "+1", 9_999);
     proposer.propose(alert, outbox.shownBy(alert, RULE), AlertProposer.UNFENCED);
     proposer.poll();
-    assertThat(last().entry().length).isLessThan(8 << 10);
-    assertThat(((Block) last().commands().get(0)).marks()).anyMatch(it -> it.lastMs() == 9_999);
+    assertThat(appends.get(0).commands()).endsWith(alert);
+    assertThat(appends.get(0).entry().length).isLessThan(8 << 10);
+    assertThat(((Block) appends.get(0).commands().get(0)).marks())
+        .anyMatch(it -> it.lastMs() == 9_999);
 
     proposer.flush();
     assertThat(appends.stream().flatMap(it -> ((Block) it.commands().get(0)).events().stream()))

@@ -252,7 +252,7 @@ final class ListChanges {
 
   /** Such an event may lack the columns that its answers came from, so those are taken as shown. */
   private static boolean isArchived(Schema stream, Event shown) {
-    return IntStream.range(0, shown.values().size())
+    return IntStream.range(0, Math.min(shown.values().size(), stream.columns().size()))
         .anyMatch(
             i -> stream.columns().get(i).isRequired() && shown.value(i) instanceof Value.Absent);
   }

@@ -20,8 +20,10 @@ final class FrameModel {
   /** A body of up to this size, such as the answer to an append, is coded against the last. */
   private static final int SHORT_BYTES = 16;
 
-  /** An append of more is part of a flood or of a catching up, where time matters more. */
-  private static final int MOST_MODELLED_BYTES = 16 << 10;
+  /**
+   * It holds a storm's blocks of one beat. More is a flood or a catching up, where time matters.
+   */
+  private static final int MOST_MODELLED_BYTES = 192 << 10;
 
   private enum Field {
     TYPE,

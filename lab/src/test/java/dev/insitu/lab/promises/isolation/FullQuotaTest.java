@@ -90,9 +90,7 @@ class FullQuotaTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "All verdicts wait for the reports of a heard site, and those wait for room.",
-      withExceptions = AssertionError.class)
+  
   void aSiteThatFillsTheHeapWithoutAnOutageHoldsUpNoMatchAtAnotherSite() {
     stage.pass(6_000);
     save("s0", 0, 2);

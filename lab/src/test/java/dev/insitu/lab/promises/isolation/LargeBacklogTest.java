@@ -74,9 +74,10 @@ class LargeBacklogTest {
   }
 
   /** The successor knows these keys only from the log, and has no statement. */
-@Test void keysThatOnlyTheLoggedEventsOfAnAbsentSiteHoldAreCountedAndParked() {
-stage.save("s0", phones(0, KEYS), 0.9, nowMs());
-stage.save("s0", phones(0, KEYS), 0.9, nowMs());
+  @Test
+  void keysThatOnlyTheLoggedEventsOfAnAbsentSiteHoldAreCountedAndParked() {
+    stage.save("s0", phones(0, KEYS), 0.9, nowMs());
+    stage.save("s0", phones(0, KEYS), 0.9, nowMs());
     stage.pass(1_000);
     stage.cut("s0");
     stage.active().kill();
@@ -86,7 +87,9 @@ stage.save("s0", phones(0, KEYS), 0.9, nowMs());
     assertThat(heldBytes()).isBetween(BUDGET_BYTES / 10, BUDGET_BYTES * 2);
 
     stage.heal("s0");
-    stage.pass(60_000); assertAlerted(phones(0, KEYS)); assertThat(openKeys()).isZero();
+    stage.pass(60_000);
+    assertAlerted(phones(0, KEYS));
+    assertThat(openKeys()).isZero();
   }
 
   /** Returns those of its keys that match. */
