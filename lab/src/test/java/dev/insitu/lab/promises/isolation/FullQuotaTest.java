@@ -90,7 +90,6 @@ class FullQuotaTest {
   }
 
   @Test
-  
   void aSiteThatFillsTheHeapWithoutAnOutageHoldsUpNoMatchAtAnotherSite() {
     stage.pass(6_000);
     save("s0", 0, 2);
