@@ -10,6 +10,7 @@ import dev.insitu.coordinator.sent.SentRecorder;
 import dev.insitu.coordinator.sent.UnheardEvents;
 import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.coordinator.state.KeyStateStore;
+import dev.insitu.coordinator.state.KeyWeigher;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.Span;
@@ -232,12 +233,16 @@ public final class LaneState {
     if (isNew) {
       state.apply(lane(), site, head);
       own.forEach(statement -> state.apply(lane(), site, statement));
-      state.noteNearness(lane(), context.horizonMs() - lane().withinMs());
+      KeyWeigher.noteNearness(state, lane(), context.horizonMs() - lane().withinMs());
     }
     DeferredClaims deferred = coverage.deferred();
-    if (deferred.mayContain(head.key()) && !rulesInDoubt(state, deferred.ends()).isEmpty()) {
+    if (coverage.isLoading()
+        && deferred.mayContain(head.key())
+        && !rulesInDoubt(state, deferred.ends()).isEmpty()) {
       key = open.reopen(head.key(), deferred.ends(), deferred.sinceBeat());
-      open.hurry(key);
+      if (deferred.isLive()) {
+        open.hurry(key);
+      }
     }
     if (key != null && isNew || head.changedFromMs() < Time.MAX_TIME) {
       open.onLoaded(site, head);
@@ -411,14 +416,17 @@ public final class LaneState {
   }
 
   List<LaneRule> rulesInDoubt(KeyState state, Span ends, List<LaneRule> rules) {
-    return rulesInDoubt(state, ends, rules, () -> WorkBudget.of(KeyState.WEIGHING_UNITS));
+    return rulesInDoubt(state, ends, rules, () -> WorkBudget.of(KeyWeigher.MOST_UNITS));
   }
 
   private List<LaneRule> rulesInDoubt(
       KeyState state, Span ends, List<LaneRule> rules, Supplier<WorkBudget> budgets) {
     Span span = ends.events(lane().withinMs());
 
-    state.noteSharedClaims(lane(), span.firstMs());
+    KeyWeigher.noteSharedClaims(state, lane(), span.firstMs());
+    if (lacksAnUnheardSite) {
+      coverage.deferred().addWithoutASite(state.key, ends);
+    }
     List<LaneRule> doubted = new ArrayList<>(0);
     for (LaneRule rule : rules) {
       Span own = ends.within(rule.fromMs(), rule.untilMs() - 1);
@@ -479,11 +487,7 @@ public final class LaneState {
         allowed += rule.partOfHit(rule.roomForAFew());
       }
     }
-    try {
-      return state.isPlainlyClear(lane(), rule, ends, allowed, work);
-    } catch (WorkBudget.Exceeded overrun) {
-      return false;
-    }
+    return KeyWeigher.isPlainlyClear(state, lane(), rule, ends, allowed, work);
   }
 
   /** Drops what no window that is still evaluated can hold. */
