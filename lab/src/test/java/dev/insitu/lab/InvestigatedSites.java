@@ -1,12 +1,12 @@
 package dev.insitu.lab;
 
-import dev.insitu.protocol.catalog.Selection;
-import dev.insitu.protocol.clock.Time;
 import dev.insitu.coordinator.investigation.EventSearch;
 import dev.insitu.coordinator.investigation.Findings;
 import dev.insitu.coordinator.investigation.Investigator;
 import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.protocol.catalog.Selection;
+import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.FoundEvent;
 import dev.insitu.protocol.message.Message;
@@ -73,7 +73,13 @@ final class InvestigatedSites {
     }
     topology.sites().forEach(group -> start(group.members().get(0)));
     pass(100);
-    List<LaneSpec> lanes = List.of(LaneSpec.of(0, Plan.ADAPTIVE, script.rules()).keeping(Selection.isNeededBy(script.rules().get(0)) ? new LaneSpec.Keep(rule, Time.MIN_TIME) : null));
+    List<LaneSpec> lanes =
+        List.of(
+            LaneSpec.of(0, Plan.ADAPTIVE, script.rules())
+                .keeping(
+                    Selection.isNeededBy(script.rules().get(0))
+                        ? new LaneSpec.Keep(rule, Time.MIN_TIME)
+                        : null));
     sites.forEach(site -> site.receive("c0", new Message.Catalog(1, 0, script.streams(), lanes)));
     pass(1_000);
   }

@@ -1,6 +1,5 @@
 package dev.insitu.lab;
 
-import java.util.HashSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.coordinator.investigation.EventCursor;
@@ -11,6 +10,7 @@ import dev.insitu.protocol.message.FoundEvent;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Value;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -69,12 +69,17 @@ class InvestigationTest {
 
   @Test
   void thePagesGoOnIntoTheArchiveOfALongRule() {
-    InvestigatedSites sites = new InvestigatedSites(2, "CREATE RULE r ON calls PARTITION BY caller WITHIN 3 DAYS HAVING SUM(duration) > 1000000000;");
+    InvestigatedSites sites =
+        new InvestigatedSites(
+            2,
+            "CREATE RULE r ON calls PARTITION BY caller WITHIN 3 DAYS HAVING SUM(duration) > 1000000000;");
     for (int hour = 0; hour < 12; hour++) {
       sites.nowMs += 3_600_000;
       sites.pass(1_000);
       for (int batch = 0; batch < 3; batch++) {
-        sites.save(batch % 2, IntStream.range(0, 900).mapToObj(i -> call(sites.nowMs - i, "k" + i % 3)).toList());
+        sites.save(
+            batch % 2,
+            IntStream.range(0, 900).mapToObj(i -> call(sites.nowMs - i, "k" + i % 3)).toList());
       }
     }
 
@@ -87,11 +92,13 @@ class InvestigationTest {
         assertThat(page.keptFromMs()).hasSize(2);
       }
       assertThat(found).hasSize(10_800);
-      assertThat(new HashSet<>(found)).isEqualTo(new HashSet<>(sites.saved("k1", Time.MIN_TIME, Time.MAX_TIME)));
+      assertThat(new HashSet<>(found))
+          .isEqualTo(new HashSet<>(sites.saved("k1", Time.MIN_TIME, Time.MAX_TIME)));
     }
   }
 
-  @Test void aSiteThatHasJustBeenCutOffIsNamed() {
+  @Test
+  void aSiteThatHasJustBeenCutOffIsNamed() {
     InvestigatedSites sites = new InvestigatedSites(3, RULE.formatted(""));
     sites.dead.addAll(List.of("s1a", "s1b", "s1c"));
 

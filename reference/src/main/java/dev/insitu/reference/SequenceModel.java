@@ -63,7 +63,10 @@ final class SequenceModel implements Model {
   }
 
   @Override
-  public double probability(List<Event> window) { if (steps.size() == 2 && !links.isEmpty()) { return PairModel.probability(window, links.get(0).test(), this::suitedSteps); }
+  public double probability(List<Event> window) {
+    if (steps.size() == 2 && !links.isEmpty()) {
+      return PairModel.probability(window, links.get(0).test(), this::suitedSteps);
+    }
     Map<State, Double> states =
         Map.of(new State(Set.of(new Partial(new BitSet(), Map.of())), Set.of()), 1.0);
     double matched = 0;

@@ -250,7 +250,9 @@ final class Member {
       store.renewMarks();
       raft.orElseThrow().trimBefore(trimBefore);
       scrubber.step();
-      if (snapshotScrubber.step()) { SnapshotFiles.markChecked(store.folder); }
+      if (snapshotScrubber.step()) {
+        SnapshotFiles.markChecked(store.folder);
+      }
     } catch (RuntimeException e) {
       LOG.error("{}: the log could not be trimmed or checked", settings.self(), e);
     } catch (IOException e) {

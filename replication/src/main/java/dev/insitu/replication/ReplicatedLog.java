@@ -180,7 +180,8 @@ public interface ReplicatedLog extends AutoCloseable {
 
     /**
      * Takes what some member has {@linkplain #saveCarried carried} over, before the entries that
-     * remain. The folder is as in {@link #loadSnapshot}. It is not called if there were no files. Those of over 4 MB may not have been checked yet, so they need checksums of their own.
+     * remain. The folder is as in {@link #loadSnapshot}. It is not called if there were no files.
+     * Those of over 4 MB may not have been checked yet, so they need checksums of their own.
      */
     default void loadCarried(Path folder) {}
 

@@ -247,7 +247,8 @@ class StorageTest {
     }
   }
 
-  @Test void aSnapshotRefillsAnEmptyMemberShortensARestartAndIsChecked() throws Exception {
+  @Test
+  void aSnapshotRefillsAnEmptyMemberShortensARestartAndIsChecked() throws Exception {
     try (Group group = new Group(root, 3)) {
       group.startAll();
       List<String> texts = new ArrayList<>(group.writeSeries("m0", "early", 10, MEGABYTE));

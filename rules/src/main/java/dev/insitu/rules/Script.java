@@ -60,7 +60,9 @@ public record Script(List<Schema> streams, List<Rule> rules, List<String> lists)
 
   /** Whether a rule has anything that nodes below level 9 can't parse. */
   public static boolean needsLevel9(Rule rule) {
-    return (rule.body() instanceof Rule.Sequence steps && UncertainPair.of(rule.stream(), rule.sites(), steps).isPresent()) || ScriptReader.needsLevel9(rule.text());
+    return (rule.body() instanceof Rule.Sequence steps
+            && UncertainPair.of(rule.stream(), rule.sites(), steps).isPresent())
+        || ScriptReader.needsLevel9(rule.text());
   }
 
   /** Whether a rule could name a list so. */

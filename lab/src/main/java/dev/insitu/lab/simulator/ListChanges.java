@@ -240,7 +240,8 @@ final class ListChanges {
     List<Command.Exhibit> exhibits = new ArrayList<>();
     for (Command.Exhibit shown : alert.evidence()) {
       Schema stream = join == null ? rows : join.sourceOf(shown.event()).orElseThrow();
-      Event own = join == null ? shown.event() : withDefaults(stream, join.eventOf(stream, shown.event()));
+      Event own =
+          join == null ? shown.event() : withDefaults(stream, join.eventOf(stream, shown.event()));
       Event whole =
           isArchived(stream, own)
               ? widened(stream, own)
@@ -250,11 +251,23 @@ final class ListChanges {
     return alert.withEvidence(exhibits);
   }
 
-  /** A row of a join can't end before a column that its stream has gained since, but lacks its value. */
+  /**
+   * A row of a join can't end before a column that its stream has gained since, but lacks its
+   * value.
+   */
   private static Event withDefaults(Schema stream, Event shown) {
-    return isArchived(stream, shown) ? shown : new Event(shown.time(), shown.site(),
-        IntStream.range(0, shown.values().size())
-            .mapToObj(i -> shown.value(i) instanceof Value.Absent ? stream.columns().get(i).whenMissing() : shown.value(i)).toList());
+    return isArchived(stream, shown)
+        ? shown
+        : new Event(
+            shown.time(),
+            shown.site(),
+            IntStream.range(0, shown.values().size())
+                .mapToObj(
+                    i ->
+                        shown.value(i) instanceof Value.Absent
+                            ? stream.columns().get(i).whenMissing()
+                            : shown.value(i))
+                .toList());
   }
 
   /** Such an event may lack the columns that its answers came from, so those are taken as shown. */

@@ -93,9 +93,11 @@ public final class ModelLog {
   }
 
   /** Gives the log an entry before any member has started. */
- public void beginWith(byte[] entry) { entries.add(entry); }
+  public void beginWith(byte[] entry) {
+    entries.add(entry);
+  }
 
- /** Puts back a copy from when the log had this length. All its members must be down. */
+  /** Puts back a copy from when the log had this length. All its members must be down. */
   public void restore(int length) {
     entries.subList(length, entries.size()).clear();
     term++;

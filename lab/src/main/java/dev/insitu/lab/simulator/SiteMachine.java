@@ -176,7 +176,8 @@ public final class SiteMachine extends Machine {
     Site fresh =
         new Site(name, topology, world.floodLimits, new HeapPages(), this, this::proposeAfterWork);
     archives.clear();
-    fresh.keepArchivesIn(archives); fresh.limitIndexes(world.indexBytes);
+    fresh.keepArchivesIn(archives);
+    fresh.limitIndexes(world.indexBytes);
     return fresh;
   }
 

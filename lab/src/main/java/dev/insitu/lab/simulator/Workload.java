@@ -1,9 +1,9 @@
 package dev.insitu.lab.simulator;
 
-import dev.insitu.lab.traffic.RandomPairs;
 import dev.insitu.lab.traffic.RandomExtendedRules;
 import dev.insitu.lab.traffic.RandomJoins;
 import dev.insitu.lab.traffic.RandomListRules;
+import dev.insitu.lab.traffic.RandomPairs;
 import dev.insitu.lab.traffic.RandomRules;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.rules.Event;
@@ -81,9 +81,14 @@ final class Workload {
 
   String ruleText(String name) {
     boolean isJoin = withJoins && random.nextInt(withLongWindows ? 2 : 5) > 0;
-    String text = isJoin ? RandomJoins.ruleText(source, name) : withJoins && random.nextInt(3) == 0 ? RandomPairs.ruleText(source, name) : textOnOneStream(name);
+    String text =
+        isJoin
+            ? RandomJoins.ruleText(source, name)
+            : withJoins && random.nextInt(3) == 0
+                ? RandomPairs.ruleText(source, name)
+                : textOnOneStream(name);
     // The checker would take too long over one key that has all events of hours.
- if (!withLongWindows || random.nextInt(5) == 0 || !text.contains("PARTITION BY")) {
+    if (!withLongWindows || random.nextInt(5) == 0 || !text.contains("PARTITION BY")) {
       return text;
     }
     String window =

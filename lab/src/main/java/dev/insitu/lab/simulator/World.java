@@ -63,10 +63,10 @@ public final class World {
 
   public FloodLimits floodLimits = FloodLimits.USUAL;
 
-/** See {@code Site#limitIndexes}. */
- long indexBytes = Long.MAX_VALUE;
+  /** See {@code Site#limitIndexes}. */
+  long indexBytes = Long.MAX_VALUE;
 
-public WorkLimits workLimits = WorkLimits.USUAL;
+  public WorkLimits workLimits = WorkLimits.USUAL;
 
   /** A site takes so many times the counted time of its work for rules that lag. */
   public long catchUpSlowdown;

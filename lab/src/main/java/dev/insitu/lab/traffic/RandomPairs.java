@@ -1,6 +1,9 @@
 package dev.insitu.lab.traffic;
 
-/** Makes patterns of two compared steps, of which the first is uncertain, for the stream of {@link RandomRules}. */
+/**
+ * Makes patterns of two compared steps, of which the first is uncertain, for the stream of {@link
+ * RandomRules}.
+ */
 public final class RandomPairs {
   private RandomPairs() {}
 
@@ -18,6 +21,7 @@ public final class RandomPairs {
             first + " AND z.site <> a.site AND z.time < a.time + 30 * a.seconds",
             first + " AND a.label <> z.label AND a.time + a.amount >= z.time");
     return source.ruleText(name).replaceFirst("(?s)(MILLISECONDS\n).*", "$1")
-        + "PATTERN (a z) DEFINE a AS %s, z AS %s WITH PROBABILITY >= %s;\n".formatted(first, link, source.oneOf("0.01", "0.5", "0.8", "1"));
+        + "PATTERN (a z) DEFINE a AS %s, z AS %s WITH PROBABILITY >= %s;\n"
+            .formatted(first, link, source.oneOf("0.01", "0.5", "0.8", "1"));
   }
 }

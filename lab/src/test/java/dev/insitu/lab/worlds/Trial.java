@@ -1,9 +1,9 @@
 package dev.insitu.lab.worlds;
 
-import dev.insitu.lab.traffic.RandomPairs;
 import dev.insitu.lab.traffic.RandomExtendedRules;
 import dev.insitu.lab.traffic.RandomJoins;
 import dev.insitu.lab.traffic.RandomListRules;
+import dev.insitu.lab.traffic.RandomPairs;
 import dev.insitu.lab.traffic.RandomRules;
 import dev.insitu.reference.Lists;
 import dev.insitu.rules.Event;
@@ -29,7 +29,9 @@ record Trial(Rule rule, List<Event> events, SplittableRandom random) {
           default -> new RandomListRules(random, SITES, 1000, seed % 2 == 0);
         };
     String text =
-        Math.floorMod(seed, 5) == 4 ? RandomJoins.ruleText(rules, "r") : Math.floorMod(seed, 7) == 6 ? RandomPairs.ruleText(rules, "r") : rules.ruleText("r");
+        Math.floorMod(seed, 5) == 4
+            ? RandomJoins.ruleText(rules, "r")
+            : Math.floorMod(seed, 7) == 6 ? RandomPairs.ruleText(rules, "r") : rules.ruleText("r");
     Rule rule = Script.parse(RandomJoins.schemaText(rules) + text).rules().get(0);
     List<Event> events = new ArrayList<>();
     long time = 0;

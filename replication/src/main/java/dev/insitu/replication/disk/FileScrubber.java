@@ -35,15 +35,20 @@ public final class FileScrubber {
     this.check = check;
   }
 
-  /** Checks the next few files, and throws if one is damaged. Returns whether a round has ended. */ public boolean step() throws IOException {
+  /** Checks the next few files, and throws if one is damaged. Returns whether a round has ended. */
+  public boolean step() throws IOException {
     creditBytes = Math.min(creditBytes, 0) + STEP_BYTES;
     try {
       if (round.isEmpty()) {
         round.addAll(source.list());
       }
-    } catch (NoSuchFileException replaced) { return false; }
+    } catch (NoSuchFileException replaced) {
+      return false;
+    }
     while (creditBytes > 0 && !round.isEmpty()) {
-      checkUnlessDeleted(round.remove()); } return round.isEmpty();
+      checkUnlessDeleted(round.remove());
+    }
+    return round.isEmpty();
   }
 
   private void checkUnlessDeleted(Path file) throws IOException {

@@ -25,9 +25,11 @@ import java.util.zip.CRC32C;
  * replica's files. The library neither syncs nor checks those files.
  */
 public final class SnapshotFiles {
-  private static final String MANIFEST = "log.manifest"; private static final String UNCHECKED = "unchecked"; private static final long SMALL_BYTES = 4 << 20;
+  private static final String MANIFEST = "log.manifest";
+  private static final String UNCHECKED = "unchecked";
+  private static final long SMALL_BYTES = 4 << 20;
 
-/** The file that tells a marker with files from a whole state. */
+  /** The file that tells a marker with files from a whole state. */
   static final String MARKER = "log.marker";
 
   static {
@@ -36,16 +38,22 @@ public final class SnapshotFiles {
 
   private SnapshotFiles() {}
 
-  /** Checks the latest snapshot before the library opens it, and returns its last entry.
+  /**
+   * Checks the latest snapshot before the library opens it, and returns its last entry.
    *
-   * <p>The large files of a marker are left to the scrubber, as they may have gigabytes. If the last run
-   * ended before that had read them all, damage may be why, and they are read now.
-   */ public static LogPosition checkLatest(LogFolder folder) throws IOException {
-    boolean defers = !Files.exists(folder.current().resolve(UNCHECKED)) && Files.isDirectory(folder.snapshots()) && Files.exists(new LatestSnapshot(folder).folder().resolve(MARKER));
+   * <p>The large files of a marker are left to the scrubber, as they may have gigabytes. If the
+   * last run ended before that had read them all, damage may be why, and they are read now.
+   */
+  public static LogPosition checkLatest(LogFolder folder) throws IOException {
+    boolean defers =
+        !Files.exists(folder.current().resolve(UNCHECKED))
+            && Files.isDirectory(folder.snapshots())
+            && Files.exists(new LatestSnapshot(folder).folder().resolve(MARKER));
     if (defers) {
       Files.createFile(folder.current().resolve(UNCHECKED));
     }
-    return checkLatestIn(folder.snapshots(), defers ? SMALL_BYTES : Long.MAX_VALUE); }
+    return checkLatestIn(folder.snapshots(), defers ? SMALL_BYTES : Long.MAX_VALUE);
+  }
 
   /** The scrubber has read all files of the latest snapshot. */
   public static void markChecked(LogFolder folder) throws IOException {
@@ -71,16 +79,23 @@ public final class SnapshotFiles {
   }
 
   /** Of a file with more bytes than this, only the size is checked. */
-static LogPosition check(SnapshotReader reader, long mostBytes) throws IOException {
+  static LogPosition check(SnapshotReader reader, long mostBytes) throws IOException {
     Path folder = Path.of(reader.getPath());
     SnapshotMeta meta = reader.load();
     var position = new LogPosition(meta.getLastIncludedTerm(), meta.getLastIncludedIndex());
     List<String> lines = new ArrayList<>(List.of(headOf(position)));
     List<String> manifest = readManifest(folder.resolve(MANIFEST));
-for (Path file : replicaFiles(folder)) {
-  long bytes = Files.size(file);
-  Optional<String> unread = manifest.stream().filter(line -> bytes > mostBytes && line.startsWith(file.getFileName() + " " + bytes + " ")).findAny();
-  lines.add(unread.isPresent() ? unread.get() : lineOf(file)); } if (!manifest.equals(lines)) {
+    for (Path file : replicaFiles(folder)) {
+      long bytes = Files.size(file);
+      Optional<String> unread =
+          manifest.stream()
+              .filter(
+                  line ->
+                      bytes > mostBytes && line.startsWith(file.getFileName() + " " + bytes + " "))
+              .findAny();
+      lines.add(unread.isPresent() ? unread.get() : lineOf(file));
+    }
+    if (!manifest.equals(lines)) {
       throw new DamagedFileException(folder, "it does not match its manifest");
     }
     return position;

@@ -36,8 +36,6 @@ import org.slf4j.LoggerFactory;
 final class StateMachineBridge extends StateMachineAdapter {
   private static final Logger LOG = LoggerFactory.getLogger(StateMachineBridge.class);
 
-  
-
   /** Goes with an entry through the library, and takes the replica's answer back. */
   record Proposal(CompletableFuture<byte[]> answer) implements Closure {
     @Override
@@ -191,7 +189,8 @@ final class StateMachineBridge extends StateMachineAdapter {
       Path folder = Path.of(reader.getPath());
       // The snapshot that a member starts with has been checked already.
       boolean checked = reader.load().getLastIncludedIndex() == store.snapshot().index();
-      LogPosition position = checked ? store.snapshot() : SnapshotFiles.check(reader, Long.MAX_VALUE);
+      LogPosition position =
+          checked ? store.snapshot() : SnapshotFiles.check(reader, Long.MAX_VALUE);
       store.onSnapshot(position);
       applied = position;
       if (SnapshotFiles.replicaFiles(folder).isEmpty()) {

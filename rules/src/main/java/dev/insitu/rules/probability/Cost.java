@@ -65,7 +65,8 @@ public final class Cost {
       sequence.stages().stream()
           .distinct()
           .forEach(stage -> tests.add(PermutedSteps.odds(stream, List.of(), stage)));
-      sequence.links().forEach(link -> tests.add(new Odds(stream, List.of(), link.test()))); UncertainPair.of(stream, List.of(), sequence).ifPresent(pair -> tests.add(pair.odds()));
+      sequence.links().forEach(link -> tests.add(new Odds(stream, List.of(), link.test())));
+      UncertainPair.of(stream, List.of(), sequence).ifPresent(pair -> tests.add(pair.odds()));
       addImplied(body);
     } else {
       ((Rule.Pattern) body)

@@ -1,6 +1,5 @@
 package dev.insitu.rules.probability;
 
-import java.util.Optional;
 import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.EventBlock;
@@ -8,6 +7,7 @@ import dev.insitu.rules.Rule;
 import dev.insitu.rules.WorkBudget;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 
 /** Evaluates a pattern that has a PERMUTE, or comparisons between its steps. */
 public final class SequenceEvaluator implements Evaluator {
@@ -28,13 +28,14 @@ public final class SequenceEvaluator implements Evaluator {
   /** One for each stage. */
   private final List<Odds> odds;
 
- private final Optional<UncertainPair> pair;
+  private final Optional<UncertainPair> pair;
 
   public SequenceEvaluator(Rule rule, Rule.Sequence body) {
     this.rule = rule;
     this.body = body;
     name = rule.text().intern();
-    threshold = Threshold.of(rule); pair = UncertainPair.of(rule.stream(), rule.sites(), body);
+    threshold = Threshold.of(rule);
+    pair = UncertainPair.of(rule.stream(), rule.sites(), body);
     plain = new PatternEvaluator(rule, new Rule.Pattern(body.steps()));
     odds =
         body.stages().stream()
@@ -63,7 +64,9 @@ public final class SequenceEvaluator implements Evaluator {
   public double probability(List<Event> events, WorkBudget work) {
     EventSeries window = EventSeries.of(events);
     if (pair.isPresent()) {
-      return window.isPaged() ? window.folded(name, paged -> pair.get().probability(paged, work)) : pair.get().probability(events, work);
+      return window.isPaged()
+          ? window.folded(name, paged -> pair.get().probability(paged, work))
+          : pair.get().probability(events, work);
     }
     if (window.isPaged()) {
       return window.folded(

@@ -1,6 +1,5 @@
 package dev.insitu.rules.syntax;
 
-import dev.insitu.rules.probability.UncertainPair;
 import dev.insitu.rules.Expressions;
 import dev.insitu.rules.Join;
 import dev.insitu.rules.Predicate;
@@ -8,6 +7,7 @@ import dev.insitu.rules.Rule;
 import dev.insitu.rules.Rule.Link;
 import dev.insitu.rules.Rule.Step;
 import dev.insitu.rules.probability.Cost;
+import dev.insitu.rules.probability.UncertainPair;
 import dev.insitu.rules.syntax.grammar.RulesParser.DefinitionContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.NameContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.PatternContext;
@@ -200,15 +200,18 @@ final class PatternReader {
               "compare each step with the one before it, or all with the same one")
           .asTooCostly();
     }
-    if (UncertainPair.of(scope.stream(), List.of(), new Rule.Sequence(stages, List.of(link))).isPresent()) { return; }
- for (Step step : steps.subList(0, link.step())) {
+    if (UncertainPair.of(scope.stream(), List.of(), new Rule.Sequence(stages, List.of(link)))
+        .isPresent()) {
+      return;
+    }
+    for (Step step : steps.subList(0, link.step())) {
       if (!scope.isCertain(step.predicate())) {
         throw Mistakes.at(
                 name,
                 "step %s is uncertain, so a comparison after it would have to be tried in every world"
                     .formatted(step.name()),
                 "test uncertain columns only in the last step that compares, and after it. Or have just two steps,"
- + " with one test of <, > or <> between an expression of each")
+                    + " with one test of <, > or <> between an expression of each")
             .asTooCostly();
       }
     }

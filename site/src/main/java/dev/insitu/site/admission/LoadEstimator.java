@@ -1,10 +1,10 @@
 package dev.insitu.site.admission;
 
-import dev.insitu.protocol.catalog.Selection;
 import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.protocol.catalog.Selection;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.WorkBudget;
 import dev.insitu.site.WorkSlice;
@@ -30,8 +30,8 @@ public final class LoadEstimator {
   /** What storing and indexing an event costs, besides the rules' tests. */
   private static final int EVENT_UNITS = 300;
 
-/** What a long lane takes to archive an event, and to read its key now and then. */
- private static final int ARCHIVE_UNITS = 8_000;
+  /** What a long lane takes to archive an event, and to read its key now and then. */
+  private static final int ARCHIVE_UNITS = 8_000;
 
   /**
    * An event that is claimed or pushed is tested about so many times. That is lost in the cost of
@@ -74,7 +74,10 @@ public final class LoadEstimator {
       boolean isPushed = false;
       for (LaneCache cache : lanes) {
         Event row = cache.lane().stream().rowOf(batch.stream().name(), event);
-        units += addUnits(cache, row, unitsByRule) + keyUnits(cache.lane(), row) + archiveUnits(cache.lane(), row);
+        units +=
+            addUnits(cache, row, unitsByRule)
+                + keyUnits(cache.lane(), row)
+                + archiveUnits(cache.lane(), row);
         isPushed =
             isPushed
                 || (isLikelyPushed(cache, row, state.closedMs())

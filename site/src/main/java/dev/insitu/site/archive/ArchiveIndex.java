@@ -126,7 +126,9 @@ public final class ArchiveIndex implements EventIndex {
 
   /** Several lanes may share the archive, so the site lets it expire. */
   @Override
-  public void sweep(long nowMs) { events.reader.endBeat(); }
+  public void sweep(long nowMs) {
+    events.reader.endBeat();
+  }
 
   @Override
   public void limitTables(long bytes) {}

@@ -40,9 +40,11 @@ public final class ArchivedEvents implements LaneEvents {
   }
 
   /** What it keeps in the heap. */
- public long heldBytes() { return reader.heldBytes(); }
+  public long heldBytes() {
+    return reader.heldBytes();
+  }
 
- public Archive archive() {
+  public Archive archive() {
     return archive;
   }
 

@@ -24,7 +24,8 @@ final class KeyReader {
   /** What a key takes besides its numbers, in numbers. */
   private static final int SEQS_A_KEY = 128;
 
-  private static final int FEWEST_KEPT_SEQS = 8192; private static final int MOST_ROW_BYTES = 2 << 20;
+  private static final int FEWEST_KEPT_SEQS = 8192;
+  private static final int MOST_ROW_BYTES = 2 << 20;
   private static final int BYTES_A_ROW = 48;
 
   /** The numbers of all of a key's events in a range, the highest first. */

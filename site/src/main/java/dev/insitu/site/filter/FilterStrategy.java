@@ -89,13 +89,19 @@ public final class FilterStrategy {
   private double recentSaid;
   private double recentLightClaims;
 
-  public FilterStrategy(Mode mode, long nowMs) { this(mode, 1, nowMs); }
-
-  FilterStrategy(Mode mode, Lane lane, long nowMs) {
-    this(mode, lane.selection() == null ? 1 : Math.max(1, (double) lane.withinMs() / HORIZON_MS), nowMs);
+  public FilterStrategy(Mode mode, long nowMs) {
+    this(mode, 1, nowMs);
   }
 
-  private FilterStrategy(Mode mode, double horizons, long nowMs) { this.horizons = horizons;
+  FilterStrategy(Mode mode, Lane lane, long nowMs) {
+    this(
+        mode,
+        lane.selection() == null ? 1 : Math.max(1, (double) lane.withinMs() / HORIZON_MS),
+        nowMs);
+  }
+
+  private FilterStrategy(Mode mode, double horizons, long nowMs) {
+    this.horizons = horizons;
     this.mode = mode;
     this.startedMs = nowMs;
     this.changedMs = nowMs;

@@ -93,7 +93,8 @@ public final class LaneFilter {
     this.admission = admission;
     this.state = state;
     this.cache = cache;
-    this.together = new FilterStrategy(FilterStrategy.Mode.CLAIMING, cache.lane(), state.closedMs());
+    this.together =
+        new FilterStrategy(FilterStrategy.Mode.CLAIMING, cache.lane(), state.closedMs());
     this.accounted = cache.indexed();
   }
 

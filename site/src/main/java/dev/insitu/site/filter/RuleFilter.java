@@ -75,7 +75,9 @@ public final class RuleFilter {
             : plan != Plan.ADAPTIVE || WeightLevel.weight(share) >= state.rule.heaviest() / 128;
     this.strategy =
         new FilterStrategy(
-            silent ? FilterStrategy.Mode.SILENT : FilterStrategy.Mode.CLAIMING, lane, site.closedMs());
+            silent ? FilterStrategy.Mode.SILENT : FilterStrategy.Mode.CLAIMING,
+            lane,
+            site.closedMs());
     this.surveyor = new Surveyor(site.closedMs());
     this.accounted = state.indexed;
     this.talliedBeat = site.closedBeat();

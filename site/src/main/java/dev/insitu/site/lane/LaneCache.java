@@ -201,7 +201,9 @@ public final class LaneCache {
   }
 
   public long heldBytes() {
-    return index.heldBytes() + histories.heldBytes() + (store instanceof ArchivedEvents events ? events.heldBytes() : 0);
+    return index.heldBytes()
+        + histories.heldBytes()
+        + (store instanceof ArchivedEvents events ? events.heldBytes() : 0);
   }
 
   public Histories histories() {

@@ -31,10 +31,11 @@ public final class StoredHistories implements Histories {
   private static final int SWEEP_EVERY_BEATS = 4;
   private static final int FEWEST_SWEPT = 64;
   private static final int MOST_SWEPT = 8192;
-  /** Keys that come less often are too seldom to be worth their room in the heap. */
- private static final int CACHED_BEATS = 240;
 
- private static final int MOST_IDLE = 1 << 17;
+  /** Keys that come less often are too seldom to be worth their room in the heap. */
+  private static final int CACHED_BEATS = 240;
+
+  private static final int MOST_IDLE = 1 << 17;
 
   /** A history, or the knowledge that the key has none. */
   private static final class Entry {

@@ -57,9 +57,9 @@ final class KeyScanner {
   private static final int SHARED_URGENT_CLAIMS = 8_192;
 
   /** An answer in bulk ends once it has read so many keys of long lanes from the disk. */
- private static final int MOST_STORED_KEYS = 8_192;
+  private static final int MOST_STORED_KEYS = 8_192;
 
-private record Found(LaneCache cache, KeyHistory history) {}
+  private record Found(LaneCache cache, KeyHistory history) {}
 
   private static final Comparator<Found> ORDER =
       Comparator.<Found>comparingInt(key -> key.history().slot)
@@ -74,7 +74,8 @@ private record Found(LaneCache cache, KeyHistory history) {}
   /** For a lookup, the wanted slots in rising order. */
   private final int[] wanted;
 
-  private int storedKeys; private int nextSlot;
+  private int storedKeys;
+  private int nextSlot;
   private int bytesLeft;
   private int urgentClaimsLeft;
 
@@ -151,7 +152,9 @@ private record Found(LaneCache cache, KeyHistory history) {}
   }
 
   private boolean isSpent() {
-    return (weigher.units() >= MOST_WEIGHING_UNITS || (storedKeys >= MOST_STORED_KEYS && !scan.isUrgent())) && passed == null;
+    return (weigher.units() >= MOST_WEIGHING_UNITS
+            || (storedKeys >= MOST_STORED_KEYS && !scan.isUrgent()))
+        && passed == null;
   }
 
   private boolean isOfMentions() {
@@ -223,7 +226,8 @@ private record Found(LaneCache cache, KeyHistory history) {}
           end > first
               ? cache.histories().ofSlots(Arrays.copyOfRange(wanted, first, end))
               : cache.bucketOf(nextSlot, isOfMentions() ? sinceMs : Time.MIN_TIME);
-      storedKeys += cache.archive() == null ? 0 : bucket.size(); int enough = found.size() + MOST_SELECTED;
+      storedKeys += cache.archive() == null ? 0 : bucket.size();
+      int enough = found.size() + MOST_SELECTED;
       for (int i = countPassed(cache, bucket); i < bucket.size() && found.size() < enough; i++) {
         KeyHistory history = bucket.get(i);
         if (end > first && history.slot > wanted[end - 1]) {

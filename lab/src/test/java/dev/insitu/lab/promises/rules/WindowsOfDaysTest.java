@@ -1,10 +1,5 @@
 package dev.insitu.lab.promises.rules;
 
-import dev.insitu.protocol.cluster.FeatureLevel;
-import dev.insitu.protocol.catalog.Plan;
-import dev.insitu.rules.Script;
-import dev.insitu.protocol.proto.CommandBody;
-import dev.insitu.protocol.proto.RaiseLevel;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -12,8 +7,13 @@ import dev.insitu.coordinator.catalog.RuleStatus;
 import dev.insitu.lab.promises.Stage;
 import dev.insitu.lab.simulator.CoordinatorMachine;
 import dev.insitu.lab.simulator.Machine;
+import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.proto.CommandBody;
+import dev.insitu.protocol.proto.RaiseLevel;
+import dev.insitu.rules.Script;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -183,13 +183,27 @@ class WindowsOfDaysTest {
   @Test
   void aRuleOfLevel8KeepsAllEventsUntilItsSuccessorHasArchivedThem() {
     Script script = Script.parse(STREAM + rule("24 HOURS", 3));
-    Command found = new Command.Found("c0", 1, Plan.ADAPTIVE, script.streams(), List.of(rule("24 HOURS", 3)), 0, FeatureLevel.V8);
-    stage = new Stage(STREAM + rule("24 HOURS", 3), 1, world -> world.alertLog.beginWith(CommandCodec.encode(List.of(found))));
+    Command found =
+        new Command.Found(
+            "c0",
+            1,
+            Plan.ADAPTIVE,
+            script.streams(),
+            List.of(rule("24 HOURS", 3)),
+            0,
+            FeatureLevel.V8);
+    stage =
+        new Stage(
+            STREAM + rule("24 HOURS", 3),
+            1,
+            world -> world.alertLog.beginWith(CommandCodec.encode(List.of(found))));
     stage.call("s0", 1, 0.9);
     stage.pass(85 * MINUTE);
     assertThat(archiveRows()).isZero();
 
-    append(new Command.Envelope(CommandBody.newBuilder().setRaiseLevel(RaiseLevel.newBuilder().setLevel(9)).build()));
+    append(
+        new Command.Envelope(
+            CommandBody.newBuilder().setRaiseLevel(RaiseLevel.newBuilder().setLevel(9)).build()));
     put(rule("24 HOURS", 2));
     outliveTheLogs();
     stage.call("s1", 1, 0.9);
