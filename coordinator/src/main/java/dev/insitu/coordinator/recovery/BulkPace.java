@@ -8,7 +8,7 @@ import java.util.Queue;
 /**
  * How much bulk work an owner may ask for. It measures its own speed, as the bytes that it has
  * applied for each millisecond in which any were waiting. Bulk work is credited with all of that
- * speed while nothing queues, with less as the delay grows, and never with less than a quarter. So
+ * speed while nothing queues, with less as the delay grows, and never with less than two fifths. So
  * a busy machine slows a load down only in proportion.
  */
 final class BulkPace {
@@ -24,9 +24,9 @@ final class BulkPace {
   /** It is above one, or an owner with a spare worker would never find that out. */
   private static final double MOST_SHARE = 1.25;
 
-  private static final double LEAST_SHARE = 0.25;
+  private static final double LEAST_SHARE = 0.4;
 
-  /** The delay at which the share has fallen from the one to the other. */
+  /** The share falls by one with so much delay. */
   private static final long FULL_DELAY_MS = 3 * LinePace.PART_MS;
 
   /** Answers differ by so much although nothing queues. */

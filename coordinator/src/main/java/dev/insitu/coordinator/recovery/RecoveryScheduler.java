@@ -323,7 +323,7 @@ public final class RecoveryScheduler {
     }
   }
 
-  /** For as long as held matches can be on time, the suspects have all credit to themselves. */
+  /** For as long as held matches can be on time, the suspects have all credit to themselves. But while a site is unheard, the list of pending windows waits for the whole replay. */
   private void askForBulk(List<SiteStream> sites) {
     long backMs = Math.max(dispatcher.acquiredMs(), dispatcher.sitesChangedMs());
     boolean catchingUp = Math.abs(nowMs - backMs) < CATCH_UP_MS + Timeouts.ALERT_DEADLINE_MS;
@@ -335,7 +335,7 @@ public final class RecoveryScheduler {
     long longAgoBeat = topology.beatOf(dispatcher.acquiredMs() - LONG_REPLAY_MS);
     BulkScans.Needs needs =
         new BulkScans.Needs(
-            catchingUp && (weighing || overdue.hasWaiting(1)),
+            catchingUp && (weighing || overdue.hasWaiting(1) && streams.unheard().isEmpty()),
             defersTooMany(),
             !catchingUp
                 && sites.stream()

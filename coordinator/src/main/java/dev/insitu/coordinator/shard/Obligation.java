@@ -99,6 +99,9 @@ public final class Obligation {
   /** From the first until the last instant at which its next alert has lacked exhibits. */
   private @Nullable Span lackedExhibits;
 
+  /** That of its next turn, while it is due. */
+  WorkClass workClass = WorkClass.LIVE;
+
   // Its places in the indexes of the table.
   SortedQueue.@Nullable Place<Obligation> byBlocker;
   SortedQueue.@Nullable Place<Obligation> byTurn;

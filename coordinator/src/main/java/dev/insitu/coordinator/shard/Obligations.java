@@ -71,11 +71,17 @@ public final class Obligations {
   /** Gives it a turn. If it has been waiting for one, it keeps its place in time. */
   void wake(Obligation owed) {
     EvaluationContext context = lane.context();
-    long wokenMs = owed.byTurn == null ? context.nowMs() : owed.byTurn.at;
-    owed.sinceMs = Math.min(owed.sinceMs, wokenMs);
     Kind kind = kindOf(owed, context);
+    WorkClass workClass = classOf(owed, kind, context);
+    // Its time in a lower class would count as a delay of live work.
+    long wokenMs =
+        owed.byTurn == null || workClass.compareTo(owed.workClass) < 0
+            ? context.nowMs()
+            : owed.byTurn.at;
+    owed.workClass = workClass;
+    owed.sinceMs = Math.min(owed.sinceMs, wokenMs);
     SortedQueue<Obligation> flow =
-        flowsOf(classOf(owed, kind, context))
+        flowsOf(workClass)
             .computeIfAbsent(new Flow(owed.rule, kind), unused -> new SortedQueue<>());
     owed.byTurn = SortedQueue.move(owed.byTurn, flow, wokenMs, owed);
     index(owed, OpenKey.NO_BEAT, Time.MAX_TIME);

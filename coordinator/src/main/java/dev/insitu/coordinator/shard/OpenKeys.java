@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.shard;
 
+import java.util.List;
 import dev.insitu.coordinator.memory.HeapUse;
 import dev.insitu.coordinator.state.KeyStateStore;
 import dev.insitu.coordinator.state.SiteId;
@@ -135,6 +136,21 @@ public final class OpenKeys {
     key.sinceBeat = Math.min(key.sinceBeat, sinceBeat);
     addFresh(key, ends);
     wake(key);
+    return key;
+  }
+
+  /** The same under some rules, which leaves the key's other obligations at rest. */
+  OpenKey reopen(String name, List<LaneRule> rules, Span ends, long sinceBeat) {
+    OpenKey key = open.get(name);
+    if (key == null || key.inProgressFromMs() < Time.MAX_TIME) {
+      return reopen(name, ends, sinceBeat);
+    }
+    key.sinceBeat = Math.min(key.sinceBeat, sinceBeat);
+    for (LaneRule rule : rules) {
+      Obligation owed = key.owe(rule.id());
+      owed.ends = ends.hull(owed.ends);
+      wake(owed);
+    }
     return key;
   }
 

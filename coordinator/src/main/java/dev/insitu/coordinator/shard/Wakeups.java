@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.shard;
 
+import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.state.SiteId;
@@ -22,19 +23,19 @@ final class Wakeups {
     this.open = state.open();
   }
 
-  /** It grows whenever the rules or the sites that count change. */
+  /** It grows whenever all pending windows must be listed anew. */
   int epoch() {
     return epoch;
   }
 
   /** Call it when the lane has taken the later context. */
   void onChanged(EvaluationContext before, EvaluationContext later) {
-    if (before.lane() != later.lane()
-        || later.nowMs() < before.nowMs() - Timeouts.ALERT_DEADLINE_MS) {
-      epoch++;
-      open.all().forEach(this::reconsider);
+    boolean isSetBack = later.nowMs() < before.nowMs() - Timeouts.ALERT_DEADLINE_MS;
+    if (before.lane() != later.lane() || isSetBack) {
+      open.all().forEach(key -> reconsider(key, before.lane()));
       open.table.forgetEndedRules();
-    } else if (!later.allowances().leavesOutSameSites(before.allowances())) {
+    }
+    if (isSetBack || !later.allowances().leavesOutSameSites(before.allowances())) {
       wakeInProgress();
       sweep(later.nowMs());
     } else if (!before.unheard().equals(later.unheard())) {
@@ -90,24 +91,39 @@ final class Wakeups {
     open.table.waitingFor(Blocker.SITE).toList().forEach(open::wake);
   }
 
-  /** The rules or the clock have changed, which bears on every verdict. */
-  private void reconsider(OpenKey key) {
+  /** The rules or the clock have changed, which bears on all but the pending ends of other rules. */
+  private void reconsider(OpenKey key, Lane before) {
     for (Obligation owed : key.obligations) {
       // Work for a rule whose span has changed could answer for windows that are no longer its own.
       if (owed.background != null && !isUnchanged(owed.background.member)) {
         owed.ends = Span.hull(owed.cancelBackground(), owed.ends);
         owed.awaits = Blocker.TURN;
       }
+      if (owed.pending != null && !hasSameSpec(owed.rule, before)) {
+        owed.listedEpoch = 0;
+        open.wake(owed);
+      }
     }
-    open.wake(key);
+    if (key.inProgressFromMs() < Time.MAX_TIME) {
+      open.wake(key);
+    }
+  }
+
+  private boolean hasSameSpec(int rule, Lane before) {
+    LaneRule was = before.member(rule);
+    return was != null && isUnchanged(was);
   }
 
   private void resume(OpenKey key) {
-    Span suspended = key.hull(owed -> owed.suspended);
-    if (suspended != null) {
-      key.obligations.forEach(owed -> owed.suspended = null);
-      key.fresh = suspended.hull(key.fresh);
-      open.wake(key);
+    for (Obligation owed : key.obligations) {
+      if (owed.suspended != null) {
+        if (owed.background != null) {
+          owed.background.defer(owed.suspended);
+        }
+        owed.ends = owed.suspended.hull(owed.ends);
+        owed.suspended = null;
+        open.wake(owed);
+      }
     }
   }
 

@@ -42,7 +42,7 @@ class BulkPaceTest {
   @Test
   void anOwnerThatLiveWorkOverloadsStillLoads() {
     run(2_000, 1.1, Work.SCANS);
-    assertThat(shareOf(Work.SCANS, 2_000)).isBetween(0.2, 0.35);
+    assertThat(shareOf(Work.SCANS, 2_000)).isBetween(0.3, 0.5);
   }
 
   @Test
@@ -63,7 +63,7 @@ class BulkPaceTest {
   void aQueueThatOnlyHalfOfTheSitesPassThroughDoes() {
     answerDelaysMs = new long[] {0, 500};
     run(2_000, 0, Work.SCANS);
-    assertThat(shareOf(Work.SCANS, 2_000)).isPositive().isLessThan(0.3);
+    assertThat(shareOf(Work.SCANS, 2_000)).isPositive().isLessThan(0.4);
   }
 
   private double shareOf(Work work, int speed) {
