@@ -323,7 +323,10 @@ public final class RecoveryScheduler {
     }
   }
 
-  /** For as long as held matches can be on time, the suspects have all credit to themselves. But while a site is unheard, the list of pending windows waits for the whole replay. */
+  /**
+   * For as long as held matches can be on time, the suspects have all credit to themselves. But
+   * while a site is unheard, the list of pending windows waits for the whole replay.
+   */
   private void askForBulk(List<SiteStream> sites) {
     long backMs = Math.max(dispatcher.acquiredMs(), dispatcher.sitesChangedMs());
     boolean catchingUp = Math.abs(nowMs - backMs) < CATCH_UP_MS + Timeouts.ALERT_DEADLINE_MS;

@@ -1,6 +1,5 @@
 package dev.insitu.coordinator.shard;
 
-import java.util.List;
 import dev.insitu.coordinator.memory.HeapUse;
 import dev.insitu.coordinator.state.KeyStateStore;
 import dev.insitu.coordinator.state.SiteId;
@@ -11,6 +10,7 @@ import dev.insitu.protocol.message.Statement;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

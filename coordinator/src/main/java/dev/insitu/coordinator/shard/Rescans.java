@@ -106,7 +106,13 @@ final class Rescans {
             boolean mayLookUp = looksUp && lane.coverage().lookupsUnderWay() < MOST_LOOKUPS;
             if ((mayLookUp || lane.coverage().isComplete(key))
                 && lane.isInDoubt(key, ends, rules.getOrDefault(lane.id(), List.of()))) {
-              opened.add(lane.open().reopen(key, rules.getOrDefault(lane.id(), List.of()), ends, request.sinceBeat()));
+              opened.add(
+                  lane.open()
+                      .reopen(
+                          key,
+                          rules.getOrDefault(lane.id(), List.of()),
+                          ends,
+                          request.sinceBeat()));
             }
           });
     }

@@ -1,10 +1,10 @@
 package dev.insitu.coordinator.shard;
 
-import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.Span;
+import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
 import java.util.BitSet;
@@ -91,7 +91,9 @@ final class Wakeups {
     open.table.waitingFor(Blocker.SITE).toList().forEach(open::wake);
   }
 
-  /** The rules or the clock have changed, which bears on all but the pending ends of other rules. */
+  /**
+   * The rules or the clock have changed, which bears on all but the pending ends of other rules.
+   */
   private void reconsider(OpenKey key, Lane before) {
     for (Obligation owed : key.obligations) {
       // Work for a rule whose span has changed could answer for windows that are no longer its own.
