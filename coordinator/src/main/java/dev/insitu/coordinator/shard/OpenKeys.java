@@ -10,6 +10,7 @@ import dev.insitu.protocol.message.Statement;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -135,6 +136,21 @@ public final class OpenKeys {
     key.sinceBeat = Math.min(key.sinceBeat, sinceBeat);
     addFresh(key, ends);
     wake(key);
+    return key;
+  }
+
+  /** The same under some rules, which leaves the key's other obligations at rest. */
+  OpenKey reopen(String name, List<LaneRule> rules, Span ends, long sinceBeat) {
+    OpenKey key = open.get(name);
+    if (key == null || key.inProgressFromMs() < Time.MAX_TIME) {
+      return reopen(name, ends, sinceBeat);
+    }
+    key.sinceBeat = Math.min(key.sinceBeat, sinceBeat);
+    for (LaneRule rule : rules) {
+      Obligation owed = key.owe(rule.id());
+      owed.ends = ends.hull(owed.ends);
+      wake(owed);
+    }
     return key;
   }
 
