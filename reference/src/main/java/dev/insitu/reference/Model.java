@@ -1,5 +1,7 @@
 package dev.insitu.reference;
 
+import java.util.stream.Stream;
+import java.util.function.Supplier;
 import dev.insitu.rules.Event;
 import java.util.List;
 
@@ -24,6 +26,11 @@ public sealed interface Model permits AggregateModel, CompoundModel, PatternMode
 
   /** What the event is expected to add to each of the {@link #needs}. */
   double[] supplies(Event event);
+
+  /** False only if the newest event of a window adds nothing to its probability. */
+  default boolean mayComplete(Event newest, Supplier<Stream<Event>> window) {
+    return true;
+  }
 
   double probability(List<Event> window);
 

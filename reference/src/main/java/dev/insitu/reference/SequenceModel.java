@@ -1,5 +1,7 @@
 package dev.insitu.reference;
 
+import java.util.stream.Stream;
+import java.util.function.Supplier;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Expressions;
 import dev.insitu.rules.Predicate;
@@ -62,8 +64,15 @@ final class SequenceModel implements Model {
     return inARow.supplies(event);
   }
 
+  /** It could only be the last step, and so needs a partner for what that is compared with. */
   @Override
-  public double probability(List<Event> window) {
+  public boolean mayComplete(Event newest, Supplier<Stream<Event>> window) {
+    return links.stream()
+        .filter(link -> link.step() == steps.size() - 1)
+        .allMatch(link -> window.get().anyMatch(earlier -> earlier.time() < newest.time() && Worlds.holds(link.test(), new Row.Pair(newest, earlier))));
+  }
+
+  @Override public double probability(List<Event> window) {
     if (steps.size() == 2 && !links.isEmpty()) {
       return PairModel.probability(window, links.get(0).test(), this::suitedSteps);
     }
