@@ -1,0 +1,28 @@
+# Several streams in a pattern
+
+## The problem
+
+A SIM swap and the payment that follows it are events of two streams. Evaluators, filters, links and the coordinators' state all know one schema for a lane,
+and positions of columns are stored in sites' logs and in alerts. So those positions must not move when one of the streams gains a column, or a hidden one for a list.
+
+The options were weighed by reasoning. Only the last was built.
+
+| option | why not |
+| --- | --- |
+| An event carries its stream | It would pass through five codecs, the packed keys and every evaluator |
+| The streams' columns one after another | A new column of the first stream moves all of the second's |
+| A hidden stream in the catalog, which gains columns as they come | Positions would depend on history, so the merger of two catalogs after a restore would have to reconcile them |
+| **The streams' columns in turns** | chosen: a position follows from the stream's own, and the row type from its name, such as `ports,transfers/customer` |
+
+The price is a row as wide as the number of streams times the widest. A site wraps its events without copying, and a push carries only the columns that are read.
+The coordinators' shards needed no change.
+
+## What was measured
+
+BYTES
+
+## What the tests found
+
+- The cost of a `PERMUTE` was worked out as if one event had the uncertain columns of all streams, so rules were refused at up to 82 times the limit. It is now the dearest stream's.
+- `JoinMeaningTest` holds a join against the same rule on one stream with a column for the origin. Its first failure was no fault of joins. A cache of masks did not tell
+  the two outcomes of an uncertain boolean apart, so `CASE WHEN risky THEN size END` had a wrong probability. No single test could read both kinds of column before `CASE`.
