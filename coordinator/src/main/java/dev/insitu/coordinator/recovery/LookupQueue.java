@@ -54,12 +54,22 @@ final class LookupQueue {
   private final List<Round> rounds = new ArrayList<>();
   private final long gatherMs;
   private long withWaiting;
-  private int parts = 1;
+  private int parts;
   private long begunMs = Time.MIN_TIME;
 
   /** Rounds begin at least so far apart, since each is a message to every site. */
-  LookupQueue(long gatherMs) {
+  LookupQueue(long gatherMs, int sites) {
+    this.parts = 1 + sites / SITES_PER_PART;
     this.gatherMs = gatherMs;
+  }
+
+  /** Whether so many sites are asked that the messages of a round cost more than its slots. */
+  boolean hasDearRounds() {
+    return parts > 1;
+  }
+
+  boolean isIdleFor(long spanMs, long nowMs) {
+    return Math.abs(nowMs - begunMs) >= spanMs;
   }
 
   boolean hasWaiting() {

@@ -86,9 +86,9 @@ public final class RecoveryScheduler {
   private final SiteStreams streams;
   private final ShardDispatcher dispatcher;
   private final BiConsumer<SiteId, Message> send;
-  private final LookupQueue urgentLookups = new LookupQueue(URGENT_GATHER_MS);
-  private final LookupQueue slowLookups = new LookupQueue(PAUSE_MS);
-  private final List<LookupQueue> lookups = List.of(urgentLookups, slowLookups);
+  private final LookupQueue urgentLookups;
+  private final LookupQueue slowLookups;
+  private final List<LookupQueue> lookups;
   private final OverdueLookups overdue = new OverdueLookups();
   private final BulkPace pace;
   private final BulkScans bulk;
@@ -128,6 +128,9 @@ public final class RecoveryScheduler {
     this.alertLog = alertLog;
     this.streams = streams;
     this.dispatcher = dispatcher;
+    this.urgentLookups = new LookupQueue(URGENT_GATHER_MS, streams.all().size());
+    this.slowLookups = new LookupQueue(PAUSE_MS, streams.all().size());
+    this.lookups = List.of(urgentLookups, slowLookups);
     this.pace = new BulkPace(streams.all().size());
     this.bulk =
         new BulkScans(
@@ -273,7 +276,9 @@ public final class RecoveryScheduler {
   /** Tells the shards which keys have become complete. Call it before they get their batches. */
   public void passOnProgress(long nowMs) {
     pace.poll(dispatcher.mailboxDelayMs(nowMs), nowMs);
-    urgentLookups.endRounds(slot -> dispatcher.onLookedUp(slot, true));
+    urgentLookups.endRounds(slot -> {
+ overdue.remove(slot);
+ dispatcher.onLookedUp(slot, true);});
     slowLookups.endRounds(
         slot -> {
           pace.pay(BulkPace.Work.LOOKUPS, -BYTES_PER_SLOT);
@@ -302,6 +307,9 @@ public final class RecoveryScheduler {
     List<SiteStream> unfinished =
         streams.all().stream().filter(SiteStream::hasUnfinishedScans).toList();
     askForRecent(unfinished);
+    if (urgentLookups.hasDearRounds()) {
+      addOverdueToUrgentRound();
+    }
     urgentLookups.beginRounds(streams.all(), limits.items(URGENT_SLOTS_PER_SHARD), nowMs);
     urgentLookups.forEachCursor((stream, cursor) -> askIfHeard(stream, cursor, Scan.URGENT));
     askForBulk(unfinished.stream().filter(site -> site.heard && site.isComplete()).toList());
@@ -347,8 +355,21 @@ public final class RecoveryScheduler {
     bulk.poll(sites, needs, nowMs);
   }
 
+  /** A slot then costs about as much as a message, since it is sent to every site. */
+  private void addOverdueToUrgentRound() {
+    if (urgentLookups.mayBegin(nowMs)
+        && (urgentLookups.hasWaiting() || urgentLookups.isIdleFor(topology.beatMs(), nowMs))) {
+      for (int room = SLOW_SLOTS_PER_SHARD * Long.bitCount(dispatcher.owned());
+          room > 0 && pace.credit(BulkPace.Work.LOOKUPS) > 0 && overdue.hasWaiting(0);
+          room--) {
+        urgentLookups.add(overdue.takeHeaviest());
+        pace.pay(BulkPace.Work.LOOKUPS, messageBytes());
+      }
+    }
+  }
+
   private void lookUpOverdue(double leastWeight) {
-    if (overdue.hasWaiting(leastWeight) && slowLookups.mayBegin(nowMs)) {
+    if (overdue.hasWaiting(leastWeight) && slowLookups.mayBegin(nowMs) && !urgentLookups.hasDearRounds()) {
       int most = limits.items(SLOW_SLOTS_PER_SHARD) * Long.bitCount(dispatcher.owned());
       for (int room = most - slowLookups.slotsInFlight() - slowLookups.waitingSlots();
           room > 0 && pace.credit(BulkPace.Work.LOOKUPS) > 0 && overdue.hasWaiting(leastWeight);
@@ -411,7 +432,12 @@ public final class RecoveryScheduler {
 
   /** Notes a site's live statements. */
   public void onReports(int statements) {
-    pace.onArrived((long) BulkPace.STATEMENT_BYTES * statements);
+    pace.onArrived((long) BulkPace.STATEMENT_BYTES * statements + messageBytes());
+  }
+
+  /** With 400 links, each is cold in the caches, and a message costs as much as 25 statements. */
+  private long messageBytes() {
+    return streams.all().size();
   }
 
   /** Takes the time of a page. Call it before the cursor moves on. */
@@ -441,7 +467,7 @@ public final class RecoveryScheduler {
   /** Notes a page that has been taken. */
   public void onPage(SiteStream stream, ScanCursor scan, Message.Restatements page) {
     int bytes = LineBytes.of(page.statements());
-    pace.onArrived(bytes);
+    pace.onArrived(bytes + messageBytes());
     if (scan.askedBytes() != Scan.URGENT && scan.scope() == Scan.Scope.LOOKUP) {
       pace.pay(BulkPace.Work.LOOKUPS, bytes);
     } else if (scan.askedBytes() != Scan.URGENT && scan != stream.recent) {

@@ -70,8 +70,8 @@ final class DeferredClaims {
     }
   }
 
-  /** Notes that a key has been weighed without what an absent site has said of it. */
-  void addWithoutASite(String key, Span ends) {
+  /** Notes that a key has been weighed without all that the sites have said of it. */
+  void addKey(String key, Span ends) {
     slots.set(Slots.of(key) % SLOTS);
     fromMs = Math.min(fromMs, ends.firstMs());
   }

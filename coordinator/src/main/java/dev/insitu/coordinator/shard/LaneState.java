@@ -244,11 +244,22 @@ public final class LaneState {
         open.hurry(key);
       }
     }
-    if (key != null && isNew || head.changedFromMs() < Time.MAX_TIME) {
+    if (key == null && head.changedFromMs() < Time.MAX_TIME && isOnlyALightClaim(state, own)) {
+      deferred.addKey(head.key(), endsOf(own.get(1)));
+      store.close(state, evictBeforeMs());
+    } else if (key != null && isNew || head.changedFromMs() < Time.MAX_TIME) {
       open.onLoaded(site, head);
     } else if (key == null) {
       store.close(state, evictBeforeMs());
     }
+  }
+
+  /** Such a lookup's news can be deferred, as it would be in the replay that brings it too. */
+  private boolean isOnlyALightClaim(KeyState state, List<Statement.OfKey> restated) {
+    return restated.size() == 2
+        && restated.get(1) instanceof Statement.Claim claim
+        && DeferredClaims.isLight(claim, state.parties().size(), context)
+        && rulesInDoubt(state, endsOf(claim).hull(endsOf(restated.get(0)))).isEmpty();
   }
 
   private void take(ShardBatch.Statements from, List<Statement.OfKey> own) {
@@ -425,7 +436,7 @@ public final class LaneState {
 
     KeyWeigher.noteSharedClaims(state, lane(), span.firstMs());
     if (lacksAnUnheardSite) {
-      coverage.deferred().addWithoutASite(state.key, ends);
+      coverage.deferred().addKey(state.key, ends);
     }
     List<LaneRule> doubted = new ArrayList<>(0);
     for (LaneRule rule : rules) {

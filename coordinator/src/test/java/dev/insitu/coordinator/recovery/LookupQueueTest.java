@@ -20,7 +20,7 @@ class LookupQueueTest {
 
   private final SiteStream one = new SiteStream(new SiteId(0, "s0"));
   private final SiteStream other = new SiteStream(new SiteId(1, "s1"));
-  private final LookupQueue queue = new LookupQueue(25);
+  private final LookupQueue queue = new LookupQueue(25, 2);
   private long nowMs;
 
   LookupQueueTest() {

@@ -99,7 +99,7 @@ class ShardProgressTest {
   void anAbsentSitesSnapshotStandsInForItsReplayAndHoldsTheBeatBackMeanwhile() {
     progress.update(ABSENT);
     progress.onOpened(40);
-    lane.coverage().deferred().addWithoutASite("k", Span.from(0));
+    lane.coverage().deferred().addKey("k", Span.from(0));
 
     assertThat(progress.update(HEARD)).isTrue();
 
@@ -112,7 +112,7 @@ class ShardProgressTest {
   /** That is so if some of their windows may expire before its snapshot is in. */
   @Test
   void anAbsentSiteIsOwedOneReplayFromTheOldestKeyThatWasEvaluatedWithoutIt() {
-    lane.coverage().deferred().addWithoutASite("k", Span.from(-Time.LATEST_MS));
+    lane.coverage().deferred().addKey("k", Span.from(-Time.LATEST_MS));
     progress.update(ABSENT);
     progress.onOpened(40);
     progress.onOpened(50);
