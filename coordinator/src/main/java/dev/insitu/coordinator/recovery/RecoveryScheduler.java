@@ -276,9 +276,11 @@ public final class RecoveryScheduler {
   /** Tells the shards which keys have become complete. Call it before they get their batches. */
   public void passOnProgress(long nowMs) {
     pace.poll(dispatcher.mailboxDelayMs(nowMs), nowMs);
-    urgentLookups.endRounds(slot -> {
- overdue.remove(slot);
- dispatcher.onLookedUp(slot, true);});
+    urgentLookups.endRounds(
+        slot -> {
+          overdue.remove(slot);
+          dispatcher.onLookedUp(slot, true);
+        });
     slowLookups.endRounds(
         slot -> {
           pace.pay(BulkPace.Work.LOOKUPS, -BYTES_PER_SLOT);
@@ -369,7 +371,9 @@ public final class RecoveryScheduler {
   }
 
   private void lookUpOverdue(double leastWeight) {
-    if (overdue.hasWaiting(leastWeight) && slowLookups.mayBegin(nowMs) && !urgentLookups.hasDearRounds()) {
+    if (overdue.hasWaiting(leastWeight)
+        && slowLookups.mayBegin(nowMs)
+        && !urgentLookups.hasDearRounds()) {
       int most = limits.items(SLOW_SLOTS_PER_SHARD) * Long.bitCount(dispatcher.owned());
       for (int room = most - slowLookups.slotsInFlight() - slowLookups.waitingSlots();
           room > 0 && pace.credit(BulkPace.Work.LOOKUPS) > 0 && overdue.hasWaiting(leastWeight);
