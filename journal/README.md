@@ -46,6 +46,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - [One source of truth on who is alive](liveness.md).
 - The collapse at full size: [what a statement costs](cost-of-a-statement.md), [loading at the speed of the lines](loading-at-the-speed-of-the-lines.md), and [a slow coordinator that made more work for itself](slow-coordinator-makes-more-work.md).
 - [A sent event holds the windows of every rule](sent-events-hold-every-rule.md).
+- [One record of what the sites have sent](one-record-of-what-was-sent.md), and [a warm or a cold successor](warm-or-cold-successor.md).
 
 **Finding bugs**
 - [The reference, the traffic and the checker](reference-and-checker.md).

@@ -1,5 +1,7 @@
 # A rule whose WHERE was changed during a cut alerted a held window
 
+[The log now keeps the events themselves](one-record-of-what-was-sent.md), in place of the marks that this entry describes.
+
 ## How it showed
 A site had sent an event, and was cut off as the shard changed its owner. The rule was then put with `duration >= 500` for `duration >= 600`.
 It alerted a window that held that event, with the site `unheard`, where it should have been pending. It was found by an independent tester, on real processes.

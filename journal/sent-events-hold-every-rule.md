@@ -1,5 +1,7 @@
 # A sent event holds the windows of every rule
 
+[The log now keeps the events themselves](one-record-of-what-was-sent.md), in place of the marks that this entry describes.
+
 ## The problem
 [Three cases were left](marks-of-another-where.md#what-is-left) in which an alert went out although its window held an event that a cut-off site had sent:
 the event lacked a column that the rule reads, it was sent for a rule with another key, or the rule's key was new and the event's owner was lost.

@@ -1,5 +1,7 @@
 # A window with a sent event got a verdict while its site was away
 
+[The log now keeps the events themselves](one-record-of-what-was-sent.md), in place of the marks that this entry describes.
+
 ## How it showed
 An alert went out with a site in `unheard`, on a window that held an event which that site had sent, and which a client had even been shown. Promise 5 wants that window pending. On real processes it happened to 36 alerts in 9 of 33 runs.
 It took a takeover near the cut, a late event after any takeover, or an eviction. The probability was right for the sites that were heard, and a revision followed.

@@ -12,7 +12,10 @@ import dev.insitu.coordinator.log.InMemoryStore;
 import dev.insitu.coordinator.memory.MemoryBudget;
 import dev.insitu.coordinator.shard.Workers;
 import dev.insitu.coordinator.state.InMemoryKeyDisk;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Topology;
+import dev.insitu.protocol.codec.CommandCodec;
+import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.rules.WorkBudget;
 import dev.insitu.server.runtime.NodeRuntime;
@@ -196,7 +199,26 @@ public final class CoordinatorMachine extends Machine implements Workers {
         entry ->
             losesEntries
                 ? CompletableFuture.failedFuture(new IllegalStateException("the entry was lost"))
-                : log.append(this, entry));
+                : log.append(
+                    this, world.level == FeatureLevel.NEWEST ? entry : foundingLower(entry)));
+  }
+
+  private byte[] foundingLower(byte[] entry) {
+    return CommandCodec.encode(
+        CommandCodec.decode(entry).stream()
+            .map(
+                command ->
+                    command instanceof Command.Found it
+                        ? new Command.Found(
+                            it.voter(),
+                            it.quorum(),
+                            it.plan(),
+                            it.streams(),
+                            it.rules(),
+                            it.atMs(),
+                            world.level)
+                        : command)
+            .toList());
   }
 
   /** The processor, if it pays for the log and the store. */

@@ -3,6 +3,7 @@ package dev.insitu.lab.simulator;
 import dev.insitu.coordinator.memory.MemoryBudget;
 import dev.insitu.coordinator.shard.PieceLimits;
 import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Message;
@@ -67,6 +68,9 @@ public final class World {
 
   /** A site takes so many times the counted time of its work for rules that lag. */
   public long catchUpSlowdown;
+
+  /** The level that the cluster is founded at. */
+  public FeatureLevel level = FeatureLevel.NEWEST;
 
   public PieceLimits pieceLimits = PieceLimits.USUAL;
 

@@ -6,6 +6,7 @@ import dev.insitu.coordinator.shard.ShardStats;
 import dev.insitu.lab.promises.Stage;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.KeyStatus;
@@ -76,6 +77,64 @@ class SentEventHoldsItsWindowTest {
     stage.pass(3_000);
     stage.call("s1", 2, 0.9);
 
+    assertHeld(stage);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void soDoesOneThatWasLoggedInFormat8(Plan plan) {
+    Stage stage = new Stage(Stage.RULES, 2, plan, world -> world.level = FeatureLevel.V8);
+    stage.call("s0", 1, 0.9);
+    stage.pass(1_500);
+    loseWithAllCoordinators(stage, "s0");
+    put(stage, RULE.replace("10 MINUTES", "50 SECONDS").replace(";", ""));
+    stage.call("s1", 2, 0.9);
+
+    assertHeld(stage);
+    assertThat(stage.active().coordinator().alertLog().sent().position()).isZero();
+  }
+
+  /** The first owner can't log the event, and the second gets it only as a restatement. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 5 * MINUTE_MS})
+  void soDoesOneThatWasLostWithItsFirstOwner(long lateMs) {
+    Stage stage = new Stage(Stage.RULES);
+    stage.pass(30_000);
+    stage.world.alertLog.preventElections(true);
+    stage.call("s0", 1, 0.9, stage.active().nowMs() - lateMs);
+    stage.pass(900);
+    stage.restartCoordinators();
+    stage.world.alertLog.preventElections(false);
+    stage.pass(40_000);
+    loseWithAllCoordinators(stage, "s0");
+    stage.call("s1", 2, 0.9);
+
+    assertHeld(stage);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aJoinAndAPlainRuleWaitForEachOthersEvents(boolean sentForJoin) {
+    String joined =
+        "CREATE RULE busy ON calls, swaps PARTITION BY caller WITHIN 10 MINUTES"
+            + " PATTERN (a b) DEFINE a ON calls AS premium, b ON calls AS premium WITH PROBABILITY >= 0.6;";
+    String first = (sentForJoin ? joined : RULE).replace("busy", "first");
+    Stage stage =
+        new Stage(
+            Stage.RULES.replace(RULE, "CREATE STREAM swaps (caller TEXT);" + first),
+            1,
+            Plan.CENTRAL,
+            world -> {});
+    stage.call("s0", 1, 0.9);
+    stage.pass(1_500);
+    loseWithAllCoordinators(stage, "s0");
+    add(stage, (sentForJoin ? RULE : joined).replace(";", ""));
+    stage.call("s1", 1, 0.9, stage.active().nowMs() - 5);
+    stage.call("s1", 1, 0.9);
+    stage.pass(2_000);
+
+    assertThat(stage.pending(stage.active(), 10))
+        .anyMatch(window -> window.rule().equals("busy") && window.atLeast() > 0.9);
     assertHeld(stage);
   }
 

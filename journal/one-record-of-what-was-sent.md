@@ -1,0 +1,53 @@
+# One record of what the sites have sent
+
+## The problem
+A window with an event that a cut-off site has sent must wait, also under an owner that never had the event. Four partial copies served that: marks, the known events of a lost site, the evidence of alerts, and the counted events of revisions.
+A mark was derived from the rules of its time. So each new way to change a rule had needed another mechanism: inherited marks, proofs that a mark's events were all known, a pass over all keys for each new rule, and marks under unused columns.
+
+It was slow too. Each event was tested for every rule, and became a row of its own on the log's one thread. Each restated event read the store. Each lost site began a walk over all keys,
+which took a third of the shards' time on real machines when 18 sites came and went.
+
+## The decision
+**Log the events, and derive the rest when a site is away.** An owner appends what it was sent in a beat as one block. The log files a block by site and period, and reads nothing.
+While a site is unheard, its rows are indexed by the hashes of their keys, and an event is tested when its key is evaluated. A rule that comes later needs nothing special, whatever its key.
+
+| option | why not |
+| --- | --- |
+| Marks in blocks, all kept in memory | It keeps every mechanism for later rules. An hour of a storm is 144 million events, on each of nine coordinators. |
+| Rows by shard | One site's events would be spread over all rows, so a cut would read the whole log. |
+| Only marks for a key with over 1,024 events | The callers of a hot number would lose the hold on their own keys. A flood is now logged whole, and marks only stand in for it beside an alert. |
+| Refuse an alert if its unheard site has any newer block | A site that is left out while it catches up always has one. The log looks for the key and window in the newer blocks. |
+| Let the log test relevance itself | Replicas of different builds would have to agree on it for ever. The owner tests, and says how far it had read (`Command.Fence`). |
+| Ask the index whether a restated event is logged | A takeover would index all sites. Instead the owner logs what a replay mentions, and what is restated of undecided windows. |
+
+`tools/sent.pml` was written before the code. It has 239,656 states and no error, and Spin finds one when any of its six parts is switched off.
+
+Counted events stay. A revision needs every event of a window exactly once, with its beat and number, and a block may repeat an event.
+
+## What was measured
+One run each, on busy machines. The first four rows are of made-up events, a quarter of them with all columns: 40 sites that push 100 a second for ten minutes, into a real store.
+
+| | marks | blocks |
+| --- | --- | --- |
+| the log's thread, for an event | 2.7 µs for each mark's row alone | 1.1 µs |
+| stored bytes, before compression | | 16.5 |
+| coding for a link | | 1.75 µs |
+| indexing ten minutes of one site, for one kind of key | | 31 ms; 93 ms in cold code |
+| bytes to each other location for a push, in a simulated storm of 8,000 phones | 4.3 | 7.6 |
+| all bytes between coordinators in that simulation | 24.94 MB | 24.92 MB |
+| lines | 2,667, and 196 for their handler and the evidence | 2,273, of which 447 apply format 8 |
+
+**An event costs more bytes than its marks did.** It costs what it did on the site's link, 7.3 bytes in that run, and so is at the floor for this design. What falls is the number of entries, which is what small clusters pay for.
+The simulator can't show that, as all its sites report in the same instant.
+
+## What went wrong
+- **The blocks went uncompressed.** On real machines the bytes between locations rose from 283 to 390 per 1,000 events. Appends of over 16 kB were sent as they are, and a beat's block is larger. They are now coded, at 6.6 bytes for 16.5 in the made-up load.
+- **Equal events of one instant counted once,** so a match of 19 such calls was not listed. They now carry their number.
+- **One event counted twice** in a pending probability, if it was logged again after its stream had gained a column. Two of about 800 ordeals showed that.
+- **A row for a site's whole beat** was decoded for each of its keys, which took half of the shards' time in a cut. Rows now have eight events.
+- **No index by key for what is not logged yet.** We guessed that a scan would do. In an overload it took 16% of the control thread.
+
+## What is left
+- Workers wait while a lost site's rows are indexed. By the figure above, 40 sites in a storm take each coordinator 1.2 s of processor time for each kind of key and ten minutes.
+- At feature level 8 a block is written as marks for the rules of its time. A rule with a new key that is put during a cut then waits for no earlier event.
+- Equal events of one instant that came in different reports count once in a pending probability. Their window is held all the same.
