@@ -10,6 +10,7 @@ import dev.insitu.coordinator.sent.SentRecorder;
 import dev.insitu.coordinator.sent.UnheardEvents;
 import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.coordinator.state.KeyStateStore;
+import dev.insitu.coordinator.state.KeyWeigher;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.Span;
@@ -232,7 +233,7 @@ public final class LaneState {
     if (isNew) {
       state.apply(lane(), site, head);
       own.forEach(statement -> state.apply(lane(), site, statement));
-      state.noteNearness(lane(), context.horizonMs() - lane().withinMs());
+      KeyWeigher.noteNearness(state, lane(), context.horizonMs() - lane().withinMs());
     }
     DeferredClaims deferred = coverage.deferred();
     if (coverage.isLoading()
@@ -415,14 +416,14 @@ public final class LaneState {
   }
 
   List<LaneRule> rulesInDoubt(KeyState state, Span ends, List<LaneRule> rules) {
-    return rulesInDoubt(state, ends, rules, () -> WorkBudget.of(KeyState.WEIGHING_UNITS));
+    return rulesInDoubt(state, ends, rules, () -> WorkBudget.of(KeyWeigher.MOST_UNITS));
   }
 
   private List<LaneRule> rulesInDoubt(
       KeyState state, Span ends, List<LaneRule> rules, Supplier<WorkBudget> budgets) {
     Span span = ends.events(lane().withinMs());
 
-    state.noteSharedClaims(lane(), span.firstMs());
+    KeyWeigher.noteSharedClaims(state, lane(), span.firstMs());
     if (lacksAnUnheardSite) {
       coverage.deferred().addWithoutASite(state.key, ends);
     }
@@ -486,11 +487,7 @@ public final class LaneState {
         allowed += rule.partOfHit(rule.roomForAFew());
       }
     }
-    try {
-      return state.isPlainlyClear(lane(), rule, ends, allowed, work);
-    } catch (WorkBudget.Exceeded overrun) {
-      return false;
-    }
+    return KeyWeigher.isPlainlyClear(state, lane(), rule, ends, allowed, work);
   }
 
   /** Drops what no window that is still evaluated can hold. */
