@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.recovery;
 
+import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.ingress.ShardDispatcher;
 import dev.insitu.coordinator.ingress.SiteStream;
 import dev.insitu.protocol.cluster.Shards;
@@ -29,7 +30,12 @@ final class BulkScans {
   /** A smaller part costs less than its messages do. */
   private static final int LEAST_PART_BYTES = 256;
 
-  private record Turn(SiteStream site, ScanCursor scan) {}
+  private record Turn(SiteStream site, ScanCursor scan) {
+    /** The busiest site's line decides when a load ends, so it waits least for its turns. */
+    long waitsSinceMs() {
+      return scan.askedMs() - Math.min(Timeouts.ALERT_DEADLINE_MS, scan.partsLeft() * LinePace.PART_MS / 10);
+    }
+  }
 
   /**
    * The events end no lookups, so they come last. Sites that take turns are soon in different
@@ -37,7 +43,7 @@ final class BulkScans {
    */
   private static final Comparator<Turn> IN_TURN =
       Comparator.<Turn, Boolean>comparing(turn -> turn.scan() == turn.site().events)
-          .thenComparingLong(turn -> turn.scan().askedMs());
+          .thenComparingLong(Turn::waitsSinceMs);
 
   private static final Comparator<Turn> BY_SHARD =
       Comparator.<Turn>comparingInt(turn -> turn.scan().shard()).thenComparing(IN_TURN);

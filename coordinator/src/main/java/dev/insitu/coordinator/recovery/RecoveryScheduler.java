@@ -69,8 +69,8 @@ public final class RecoveryScheduler {
   /** The matches that an outage has held back are due so long after it. */
   private static final long CATCH_UP_MS = 5_000;
 
-  /** A lighter suspect is seldom a match, and is looked up like any other key. */
-  private static final double LEAST_SUSPECT_WEIGHT = 0.5;
+  /** What it adds to the weight of a named key that another site has restated it. */
+  private static final double CORROBORATION = 0.5;
 
   /**
    * If a page has more, the other suspects do not hide them, and they need no pass of their own.
@@ -255,7 +255,7 @@ public final class RecoveryScheduler {
   /** Counts a slot as named by one more site. */
   public void favour(int slot) {
     if (Shards.contains(dispatcher.owned(), Slots.shardOf(slot))) {
-      overdue.weigh(slot, LEAST_SUSPECT_WEIGHT);
+      overdue.weigh(slot, CORROBORATION);
     }
   }
 
@@ -342,13 +342,13 @@ public final class RecoveryScheduler {
     boolean catchingUp = Math.abs(nowMs - backMs) < CATCH_UP_MS + Timeouts.ALERT_DEADLINE_MS;
     boolean weighing =
         sites.stream().anyMatch(site -> !site.suspects.isDone() && bulk.mayName(site));
-    boolean naming = sites.stream().anyMatch(bulk::mayName);
+    boolean listWaits = !streams.unheard().isEmpty() && sites.stream().anyMatch(bulk::mayName);
     // Until all sites have named their suspects, a light one may yet turn out to be heavy.
-    lookUpOverdue(weighing ? 1 : naming ? LEAST_SUSPECT_WEIGHT : 0);
+    lookUpOverdue(weighing || listWaits ? 1 : 0);
     long longAgoBeat = topology.beatOf(dispatcher.acquiredMs() - LONG_REPLAY_MS);
     BulkScans.Needs needs =
         new BulkScans.Needs(
-            catchingUp && (weighing || overdue.hasWaiting(1) && streams.unheard().isEmpty()),
+            catchingUp && (weighing || overdue.hasWaiting(1) && !listWaits),
             defersTooMany(),
             !catchingUp
                 && sites.stream()
@@ -361,7 +361,7 @@ public final class RecoveryScheduler {
   private void addOverdueToUrgentRound() {
     if (urgentLookups.mayBegin(nowMs)
         && (urgentLookups.hasWaiting() || urgentLookups.isIdleFor(topology.beatMs(), nowMs))) {
-      for (int room = SLOW_SLOTS_PER_SHARD * Long.bitCount(dispatcher.owned());
+      for (int room = SLOW_SLOTS_PER_SHARD / 3 * Long.bitCount(dispatcher.owned());
           room > 0 && pace.credit(BulkPace.Work.LOOKUPS) > 0 && overdue.hasWaiting(0);
           room--) {
         urgentLookups.add(overdue.takeHeaviest());

@@ -68,6 +68,7 @@ public final class ScanCursor {
   private int reconnections;
   private int tries;
   private int askedBytes;
+  private int slotsLeftWhenAsked;
 
   public ScanCursor(SiteStream stream, Scan.Scope scope, Map<Integer, SlotSet> slots) {
     this.stream = stream;
@@ -97,6 +98,16 @@ public final class ScanCursor {
   /** The shard that the running pass has reached, or one beyond the last. */
   int shard() {
     return Long.numberOfTrailingZeros(shards);
+  }
+
+  /** About how many more parts like the last the running pass takes, or 0 if that is unknown. */
+  int partsLeft() {
+    int lastPart = slotsLeftWhenAsked - slotsLeft();
+    return lastPart <= 0 ? 0 : slotsLeft() / lastPart;
+  }
+
+  private int slotsLeft() {
+    return Slots.firstOf(Long.bitCount(shards)) - Math.max(0, nextSlot - Slots.firstOf(shard()));
   }
 
   /** How far the running pass has come. */
@@ -241,6 +252,7 @@ public final class ScanCursor {
     repeated = asked;
     asked = true;
     askedBytes = mostBytes;
+    slotsLeftWhenAsked = slotsLeft();
     askedMs = nowMs;
     progressMs = nowMs;
     reconnections = stream.reconnections;
