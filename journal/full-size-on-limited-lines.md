@@ -11,3 +11,4 @@
    It is the same probe, with standbys of the full size.
 5. **Does a site of the largest size, with three members, get through a cold start on its line? And does a site keep what it acknowledged when its machines really lose power?** Six machines, for three minutes each.
 6. **Does a takeover of 30 million keys end, and how late are its alerts?** The second probe broke down before its kills. This one kills early in the storm, and lasts five minutes.
+7. **Does the whole system keep every promise at the full size?** With enough processors for the sites, the third probe named no site and ended each takeover. In the second, alerts at the storm's peak took under 1.5 s whenever the sites were on time. So it may.
