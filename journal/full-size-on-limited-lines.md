@@ -1,14 +1,85 @@
 # The full size, on limited lines
 
-## The questions
+[The rig](rig.md) plays a twelfth of the load on one machine. These runs asked what only many machines can show. Each question was written down before its machines were borrowed.
 
-1. **Can each member be given a line of 1 Mbit/s of its own, when many share a machine?** That depends on the machines' kernel. Six small machines answer it, and rehearse the steps of a run.
-2. **Which of a coordinator's single threads fills first at 2 million events a second, and how long does its collector pause?** The rig on one machine plays a twelfth of that load, so these threads have a twelfth of their work there.
-   The smallest cluster that shows it has three real coordinators of 8 cores, small standbys, and 400 sites of one member each.
-3. **Which Java options let 18 members share 8 virtual cores through a cold start?** The probe's sites starved there, partly because these machines pay for memory that is first touched, which ours does not.
-   Eight such machines answer it: four with the optimizing compiler and four without.
-4. **With that mended, does the full load hold into the storm's second window and through the hot number, and how long do takeovers of 30 million keys take?** The first probe broke down before any of these.
-   It is the same probe, with standbys of the full size.
-5. **Does a site of the largest size, with three members, get through a cold start on its line? And does a site keep what it acknowledged when its machines really lose power?** Six machines, for three minutes each.
-6. **Does a takeover of 30 million keys end, and how late are its alerts?** The second probe broke down before its kills. This one kills early in the storm, and lasts five minutes.
-7. **Does the whole system keep every promise at the full size?** With enough processors for the sites, the third probe named no site and ended each takeover. In the second, alerts at the storm's peak took under 1.5 s whenever the sites were on time. So it may.
+| question | cluster | core-hours |
+| --- | --- | --- |
+| Can each member have a line of 1 Mbit/s, when many share a machine? | 6 small machines | 0.4 |
+| Which of a coordinator's single threads fills first at 2 million events a second, and how long does its collector pause? | first probe | 54 |
+| Which Java options let 18 members share 8 virtual cores through a cold start? | 51 sites on 14 machines | 4 |
+| Does the full load hold into the storm's second window, and through the hot number? | second probe | 51 |
+| Does a site of the largest size get through a cold start? Does a site keep what it acknowledged when its machines lose power? | 11 machines, and then 6 | 4 |
+| Does a takeover of 30 million keys end, and how late are its alerts? | third probe | 33 |
+| Does the whole system keep every promise at the full size? | the run | |
+
+A *probe* is a [field test](../docs/field-test.md) with all 400 sites, 30 million phones and three coordinators of 8 cores and 8 GB, but with one member at each site. We deleted the others from `deployment.json`.
+That needed no code, where spreading the rig over machines would have. Half of the sites were 150 ms from the first location, and half 40 ms. Members ran without the optimizing compiler.
+The machines were virtual AMD EPYC. Their hosts often took 10% of a machine's processor time away, and at times half of it for many seconds. Every figure is of one run.
+
+## The single threads are not the limit
+We had expected the control thread or the links' loop to fill first. These are the shares of one core, at one of the three owners:
+
+| | shards | control | links' loop | codecs | applying the log | whole process |
+| --- | --- | --- | --- | --- | --- | --- |
+| the first 5 s of a cold start (0caeda86) | 88% | 38% | 22% | 59% | under 3% | 258% |
+| a storm's seventh minute (13a6be9d) | 41% | 8% | 20% | under 7% | 12% | 124% |
+| the same (1b1f14b2) | 29% | 10% | 19% | 6% | 4% | 91% |
+| its peak, in the tenth minute (1b1f14b2) | 222% | 21% | 44% | 14% | under 13% | 388% |
+| loading after a location's loss (0caeda86) | 196% | 63% | 36% | 78% | under 11% | 424% |
+
+So we left ingress, dispatch and the bundles as they were. The control thread would be next, in a takeover.
+
+## The collector
+In the first probe each owner had another setting. While the load held, none paused for over 48 ms, or for over 0.2% of the time. In its collapse:
+
+| setting | all pauses | longest |
+| --- | --- | --- |
+| G1 with a goal of 30 ms, as released | 12.8 s | 119 ms |
+| G1 with a fixed young generation of 2 GB, and promotion at the second collection | 10.0 s | 166 ms |
+| Shenandoah, which was killed 45 s earlier | 5.2 s | 1,185 ms, which cost it its shards |
+
+We kept the first. Its young generation does shrink to 400 MB in a takeover, and it then pauses for about 6% of the time.
+
+## What broke instead
+**Memory that is first touched.** It cost 10 to 14 µs a page, or 2.6 s a gigabyte, also with huge pages, and freed memory went back to the host within seconds. Members began with 128 MB.
+In the first probe's cold start their machines were full for half a minute, 150 sites were named, and acknowledgements took up to 34 s. A node that is given a size now takes its whole heap at the start.
+Sites were made cheaper at the same time, so we can't say what either gains alone. With both, 19 members on 8 cores were 45 to 65% busy in the first seconds.
+With the optimizing compiler they were 97% busy, and one was named. Sites of up to 21,000 events a second then broke no promise in a cold start.
+
+**One starved machine.** Both long probes held until the storm's tenth minute, when its windows fill. Frames then rise from 5,000 to 17,000 a second, and alerts from 20 to 140.
+A machine that had lost a third of its time to its host fell behind, and its senders' retries kept it there. Its sites were named and heard again in turns, and all alerts waited for them.
+In the seconds in which every site was on time, all alerts of that peak took under 1.5 s. Three things turned this into a collapse:
+
+1. Each change of the unheard sites made the shards walk their keys, and each return began a replay anew. Both have been mended since.
+2. [Backpressure did not hold.](credits.md#backpressure-that-did-not-hold)
+3. A gateway gave up all its shards, because a starved leader had answered another coordinator's probe and not its own. Only an answer that says `WORKING` counts now. A site's followers would usually have prevented it.
+
+**A disk that stalls for half a second** takes a voter out of service, and so its shards. That happened once in the 51-site run, whose slowest alert then took 2.6 s.
+Waiting longer would make a disk that really hangs cost the deadline. The voter would have to go on as a mirror, which we did not build.
+
+## Takeovers of 30 million keys
+The third probe (0caeda86) had 15 sites on a machine, in a storm's first four minutes, with one site cut off. All 504 million events were checked. No alert was false, repeated or missed, and no healthy site was named.
+
+| | loaded after | bytes per 1,000 events | alerts p50 / max |
+| --- | --- | --- | --- |
+| the first 10 s | | 2,182 | 941 / **2,308 ms** |
+| no fault | | 477 | 586 / 1,075 ms |
+| a teammate is killed | about 12 s | 2,640 for 25 s | 632 / 1,973 ms |
+| it returns | about 20 s | 2,979 for 25 s | 594 / 1,727 ms |
+| the location is killed | about 45 s | 7,879 for 50 s | 827 / **3,037 ms** |
+
+45 alerts were late: two in the cold start, 23 at the location's death, and 20 in the next 18 s. One of the new owners had only 60% of its processor time.
+The check also found the logs of unequal length. We had let the killed location start again only 10 s before the end.
+
+The third location carried twice the frames that the first subscriptions account for. We infer that detours won some races, as ours were just as fast as the direct path for half of the sites.
+Such a win ends the direct feed, and its scans are asked for again. The direct path now has a head start of 100 ms. We did not measure what that gains.
+
+## Power loss
+A site of three members lost the power of one, and then twice of all, under load (b33ac309). Each member then served all 1,893,200 acknowledged events. The site was heard again 6.3 s after each loss.
+
+## Not built
+| idea | why not |
+| --- | --- |
+| Leave a site out once its report is 0.9 s late | It is the only way to keep the other alerts on time. But up to 1.3 s they may be on time anyway, and a site that fills its line would be named again. It should wait for a known hit to need it. |
+| Move the log's leader to the active location | It starts there. A move saves a round trip only after a failover, stops appends for two, and makes the next death of the lead an election too. |
+| Gather a site's urgent requests | It would save headers in the storm's peak minute, at up to 100 ms for each round of pulls, just when there is least slack. |
