@@ -3,6 +3,7 @@ package dev.insitu.lab.simulator;
 import dev.insitu.coordinator.memory.MemoryBudget;
 import dev.insitu.coordinator.shard.PieceLimits;
 import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Message;
@@ -63,10 +64,16 @@ public final class World {
 
   public FloodLimits floodLimits = FloodLimits.USUAL;
 
+  /** See {@code Site#limitIndexes}. */
+  long indexBytes = Long.MAX_VALUE;
+
   public WorkLimits workLimits = WorkLimits.USUAL;
 
   /** A site takes so many times the counted time of its work for rules that lag. */
   public long catchUpSlowdown;
+
+  /** The level that the cluster is founded at. */
+  public FeatureLevel level = FeatureLevel.NEWEST;
 
   public PieceLimits pieceLimits = PieceLimits.USUAL;
 
