@@ -1,8 +1,8 @@
 package dev.insitu.coordinator.recovery;
 
-import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.ingress.ShardDispatcher;
 import dev.insitu.coordinator.ingress.SiteStream;
+import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.protocol.cluster.Shards;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -33,7 +33,8 @@ final class BulkScans {
   private record Turn(SiteStream site, ScanCursor scan) {
     /** The busiest site's line decides when a load ends, so it waits least for its turns. */
     long waitsSinceMs() {
-      return scan.askedMs() - Math.min(Timeouts.ALERT_DEADLINE_MS, scan.partsLeft() * LinePace.PART_MS / 10);
+      return scan.askedMs()
+          - Math.min(Timeouts.ALERT_DEADLINE_MS, scan.partsLeft() * LinePace.PART_MS / 10);
     }
   }
 
