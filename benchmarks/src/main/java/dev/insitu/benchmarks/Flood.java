@@ -122,7 +122,7 @@ public final class Flood implements Callable<Integer> {
     long startMs = nowMs();
     for (int line = lineSeconds; line <= seconds; line += lineSeconds) {
       for (; body.dueMs() < startMs + 1000L * line; body = bodies.take()) {
-        Thread.sleep(Math.max(0, body.dueMs() - nowMs()));
+        LockSupport.parkNanos(1_000_000 * (body.dueMs() - nowMs()));
         slots.acquire();
         send(body, body.dueMs(), false);
       }
