@@ -2,6 +2,7 @@ package dev.insitu.coordinator.shard;
 
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeySnapshot;
+import dev.insitu.coordinator.memory.HeapUse;
 import dev.insitu.coordinator.memory.LeftoverEvictor;
 import dev.insitu.coordinator.memory.MemoryBudget;
 import dev.insitu.coordinator.pull.ClaimRebalancer;
@@ -96,6 +97,11 @@ public final class LaneState {
     }
   }
 
+  /** Whether the key must gather no flood for now. */
+  public boolean lacksRoomFor(@Nullable OpenKey key) {
+    return key != null && key.backlog.hasDropped && memory.isDiskFull();
+  }
+
   public ClaimRebalancer rebalancer() {
     return rebalancer;
   }
@@ -136,13 +142,51 @@ public final class LaneState {
     return store.keysOf(part, selection);
   }
 
+  /** About the heap that its keys take, with the work that is open on them. */
+  public long heapBytes() {
+    return store.heldBytes() + (long) HeapUse.OPEN_KEY_BYTES * open.size();
+  }
+
   public void addHeldBytes(long[] bySeat) {
     store.addHeldBytes(bySeat);
   }
 
-  /** Moves idle keys to the disk, and returns how much heap that has freed. Large ones stay. */
-  public long spill(KeyStateStore.Spill wanted, MemoryBudget memory) {
-    return store.spill(wanted, state -> open.contains(state.key) || memory.isLarge(state));
+  /** Moves idle keys to the disk, and returns how much heap that has freed. */
+  public long spill(KeyStateStore.Spill wanted) {
+    long freed = 0;
+    for (KeyState state : store.idleObjects()) {
+      if (freed < wanted.bytes() && memory.isLarge(state)) {
+        freed += state.heapBytes();
+        page(state);
+        freed -= state.heapBytes();
+      }
+    }
+    return freed + store.spill(wanted, memory::isLarge);
+  }
+
+  /** Pages a key that is too large, and returns whether it has more to write at its next turn. */
+  boolean keepWithinHeap(OpenKey key) {
+    if (memory.mayHold(key.state)) {
+      return false;
+    }
+    // A pulled event has the window before its own looked at again.
+    long neededFromMs =
+        Math.min(key.openFromMs(), context.nowMs()) - 2 * (lane().withinMs() + Time.GRAIN_MS);
+    key.state.evictBefore(Time.floor(Math.min(neededFromMs, evictBeforeMs())));
+    if (!memory.mayHold(key.state) && !page(key.state)) {
+      key.backlog.hasDropped = true;
+      memory.onNoRoomForKey();
+    }
+    return key.state.needsPaging() && !memory.isDiskFull();
+  }
+
+  /** Returns false if the events fit nowhere, and were dropped. Their sites still have them. */
+  private boolean page(KeyState state) {
+    if (memory.page(state) || memory.hasRoom()) {
+      return true;
+    }
+    state.evictBefore(Time.floor(context.nowMs()));
+    return false;
   }
 
   public void discard() {
