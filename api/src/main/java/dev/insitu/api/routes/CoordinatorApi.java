@@ -23,6 +23,7 @@ import dev.insitu.protocol.message.PendingWindow;
 import dev.insitu.protocol.proto.ChangeSetId;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
+import dev.insitu.rules.Severity;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -132,6 +133,11 @@ public interface CoordinatorApi extends NodeApi {
   Explanation explain(Rule rule);
 
   CompletableFuture<Rule> ruleOf(Command.Alert alert);
+
+  /** That of the version which raised the alert. Any thread may ask. */
+  default Optional<Severity> severityOf(Command.Alert alert) {
+    return Optional.empty();
+  }
 
   /** Has the samples of traffic after this instant. */
   CompletableFuture<Standing> overview(long sinceMs);

@@ -208,7 +208,7 @@ public final class RecoveryScheduler {
       stream.replay.queue(dueReplays);
       stream.replaysFirstClaims = false;
     }
-    overdue.forgetWeights(dueReplays.keySet().stream().mapToLong(Shards::only).sum());
+    dueReplays.keySet().forEach(overdue::forgetWeights);
     dueReplays.clear();
   }
 
@@ -252,7 +252,7 @@ public final class RecoveryScheduler {
   /** Counts a slot as named by one more site. */
   public void favour(int slot) {
     if (Shards.contains(dispatcher.owned(), Slots.shardOf(slot))) {
-      overdue.weigh(slot, WeightLevel.atLeast(LEAST_SUSPECT_WEIGHT));
+      overdue.weigh(slot, LEAST_SUSPECT_WEIGHT);
     }
   }
 
@@ -261,7 +261,7 @@ public final class RecoveryScheduler {
     List<Statement> mentions = new ArrayList<>(page.size());
     for (Statement statement : page) {
       if (statement instanceof Statement.Claim claim) {
-        overdue.weigh(Slots.of(claim.key()), claim.level());
+        overdue.weigh(Slots.of(claim.key()), WeightLevel.weight(claim.level()));
         mentions.add(
             new Statement.Claim(
                 claim.lane(), claim.key(), Statement.ALL_RULES, claim.fromMs(), WeightLevel.NONE));
@@ -323,7 +323,10 @@ public final class RecoveryScheduler {
     }
   }
 
-  /** For as long as held matches can be on time, the suspects have all credit to themselves. */
+  /**
+   * For as long as held matches can be on time, the suspects have all credit to themselves. But
+   * while a site is unheard, the list of pending windows waits for the whole replay.
+   */
   private void askForBulk(List<SiteStream> sites) {
     long backMs = Math.max(dispatcher.acquiredMs(), dispatcher.sitesChangedMs());
     boolean catchingUp = Math.abs(nowMs - backMs) < CATCH_UP_MS + Timeouts.ALERT_DEADLINE_MS;
@@ -335,11 +338,12 @@ public final class RecoveryScheduler {
     long longAgoBeat = topology.beatOf(dispatcher.acquiredMs() - LONG_REPLAY_MS);
     BulkScans.Needs needs =
         new BulkScans.Needs(
-            catchingUp && (weighing || overdue.hasWaiting(1)),
+            catchingUp && (weighing || overdue.hasWaiting(1) && streams.unheard().isEmpty()),
             defersTooMany(),
-            sites.stream()
-                .anyMatch(
-                    site -> site.replaysFirstClaims && site.replay.sinceBeat() < longAgoBeat));
+            !catchingUp
+                && sites.stream()
+                    .anyMatch(
+                        site -> site.replaysFirstClaims && site.replay.sinceBeat() < longAgoBeat));
     bulk.poll(sites, needs, nowMs);
   }
 

@@ -10,9 +10,11 @@ import dev.insitu.coordinator.sent.SentRecorder;
 import dev.insitu.coordinator.sent.UnheardEvents;
 import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.coordinator.state.KeyStateStore;
+import dev.insitu.coordinator.state.KeyWeigher;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.Span;
+import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
@@ -227,19 +229,24 @@ public final class LaneState {
     OpenKey key = open.get(head.key());
     boolean again = !coverage.isLoading() || key != null && key.loaded.contains(site);
     // A snapshot reaches back less far than a lookup, and must not undo one or a fetch.
-    if (!again || state.isMissing(site, head.fromMs())) {
+    boolean isNew = !again || state.isMissing(site, head.fromMs());
+    if (isNew) {
       state.apply(lane(), site, head);
       own.forEach(statement -> state.apply(lane(), site, statement));
-      state.noteNearness(lane(), context.horizonMs() - lane().withinMs());
+      KeyWeigher.noteNearness(state, lane(), context.horizonMs() - lane().withinMs());
     }
     DeferredClaims deferred = coverage.deferred();
-    if (deferred.mayContain(head.key()) && !rulesInDoubt(state, deferred.ends()).isEmpty()) {
+    if (coverage.isLoading()
+        && deferred.mayContain(head.key())
+        && !rulesInDoubt(state, deferred.ends()).isEmpty()) {
       key = open.reopen(head.key(), deferred.ends(), deferred.sinceBeat());
-      open.hurry(key);
+      if (deferred.isLive()) {
+        open.hurry(key);
+      }
     }
-    if (key != null || head.changedFromMs() < Time.MAX_TIME) {
+    if (key != null && isNew || head.changedFromMs() < Time.MAX_TIME) {
       open.onLoaded(site, head);
-    } else {
+    } else if (key == null) {
       store.close(state, evictBeforeMs());
     }
   }
@@ -258,12 +265,28 @@ public final class LaneState {
         }
       }
     }
-    if (key == null && areHarmless(state, own, from)) {
+    if (isReopenedAlready(from, own)) {
+      if (key == null) {
+        store.close(state, evictBeforeMs());
+      }
+    } else if (key == null && areHarmless(state, own, from)) {
       rebalancer.shrinkClaims(state, context);
       store.close(state, evictBeforeMs());
     } else {
       own.forEach(statement -> open.onStatement(from, statement));
     }
+  }
+
+  private boolean isReopenedAlready(ShardBatch.Statements from, List<Statement.OfKey> own) {
+    if (from.kind() == ShardBatch.Kind.REPLAYED
+        && own.size() == 1
+        && own.get(0) instanceof Statement.Claim mention
+        && mention.level() == WeightLevel.NONE
+        && coverage.isNamedAgain(mention)) {
+      long sinceBeat = undecidedSinceBeat(mention.key());
+      return sinceBeat <= from.sinceBeat() || sinceBeat == OpenKey.NO_BEAT;
+    }
+    return false;
   }
 
   /**
@@ -393,14 +416,17 @@ public final class LaneState {
   }
 
   List<LaneRule> rulesInDoubt(KeyState state, Span ends, List<LaneRule> rules) {
-    return rulesInDoubt(state, ends, rules, () -> WorkBudget.of(KeyState.WEIGHING_UNITS));
+    return rulesInDoubt(state, ends, rules, () -> WorkBudget.of(KeyWeigher.MOST_UNITS));
   }
 
   private List<LaneRule> rulesInDoubt(
       KeyState state, Span ends, List<LaneRule> rules, Supplier<WorkBudget> budgets) {
     Span span = ends.events(lane().withinMs());
 
-    state.noteSharedClaims(lane(), span.firstMs());
+    KeyWeigher.noteSharedClaims(state, lane(), span.firstMs());
+    if (lacksAnUnheardSite) {
+      coverage.deferred().addWithoutASite(state.key, ends);
+    }
     List<LaneRule> doubted = new ArrayList<>(0);
     for (LaneRule rule : rules) {
       Span own = ends.within(rule.fromMs(), rule.untilMs() - 1);
@@ -461,11 +487,7 @@ public final class LaneState {
         allowed += rule.partOfHit(rule.roomForAFew());
       }
     }
-    try {
-      return state.isPlainlyClear(lane(), rule, ends, allowed, work);
-    } catch (WorkBudget.Exceeded overrun) {
-      return false;
-    }
+    return KeyWeigher.isPlainlyClear(state, lane(), rule, ends, allowed, work);
   }
 
   /** Drops what no window that is still evaluated can hold. */
