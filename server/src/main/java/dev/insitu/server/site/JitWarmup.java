@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
 final class JitWarmup {
   private static final Logger LOG = LoggerFactory.getLogger(JitWarmup.class);
   private static final int BATCHES = 100;
-  private static final int EVENTS = 50;
+  private static final int VALUES = 1_250;
   private static final int TIMEOUT_MS = 30_000;
 
   private final String token = UUID.randomUUID().toString();
@@ -88,26 +88,26 @@ final class JitWarmup {
 
   private String csv(Schema stream) {
     return stream.columns().stream().map(Schema.Column::name).collect(joining(",", "", "\n"))
-        + lines(() -> stream.columns().stream().map(this::value).collect(joining(",")));
+        + lines(stream, () -> stream.columns().stream().map(this::value).collect(joining(",")));
   }
 
   private String ndjson(Schema stream) {
-    return lines(
-        () ->
+    return lines(stream, () ->
             stream.columns().stream()
                 .map(column -> "\"" + column.name() + "\":" + value(column))
                 .collect(joining(",", "{", "}")));
   }
 
-  private static String lines(Supplier<String> line) {
-    return Stream.generate(line).limit(EVENTS).collect(joining("\n", "", "\n"));
+  private static String lines(Schema stream, Supplier<String> line) {
+    int events = 1 + VALUES / Math.max(1, stream.columns().size());
+    return Stream.generate(line).limit(events).collect(joining("\n", "", "\n"));
   }
 
   /** Keys come again, and now and then a score is high enough for its event to be pushed. */
   private String value(Schema.Column column) {
     serial++;
     return switch (column.type()) {
-      case TEXT, UNCERTAIN_TEXT -> "\"+" + (10_000_000_000L + serial % 2_003) + "\"";
+      case TEXT, UNCERTAIN_TEXT -> "\"+" + (10_000_000_000L + serial % 15_013) + "\"";
       case INT, UNCERTAIN_INT -> Integer.toString(serial % 701);
       case BOOLEAN -> Boolean.toString(serial % 2 == 0);
       case DECIMAL -> "0";
