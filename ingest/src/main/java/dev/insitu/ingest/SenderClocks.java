@@ -34,6 +34,8 @@ public final class SenderClocks {
   /** How long higher samples must persist to be believed. A burst of held-up ones doesn't. */
   private static final long PROBATION_MS = 400;
 
+  private static final int MOST_DISSENT = 4;
+
   /** A span in which this process did not run, so that requests waited for it. */
   public record Pause(long fromMs, long untilMs) {
     public static final Pause NONE = new Pause(Time.MIN_TIME, Time.MIN_TIME);
@@ -157,6 +159,9 @@ public final class SenderClocks {
     private long confirmedMs;
     private @Nullable Rival rival;
 
+    /** How many samples in a row have been far above the rival. */
+    private int dissent;
+
     /** Whether a request was refused since the last confirmation. All are, until the next. */
     private boolean doubted;
 
@@ -168,6 +173,7 @@ public final class SenderClocks {
     Estimate copy() {
       Estimate copy = new Estimate(shiftMs, confirmedMs);
       copy.rival = rival;
+      copy.dissent = dissent;
       copy.doubted = doubted;
       return copy;
     }
@@ -214,13 +220,17 @@ public final class SenderClocks {
       } else if (rival.seconded && shiftMs != UNKNOWN && sampleMs <= rival.shiftMs + NEAR_MS) {
         rival = new Rival(rival.shiftMs, rival.sentAtMs, rival.sinceMs, nowMs, true);
       }
+      dissent = sampleMs > rival.shiftMs + NEAR_MS ? dissent + 1 : 0;
+
       // With no estimate to fall back on, the samples that agree must span the whole probation.
       long testedMs = shiftMs == UNKNOWN && !retried ? rival.lastMs : nowMs;
       if (!isTrusted(nowMs)
           && (rival.seconded || retried)
           && testedMs - rival.sinceMs >= PROBATION_MS) {
         // The clock may have been set back since, so trust runs from the last sample that agreed.
-        confirm(rival.shiftMs, retried ? nowMs : rival.lastMs);
+        // If many have not since, those that did may have been held up from before a larger step.
+        long agreedMs = dissent > MOST_DISSENT ? nowMs - TRUSTED_MS : rival.lastMs;
+        confirm(rival.shiftMs, retried ? nowMs : agreedMs);
       }
     }
 

@@ -144,6 +144,11 @@ class SenderClocksTest {
     followsAStepWithinFiveSecondsAndIsSteadyOtherwise(-21, 494, 715);
   }
 
+  @Test
+  void twoRequestsDelayedAlikeAcrossAStepDoNotOutweighAllLaterOnes() {
+    followsAStepWithinFiveSecondsAndIsSteadyOtherwise(-11062, 1452, 14);
+  }
+
   /** Delays are up to 80 ms, and every seventh request is held for up to 2 s. */
   @Property(tries = 10_000)
   void followsAStepWithinFiveSecondsAndIsSteadyOtherwise(
