@@ -66,6 +66,7 @@ public final class Cost {
           .distinct()
           .forEach(stage -> tests.add(PermutedSteps.odds(stream, List.of(), stage)));
       sequence.links().forEach(link -> tests.add(new Odds(stream, List.of(), link.test())));
+      UncertainPair.of(stream, List.of(), sequence).ifPresent(pair -> tests.add(pair.odds()));
       addImplied(body);
     } else {
       ((Rule.Pattern) body)

@@ -39,6 +39,11 @@ public final class ArchivedEvents implements LaneEvents {
     this.firstCountedSeq = countsFromMs == Time.MIN_TIME ? 0 : -1;
   }
 
+  /** What it keeps in the heap. */
+  public long heldBytes() {
+    return reader.heldBytes();
+  }
+
   public Archive archive() {
     return archive;
   }
