@@ -92,7 +92,9 @@ final class JitWarmup {
   }
 
   private String ndjson(Schema stream) {
-    return lines(stream, () ->
+    return lines(
+        stream,
+        () ->
             stream.columns().stream()
                 .map(column -> "\"" + column.name() + "\":" + value(column))
                 .collect(joining(",", "{", "}")));

@@ -73,7 +73,8 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
    * How much of that is for the newest pages. At 5,000 events a second, 32 MB hold five minutes. A
    * large heap gives them more, as its site has no time to spare for reading rows from files.
    */
-  private static final long NEWEST_PAGES_BYTES = CACHE_BUDGET_BYTES / 8 + Math.max(0, CACHE_BUDGET_BYTES - (1L << 30)) / 4;
+  private static final long NEWEST_PAGES_BYTES =
+      CACHE_BUDGET_BYTES / 8 + Math.max(0, CACHE_BUDGET_BYTES - (1L << 30)) / 4;
 
   /** Short lists stay in memory, and long ones are read from the disk. */
   private static final long LIST_PAGES_BYTES = 4 << 20;
