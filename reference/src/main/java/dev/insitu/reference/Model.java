@@ -1,9 +1,9 @@
 package dev.insitu.reference;
 
-import java.util.stream.Stream;
-import java.util.function.Supplier;
 import dev.insitu.rules.Event;
 import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** The probability of one kind of rule body. Windows hold relevant events, in time order. */
 public sealed interface Model permits AggregateModel, CompoundModel, PatternModel, SequenceModel {

@@ -1,7 +1,5 @@
 package dev.insitu.reference;
 
-import java.util.stream.Stream;
-import java.util.function.Supplier;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Expressions;
 import dev.insitu.rules.Predicate;
@@ -15,7 +13,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Carries the distribution of the set of all partial matches through the events. A partial match is
@@ -69,10 +69,18 @@ final class SequenceModel implements Model {
   public boolean mayComplete(Event newest, Supplier<Stream<Event>> window) {
     return links.stream()
         .filter(link -> link.step() == steps.size() - 1)
-        .allMatch(link -> window.get().anyMatch(earlier -> earlier.time() < newest.time() && Worlds.holds(link.test(), new Row.Pair(newest, earlier))));
+        .allMatch(
+            link ->
+                window
+                    .get()
+                    .anyMatch(
+                        earlier ->
+                            earlier.time() < newest.time()
+                                && Worlds.holds(link.test(), new Row.Pair(newest, earlier))));
   }
 
-  @Override public double probability(List<Event> window) {
+  @Override
+  public double probability(List<Event> window) {
     if (steps.size() == 2 && !links.isEmpty()) {
       return PairModel.probability(window, links.get(0).test(), this::suitedSteps);
     }

@@ -41,7 +41,8 @@ public final class SlidingWindow {
       supplied[i] += parts;
       amounts.enqueue(parts);
     }
-    if (ceiling < 1 && reference.model.mayComplete(event, () -> exhibits.stream().map(Exhibit::event))) {
+    if (ceiling < 1
+        && reference.model.mayComplete(event, () -> exhibits.stream().map(Exhibit::event))) {
       ceiling += reference.model.chance(event);
     }
   }

@@ -194,7 +194,8 @@ class LongerWindowTest {
     stage.pass(10_000);
     submit(new Command.DeleteRule("other", nowMs()));
     // The archive goes once an event has expired that was saved after its last lane had gone.
-    stage.pass(80 * MINUTE_MS); stage.save("s1", List.of("+2"), 0.9, nowMs());
+    stage.pass(80 * MINUTE_MS);
+    stage.save("s1", List.of("+2"), 0.9, nowMs());
     stage.pass(81 * MINUTE_MS);
     stage.heal("s0");
     stage.call("s1", 1, 0.9);
