@@ -41,8 +41,8 @@ public record Explanation(
     double firstClaim,
     List<Paragraph> words) {
 
-  // Measured on calls. See docs/sizing.md.
-  private static final int ARCHIVED_EVENT_BYTES = 36;
+  // Their sum was measured for two columns of calls. See docs/sizing.md.
+ private static final int ARCHIVED_EVENT_BYTES = 24;
   private static final int ARCHIVED_COLUMN_BYTES = 6;
 
   public record Paragraph(String title, String text) {}

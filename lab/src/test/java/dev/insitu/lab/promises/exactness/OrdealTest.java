@@ -43,6 +43,12 @@ class OrdealTest {
         .isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {Ordeal.FIRST_JOIN_SEED + 1000, Ordeal.FIRST_JOIN_SEED + 1001, Ordeal.FIRST_LONG_SEED + 2000})
+  void everyPromiseHoldsOverTwoStreamsAndLongWindows(long seed) {
+    assertThat(new Ordeal(seed, false, null).run().verdict().violations()).isEmpty();
+  }
+
   static LongStream extendedSeeds() {
     return LongStream.range(0, 10).map(seed -> Ordeal.FIRST_EXTENDED_SEED + seed);
   }
