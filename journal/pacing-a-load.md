@@ -1,0 +1,65 @@
+# Pacing a load, and sites that return during it
+
+This follows [loading at the speed of the lines](loading-at-the-speed-of-the-lines.md). Unless it says otherwise, each figure is of one run, and other parts of the system changed between the runs.
+So the runs on real processes do not show what one change gained.
+
+## The problem
+
+A check on an overloaded machine had 900 late alerts in a small storm with five takeovers, where the release had 5 on an idle one. On eight cores of its own, the same build had 38, all just after two sites had returned.
+So most of the 900 was the machine. But a trace showed why a busy machine was so bad: whenever a queue passed 40 ms, the window for bulk work fell to 1 kB, and it took seconds to grow again.
+The window had two modes, an earned share, a twin for lookups and a way round it for the pending list.
+
+At the full size, an owner that had dropped its shards had 0.7 of 10 million keys after 45 s.
+
+## The pace
+
+| option | result in the simulator |
+| --- | --- |
+| One window that heeds only standing queues, as CoDel does (38bd917e) | 9 of 34 tests of lateness failed. It grew while little was asked for, and then made queues of 1.1 s. |
+| **Credit by the owner's measured speed** (`BulkPace`) | 3 of the 34 failed at the first try, and none once the order of the scans was mended. |
+
+A window that reacts to delay can't tell its own queue from a busy machine's. A measured speed falls only as much as the machine is slower, and needs no floor that suits both a real coordinator and one that is 100 times slower.
+The modes, the twin, the earned share and one of three lookup queues went with it.
+
+We got the measure wrong twice:
+
+- **Idle time counted a quarter,** to bound the growth. One site's scan then took 4 s to reach full pace. Now only polls with work count, and it takes 2 s.
+- **Only bytes counted.** With 400 sites an owner took 2,000 messages a second, and applying their statements was 7% of its time. It measured 300 bytes a millisecond, and gave the scans 3,000 statements a second.
+  A message now counts for as many bytes as there are sites.
+
+## Each return began the replay anew
+
+On the rig, 54 sites were named after a takeover, and came back one by one. Each return made all 400 sites name their keys again, and the snapshots never got a turn. The full-size run had the same profile.
+An owner knows which keys it has weighed without a site, so that site's snapshot is enough. We kept the replay for a debt that is inherited, since a checkpoint holds only its beat.
+
+Limiting how often a replay may begin was the rival. It would have kept the cost of each, which grows with the time since the takeover. Not built.
+
+## The smaller causes
+
+| what a trace or a profile showed | the change |
+| --- | --- |
+| Half of the lookups' messages were for rounds of about 40 replayed keys. | With 128 sites or more, those keys ride in the live rounds. |
+| A lookup's slots crossed the link to a teammate once for each of its 200 sites. | The link codes a repeat as one bit. |
+| Scans were 37% of the sites' samples after a takeover, mostly for empty buckets. | Two flat arrays tell which buckets are in use or were mentioned. |
+| The tree that ordered the lookups was a third of the control thread at full size. | 129 queues by rank. |
+| At full size 85% of the keys were loaded in 22 s, and the busiest sites took 20 s more. | Sites with many parts left get their turns first. |
+| Each site named a key in each pass, and each name had it evaluated. | Once for each replay. |
+| The last mentions of a cold start held 150,000 first claims, and all verdicts waited for them. | About 8,000, and 128 more for each site. The replay brings the rest. |
+| A pending key stayed live work, so a return looked up 7,000 keys ahead of the matches. | It is overdue work once it rests. |
+| Each change of a rule or of the unheard sites evaluated and listed all pending keys. | Only those of that rule or site, and the others at most every 2 s. |
+| A key that moved up from overdue work brought its wait along, so the live queue seemed 7 s long. | Its wait begins anew. |
+| In a cut, half of the shards' time went into decoding a site's whole beat for each key. | Rows of eight events. |
+| Each later page of the pending list waited 125 ms, and walked all keys in progress. | It waits for nothing, and reads only as far as its rows. |
+| A match that looks like the storm at the site that names it waited for the whole replay: 8.9 s in `MatchesInAStormTest`. | A key that another site's snapshot has brought moves forward: 6.8 s, and under 5 s with the faster start. |
+
+## What we did not do
+
+- **Let the snapshot leave out the claims that the replay has brought.** Members can disagree on when a key was last mentioned, so a claim could be left out of both.
+- **One pass for the replay.** Matches of a long outage would be spread among all its first claims. So there are three kinds of scan, but still seven cursors.
+- **Drop the order by shards.** Owners that kept dying then finished no shard.
+- **Answer the pending list from the log alone.** It would be quick, but could lack a window that is due. It still waits for the replay's names and for each shard's turn, and its windows are still rows.
+- **Mend `RisingAllowanceTest`** by a scan for heavy keys. That would pass the test, and still miss a key whose weight is spread over several sites.
+
+## What was measured
+
+RESULTS
