@@ -8,6 +8,7 @@ import dev.insitu.protocol.message.Projection;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Join;
 import dev.insitu.rules.PartitionKey;
+import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Schema;
 import java.util.BitSet;
 import java.util.List;
@@ -75,7 +76,10 @@ final class Keying {
         : null;
   }
 
-  @Nullable String keyOf(Mark mark) {
+  /** Whether its keys are made of bare columns, and so cost next to nothing to work out. */
+boolean isPlain() { return key.parts().stream().allMatch(part -> part.value() instanceof Predicate.ColumnRef); }
+
+@Nullable String keyOf(Mark mark) {
     return relevance.hasKeyOf(mark.relevance()) ? mark.key() : null;
   }
 

@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  * The alert log's record of what the sites have sent. Any thread may read it.
  *
  * <p>A {@link Block} becomes a few rows for each of its sites and {@link Period}s. Writing reads
- * nothing and looks at no key, and a site's rows are read only while it is unheard.
+ * nothing , and a site's rows are read only while it is unheard.
  */
 public final class SentLog implements StateHandler {
   /** The events of a lane with a longer window are kept long. */
@@ -69,6 +69,7 @@ public final class SentLog implements StateHandler {
   final SentIndex index = new SentIndex(this);
   final Overlaps overlaps;
   private final Format8Rows format8;
+private final PushedSlots pushedSlots;
   private final KeyValueStore store;
   private final CatalogState catalog;
   private final LongSupplier appliedIndex;
@@ -93,7 +94,8 @@ public final class SentLog implements StateHandler {
     this.store = store;
     this.catalog = catalog;
     this.appliedIndex = appliedIndex;
-    this.overlaps = new Overlaps(catalog);
+    this.pushedSlots = new PushedSlots(catalog);
+this.overlaps = new Overlaps(catalog);
     this.format8 = new Format8Rows(store, records, catalog, overlaps, this::noteWritten);
   }
 
@@ -105,7 +107,9 @@ public final class SentLog implements StateHandler {
     router.on(Command.Known.class, format8::add);
   }
 
-  public Format8Rows format8() {
+  public PushedSlots pushedSlots() { return pushedSlots; }
+
+public Format8Rows format8() {
     return format8;
   }
 
@@ -193,7 +197,8 @@ public final class SentLog implements StateHandler {
         parts.computeIfAbsent(new Shelf(period, mark.site()), blank).marks().add(mark);
       }
     }
-    position++;
+    pushedSlots.add(block);
+position++;
     parts.forEach(
         (shelf, part) -> {
           int size = Math.max(part.events().size(), part.marks().size());
@@ -294,6 +299,7 @@ public final class SentLog implements StateHandler {
     }
     format8.expire(batch, horizonMs - longestMs);
     index.dropUnused(periods);
+pushedSlots.age(horizonMs, Math.min(longestMs, LONGEST_SHORT_WINDOW_MS));
   }
 
   private static byte[] startOf(Period period) {

@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.sent;
 
+import dev.insitu.protocol.cluster.Slots;
 import static dev.insitu.coordinator.log.TestLog.alert;
 import static dev.insitu.coordinator.log.TestLog.settled;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -135,7 +136,16 @@ class SentLogTest {
     assertThat(next.follow(AWAY, 0)).isFalse();
   }
 
-  private static List<IndexView.Followed> chunksWith(IndexView view, String key) {
+  @Test void aPushedKeysSlotIsKnownForAWindowOrTwo() {
+log.apply(settled(10_000_000), block("s0", "+1", 10_000_000), settled(10_000_000 + WITHIN_MS));
+assertThat(log.state.sent().pushedSlots().contains(Slots.of("+1"))).isTrue();
+assertThat(log.state.sent().pushedSlots().contains(Slots.of("+2"))).isFalse();
+
+log.apply(settled(10_000_000 + 2 * WITHIN_MS));
+assertThat(log.state.sent().pushedSlots().contains(Slots.of("+1"))).isFalse();
+}
+
+private static List<IndexView.Followed> chunksWith(IndexView view, String key) {
     return view.chunksWith(SentIndex.tagOf(Shards.hash(key)));
   }
 
