@@ -58,10 +58,13 @@ public final class RecoveryScheduler {
   private static final int SLOW_SLOTS_PER_SHARD = 96;
 
   /** In a beat, so many first claims are looked up. More are left to the sites' near keys. */
-private static final int DEFERRED_SLOTS_PER_SHARD = 192;
+  private static final int DEFERRED_SLOTS_PER_SHARD = 192;
 
-/** A lookup goes to every site, so with more than these there is less room for keys without a push. */
-private static final int FEW_SITES = 16;
+  /**
+   * A lookup goes to every site, so with more than these there is less room for keys without a
+   * push.
+   */
+  private static final int FEW_SITES = 16;
 
   /** Between two parts of a scan that no verdict waits for. */
   private static final long PAUSE_MS = LinePace.PART_MS;
@@ -237,17 +240,23 @@ private static final int FEW_SITES = 16;
       deferredBefore = deferred;
       deferred = 0;
     }
-    deferred++; boolean mayBeNear = alertLog.sent().pushedSlots().contains(slot);
-if (!defersTooManyFor(mayBeNear ? FEW_SITES : streams.all().size())) {
+    deferred++;
+    boolean mayBeNear = alertLog.sent().pushedSlots().contains(slot);
+    if (!defersTooManyFor(mayBeNear ? FEW_SITES : streams.all().size())) {
       lookUp(slot, true);
     }
   }
 
-  private boolean defersTooMany() { return defersTooManyFor(streams.all().size()); }
+  private boolean defersTooMany() {
+    return defersTooManyFor(streams.all().size());
+  }
 
-private boolean defersTooManyFor(int sites) {
+  private boolean defersTooManyFor(int sites) {
     return Math.max(deferred, deferredBefore)
-        > DEFERRED_SLOTS_PER_SHARD * Long.bitCount(dispatcher.owned()) * FEW_SITES / Math.max(FEW_SITES, sites);
+        > DEFERRED_SLOTS_PER_SHARD
+            * Long.bitCount(dispatcher.owned())
+            * FEW_SITES
+            / Math.max(FEW_SITES, sites);
   }
 
   /** Makes the heaviest of suspects of a slot that is known to hold a match. */

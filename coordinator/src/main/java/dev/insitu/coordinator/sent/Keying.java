@@ -77,9 +77,11 @@ final class Keying {
   }
 
   /** Whether its keys are made of bare columns, and so cost next to nothing to work out. */
-boolean isPlain() { return key.parts().stream().allMatch(part -> part.value() instanceof Predicate.ColumnRef); }
+  boolean isPlain() {
+    return key.parts().stream().allMatch(part -> part.value() instanceof Predicate.ColumnRef);
+  }
 
-@Nullable String keyOf(Mark mark) {
+  @Nullable String keyOf(Mark mark) {
     return relevance.hasKeyOf(mark.relevance()) ? mark.key() : null;
   }
 

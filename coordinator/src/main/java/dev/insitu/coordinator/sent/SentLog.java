@@ -69,7 +69,7 @@ public final class SentLog implements StateHandler {
   final SentIndex index = new SentIndex(this);
   final Overlaps overlaps;
   private final Format8Rows format8;
-private final PushedSlots pushedSlots;
+  private final PushedSlots pushedSlots;
   private final KeyValueStore store;
   private final CatalogState catalog;
   private final LongSupplier appliedIndex;
@@ -95,7 +95,7 @@ private final PushedSlots pushedSlots;
     this.catalog = catalog;
     this.appliedIndex = appliedIndex;
     this.pushedSlots = new PushedSlots(catalog);
-this.overlaps = new Overlaps(catalog);
+    this.overlaps = new Overlaps(catalog);
     this.format8 = new Format8Rows(store, records, catalog, overlaps, this::noteWritten);
   }
 
@@ -107,9 +107,11 @@ this.overlaps = new Overlaps(catalog);
     router.on(Command.Known.class, format8::add);
   }
 
-  public PushedSlots pushedSlots() { return pushedSlots; }
+  public PushedSlots pushedSlots() {
+    return pushedSlots;
+  }
 
-public Format8Rows format8() {
+  public Format8Rows format8() {
     return format8;
   }
 
@@ -198,7 +200,7 @@ public Format8Rows format8() {
       }
     }
     pushedSlots.add(block);
-position++;
+    position++;
     parts.forEach(
         (shelf, part) -> {
           int size = Math.max(part.events().size(), part.marks().size());
@@ -299,7 +301,7 @@ position++;
     }
     format8.expire(batch, horizonMs - longestMs);
     index.dropUnused(periods);
-pushedSlots.age(horizonMs, Math.min(longestMs, LONGEST_SHORT_WINDOW_MS));
+    pushedSlots.age(horizonMs, Math.min(longestMs, LONGEST_SHORT_WINDOW_MS));
   }
 
   private static byte[] startOf(Period period) {

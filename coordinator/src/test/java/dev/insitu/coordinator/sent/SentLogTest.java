@@ -1,6 +1,5 @@
 package dev.insitu.coordinator.sent;
 
-import dev.insitu.protocol.cluster.Slots;
 import static dev.insitu.coordinator.log.TestLog.alert;
 import static dev.insitu.coordinator.log.TestLog.settled;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,6 +13,7 @@ import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.protocol.catalog.Relevance;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Shards;
+import dev.insitu.protocol.cluster.Slots;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Command.Block;
 import dev.insitu.protocol.message.Command.Mark;
@@ -136,16 +136,17 @@ class SentLogTest {
     assertThat(next.follow(AWAY, 0)).isFalse();
   }
 
-  @Test void aPushedKeysSlotIsKnownForAWindowOrTwo() {
-log.apply(settled(10_000_000), block("s0", "+1", 10_000_000), settled(10_000_000 + WITHIN_MS));
-assertThat(log.state.sent().pushedSlots().contains(Slots.of("+1"))).isTrue();
-assertThat(log.state.sent().pushedSlots().contains(Slots.of("+2"))).isFalse();
+  @Test
+  void aPushedKeysSlotIsKnownForAWindowOrTwo() {
+    log.apply(settled(10_000_000), block("s0", "+1", 10_000_000), settled(10_000_000 + WITHIN_MS));
+    assertThat(log.state.sent().pushedSlots().contains(Slots.of("+1"))).isTrue();
+    assertThat(log.state.sent().pushedSlots().contains(Slots.of("+2"))).isFalse();
 
-log.apply(settled(10_000_000 + 2 * WITHIN_MS));
-assertThat(log.state.sent().pushedSlots().contains(Slots.of("+1"))).isFalse();
-}
+    log.apply(settled(10_000_000 + 2 * WITHIN_MS));
+    assertThat(log.state.sent().pushedSlots().contains(Slots.of("+1"))).isFalse();
+  }
 
-private static List<IndexView.Followed> chunksWith(IndexView view, String key) {
+  private static List<IndexView.Followed> chunksWith(IndexView view, String key) {
     return view.chunksWith(SentIndex.tagOf(Shards.hash(key)));
   }
 
