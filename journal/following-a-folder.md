@@ -32,7 +32,7 @@ A job that sends a growing file every ten minutes would have saved its last hour
 | The site leaves them out | It breaks "whole or not at all", and does nothing for expired keys |
 | Try the key of each old row, back from the first young one | Up to 5,000 requests, also the first time |
 | Batches aligned to powers of two, each ending at an old row (c2af3da7) | 13 tries at most, but 4,000 shuffled rows, half of them old, took 36 s |
-| **The same, but a batch passes over old rows** | chosen. A later run finds the earlier batch from its `count` and the times before its first row's |
+| **The same, but a batch passes over old rows** | chosen: that file takes 220 requests and 14 s, with the whole cluster on two cores. A later run finds the earlier batch from its `count` and the times before its first row's |
 
 A row that is slightly ahead still stops a file. It turns valid later, and a batch that began with it would hold rows that were saved under other keys.
 
@@ -48,3 +48,15 @@ A file that is overwritten in place keeps its inode and may be longer at the nex
 
 ## Speed
 
+Each row is one run of `benchmarks/watch` on eight cores of a busy machine, with a real site and 64 MB of heap for the sender.
+
+| | offered 300,000 a second for 10 s | offered 100,000 a second |
+| --- | --- | --- |
+| one thread; three rules | | 86,000 over 40 s, 6 s behind from the start |
+| reading beside sending, one parse for each minute's times, the serial collector (not timed apart) | 108,000 | 84,000 over 60 s |
+| the same under one rule | 101,000 | 80,000 over 60 s |
+| two batches in flight, and encoding on the reader's thread | 145,000 | 0.3 s behind until second 40, but 76,000 over 90 s |
+
+Every long run fell behind after five million rows. We blamed the site's admission, and then its paging. Both guesses were wrong: it fell behind a stand-in that only counts rows too.
+Each file stays open for a minute, and kept the 10,000 texts of each column in which doubtful ones are looked for. Six files filled the heap.
+With those released, it stayed under 0.4 s behind the stand-in for eight million rows, at 6.2 µs a row. The run with a real site has not been repeated since.

@@ -33,6 +33,10 @@ final class TextDoubts {
     }
     Optional<String> doubt = doubtOf(text);
     done = doubt.isPresent() || texts.size() == MOST_TEXTS;
+    if (done) {
+      texts.clear();
+      byFolded.clear();
+    }
     return doubt;
   }
 
