@@ -46,6 +46,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - [One source of truth on who is alive](liveness.md).
 - The collapse at full size: [what a statement costs](cost-of-a-statement.md), [loading at the speed of the lines](loading-at-the-speed-of-the-lines.md), and [a slow coordinator that made more work for itself](slow-coordinator-makes-more-work.md).
 - [A sent event holds the windows of every rule](sent-events-hold-every-rule.md).
+- [One record of what the sites have sent](one-record-of-what-was-sent.md), and [a warm or a cold successor](warm-or-cold-successor.md).
 
 **Finding bugs**
 - [The reference, the traffic and the checker](reference-and-checker.md).
@@ -62,7 +63,7 @@ One file for each key decision: the problem, the options with their numbers, and
 **The language**
 - [Filters for a larger language](implied-filters.md), from the simple rules that a rule implies.
 - [Evidence that shows each step of a pattern](pattern-evidence.md).
-- [Lists](lists.md).
+- [Lists](lists.md), [several streams](several-streams.md), [windows of days](windows-of-days.md) and [two uncertain steps](two-uncertain-steps.md).
 
 **Running it**
 - [The console](console.md), [Kafka](kafka-exactly-once.md), and adding and removing [sites](changing-sites.md) and [coordinators](changing-coordinators.md).

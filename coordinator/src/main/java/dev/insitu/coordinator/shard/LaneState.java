@@ -10,6 +10,7 @@ import dev.insitu.coordinator.sent.SentRecorder;
 import dev.insitu.coordinator.sent.UnheardEvents;
 import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.coordinator.state.KeyStateStore;
+import dev.insitu.coordinator.state.KeyWeigher;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.Span;
@@ -232,7 +233,7 @@ public final class LaneState {
     if (isNew) {
       state.apply(lane(), site, head);
       own.forEach(statement -> state.apply(lane(), site, statement));
-      state.noteNearness(lane(), context.horizonMs() - lane().withinMs());
+      KeyWeigher.noteNearness(state, lane(), context.horizonMs() - lane().withinMs());
     }
     DeferredClaims deferred = coverage.deferred();
     if (coverage.isLoading()
@@ -243,11 +244,22 @@ public final class LaneState {
         open.hurry(key);
       }
     }
-    if (key != null && isNew || head.changedFromMs() < Time.MAX_TIME) {
+    if (key == null && head.changedFromMs() < Time.MAX_TIME && isOnlyALightClaim(state, own)) {
+      deferred.addKey(head.key(), endsOf(own.get(1)));
+      store.close(state, evictBeforeMs());
+    } else if (key != null && isNew || head.changedFromMs() < Time.MAX_TIME) {
       open.onLoaded(site, head);
     } else if (key == null) {
       store.close(state, evictBeforeMs());
     }
+  }
+
+  /** Such a lookup's news can be deferred, as it would be in the replay that brings it too. */
+  private boolean isOnlyALightClaim(KeyState state, List<Statement.OfKey> restated) {
+    return restated.size() == 2
+        && restated.get(1) instanceof Statement.Claim claim
+        && DeferredClaims.isLight(claim, state.parties().size(), context)
+        && rulesInDoubt(state, endsOf(claim).hull(endsOf(restated.get(0)))).isEmpty();
   }
 
   private void take(ShardBatch.Statements from, List<Statement.OfKey> own) {
@@ -415,16 +427,16 @@ public final class LaneState {
   }
 
   List<LaneRule> rulesInDoubt(KeyState state, Span ends, List<LaneRule> rules) {
-    return rulesInDoubt(state, ends, rules, () -> WorkBudget.of(KeyState.WEIGHING_UNITS));
+    return rulesInDoubt(state, ends, rules, () -> WorkBudget.of(KeyWeigher.MOST_UNITS));
   }
 
   private List<LaneRule> rulesInDoubt(
       KeyState state, Span ends, List<LaneRule> rules, Supplier<WorkBudget> budgets) {
     Span span = ends.events(lane().withinMs());
 
-    state.noteSharedClaims(lane(), span.firstMs());
+    KeyWeigher.noteSharedClaims(state, lane(), span.firstMs());
     if (lacksAnUnheardSite) {
-      coverage.deferred().addWithoutASite(state.key, ends);
+      coverage.deferred().addKey(state.key, ends);
     }
     List<LaneRule> doubted = new ArrayList<>(0);
     for (LaneRule rule : rules) {
@@ -486,11 +498,7 @@ public final class LaneState {
         allowed += rule.partOfHit(rule.roomForAFew());
       }
     }
-    try {
-      return state.isPlainlyClear(lane(), rule, ends, allowed, work);
-    } catch (WorkBudget.Exceeded overrun) {
-      return false;
-    }
+    return KeyWeigher.isPlainlyClear(state, lane(), rule, ends, allowed, work);
   }
 
   /** Drops what no window that is still evaluated can hold. */

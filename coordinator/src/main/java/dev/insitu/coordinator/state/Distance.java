@@ -41,7 +41,11 @@ final class Distance {
         distance.part += distance.part < 1 ? rule.partOfHit(pushed.event()) : 0;
       }
     }
-    if (distance.part + unseenPart >= KeyState.WHOLE) {
+    // The events of two windows together are a hit if either is near one.
+    boolean isWide =
+        !known.isEmpty()
+            && known.get(known.size() - 1).time() - known.get(0).time() > 3 * rule.withinMs() / 2;
+    if (distance.part + unseenPart >= KeyWeigher.WHOLE && !isWide) {
       distance.unseenPart = unseenPart;
       distance.headroom = rule.headroom(known, unseenPart, work);
     }
@@ -52,6 +56,10 @@ final class Distance {
   int add(PushedEvent pushed) {
     uncounted.add(pushed);
     return uncounted.size();
+  }
+
+  boolean holdsEvents() {
+    return !uncounted.isEmpty();
   }
 
   double part() {
@@ -69,6 +77,6 @@ final class Distance {
       }
       uncounted = new ArrayList<>(0);
     }
-    return part + unseenNow < KeyState.WHOLE || headroom > 0 && unseenNow <= unseenPart;
+    return part + unseenNow < KeyWeigher.WHOLE || headroom > 0 && unseenNow <= unseenPart;
   }
 }

@@ -177,6 +177,7 @@ public final class SiteMachine extends Machine {
         new Site(name, topology, world.floodLimits, new HeapPages(), this, this::proposeAfterWork);
     archives.clear();
     fresh.keepArchivesIn(archives);
+    fresh.limitIndexes(world.indexBytes);
     return fresh;
   }
 
