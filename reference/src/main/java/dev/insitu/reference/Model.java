@@ -2,6 +2,8 @@ package dev.insitu.reference;
 
 import dev.insitu.rules.Event;
 import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** The probability of one kind of rule body. Windows hold relevant events, in time order. */
 public sealed interface Model permits AggregateModel, CompoundModel, PatternModel, SequenceModel {
@@ -24,6 +26,11 @@ public sealed interface Model permits AggregateModel, CompoundModel, PatternMode
 
   /** What the event is expected to add to each of the {@link #needs}. */
   double[] supplies(Event event);
+
+  /** False only if the newest event of a window adds nothing to its probability. */
+  default boolean mayComplete(Event newest, Supplier<Stream<Event>> window) {
+    return true;
+  }
 
   double probability(List<Event> window);
 
