@@ -60,6 +60,12 @@ public final class RecoveryScheduler {
   /** In a beat, so many first claims are looked up. More are left to the sites' near keys. */
   private static final int DEFERRED_SLOTS_PER_SHARD = 192;
 
+  /**
+   * A lookup goes to every site, so with more than these there is less room for keys without a
+   * push.
+   */
+  private static final int FEW_SITES = 16;
+
   /** Between two parts of a scan that no verdict waits for. */
   private static final long PAUSE_MS = LinePace.PART_MS;
 
@@ -235,14 +241,22 @@ public final class RecoveryScheduler {
       deferred = 0;
     }
     deferred++;
-    if (!defersTooMany()) {
+    boolean mayBeNear = alertLog.sent().pushedSlots().contains(slot);
+    if (!defersTooManyFor(mayBeNear ? FEW_SITES : streams.all().size())) {
       lookUp(slot, true);
     }
   }
 
   private boolean defersTooMany() {
+    return defersTooManyFor(streams.all().size());
+  }
+
+  private boolean defersTooManyFor(int sites) {
     return Math.max(deferred, deferredBefore)
-        > DEFERRED_SLOTS_PER_SHARD * Long.bitCount(dispatcher.owned());
+        > DEFERRED_SLOTS_PER_SHARD
+            * Long.bitCount(dispatcher.owned())
+            * FEW_SITES
+            / Math.max(FEW_SITES, sites);
   }
 
   /** Makes the heaviest of suspects of a slot that is known to hold a match. */
