@@ -560,7 +560,7 @@ public final class Coordinator {
     } else if (output instanceof ShardOutput.LookUp lookup) {
       recovery.lookUp(lookup.slot(), lookup.urgent());
     } else if (output instanceof ShardOutput.Deferred claim) {
-      recovery.lookUpIfRoom(claim.slot());
+      recovery.lookUpIfRoom(claim.slot(), claim.urgent());
     } else if (output instanceof ShardOutput.Corroborated key) {
       recovery.favour(key.slot());
     } else if (output instanceof ShardOutput.HeldHit held) {

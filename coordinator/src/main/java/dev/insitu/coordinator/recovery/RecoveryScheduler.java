@@ -234,16 +234,19 @@ public final class RecoveryScheduler {
   }
 
   /** For a first claim that came before the sites had restated their near keys. */
-  public void lookUpIfRoom(int slot) {
+  public void lookUpIfRoom(int slot, boolean urgent) {
+    boolean mayBeNear = alertLog.sent().pushedSlots().contains(slot);
     if (topology.beatOf(nowMs) != deferredBeat) {
       deferredBeat = topology.beatOf(nowMs);
       deferredBefore = deferred;
       deferred = 0;
     }
-    deferred++;
-    boolean mayBeNear = alertLog.sent().pushedSlots().contains(slot);
-    if (!defersTooManyFor(mayBeNear ? FEW_SITES : streams.all().size())) {
+    deferred += urgent ? 1 : 0;
+    if (urgent && !defersTooManyFor(mayBeNear ? FEW_SITES : streams.all().size())) {
       lookUp(slot, true);
+    } else if (mayBeNear) {
+      favour(slot);
+      lookUp(slot, false);
     }
   }
 

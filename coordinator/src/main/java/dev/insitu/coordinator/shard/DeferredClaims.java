@@ -65,8 +65,8 @@ final class DeferredClaims {
     slots.set(slot % SLOTS);
     fromMs = Math.min(fromMs, claim.fromMs());
     sinceBeat = Math.min(sinceBeat, from.sinceBeat());
-    if (!hasNearKeys && from.kind() != ShardBatch.Kind.REPLAYED) {
-      output.accept(new ShardOutput.Deferred(slot));
+    if (!hasNearKeys) {
+      output.accept(new ShardOutput.Deferred(slot, from.kind() != ShardBatch.Kind.REPLAYED));
     }
   }
 

@@ -27,7 +27,7 @@ public sealed interface ShardOutput {
   record LookUp(int slot, boolean urgent) implements ShardOutput {}
 
   /** A first claim in this slot is worth a lookup, but may also wait for the snapshots. */
-  record Deferred(int slot) implements ShardOutput {}
+  record Deferred(int slot, boolean urgent) implements ShardOutput {}
 
   /** A key in this slot has a pending window that is a hit, so its lookup is to go first. */
   record HeldHit(int slot) implements ShardOutput {}
