@@ -62,4 +62,14 @@ Limiting how often a replay may begin was the rival. It would have kept the cost
 
 ## What was measured
 
-RESULTS
+The rig had 400 sites, 1.25 million phones, two cores for the active location and six for all else, in a `mixed` storm with one site cut off. That is half its usual load for each core, and its windows were not full.
+With the default history, the rig's own sites overload eight cores before any fault. A profiler ran, and the rig called each of these runs too busy.
+
+| build | loaded after | planted matches late, of 180 | slowest | healthy sites named | longest wait for the pending list |
+| --- | --- | --- | --- | --- | --- |
+| the measured pace | not in 40 s | 109 | 18 s, and 22 not seen | 76 | over 38 s |
+| and no replay for a return | half in 45 s | 94 | 17.5 s | 13 | 31 s |
+| and messages count, with shared rounds | 17 s | 25 | 15 s | 0 | 8.8 s |
+
+The small storm with five takeovers went from 38 late alerts to 10, and its longest time without a whole pending list from 28 to 11 s.
+The small storm with changes of rules had 420 and 527 late alerts with builds from halfway. Its two workers were full of evaluations, under the quick compiler alone.
