@@ -28,7 +28,7 @@ record PlantedCalls(TestCluster cluster) {
 
   void rows(Stream<String> rows) throws IOException {
     String text = HEADER + rows.collect(joining("\n"));
-    cluster.run("send", "--end-now", cluster.file("planted.csv", text));
+    cluster.run("send", "--end-now", "--stream", "calls", cluster.file("planted.csv", text));
   }
 
   /** Waits for so many records of a key, and gives them. */
