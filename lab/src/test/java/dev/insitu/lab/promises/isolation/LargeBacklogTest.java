@@ -73,11 +73,11 @@ class LargeBacklogTest {
     assertAlerted(matching);
   }
 
-  /** The successor has only the site's marks of these keys, and no statement. */
+  /** The successor knows these keys only from the log, and has no statement. */
   @Test
-  void keysThatOnlyTheMarksOfAnAbsentSiteHoldAreCountedAndParked() {
+  void keysThatOnlyTheLoggedEventsOfAnAbsentSiteHoldAreCountedAndParked() {
     stage.save("s0", phones(0, KEYS), 0.9, nowMs());
-    stage.save("s0", phones(0, 10), 0.9, nowMs());
+    stage.save("s0", phones(0, KEYS), 0.9, nowMs());
     stage.pass(1_000);
     stage.cut("s0");
     stage.active().kill();
@@ -88,7 +88,7 @@ class LargeBacklogTest {
 
     stage.heal("s0");
     stage.pass(60_000);
-    assertAlerted(phones(0, 10));
+    assertAlerted(phones(0, KEYS));
     assertThat(openKeys()).isZero();
   }
 
