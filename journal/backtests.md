@@ -1,1 +1,65 @@
 # Backtests
+
+## The problem
+
+A mistyped threshold went live as "costs 0.0 events a second", and raised 6,757 alerts. The only backtest needed all events in one file. The aims were the reference's alerts
+from the events where they lie, an hour of a mean site (18 million events) within 60 s, and no live alert late meanwhile.
+
+## Who does the work
+
+| option | for | against |
+| --- | --- | --- |
+| A version that prepares from an hour back and is never activated | It would measure its own bytes. | Each try changes the catalog of 400 sites, writes claims into their logs, and opens keys on the live shards. A mistyped rule, the very case, then loads what live alerts depend on, and a cancelled one leaves its claims behind. Each threshold needs a version. Not built. |
+| Fetch all relevant events | Simple. | 200 MB from each site, which is 80 minutes at a third of its line. Not built. |
+| Fetch all events of a sample of the keys | Cheap, and good for floods. | It misses the rare matches that a good rule has. It is what remains of the next row when time runs out. |
+| **Weigh every key at its sites, add the weights up, and fetch the candidates** | It changes no state, any member can do it, and it needs only `Filter` and `Evaluator`. | The live bytes can only be estimated. |
+
+Both steps go by the keys' hashes, and each result says how far it got. That one mechanism bounds the site's heap, the line and the coordinator's heap, and makes a stopped backtest a fair sample.
+Each task is complete in itself, so a member keeps nothing between two, and another can take over at any point.
+
+A backtest is not in the coordinators' log. It can be worked out again, so a client repeats its `PUT` after a failover.
+
+The filters are those of the rule with all its numbers one step lower. Every variant is then judged on the same fetched events. That is why only one lower value is offered.
+
+## Speed
+
+`benchmarks/backtest`: 17.8 million calls at one real site of three members, a line of 1 Mbit/s, and a limit of 60 s. The six nodes shared three cores, and so ran without the optimizing compiler. Each figure is one run.
+
+| rule | an event at a time, and a key's whole span (65346344) | blocks, and only a key's heavy slots (58d8f20c) |
+| --- | --- | --- |
+| `hot_number`: one pass, no key listed | 21.2 s | 5.7 s |
+| `probe_then_pump`: 566 alerts | 34.0 s, 150 kB | 11.3 s, 137 kB |
+| `premium_roaming`: no candidate, as there is one site | 43.0 s, 368 kB | 34.4 s, 389 kB; another test had the same cores meanwhile |
+| a rule that lists every key | 45.1 s, 384 kB | 24.4 s, 569 kB |
+| the main rule without its count of sites: 198 alerts | stopped at 12% of the keys | 34.0 s, 809 kB |
+| the same with 24 for 2400 | stopped with no result | stopped at 0.2% of the keys: "about 27,477 alerts" |
+
+The first row is the gain of the blocks alone. The gain of the slots alone shows in the bytes of the fifth: 256 kB had fetched an eighth of the candidates, so all would have taken 2 MB, and now take about 0.7.
+They cost three bytes for each heavy key, which is the rise in the fourth row. What is left is mostly the line: at 40 kB a second, 809 kB take 20 s.
+
+A site among 400 lists every key and also fetches, so we estimate 45 s for the main rule. That was not run at full size.
+
+Slots are at least a 32nd of the span. A window of seconds is therefore weighed as one of minutes, and gives more candidates than it should. A shorter span helps.
+
+## Beside live alerts
+
+The first run on the rig was a collapse: within 15 s all 400 sites were named, and they never recovered. The rig's sites share a few cores. Each pass allocated 4 MB of tables however few
+events its site had, decoded every column of every event on the site's thread, and was asked for its progress five times a second. We sized the tables by the events, read blocks, and ask many sites only once a second.
+Those three changed together, so what each gains is not known. [The documents](../docs/trying-rules.md#what-it-costs) have the runs since.
+
+## The estimate of live bytes
+
+It is 6 bytes for each claim, 7 for each event that is heavy or lies in a window near a hit, and 330 for each alert. We fitted those by eye to the first seed of some simulations with 40 sites and 55 minutes,
+and then held them against `insitu simulate` on a second seed:
+
+| rule | ordinary calls: estimate, simulated | with a mixed storm |
+| --- | --- | --- |
+CALROWS
+
+It leaves out the pulls that go to all sites. One busy phone near a match can cause hundreds of those, which is our guess for the pattern's miss. So the figure tells a rule that sends little from one that sends everything, and no more.
+A shadow measures the real cost.
+
+## Checks
+
+`BacktestTest` holds the alerts, their probabilities and every variant's count against the reference, on random rules with lists, starved memory and lost messages. It ran once with 990 rules (`-Dseeds=330`).
+With one slot too few fetched, all three of its languages failed within seconds.

@@ -94,7 +94,8 @@ class BacktestTest {
     }
     if (random.nextInt(3) == 0) {
       sites.siteMemoryBytes = 4_000;
-      sites.memoryBytes = 6_000;
+      // The least is too little for one key with all events, which would rightly be skipped.
+      sites.memoryBytes = script.rules().get(0).key().parts().isEmpty() ? 60_000 : 6_000;
       sites.lostShare = 0.05;
     }
     long sinceMs = START_MS - spanMs + random.nextLong(spanMs / 2);
@@ -103,7 +104,7 @@ class BacktestTest {
 
     BacktestedSites.Outcome outcome = sites.backtest(rule.text(), sinceMs, untilMs);
 
-    assertThat(outcome.report().isExact()).as(rule.text()).isTrue();
+    assertThat(outcome.report().isExact()).as("%s gave %s", rule.text(), outcome.report()).isTrue();
     assertSame(outcome.alerts(), matches(rule, sites.saved, sinceMs, untilMs), rule.text());
     assertThat(
             outcome.report().counts().sweeps().stream()
