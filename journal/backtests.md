@@ -47,17 +47,24 @@ The first run on the rig was a collapse: within 15 s all 400 sites were named, a
 events its site had, decoded every column of every event on the site's thread, and was asked for its progress five times a second. We sized the tables by the events, read blocks, and ask many sites only once a second.
 Those three changed together, so what each gains is not known. [The documents](../docs/trying-rules.md#what-it-costs) have the runs since.
 
+With a mistyped rule, which lists and fetches every key, the rig collapsed again, within 10 s of the start of the backtest and the investigations. Its 400 sites and its network filled their six cores, while the
+coordinators used 1.4 of their two. So that run shows the machine's limit, and also that a backtest did not give way on a member that is short of processor time. A pass now waits four times as long as its last slice had to queue.
+
 ## The estimate of live bytes
 
-It is 6 bytes for each claim, 7 for each event that is heavy or lies in a window near a hit, and 330 for each alert. We fitted those by eye to the first seed of some simulations with 40 sites and 55 minutes,
+It is 6 bytes for each claim, 7 for each event that is heavy or lies in a window near a hit, and 330 for each alert. We fitted those by eye to the first seed of some simulations of 0.1.0 with 40 sites and 55 minutes,
 and then held them against `insitu simulate` on a second seed:
 
 | rule | ordinary calls: estimate, simulated | with a mixed storm |
 | --- | --- | --- |
-CALROWS
+| the main rule | 17 kB, 24 kB | 88 kB, 71 kB |
+| a sum over 240 in place of 2400 | 187 kB, 303 kB | 378 kB, 541 kB |
+| 300 calls in ten minutes | 257 kB, 262 kB | 258 kB, 264 kB |
+| two long calls, with no `QUIET` | 745 kB, 266 kB | 974 kB, 331 kB |
+| `probe_then_pump` | 10 kB, 180 kB | 13 kB, 44 kB |
 
 It leaves out the pulls that go to all sites. One busy phone near a match can cause hundreds of those, which is our guess for the pattern's miss. So the figure tells a rule that sends little from one that sends everything, and no more.
-A shadow measures the real cost.
+The estimate for sending everything was 55% and 44% of the simulated `central` plan, for the main rule and the pattern. A shadow measures the real cost.
 
 ## Checks
 

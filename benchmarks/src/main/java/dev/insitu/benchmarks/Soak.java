@@ -59,9 +59,11 @@ public final class Soak implements Network, Callable<Integer> {
   private static final long WARM_MS = 60_000;
 
   private static final String LONG_RULE =
-      "CREATE RULE month ON calls PARTITION BY caller WITHIN 30 DAYS WHERE duration > 900 HAVING SUM(duration) > 100000000 QUIET 1 DAY;";
+      "CREATE RULE month ON calls PARTITION BY caller WITHIN 30 DAYS WHERE %s HAVING SUM(duration) > 100000000 QUIET 1 DAY;";
 
-  enum Format {
+  private static final long INDEX_BYTES = Runtime.getRuntime().maxMemory() / 4;
+
+enum Format {
     CSV,
     NDJSON,
     /** One JSON record for each event, as a topic has them. */
@@ -86,8 +88,10 @@ public final class Soak implements Network, Callable<Integer> {
   @Option(names = "--rules", description = "So many random rules instead of the examples.")
   private int randomRules;
 
-  @Option(names = "--days", description = "Adds a rule of 30 days that reads 1%% of the calls, and first gives it so many days of those.")
+  @Option(names = "--days", description = "Adds a rule of 30 days, and first gives it so many days of its calls.")
   private int days = -1;
+
+@Option(names = "--where", description = "What that rule reads.") private String where = "duration > 737";
 
   private final Queue<byte[]> log = new ArrayDeque<>();
   private final Meter parsing = new Meter();
@@ -161,7 +165,7 @@ public final class Soak implements Network, Callable<Integer> {
     Site site =
         new Site(
             "s0a", topology, pages, this, entry -> CompletableFuture.completedFuture(log.add(entry)));
-    site.limitIndexes(Runtime.getRuntime().maxMemory() / 4); site.keepArchivesIn(archives); return site;
+    site.limitIndexes(INDEX_BYTES); site.keepArchivesIn(archives); return site;
   }
 
   private Message.Catalog catalog() throws IOException {
@@ -174,8 +178,8 @@ public final class Soak implements Network, Callable<Integer> {
       lanes.add(LaneSpec.of(lanes.size(), Plan.ADAPTIVE, group));
     }
     if (days >= 0) {
-      List<Rule> month = List.of(Script.parseRule(LONG_RULE, script.streams()));
-      lanes.add(LaneSpec.of(lanes.size(), Plan.ADAPTIVE, month).keeping(new LaneSpec.Keep(LONG_RULE, Time.MIN_TIME)));
+      List<Rule> month = List.of(Script.parseRule(LONG_RULE.formatted(where), script.streams()));
+      lanes.add(LaneSpec.of(lanes.size(), Plan.ADAPTIVE, month).keeping(new LaneSpec.Keep(LONG_RULE.formatted(where), Time.MIN_TIME)));
     }
     return new Message.Catalog(1, 0, script.streams(), lanes);
   }
@@ -223,11 +227,11 @@ public final class Soak implements Network, Callable<Integer> {
     if (days <= 0) {
       return;
     }
-    Evaluator month = Evaluator.of(Script.parseRule(LONG_RULE, List.of(Traffic.CALLS)));
+    Evaluator month = Evaluator.of(Script.parseRule(LONG_RULE.formatted(where), List.of(Traffic.CALLS)));
     Iterator<Event> calls = Flood.calls(rate);
     List<Event> sample = Stream.generate(calls::next).limit(60L * rate).toList();
     List<Event> relevant = sample.stream().filter(month::isRelevant).toList();
-    SplittableRandom random = new SplittableRandom(1);
+    SplittableRandom random = new SplittableRandom(1); site.limitIndexes(Long.MAX_VALUE);
     for (startMs = 600_000; startMs <= 86_400_000L * days; startMs += 600_000) {
       List<Event> events = new ArrayList<>();
       for (int left = 10 * relevant.size(); left > 0; left--) {
@@ -244,7 +248,7 @@ public final class Soak implements Network, Callable<Integer> {
       applyAll(site, out);
     }
     System.out.printf("%,d events archived, which are %.2f%% of the calls%n", site.savedEvents(), 100.0 * relevant.size() / sample.size());
-    core.take(1);
+    core.take(1); site.limitIndexes(INDEX_BYTES);
   }
 
   private void save(Site site, String text, long nowMs, DataOutputStream out) throws IOException {

@@ -10,6 +10,7 @@ import dev.insitu.site.backtest.SiteAccess;
 import dev.insitu.site.log.SiteState;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -29,7 +30,10 @@ public final class BacktestWorker {
   /** The site's thread has stopped if it takes longer. */
   private static final long LONGEST_WAIT_SECONDS = 30;
 
-  private final BacktestServer server;
+  private static final long PROMPT_NANOS = 5_000_000;
+private static final long LONGEST_PAUSE_NANOS = 2_000_000_000;
+
+private final BacktestServer server;
   private final Network links;
 
   private record Access(Site site, Executor core, Supplier<CompletableFuture<?>> barrier)
@@ -41,9 +45,11 @@ public final class BacktestWorker {
 
     @Override
     public <T> Optional<T> ask(Function<SiteState, Optional<T>> question) {
-      return CompletableFuture.supplyAsync(() -> site.inspect(question), core)
-          .orTimeout(LONGEST_WAIT_SECONDS, SECONDS)
-          .join();
+      long askedNanos = System.nanoTime();
+Optional<T> answer = CompletableFuture.supplyAsync(() -> site.inspect(question), core).orTimeout(LONGEST_WAIT_SECONDS, SECONDS).join();
+// A slow answer shows that the member is short of time, which its live work needs more.
+LockSupport.parkNanos(Math.min(LONGEST_PAUSE_NANOS, 4 * (System.nanoTime() - askedNanos - PROMPT_NANOS)));
+return answer;
     }
   }
 

@@ -56,6 +56,9 @@ final class KeyScanner {
   /** All sites together may name so many more. */
   private static final int SHARED_URGENT_CLAIMS = 8_192;
 
+  /** An answer in bulk ends once it has read so many keys of long lanes from the disk. */
+  private static final int MOST_STORED_KEYS = 8_192;
+
   private record Found(LaneCache cache, KeyHistory history) {}
 
   private static final Comparator<Found> ORDER =
@@ -71,6 +74,7 @@ final class KeyScanner {
   /** For a lookup, the wanted slots in rising order. */
   private final int[] wanted;
 
+  private int storedKeys;
   private int nextSlot;
   private int bytesLeft;
   private int urgentClaimsLeft;
@@ -148,7 +152,9 @@ final class KeyScanner {
   }
 
   private boolean isSpent() {
-    return weigher.units() >= MOST_WEIGHING_UNITS && passed == null;
+    return (weigher.units() >= MOST_WEIGHING_UNITS
+            || (storedKeys >= MOST_STORED_KEYS && !scan.isUrgent()))
+        && passed == null;
   }
 
   private boolean isOfMentions() {
@@ -220,6 +226,7 @@ final class KeyScanner {
           end > first
               ? cache.histories().ofSlots(Arrays.copyOfRange(wanted, first, end))
               : cache.bucketOf(nextSlot, isOfMentions() ? sinceMs : Time.MIN_TIME);
+      storedKeys += cache.archive() == null ? 0 : bucket.size();
       int enough = found.size() + MOST_SELECTED;
       for (int i = countPassed(cache, bucket); i < bucket.size() && found.size() < enough; i++) {
         KeyHistory history = bucket.get(i);
