@@ -10,11 +10,11 @@ import dev.insitu.site.backtest.SiteAccess;
 import dev.insitu.site.log.SiteState;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.Optional;
-import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -31,9 +31,9 @@ public final class BacktestWorker {
   private static final long LONGEST_WAIT_SECONDS = 30;
 
   private static final long PROMPT_NANOS = 5_000_000;
-private static final long LONGEST_PAUSE_NANOS = 2_000_000_000;
+  private static final long LONGEST_PAUSE_NANOS = 2_000_000_000;
 
-private final BacktestServer server;
+  private final BacktestServer server;
   private final Network links;
 
   private record Access(Site site, Executor core, Supplier<CompletableFuture<?>> barrier)
@@ -46,10 +46,14 @@ private final BacktestServer server;
     @Override
     public <T> Optional<T> ask(Function<SiteState, Optional<T>> question) {
       long askedNanos = System.nanoTime();
-Optional<T> answer = CompletableFuture.supplyAsync(() -> site.inspect(question), core).orTimeout(LONGEST_WAIT_SECONDS, SECONDS).join();
-// A slow answer shows that the member is short of time, which its live work needs more.
-LockSupport.parkNanos(Math.min(LONGEST_PAUSE_NANOS, 4 * (System.nanoTime() - askedNanos - PROMPT_NANOS)));
-return answer;
+      Optional<T> answer =
+          CompletableFuture.supplyAsync(() -> site.inspect(question), core)
+              .orTimeout(LONGEST_WAIT_SECONDS, SECONDS)
+              .join();
+      // A slow answer shows that the member is short of time, which its live work needs more.
+      LockSupport.parkNanos(
+          Math.min(LONGEST_PAUSE_NANOS, 4 * (System.nanoTime() - askedNanos - PROMPT_NANOS)));
+      return answer;
     }
   }
 
