@@ -8,6 +8,7 @@ import dev.insitu.protocol.message.Projection;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Join;
 import dev.insitu.rules.PartitionKey;
+import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Schema;
 import java.util.BitSet;
 import java.util.List;
@@ -73,6 +74,11 @@ final class Keying {
             && key.isPresent(row.event())
         ? key.of(row.event())
         : null;
+  }
+
+  /** Whether its keys are made of bare columns, and so cost next to nothing to work out. */
+  boolean isPlain() {
+    return key.parts().stream().allMatch(part -> part.value() instanceof Predicate.ColumnRef);
   }
 
   @Nullable String keyOf(Mark mark) {
