@@ -60,6 +60,12 @@ public final class RecoveryScheduler {
   /** In a beat, so many first claims are looked up. More are left to the sites' near keys. */
   private static final int DEFERRED_SLOTS_PER_SHARD = 192;
 
+  /**
+   * A lookup goes to every site, so with more than these there is less room for keys without a
+   * push.
+   */
+  private static final int FEW_SITES = 16;
+
   /** Between two parts of a scan that no verdict waits for. */
   private static final long PAUSE_MS = LinePace.PART_MS;
 
@@ -228,21 +234,32 @@ public final class RecoveryScheduler {
   }
 
   /** For a first claim that came before the sites had restated their near keys. */
-  public void lookUpIfRoom(int slot) {
+  public void lookUpIfRoom(int slot, boolean urgent) {
+    boolean mayBeNear = alertLog.sent().pushedSlots().contains(slot);
     if (topology.beatOf(nowMs) != deferredBeat) {
       deferredBeat = topology.beatOf(nowMs);
       deferredBefore = deferred;
       deferred = 0;
     }
-    deferred++;
-    if (!defersTooMany()) {
+    deferred += urgent ? 1 : 0;
+    if (urgent && !defersTooManyFor(mayBeNear ? FEW_SITES : streams.all().size())) {
       lookUp(slot, true);
+    } else if (mayBeNear) {
+      favour(slot);
+      lookUp(slot, false);
     }
   }
 
   private boolean defersTooMany() {
+    return defersTooManyFor(streams.all().size());
+  }
+
+  private boolean defersTooManyFor(int sites) {
     return Math.max(deferred, deferredBefore)
-        > DEFERRED_SLOTS_PER_SHARD * Long.bitCount(dispatcher.owned());
+        > DEFERRED_SLOTS_PER_SHARD
+            * Long.bitCount(dispatcher.owned())
+            * FEW_SITES
+            / Math.max(FEW_SITES, sites);
   }
 
   /** Makes the heaviest of suspects of a slot that is known to hold a match. */
