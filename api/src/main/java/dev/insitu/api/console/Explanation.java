@@ -42,7 +42,7 @@ public record Explanation(
     List<Paragraph> words) {
 
   // Their sum was measured for two columns of calls. See docs/sizing.md.
- private static final int ARCHIVED_EVENT_BYTES = 24;
+  private static final int ARCHIVED_EVENT_BYTES = 24;
   private static final int ARCHIVED_COLUMN_BYTES = 6;
 
   public record Paragraph(String title, String text) {}

@@ -44,7 +44,12 @@ class OrdealTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {Ordeal.FIRST_JOIN_SEED + 1000, Ordeal.FIRST_JOIN_SEED + 1001, Ordeal.FIRST_LONG_SEED + 2000})
+  @ValueSource(
+      longs = {
+        Ordeal.FIRST_JOIN_SEED + 1000,
+        Ordeal.FIRST_JOIN_SEED + 1001,
+        Ordeal.FIRST_LONG_SEED + 2000
+      })
   void everyPromiseHoldsOverTwoStreamsAndLongWindows(long seed) {
     assertThat(new Ordeal(seed, false, null).run().verdict().violations()).isEmpty();
   }
