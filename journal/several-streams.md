@@ -29,3 +29,5 @@ All 97 alerts were the reference's, and the slowest was raised 906 ms after its 
 - The cost of a `PERMUTE` was worked out as if one event had the uncertain columns of all streams, so rules were refused at up to 82 times the limit. It is now the dearest stream's.
 - `JoinMeaningTest` holds a join against the same rule on one stream with a column for the origin. Its first failure was no fault of joins. A cache of masks did not tell
   the two outcomes of an uncertain boolean apart, so `CASE WHEN risky THEN size END` had a wrong probability. No single test could read both kinds of column before `CASE`.
+- The ordeal's 32 seeds from 950000000010 had 16,028 alerts and broke no promise. In an earlier run of 60, with other rules and code, one seed named a healthy site as unheard under a rule on one stream.
+  We did not find out why. Fifteen more failed there, at least mostly because the checker did not yet know the rows of a join.

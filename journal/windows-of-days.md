@@ -31,6 +31,9 @@ The main rule sent 31,938 bytes of records both before and after long lanes, on 
 A real log is first trimmed after 78 minutes. To see that on real processes, we built a copy in which events are kept for about eight. After the trim, each disk of one site was wiped in turn, and then all nodes were killed.
 All 90 alerts were the reference's. Seventeen took over 2 s, up to 4.4 s, with nine nodes and other work on three cores.
 
+The ordeal's 20 seeds from 960000002000 had 7,147 alerts and broke no promise. In the copy with short times, a run of 150 seeds was stopped before its end. It had shown one alert 19 s late and
+needless gaps in two seeds, whose causes we did not look for.
+
 ## What we got wrong
 
 - **The filter gave up at once.** In a long lane every key is new for hours, and a strategy that looks ten minutes ahead saw only the claims' cost. One simulated day made 388,000 statements, those of the
