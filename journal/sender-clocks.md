@@ -98,3 +98,9 @@ they can't vouch for each other. A sender that repeats its `Sent-At` unchanged o
 
 A sender whose clock counts seconds looked like one that is decades slow. It was corrected, and its events were saved a thousand times
 too close together. A `Sent-At` that is within two days of now when read as seconds or microseconds is now refused.
+
+## Two requests that were held up alike
+
+A random trial failed. Two requests from before a step of 1,452 ms were each delayed by about 1,200 ms, so they made a seconded rival. It won, and was trusted from the later one's arrival,
+although hundreds of samples had been far above it since. A rival that wins after more than four such samples in a row now gets no trust, so batches are refused until the next has passed its probation.
+Of a million trials with steps of up to 2.5 s, two had failed, and now none.

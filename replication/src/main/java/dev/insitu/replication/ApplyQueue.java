@@ -112,7 +112,10 @@ public final class ApplyQueue {
   private synchronized void dequeue(int bytes) {
     queuedEntries--;
     queuedBytes -= bytes;
-    notifyAll();
+    // In a replay on one core, a wake-up for each entry would cost more than most entries do.
+    if (queuedEntries <= MAX_QUEUED_ENTRIES / 4) {
+      notifyAll();
+    }
   }
 
   private <T> void finish(long index, CompletableFuture<T> answer, T result) {
