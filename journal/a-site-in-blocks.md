@@ -25,7 +25,9 @@ In the profile of 13a6be9d, buckets were 29% of the *core*, finding histories 19
 | Let a bucket clear a key that has a load (0ccde7b7) | 776 B | 724 B | *core*; the time was within the noise |
 | Keep numbers in the tables of histories, not references (867a3882) | 5.8 µs | 4.1 µs | the leader at 140,000 a second. The second run rose more slowly, so this overstates it. G1's refinement had been 16% of the profile. |
 | Size tables and loads by a backlog's own times (4ea94b85, 8a36d10d) | 70,000 a second near the end | 235,000 to 251,000 overall | 55 minutes of late calls, in order; the second on a quiet machine, three runs |
-| Huge pages | 2.1 µs | 1.8 and 2.4 µs | *core*, so within the noise. On a quiet machine they gave 13a6be9d 4 to 10%. |
+| Rehearse 25,000 events with mostly new keys, and not 5,000 | 276 ms | 176 and 218 ms | p99 in the first 2 s of a cold start |
+| Keep a window's rows in a large heap | 4.1 to 5.9 µs | 3.5 to 3.9 µs | a follower with full windows; the site was smaller too, and its leader gained little |
+| Huge pages | 2.1 µs | 1.8 and 2.4 µs | *core*, so within the noise. On a quiet machine they gave 13a6be9d 5 to 11%. |
 
 Rules test a block through `BlockFormula`, which covers flags, comparisons with numbers, AND and OR. Anything else is tested on an `Event`, which the block makes on demand.
 So do all rules of a stream that has list tests, and joins. They gain only from the overlapped misses.
@@ -38,11 +40,12 @@ So do all rules of a stream that has list tests, and joins. They gain only from 
 | the same under 200 rules, in their second minute | 61 to 74 µs (quiet) | 31 µs | |
 | allocated there, without HTTP and replication | 2,990 B | 1,010 B | 300 B, **missed** |
 | the leader's whole time, before the windows are full | 9.3 to 10.0 µs at 60,000 a second (quiet) | 3.6 µs at 205,000 | 3 µs, **missed** |
-| events a second with full windows | not run | @FULL@ | 200,000, **missed** |
-| p99 in a cold start at 30,000 a second | 1,078 to 2,027 ms in the first 5 s (quiet) | @COLD@ | 250 ms |
+| events a second with full windows | not run | 118,000 to 140,000, with refusals and a p99 of 420 to 630 ms | 200,000, **missed** |
+| p99 in a cold start at 30,000 a second | 1,078 to 2,027 ms in the first 5 s (quiet) | 176, 218 and (NDJSON) 150 ms in the first 2 s | 250 ms |
 | restart with 24 million events that came as a backlog | not run | 15.9, 16.4 and 16.8 s (quiet) | 10 s, **missed** |
 | the same from a real log of 78 minutes | 56 to 61 s at 9355888e | 26 s | |
-| at rest in the first minute, leader and follower | 9 to 11% and 7 to 8% (quiet) | @IDLE@ | 2%, **missed** |
+| restart on two cores | 128 s with 66 million events at 9355888e | 48 s with 104 million | 15 s with 66 million, **missed** |
+| at rest in the first minute, leader and follower | 9 to 11% and 7 to 8% (quiet) | 8.3% and 5.3% | 2%, **missed** |
 | resident, with 78 minutes of a mean site | about 660 MB at 9355888e | 476 MB with `-Xmx320m`, just after a restart | 400 MB, **missed** |
 
 The quiet figures are of three alternating runs. Our script let warnings push most of the new build's lines out of the output that was kept, so only its restarts and backlogs are known from there.
@@ -51,14 +54,14 @@ Their likely cause is that a follower read the events of every key in doubt, in 
 
 ## Why 200,000 does not hold
 
-The site took 205,000 a second for two and a half minutes, at 73 to 87% of the leader's core, and began to refuse in the seventh minute.
+The site took 205,000 a second for two and a half minutes, at 73 to 87% of the leader's core, and began to refuse in the seventh minute. At 151,000 its p99 passed 250 ms in the ninth minute, and it refused from the eleventh, at 7 µs an event.
 Once windows are full, the filter reads 0.4 old events for each new one. They belong to the few keys that are close to their claims. Each is about ten cache misses in a row, and a system call unless its row is in the heap.
-Two fifths of them are reads of keys with pushed events, after which nothing is said: a push does not lower the key's load, so its next event has it read again. Ending that, and reading a key's rows as a block, would come next.
+Two fifths of them are reads of keys with pushed events, after which nothing is said. That is probably because a push does not lower the key's load, so its next event has it read again. Ending that, and reading a key's rows as a block, would come next.
 
 ## The restart
 
 We chose **no durable index**. Rebuilding takes 3.5 to 5 s of the 16. Stored tables would need the hash's secret on disk, and a proof that they match the log and the rules' weights, or a stale one would lose matches.
-[Long lanes](../docs/architecture.md) have a store of their own, which the log could not rebuild. An empty member already needs 7 to 8 s on one core, half of it for the compilers.
+[Long lanes](../docs/architecture.md#long-lanes) have a store of their own, which the log could not rebuild. An empty member already needs 7 to 8 s on one core, half of it for the compilers.
 
 These were tried on one log, one run each:
 
