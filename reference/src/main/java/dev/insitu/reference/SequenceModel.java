@@ -13,7 +13,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Carries the distribution of the set of all partial matches through the events. A partial match is
@@ -60,6 +62,21 @@ final class SequenceModel implements Model {
   @Override
   public double[] supplies(Event event) {
     return inARow.supplies(event);
+  }
+
+  /** It could only be the last step, and so needs a partner for what that is compared with. */
+  @Override
+  public boolean mayComplete(Event newest, Supplier<Stream<Event>> window) {
+    return links.stream()
+        .filter(link -> link.step() == steps.size() - 1)
+        .allMatch(
+            link ->
+                window
+                    .get()
+                    .anyMatch(
+                        earlier ->
+                            earlier.time() < newest.time()
+                                && Worlds.holds(link.test(), new Row.Pair(newest, earlier))));
   }
 
   @Override

@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  * The alert log's record of what the sites have sent. Any thread may read it.
  *
  * <p>A {@link Block} becomes a few rows for each of its sites and {@link Period}s. Writing reads
- * nothing and looks at no key, and a site's rows are read only while it is unheard.
+ * nothing , and a site's rows are read only while it is unheard.
  */
 public final class SentLog implements StateHandler {
   /** The events of a lane with a longer window are kept long. */
@@ -69,6 +69,7 @@ public final class SentLog implements StateHandler {
   final SentIndex index = new SentIndex(this);
   final Overlaps overlaps;
   private final Format8Rows format8;
+  private final PushedSlots pushedSlots;
   private final KeyValueStore store;
   private final CatalogState catalog;
   private final LongSupplier appliedIndex;
@@ -93,6 +94,7 @@ public final class SentLog implements StateHandler {
     this.store = store;
     this.catalog = catalog;
     this.appliedIndex = appliedIndex;
+    this.pushedSlots = new PushedSlots(catalog);
     this.overlaps = new Overlaps(catalog);
     this.format8 = new Format8Rows(store, records, catalog, overlaps, this::noteWritten);
   }
@@ -103,6 +105,10 @@ public final class SentLog implements StateHandler {
     router.on(Command.Fence.class, this::setFence);
     router.on(Command.Sent.class, format8::add);
     router.on(Command.Known.class, format8::add);
+  }
+
+  public PushedSlots pushedSlots() {
+    return pushedSlots;
   }
 
   public Format8Rows format8() {
@@ -193,6 +199,7 @@ public final class SentLog implements StateHandler {
         parts.computeIfAbsent(new Shelf(period, mark.site()), blank).marks().add(mark);
       }
     }
+    pushedSlots.add(block);
     position++;
     parts.forEach(
         (shelf, part) -> {
@@ -294,6 +301,7 @@ public final class SentLog implements StateHandler {
     }
     format8.expire(batch, horizonMs - longestMs);
     index.dropUnused(periods);
+    pushedSlots.age(horizonMs, Math.min(longestMs, LONGEST_SHORT_WINDOW_MS));
   }
 
   private static byte[] startOf(Period period) {
