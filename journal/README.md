@@ -122,6 +122,7 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [A mirror that outlived a restore took a new lane for a lost one](lane-ids-after-a-restore.md)
 - [A restore moved a rule's `live_from` to the last change of its filter](live-from-after-a-restore.md)
 - [A fraud could hide under its own flood](keys-larger-than-the-heap.md)
+- [One store for a coordinator's keys](one-store-for-keys.md)
 - [A key that met a full disk never got its verdict](paused-key-after-a-full-disk.md)
 - [Alerts left out a site that had just been added or removed, and did not name it](alerts-across-a-change-of-sites.md)
 - [A key was called clear after a removal, although its window was a hit](key-status-after-a-removal.md)
