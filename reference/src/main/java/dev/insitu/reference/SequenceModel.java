@@ -13,7 +13,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Carries the distribution of the set of all partial matches through the events. A partial match is
@@ -62,8 +64,26 @@ final class SequenceModel implements Model {
     return inARow.supplies(event);
   }
 
+  /** It could only be the last step, and so needs a partner for what that is compared with. */
+  @Override
+  public boolean mayComplete(Event newest, Supplier<Stream<Event>> window) {
+    return links.stream()
+        .filter(link -> link.step() == steps.size() - 1)
+        .allMatch(
+            link ->
+                window
+                    .get()
+                    .anyMatch(
+                        earlier ->
+                            earlier.time() < newest.time()
+                                && Worlds.holds(link.test(), new Row.Pair(newest, earlier))));
+  }
+
   @Override
   public double probability(List<Event> window) {
+    if (steps.size() == 2 && !links.isEmpty()) {
+      return PairModel.probability(window, links.get(0).test(), this::suitedSteps);
+    }
     Map<State, Double> states =
         Map.of(new State(Set.of(new Partial(new BitSet(), Map.of())), Set.of()), 1.0);
     double matched = 0;

@@ -13,6 +13,7 @@ import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.protocol.catalog.Relevance;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Shards;
+import dev.insitu.protocol.cluster.Slots;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Command.Block;
 import dev.insitu.protocol.message.Command.Mark;
@@ -133,6 +134,16 @@ class SentLogTest {
     assertThat(chunksWith(next, "+1")).hasSize(1);
     log.state.load();
     assertThat(next.follow(AWAY, 0)).isFalse();
+  }
+
+  @Test
+  void aPushedKeysSlotIsKnownForAWindowOrTwo() {
+    log.apply(settled(10_000_000), block("s0", "+1", 10_000_000), settled(10_000_000 + WITHIN_MS));
+    assertThat(log.state.sent().pushedSlots().contains(Slots.of("+1"))).isTrue();
+    assertThat(log.state.sent().pushedSlots().contains(Slots.of("+2"))).isFalse();
+
+    log.apply(settled(10_000_000 + 2 * WITHIN_MS));
+    assertThat(log.state.sent().pushedSlots().contains(Slots.of("+1"))).isFalse();
   }
 
   private static List<IndexView.Followed> chunksWith(IndexView view, String key) {

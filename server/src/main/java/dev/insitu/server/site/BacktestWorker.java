@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -29,6 +30,9 @@ public final class BacktestWorker {
   /** The site's thread has stopped if it takes longer. */
   private static final long LONGEST_WAIT_SECONDS = 30;
 
+  private static final long PROMPT_NANOS = 5_000_000;
+  private static final long LONGEST_PAUSE_NANOS = 2_000_000_000;
+
   private final BacktestServer server;
   private final Network links;
 
@@ -41,9 +45,15 @@ public final class BacktestWorker {
 
     @Override
     public <T> Optional<T> ask(Function<SiteState, Optional<T>> question) {
-      return CompletableFuture.supplyAsync(() -> site.inspect(question), core)
-          .orTimeout(LONGEST_WAIT_SECONDS, SECONDS)
-          .join();
+      long askedNanos = System.nanoTime();
+      Optional<T> answer =
+          CompletableFuture.supplyAsync(() -> site.inspect(question), core)
+              .orTimeout(LONGEST_WAIT_SECONDS, SECONDS)
+              .join();
+      // A slow answer shows that the member is short of time, which its live work needs more.
+      LockSupport.parkNanos(
+          Math.min(LONGEST_PAUSE_NANOS, 4 * (System.nanoTime() - askedNanos - PROMPT_NANOS)));
+      return answer;
     }
   }
 
