@@ -72,4 +72,42 @@ A pushed event can't reach the 2 µs that we had estimated while its mark alone 
 the key's alerts, expiry and decoding. We had guessed that repacking mattered most, but appending to a packed key would save about 3 µs, and was not built.
 
 Two thirds of the evaluation go to the few keys with hundreds of events in a window, which are weighed anew for each light one. An event raises a probability by at most its own chance.
-So a key that kept its distance from the threshold could take many light events with no evaluation. The evaluators would have to return their bounds, and every other statement would void the distance. That is the next step.
+So a key that kept its distance from the threshold could take many light events with no evaluation. The evaluators would have to return their bounds, and every other statement would void the distance.
+
+## A second round: the distance from a hit
+
+We logged every evaluation of four minutes of the storm, on 20,000 phones. 4,042 pushed events caused 4,080. Nine in ten were of keys with under 16 events, each of which is heavy,
+so a kept distance would not have spared them. They needed a cheaper test, and the few large keys needed the distance.
+
+| change | what it gained by itself |
+| --- | --- |
+| One bound on the union of the reopened windows, on a grid of 64 and then 512 cells (`RoughTally`). A key with over 32 events keeps its headroom (`Distance`). A key that is ruled out is never opened. | 4,080 evaluations fell to 417. |
+| Events are packed newest first, and unpacked only as far as a window reaches. | Not measured apart. Unpacking and packing are still 4% of the whole. |
+| An evaluation remembers each window's envelope, as its corners, so trying another level or other unheard sites costs no convolution. | Not measured apart. It is for pulls and pending windows, which were 12% of the shards' time at a real storm's peak, and are rare in this benchmark. |
+| The rough convolution is vectorized. | About 10% of the samples fell to 6%, in two profiles of different sizes. |
+| Demands that each nearly suffice are ruled out together on a coarse grid. A rush is evaluated in parts that double, also while a site is away. The heap is counted by site only after it has moved by 1%. | Not measured apart. |
+
+Old is 13a6be9d and new is f2e96248, which also logs events in place of marks, so not all of the gain is from these changes. They ran in turn, three times each, on 32 cores, with six benchmarks at once.
+Only the first storm was profiled. Old and new wrote equally many records.
+
+| µs for each | old | new | aim |
+| --- | --- | --- | --- |
+| claim | 2.4, **2.5**, 2.6 | 2.1, **2.2**, 2.8 | 2: missed, and the ranges overlap |
+| with a site away | 2.6, **2.7**, 2.9 | 2.4, **2.5**, 3.2 | a fifth more: met, at 15% |
+| pushed event | 59, **61**, 68 | 34, **39**, 41 | 20: missed |
+| with a site away | 79, **79**, 82 | 44, **49**, 49 | a fifth more: missed, at 27% |
+| pushed event of a new storm | 52, **52**, 54 | 39, **43**, 43 | 20: missed |
+| with a site away | 72, **77**, 80 | 51, **52**, 56 | a fifth more: missed, at 22% |
+
+So half of the gain on the profiled storm did not carry over to the new one. The heap is unchanged: 105 and 139 MB by the owner's estimate, which is 3.4 and 4.4 GB for 30 million phones.
+
+**On the rig,** one run of f2e96248 on 15 cores had full windows, with `--cores 2 --lose 2=s7 --hot-at 10 --halve 45=165 --seconds 235`. No healthy site was named.
+The cut and the hot number took 1.6 to 1.9 of the two cores. Three alerts were late outside the halving, by up to 0.9 s, and the pending list took over 1 s just after the cut.
+On one core, alerts took up to 5.1 s and the list 8.9 s, and 61,000 batches were refused in the run. Alerts were on time again within 5 s of the core's return.
+The rig's own lag reached 17 s in that overload, so it called the machine too busy. We suspect the refused batches, but did not prove it. The old build's run beside it gave no result.
+
+**Wrong guesses.** We took the hot number for the cause of the saturation. In the simulator's process, all its evaluations together take 0.5 s, or 0.9 s with a site away.
+We also took the distance to be all that large keys need. One key had two thirds of the remaining work, and only both of its demands together ruled it out, which a headroom of one total can't show.
+
+**What is left,** by a profile with a site away, just before the joint grid: exact evaluation 43%, weighing 19%, finding, unpacking and packing 8%, logging 5%, decoding 5%, expiry 5% and listing 4%.
+Most of that evaluation searches twenty minutes of a large key's windows again after a pull has brought old events. A pull lowers the ceilings over those windows, so nearly all of them were ruled out before. Proving that would spare the search.

@@ -316,8 +316,9 @@ public final class Coordinator {
     return dispatcher.stats();
   }
 
-  public MemoryBudget memory() {
-    return memory;
+  /** How much heap the keys would take that have been moved to the disk. */
+public long spilledBytes() {
+return memory.spillArea().totalBytes();
   }
 
   public Progress progress(long nowMs) {
@@ -502,7 +503,6 @@ public final class Coordinator {
     boolean lead =
         assignment.active() && assignment.lead().equals(node) && assignment.owned() != Shards.NONE;
     supervisor.poll(lead, timeConfirmed, nowMs);
-    memory.tick();
     if (!assignment.active()) {
       return;
     }
@@ -517,7 +517,8 @@ public final class Coordinator {
         proposer.outbox().isBehind()
             || alertLog.rules().stream().anyMatch(rule -> proposer.isFull(rule.rule().name()));
 
-    OverloadDetector.Overload load =
+    memory.update(dispatcher.stats());
+OverloadDetector.Overload load =
         overload.endRound(dispatcher.stats(), alertsWait, nowMs, router::send);
     pauseRules(load, nowMs);
     stalledRules.endRound(dispatcher, nowMs);

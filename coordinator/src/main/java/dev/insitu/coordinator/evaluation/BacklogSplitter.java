@@ -65,7 +65,7 @@ final class BacklogSplitter {
     return PushedEvent.between(events, span.firstMs(), span.lastMs()).size();
   }
 
-  private static KeyEvaluation.Input withEnds(KeyEvaluation.Input input, Span ends) {
+  static KeyEvaluation.Input withEnds(KeyEvaluation.Input input, Span ends) {
     return new KeyEvaluation.Input(
         input.key(),
         ends,

@@ -53,7 +53,8 @@ public record Decision(
     return leaving(Span.hull(waiting, pending), null);
   }
 
-  private Decision leaving(@Nullable Span nowWaiting, @Nullable Span nowPending) {
+  /** The same, with other ends left open. */
+Decision leaving(@Nullable Span nowWaiting, @Nullable Span nowPending) {
     return new Decision(
         alerts,
         nowWaiting,
@@ -64,6 +65,13 @@ public record Decision(
         needsBeat,
         cutShort,
         quietUntilMs);
+  }
+
+  /** The same, with a pull that leaves out the sites which hold floods. */
+  Decision sparingUnlimited() {
+    PullPlan sparing = pull == null ? null : pull.sparingUnlimited();
+    return new Decision(
+        alerts, waiting, pending, suspended, sparing, exhibits, needsBeat, cutShort, quietUntilMs);
   }
 
   /** The same for a longer stretch, whose later ends are left to the next turn, as is any pull. */

@@ -26,6 +26,9 @@ public final class KeyEvictor {
   /** A key is old if none of its pushed events was saved within this time. */
   private static final long OLD_MS = 600_000;
 
+/** It is a little less than the share above which large keys stop growing. */
+private static final double SHARE_FOR_COLD = 0.7;
+
   /** Sources stay refused at this share. */
   private static final double SHARE_FOR_ANY = 1.25;
 
@@ -89,8 +92,8 @@ public final class KeyEvictor {
   /** Call it about once a second. */
   public void tick() {
     count();
-    if (excessOver(MemoryBudget.SHARE_FOR_COLD) > 0) {
-      park(Tier.COLD, excessOver(MemoryBudget.SHARE_FOR_COLD));
+    if (excessOver(SHARE_FOR_COLD) > 0) {
+      park(Tier.COLD, excessOver(SHARE_FOR_COLD));
       spillOld();
       spillAny();
       park(Tier.PENDING, excessOver(SHARE_FOR_ANY));
@@ -126,7 +129,7 @@ public final class KeyEvictor {
   }
 
   private void spillOld() {
-    long bytes = Math.min(excessOver(MemoryBudget.SHARE_FOR_COLD), OLD_BYTES_PER_TICK);
+    long bytes = Math.min(excessOver(SHARE_FOR_COLD), OLD_BYTES_PER_TICK);
     for (LaneState lane : lanes.values()) {
       long beat = (lane.context().nowMs() - OLD_MS) / lane.context().beatMs();
       bytes -= spill(lane, new KeyStateStore.Spill(beat, PARTS_PER_TICK, bytes));

@@ -1,21 +1,24 @@
 package dev.insitu.coordinator.memory;
 
+import dev.insitu.coordinator.shard.ShardStats;
 import dev.insitu.coordinator.state.InMemoryKeyDisk;
 import dev.insitu.coordinator.state.KeyDisk;
 import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.coordinator.state.KeyStateStore;
+import dev.insitu.coordinator.state.PageStore;
 import dev.insitu.coordinator.state.SpillArea;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The heap that a coordinator may fill with what it knows of keys. Sources are refused once it is
- * all used by recent keys, and the {@link KeyEvictor} moves others to the disk. Large keys are
- * paged well before that, so that they are never the reason. Safe for concurrent use.
+ * all used by recent keys, and the {@link KeyEvictor} moves others to the disk. Large keys stop
+ * growing well before that, so that they are never the reason. Safe for concurrent use.
  */
 public final class MemoryBudget {
-  /** Large keys and old ones stay on the heap only while less than this share is used. */
-  static final double SHARE_FOR_COLD = 0.7;
+  /** Large keys grow only while less than this share of the budget is used. */
+  private static final double SHARE_FOR_GROWTH = 0.75;
 
   /** A number that a crowd of thousands dials has fewer events than this, and never waits. */
   private static final int LARGE_EVENTS = 1 << 14;
@@ -23,10 +26,10 @@ public final class MemoryBudget {
   /** One evaluation copies the references to a key's events, so there are never more. */
   private static final int MOST_EVENTS = 1 << 20;
 
-  /**
-   * A coordinator that has run out of room stays out for so many ticks, so that another takes over.
-   */
-  private static final int TICKS_OUT = 3;
+  /** A store that had no room is tried again after so many updates, which are a second apart. */
+  private static final int UPDATES_PER_TRIAL = 30;
+
+  private static final int TRIAL_BYTES = 16 << 10;
 
   /** What a coordinator without keys takes of its heap, and as much again for the collector. */
   private static final long FIXED_BYTES = 48 << 20;
@@ -37,37 +40,45 @@ public final class MemoryBudget {
   private final long bytes;
   private final int eventsOfOneKey;
   private final SpillArea spillArea;
-  private final KeyDisk disk;
+  private final PageStore store;
 
   private volatile long leastQuotaBytes = LEAST_QUOTA_BYTES;
 
-  /** Whether the disk has refused a page, and taken none since. */
-  private volatile boolean isDiskFull;
+  /** Whether the store had no room when it was last tried. */
+  private volatile boolean isStoreFull;
 
-  private final AtomicBoolean hasGivenUp = new AtomicBoolean();
-  private final AtomicInteger ticksOut = new AtomicInteger();
+  private final AtomicInteger updatesUntilTrial = new AtomicInteger();
+
+  /** Between updates it is corrected, so that not all large keys are paused or resumed at once. */
+  private final AtomicLong heldBytes = new AtomicLong();
 
   private final HeapUse use = new HeapUse();
 
   /** With a simulated disk. */
   public MemoryBudget(long bytes) {
-    this(bytes, new InMemoryKeyDisk());
+    this(bytes, new InMemoryKeyDisk(), PageStore.SIMULATED);
   }
 
-  /** One key may take a quarter of it. The events of a larger one go to the disk. */
-  public MemoryBudget(long bytes, KeyDisk disk) {
+  /** With a simulated disk. */
+  public MemoryBudget(long bytes, int eventsOfOneKey) {
+    this(bytes, eventsOfOneKey, new InMemoryKeyDisk(), PageStore.SIMULATED);
+  }
+
+  /** One key may take a quarter of it. The events of a larger one go to the store. */
+  public MemoryBudget(long bytes, KeyDisk disk, PageStore store) {
     this(
         bytes,
         (int)
             Math.max(
                 2 * LARGE_EVENTS, Math.min(MOST_EVENTS, bytes / 4 / KeyStateStore.OBJECT_BYTES)),
-        disk);
+        disk,
+        store);
   }
 
-  public MemoryBudget(long bytes, int eventsOfOneKey, KeyDisk disk) {
+  public MemoryBudget(long bytes, int eventsOfOneKey, KeyDisk disk, PageStore store) {
     this.spillArea = new SpillArea(disk);
     this.bytes = bytes;
-    this.disk = disk;
+    this.store = store;
     this.eventsOfOneKey = eventsOfOneKey;
   }
 
@@ -83,8 +94,8 @@ public final class MemoryBudget {
   /**
    * For a real heap. Twice the usual least quota, and the fixed part, would not fit a small one.
    */
-  public static MemoryBudget forHeap(long heapBytes, KeyDisk disk) {
-    return new MemoryBudget(bytesFor(heapBytes), disk).withLeastQuota(LEAST_QUOTA_BYTES / 2);
+  public static MemoryBudget forHeap(long heapBytes, KeyDisk disk, PageStore store) {
+    return new MemoryBudget(bytesFor(heapBytes), disk, store).withLeastQuota(LEAST_QUOTA_BYTES / 2);
   }
 
   public long bytes() {
@@ -102,23 +113,10 @@ public final class MemoryBudget {
     return this;
   }
 
-  /** Call it about once a second. */
-  public void tick() {
-    ticksOut.updateAndGet(left -> Math.max(0, left - 1));
-    if (isDiskFull && disk.keep(new byte[1]) != null) {
-      isDiskFull = false;
-      hasGivenUp.set(false);
-    }
-  }
-
-  /** If so, the coordinator takes no shards from teammates that serve without it. */
-  public boolean isDiskFull() {
-    return isDiskFull;
-  }
-
-  /** Whether a key has just fitted neither the heap nor the disk, so that the shards must go. */
-  public boolean isOutOfRoom() {
-    return ticksOut.get() > 0;
+  /** Notes what all shards hold now. */
+  public void update(List<ShardStats> shards) {
+    heldBytes.set(shards.stream().mapToLong(ShardStats::totalHeldBytes).sum());
+    updatesUntilTrial.updateAndGet(left -> Math.max(0, left - 1));
   }
 
   public SpillArea spillArea() {
@@ -130,35 +128,62 @@ public final class MemoryBudget {
   }
 
   public boolean isLarge(KeyState key) {
-    return key.isPaged() || key.heldEvents() >= Math.min(LARGE_EVENTS, eventsOfOneKey / 2);
+    return key.isPaged() || isLarge(key.heldEvents());
   }
 
-  /** Whether a key may keep all its events on the heap. */
-  public boolean mayHold(KeyState key) {
-    return !isLarge(key) || !key.isPaged() && key.heldEvents() < eventsOfOneKey && hasRoom();
+  private boolean isLarge(int events) {
+    return events >= Math.min(LARGE_EVENTS, eventsOfOneKey / 2);
   }
 
-  public boolean hasRoom() {
-    return use.totalBytes() < SHARE_FOR_COLD * bytes;
+  /** Whether a key that holds so many events may keep them, and gather more. */
+  public boolean mayHold(int events) {
+    return !isLarge(events)
+        || events < eventsOfOneKey && heldBytes.get() < SHARE_FOR_GROWTH * bytes;
   }
 
-  /** Moves some of a key's events to the disk, and returns whether that had room. */
-  public boolean page(KeyState key) {
-    // Each worker may be evaluating such a key.
-    boolean written = key.page(disk, Math.max(1, eventsOfOneKey / 8));
-    if (!written) {
-      isDiskFull = true;
+  /** Whether a key may gather a quarter more, in the heap or else in the store. */
+  public boolean mayGrow(KeyState key) {
+    return mayHold(key.heldEvents() + key.heldEvents() / 4) || hasRoomInStore();
+  }
+
+  /** Whether the store has taken a page since it last refused one. It may be given one to try. */
+  public boolean hasRoomInStore() {
+    if (isStoreFull && updatesUntilTrial.compareAndSet(0, UPDATES_PER_TRIAL)) {
+      isStoreFull = store.write(new byte[TRIAL_BYTES]) == null;
     }
+    return !isStoreFull;
+  }
+
+  /** Moves some of a key's events to the store, and returns whether that had room. */
+  public boolean page(KeyState key) {
+    int before = key.heldEvents();
+    // Each worker may be evaluating such a key.
+    boolean written = key.page(store, Math.max(1, eventsOfOneKey / 8));
+    if (!written) {
+      updatesUntilTrial.set(UPDATES_PER_TRIAL);
+      isStoreFull = true;
+    }
+    release(before - key.heldEvents());
     return written;
   }
 
+  /** Whether a key that was paused with so many events may have another try in the heap. */
+  public boolean mayRetry(int events) {
+    return events < eventsOfOneKey;
+  }
+
+  public void release(int events) {
+    heldBytes.addAndGet(-(long) KeyStateStore.OBJECT_BYTES * events);
+  }
+
   /**
-   * Call it if a verdict needs events that fit nowhere. The shards go only once for each time that
-   * the disk fills up, since they come back only if no other coordinator has room either.
+   * Takes room for another try of a key that was paused with so many events, if there is room for
+   * twice as many. One that has had all that a key may have gets none.
    */
-  public void onNoRoomForKey() {
-    if (!hasGivenUp.getAndSet(true)) {
-      ticksOut.set(TICKS_OUT);
-    }
+  public boolean reserveRetry(int events) {
+    long wanted = (long) KeyStateStore.OBJECT_BYTES * Math.min(2 * events, eventsOfOneKey);
+    boolean fits = mayRetry(events) && heldBytes.get() + wanted < SHARE_FOR_GROWTH * bytes;
+    heldBytes.addAndGet(fits ? wanted : 0);
+    return fits;
   }
 }

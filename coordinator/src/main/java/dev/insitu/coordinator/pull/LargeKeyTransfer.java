@@ -4,9 +4,11 @@ import dev.insitu.coordinator.evaluation.Decision;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeyEvaluation;
 import dev.insitu.coordinator.liveness.Timeouts;
+import dev.insitu.coordinator.memory.MemoryBudget;
 import dev.insitu.coordinator.shard.ShardEnvironment;
 import dev.insitu.coordinator.shard.ShardOutput;
 import dev.insitu.coordinator.state.KeyState;
+import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.Span;
 import dev.insitu.protocol.bounds.Steps;
@@ -14,6 +16,7 @@ import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -25,9 +28,13 @@ import org.jspecify.annotations.Nullable;
  * evaluation after another, and what the coordinator does to bound their cost.
  *
  * <p>Where a site's ceiling is unlimited, even the events that it has pushed are fetched only if an
- * evaluation calls for them. A key whose events have fitted neither the heap nor the disk gathers
- * no flood until the disk has room. Its windows stay open meanwhile, and get a gap record if they
- * expire.
+ * evaluation calls for them. A key that outgrows the {@link MemoryBudget} is <em>paged</em>: its
+ * events go to the disk, and evaluations read them from there.
+ *
+ * <p>Only if the disk is full too has the key its events dropped, and is <em>paused</em>: it
+ * gathers nothing from such a site until the disk has room again, or the heap has for twice as
+ * many. The windows that reach back to those events stay open meanwhile, and get a gap record if
+ * they expire. Later ones are evaluated as ever.
  */
 public final class LargeKeyTransfer {
   /** A gap is owed this long before the windows expire, so that a takeover then can't lose it. */
@@ -35,6 +42,12 @@ public final class LargeKeyTransfer {
 
   /** Old windows that have only just been opened get this long before a gap is owed. */
   private static final long PATIENCE_MS = 10_000;
+
+  /** Without news, a paused key is evaluated only so often. */
+  private static final long DORMANT_MS = 5_000;
+
+  /** One in so many of a paused key's events stays: the newest, which may follow the flood. */
+  private static final int KEPT_ONE_IN = 32;
 
   /** One rule's undecided ends, and since when it has had some. */
   public record Delay(String rule, Span ends, long sinceMs) {
@@ -47,20 +60,49 @@ public final class LargeKeyTransfer {
   private final KeyState state;
   private final Map<Integer, Delay> delays = new HashMap<>(0);
 
+  /** The sites whose events were dropped. The key is paused if there are any. */
+  private Set<SiteId> dropped = Set.of();
+
+  /** The most events that the key has held when it was paused. */
+  private int pausedEvents;
+
+  private long checkedMs;
+
   // Since when, and when last, the key has waited for a flood with ends that are about to expire.
   // A site that comes and goes resets neither.
   private long expiringSinceMs;
   private long expiringMs = Time.MIN_TIME;
 
   private boolean fetchesAll;
-
-  /** Whether events of the key have been dropped for want of room since it was opened. */
-  public boolean hasDropped;
-
   private long owedGapMs = Time.MIN_TIME;
 
   public LargeKeyTransfer(KeyState state) {
     this.state = state;
+  }
+
+  public boolean isPaused() {
+    return !dropped.isEmpty();
+  }
+
+  /**
+   * The first end that a pause does not hold up. If the key may yet fit the heap, that is beyond
+   * the reach of any alert that it may then get, so that the earliest hit is the one alerted.
+   */
+  public long resumedMs(LaneRule rule, MemoryBudget budget) {
+    if (!isPaused()) {
+      return Time.MIN_TIME;
+    }
+    long knownFromMs =
+        state.parties().stream()
+            .mapToLong(KeyState.Party::knownFromMs)
+            .reduce(Time.MIN_TIME, Math::max);
+    long quietMs = budget.mayRetry(pausedEvents) ? rule.rule().quietMs() : 0;
+    return knownFromMs + rule.withinMs() - 1 + quietMs;
+  }
+
+  /** Whether the key is paused, and was evaluated a moment ago. */
+  public boolean isDormant(long nowMs) {
+    return isPaused() && hasDelays() && Math.abs(nowMs - checkedMs) < DORMANT_MS;
   }
 
   public boolean hasDelays() {
@@ -90,6 +132,47 @@ public final class LargeKeyTransfer {
   }
 
   /**
+   * Pages, pauses or resumes the key, and returns whether it has more to write at its next turn.
+   *
+   * @param openFromMs the windows that end before it are decided
+   * @param keptFromMs revisions and late events may need the events from this instant on
+   */
+  public boolean keepWithin(
+      MemoryBudget budget, long openFromMs, long keptFromMs, EvaluationContext context) {
+    checkedMs = context.nowMs();
+    // A pulled event has the window before its own looked at again.
+    long neededFromMs =
+        Math.min(openFromMs, context.nowMs()) - 2 * (context.lane().withinMs() + Time.GRAIN_MS);
+    if (isTooLarge(budget)) {
+      state.evictBefore(Time.floor(Math.min(neededFromMs, keptFromMs)));
+    }
+    boolean hasRoom = !isTooLarge(budget) || budget.page(state);
+    if (!hasRoom && context.unheard().isEmpty()) {
+      state.evictBefore(Time.floor(neededFromMs));
+    }
+    if (!hasRoom && !budget.mayHold(state.heldEvents())) {
+      pause(budget);
+    } else if (isPaused() && (budget.hasRoomInStore() || budget.reserveRetry(pausedEvents))) {
+      dropped = Set.of();
+    }
+    return hasRoom && state.needsPaging();
+  }
+
+  private boolean isTooLarge(MemoryBudget budget) {
+    return state.isPaged() || !budget.mayHold(state.heldEvents());
+  }
+
+  private void pause(MemoryBudget budget) {
+    int events = state.heldEvents();
+    pausedEvents = Math.max(pausedEvents, events);
+    dropped = new HashSet<>(dropped);
+    List<PushedEvent> held = state.events();
+    long lastMs = held.get(held.size() - 1 - held.size() / KEPT_ONE_IN).timeMs();
+    dropped.addAll(state.evictMostUntil(lastMs));
+    budget.release(events - state.heldEvents());
+  }
+
+  /**
    * Whether to fetch what a site has pushed from this instant on, before the rules are evaluated.
    */
   public boolean fetches(KeyState.Party party, List<LaneRule> doubted, long fromMs) {
@@ -99,7 +182,7 @@ public final class LargeKeyTransfer {
                 rule ->
                     party.terms().of(rule.id()).ceiling(Steps.NONE).highest(fromMs, Time.MAX_TIME)
                         == WeightLevel.UNLIMITED);
-    return !lifted || fetchesAll;
+    return !dropped.contains(party.site) && (!lifted || fetchesAll && !isPaused());
   }
 
   /** Returns whether a pull needs events that were left unfetched. They are fetched from now on. */
@@ -137,9 +220,11 @@ public final class LargeKeyTransfer {
     }
     boolean large = environment.memory().isLarge(state);
     long fromMs = ends.events(input.key().rule().withinMs()).firstMs();
-
+    // The pull of a paused key may be for later ends than the first that waits.
     Span wanted =
-        pulled == null ? new Span(fromMs, Math.min(ends.lastMs(), context.nowMs())) : pulled;
+        pulled == null
+            ? new Span(fromMs, Math.min(ends.lastMs(), context.nowMs()))
+            : isPaused() ? new Span(fromMs, pulled.lastMs()) : pulled;
     List<SiteId> holders =
         sitesAbove(
             large ? WeightLevel.NONE : WeightLevel.UNLIMITED - 1,

@@ -43,7 +43,6 @@ public final class SiteRequests {
     OpenKey key = owed.key;
     LaneRule rule = input.key().rule();
     PullPlan plan = decision.pull();
-    plan = plan != null && state.lacksRoomFor(key) ? plan.sparingUnlimited() : plan;
     if (plan != null && key.backlog.beginFetching(plan, context)) {
       state.open().wake(owed);
     }
@@ -91,7 +90,7 @@ public final class SiteRequests {
    * a key takes far longer than a slice does, so the pulls don't wait for that.
    */
   public void pullOn(OpenKey key) {
-    if (!key.state.isPaged()) {
+    if (!key.state.isPaged() || key.backlog.isPaused()) {
       return;
     }
     for (Obligation owed : key.obligations) {

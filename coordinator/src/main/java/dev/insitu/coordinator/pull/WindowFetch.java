@@ -6,6 +6,7 @@ import dev.insitu.coordinator.evaluation.KeyEvaluation;
 import dev.insitu.coordinator.evaluation.KeySnapshot;
 import dev.insitu.coordinator.shard.BackgroundWork;
 import dev.insitu.coordinator.shard.LaneState;
+import dev.insitu.coordinator.shard.OpenKey;
 import dev.insitu.coordinator.shard.ShardEnvironment;
 import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.coordinator.state.PushedEvent;
@@ -244,15 +245,21 @@ public final class WindowFetch {
         large ? WeightLevel.NONE : WeightLevel.UNLIMITED - 1, ceilings(), span, lane.context());
   }
 
-  /** A client can't make a key large, though a revision can. */
+  /**
+   * A client can't make a key large. A revision can, but on a full disk it stops short of what
+   * would have the key's events dropped.
+   */
   private boolean mayGather(boolean urgent) {
-    if (lane.lacksRoomFor(lane.openKey(key))) {
-      return false;
-    }
-    return !urgent
-        || !environment.memory().isLarge(lane.peek(key))
-        || LargeKeyTransfer.sitesAbove(WeightLevel.UNLIMITED - 1, ceilings(), span, lane.context())
-            .isEmpty();
+    OpenKey open = lane.openKey(key);
+    KeyState state = lane.peek(key);
+    return (open == null || !open.backlog.isPaused() || holdersOfFlood().isEmpty())
+        && (urgent
+            ? !environment.memory().isLarge(state)
+                || LargeKeyTransfer.sitesAbove(
+                            WeightLevel.UNLIMITED - 1, ceilings(), span, lane.context())
+                        .isEmpty()
+                    && environment.memory().mayGrow(state)
+            : environment.memory().mayGrow(state));
   }
 
   public void cancel() {

@@ -1,4 +1,5 @@
 package dev.insitu.coordinator.shard;
+import dev.insitu.coordinator.memory.DecidedFloods;
 
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeyEvaluation;
@@ -57,6 +58,7 @@ public final class LaneEvaluator {
 
   private final OpenKeys open;
   private final IntPredicate mayWorkOff;
+private final DecidedFloods floods = new DecidedFloods();
 
   /** All lanes of the shard. A rule that was replaced may have ended in any of them. */
   private final Collection<LaneEvaluator> lanes;
@@ -102,6 +104,7 @@ public final class LaneEvaluator {
   }
 
   void tick() {
+floods.poll(state, environment.memory());
     inProgress.tick();
 
     for (Obligation owed : costly()) {
@@ -150,13 +153,14 @@ public final class LaneEvaluator {
     OpenKey key = next.key;
     EvaluationContext context = state.context();
     key.takeRecheckIfDue(context.nowMs());
-    if (state.keepWithinHeap(key)) {
+    if (key.backlog.keepWithin(environment.memory(), key.openFromMs(), state.evictBeforeMs(), context)) {
       open.table.take(next);
       open.wake(next);
       return UNITS_PER_WRITING;
     }
 
-    oweGapIfExpired(key, context);
+    floods.watch(key, environment.memory(), context.nowMs());
+oweGapIfExpired(key, context);
     key.forgetAnsweredProposals(alert -> isLogged(key, alert));
     long units = evaluate(key, workClass, next.isPostponed(context));
     file(key);
@@ -289,7 +293,7 @@ public final class LaneEvaluator {
         RequestRound.fetch(
             key.fetch,
             key.state,
-            party -> !state.lacksRoomFor(key) && key.backlog.fetches(party, doubted, fromMs),
+            party ->  key.backlog.fetches(party, doubted, fromMs),
             fromMs,
             !key.backlog.fetchesInBulk(),
             state.context(),

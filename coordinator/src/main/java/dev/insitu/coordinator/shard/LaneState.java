@@ -99,10 +99,7 @@ public final class LaneState {
     }
   }
 
-  /** Whether the key must gather no flood for now. */
-  public boolean lacksRoomFor(@Nullable OpenKey key) {
-    return key != null && key.backlog.hasDropped && memory.isDiskFull();
-  }
+  
 
   public ClaimRebalancer rebalancer() {
     return rebalancer;
@@ -153,43 +150,11 @@ public final class LaneState {
     store.addHeldBytes(bySeat);
   }
 
-  /** Moves idle keys to the disk, and returns how much heap that has freed. */
+  /** Moves idle keys to the disk, and returns how much heap that has freed. Large ones stay. */
   public long spill(KeyStateStore.Spill wanted) {
-    long freed = 0;
-    for (KeyState state : store.idleObjects()) {
-      if (freed < wanted.bytes() && memory.isLarge(state)) {
-        freed += state.heapBytes();
-        page(state);
-        freed -= state.heapBytes();
-      }
-    }
-    return freed + store.spill(wanted, memory::isLarge);
+    return store.spill(wanted, memory::isLarge);
   }
-
-  /** Pages a key that is too large, and returns whether it has more to write at its next turn. */
-  boolean keepWithinHeap(OpenKey key) {
-    if (memory.mayHold(key.state)) {
-      return false;
-    }
-    // A pulled event has the window before its own looked at again.
-    long neededFromMs =
-        Math.min(key.openFromMs(), context.nowMs()) - 2 * (lane().withinMs() + Time.GRAIN_MS);
-    key.state.evictBefore(Time.floor(Math.min(neededFromMs, evictBeforeMs())));
-    if (!memory.mayHold(key.state) && !page(key.state)) {
-      key.backlog.hasDropped = true;
-      memory.onNoRoomForKey();
-    }
-    return key.state.needsPaging() && !memory.isDiskFull();
-  }
-
-  /** Returns false if the events fit nowhere, and were dropped. Their sites still have them. */
-  private boolean page(KeyState state) {
-    if (memory.page(state) || memory.hasRoom()) {
-      return true;
-    }
-    state.evictBefore(Time.floor(context.nowMs()));
-    return false;
-  }
+    
 
   public void discard() {
     store.discard();

@@ -197,9 +197,8 @@ public final class Obligation {
     if (round == null) {
       return expiryMs;
     } else if (round.isUnderWay(context)) {
-      return Math.min(expiryMs, Math.max(nowMs + 1, round.timeoutMs(context)));
-    }
-    return nowMs;
+      return Math.min(expiryMs, Math.max(nowMs + 1, round.timeoutMs(context))); }
+return key.fetch == null && round.isAnswered() && key.backlog.isDormant(nowMs) ? nowMs + 1 : nowMs;
   }
 
   /** Whether nothing but the answers to its urgent pull can decide these new ends and its own. */

@@ -1,4 +1,5 @@
 package dev.insitu.coordinator.shard;
+import dev.insitu.coordinator.evaluation.PausedKeySplitter;
 
 import dev.insitu.coordinator.evaluation.Decision;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
@@ -135,7 +136,7 @@ final class RuleEvaluator {
         input(owed.key, member, ends, member.isPreparing() || isNext && mayRaise(owed.key, member));
     WorkBudget work = WorkBudget.of(budget);
     try {
-      act(owed, input, KeyEvaluation.decide(input, work), context);
+      act(owed, input, PausedKeySplitter.decide(input, resumedMs(owed.key, member), work), context);
     } catch (WorkBudget.Exceeded overrun) {
       moveToBackground(owed, input);
     }
@@ -185,7 +186,7 @@ final class RuleEvaluator {
     KeyEvaluation.Input input = input(key, member, ends, true, owed.pull, context);
     Decision decision;
     try {
-      decision = KeyEvaluation.decide(input, work);
+      decision = PausedKeySplitter.decide(input, resumedMs(key, member), work);
     } catch (WorkBudget.Exceeded overrun) {
       return false;
     }
@@ -197,7 +198,11 @@ final class RuleEvaluator {
     return decision.isUrgent();
   }
 
-  private boolean mayRaise(OpenKey key, LaneRule member) {
+  private long resumedMs(OpenKey key, LaneRule member) {
+return key.backlog.resumedMs(member, environment.memory());
+}
+
+private boolean mayRaise(OpenKey key, LaneRule member) {
     return !lane.isHeldUpElsewhere(key, member)
         && !environment.proposer().isFull(member.rule().name());
   }
@@ -238,9 +243,10 @@ final class RuleEvaluator {
     owed.awaits = Blocker.COSTLY_KEY;
     owed.behindSinceMs = Time.MAX_TIME;
 
-    costly.work.start(
+    long resumedMs = resumedMs(owed.key, member);
+costly.work.start(
         member.rule(),
-        work -> KeyEvaluation.decide(input, work),
+        work -> PausedKeySplitter.decide(input, resumedMs, work),
         decision -> finish(owed, costly, input, decision),
         environment.workers(),
         shard);

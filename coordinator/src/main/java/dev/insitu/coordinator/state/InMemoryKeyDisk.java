@@ -5,29 +5,12 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BiPredicate;
-import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Stands in for a disk, in the simulator and in tests. */
 public class InMemoryKeyDisk implements KeyDisk {
   private final NavigableMap<byte[], byte[]> rows =
       new ConcurrentSkipListMap<>(Arrays::compareUnsigned);
-
-  private final BooleanSupplier isFull;
-
-  public InMemoryKeyDisk() {
-    this(() -> false);
-  }
-
-  public InMemoryKeyDisk(BooleanSupplier isFull) {
-    this.isFull = isFull;
-  }
-
-  @Override
-  public @Nullable Supplier<byte[]> keep(byte[] page) {
-    return isFull.getAsBoolean() ? null : () -> page;
-  }
 
   @Override
   public byte @Nullable [] get(byte[] name) {
@@ -45,9 +28,6 @@ public class InMemoryKeyDisk implements KeyDisk {
 
   @Override
   public boolean put(byte[] name, byte[] value) {
-    if (isFull.getAsBoolean()) {
-      return false;
-    }
     rows.put(name, value);
     return true;
   }

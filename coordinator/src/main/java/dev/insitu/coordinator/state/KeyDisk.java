@@ -1,7 +1,6 @@
 package dev.insitu.coordinator.state;
 
 import java.util.function.BiPredicate;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,12 +17,6 @@ public interface KeyDisk {
   boolean put(byte[] name, byte[] value);
 
   boolean delete(byte[] name);
-
-  /**
-   * Keeps a page of a large key for as long as the result, which reads it, is referred to. Returns
-   * null if there is no room.
-   */
-  @Nullable Supplier<byte[]> keep(byte[] page);
 
   /** Frees the room of the rows in {@code [from, until)}, which will never be read again. */
   void discard(byte[] from, byte[] until);

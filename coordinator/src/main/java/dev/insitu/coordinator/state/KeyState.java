@@ -1,4 +1,6 @@
 package dev.insitu.coordinator.state;
+import java.util.stream.Collectors;
+import java.util.Map;
 
 import dev.insitu.protocol.bounds.Terms;
 import dev.insitu.protocol.catalog.Lane;
@@ -20,6 +22,11 @@ public final class KeyState {
 
   /** A key keeps its old events until it has so many, since evicting a few saves nothing. */
   private static final int LEAST_EVICTED = 8;
+
+  
+
+  /** About so many of a site's events stay when most are evicted, and at most one in so many. */
+  private static final int KEPT_ON_EVICTION = 32;
 
   /** Evicting fewer harmless events than this saves less than fetching them might cost. */
   private static final int LEAST_HARMLESS = 2;
@@ -208,7 +215,7 @@ public final class KeyState {
     return position < newer.size() ? newer.get(position).timeMs() : Time.MAX_TIME;
   }
 
-  /** Whether its events lie in a {@link KeyDisk}, or are on their way there. */
+  /** Whether its events lie in a {@link PageStore}, or are on their way there. */
   public boolean isPaged() {
     return pages != null;
   }
@@ -219,7 +226,7 @@ public final class KeyState {
    *
    * @param mostHeld how many ordinary events one evaluation may then hold
    */
-  public boolean page(KeyDisk disk, int mostHeld) {
+  public boolean page(PageStore store, int mostHeld) {
     onChange.run();
     settle();
     if (pages == null) {
@@ -230,7 +237,7 @@ public final class KeyState {
     }
     long units = WRITTEN_AT_ONCE + newUnits;
     newUnits = 0;
-    return pages.write(disk, units);
+    return pages.write(store, units);
   }
 
   /** Whether {@link #page} has more to write. */
@@ -495,6 +502,60 @@ public final class KeyState {
       pages = null;
     }
     recount();
+  }
+
+  /**
+   * Drops the events of the sites that hold the most, and returns those sites. A few are kept, as
+   * they hold windows pending if such a site is cut off.
+   */
+  public Set<SiteId> evictMost() {
+    return evictMostUntil(Time.MAX_TIME);
+  }
+
+  /** The same, but the events after this instant stay. */
+  public Set<SiteId> evictMostUntil(long lastMs) {
+
+    if (pages != null) {
+      return evictMostOf(pages, new Span(Time.MIN_TIME, lastMs));
+    }
+    List<PushedEvent> old = PushedEvent.between(events(), Time.MIN_TIME, lastMs);
+    Map<SiteId, List<PushedEvent>> bySite =
+        old.stream().collect(Collectors.groupingBy(PushedEvent::site));
+    int least = old.size() / (2 * Math.max(1, bySite.size()));
+    bySite.values().removeIf(own -> own.size() <= least);
+    old.removeIf(event -> bySite.containsKey(event.site()));
+    for (Party party : parties) {
+      List<PushedEvent> own = bySite.getOrDefault(party.site, List.of());
+      for (int i = own.size() - 1;
+          i >= 0;
+          i -= Math.max(KEPT_ON_EVICTION, own.size() / KEPT_ON_EVICTION)) {
+        party.knownFromMs = Math.max(party.knownFromMs, own.get(i).timeMs() + 1);
+        events.add(own.get(i));
+        unmerged++;
+      }
+    }
+    events.trimToSize();
+    recount();
+    return bySite.keySet();
+  }
+
+  private Set<SiteId> evictMostOf(PagedEvents paged, Span old) {
+    settle();
+    List<PushedEvent> all = PushedEvent.between(paged.list(), old.firstMs(), old.lastMs());
+    long lengthMs = all.isEmpty() ? 0 : all.get(all.size() - 1).timeMs() - all.get(0).timeMs();
+    Map<SiteId, Integer> counts = paged.countBySite(old);
+    int least = all.size() / (2 * Math.max(1, counts.size()));
+    counts.values().removeIf(count -> count <= least);
+    for (SiteId site : counts.keySet()) {
+      List<PushedEvent> sample = paged.sample(site, old, 1 + 2 * lengthMs / KEPT_ON_EVICTION);
+      int kept = Math.min(sample.size(), 1 + counts.getOrDefault(site, 0) / KEPT_ON_EVICTION);
+      Party party = partyOf(site);
+      party.knownFromMs = Math.max(party.knownFromMs, sample.get(sample.size() - 1).timeMs() + 1);
+      paged.remove(site, old);
+      paged.addAll(sample.subList(sample.size() - kept, sample.size()));
+    }
+    unpageIfFew(paged);
+    return counts.keySet();
   }
 
   /**

@@ -166,10 +166,7 @@ public final class KeyStateStore {
     }
   }
 
-  /** The closed keys that are too large to pack, those that were closed first at the front. */
-  public List<KeyState> idleObjects() {
-    return List.copyOf(idle);
-  }
+  
 
   /** Drops what has expired of a key that is not open. */
   public void expire(Lane lane, String key, long beforeMs, long evictBeforeMs) {
@@ -224,7 +221,7 @@ public final class KeyStateStore {
 
   private long spillObjects(Spill wanted, Predicate<KeyState> stays, long bytes) {
     long freed = 0;
-    for (KeyState state : idleObjects()) {
+    for (KeyState state : List.copyOf(idle)) {
       if (freed < bytes
           && !stays.test(state)
           && state.lastBeat < wanted.beforeBeat()

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The pushed events of a key that is too large for the heap, in pages that lie in a {@link
- * KeyDisk}. A change reads only the pages at the edges of its span. It belongs to its shard's
+ * PageStore}. A change reads only the pages at the edges of its span. It belongs to its shard's
  * thread, but any thread may read a {@link #list}, which later changes leave as it is.
  */
 final class PagedEvents {
@@ -179,9 +179,9 @@ final class PagedEvents {
 
   /**
    * Writes the pages that hold the most, with up to about so many events in all. Returns false if
-   * the disk has no room.
+   * the store has no room.
    */
-  boolean write(KeyDisk disk, long mostEvents) {
+  boolean write(PageStore store, long mostEvents) {
     List<Integer> fullestFirst =
         IntStream.range(0, pages.size())
             .filter(number -> pages.get(number).heldUnits > 0)
@@ -191,7 +191,7 @@ final class PagedEvents {
     long left = mostEvents;
     for (int i = 0; i < fullestFirst.size() && left > 0 && needsWriting(); i++) {
       int number = fullestFirst.get(i);
-      PushedPage written = pages.get(number).writeTo(disk);
+      PushedPage written = pages.get(number).writeTo(store);
       if (written == null) {
         return false;
       }

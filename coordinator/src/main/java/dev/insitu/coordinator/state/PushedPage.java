@@ -111,11 +111,11 @@ final class PushedPage {
     return new PushedPage(key, firstMs, written, others, largestUnits, kept);
   }
 
-  /** The same page with nothing held, or null if the disk has no room. */
-  @Nullable PushedPage writeTo(KeyDisk disk) {
+  /** The same page with nothing held, or null if the store has no room. */
+  @Nullable PushedPage writeTo(PageStore store) {
     ByteWriter out = new ByteWriter();
     PackedEvents.write(out, key, events(), null);
-    Supplier<byte[]> bytes = disk.keep(out.toByteArray());
+    Supplier<byte[]> bytes = store.write(out.toByteArray());
     return bytes == null
         ? null
         : new PushedPage(key, firstMs, bytes, countBySite(), largestUnits, List.of());

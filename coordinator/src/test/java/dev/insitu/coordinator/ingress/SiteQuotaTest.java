@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.coordinator.memory.MemoryBudget;
 import dev.insitu.coordinator.state.InMemoryKeyDisk;
+import dev.insitu.coordinator.state.PageStore;
 import dev.insitu.coordinator.state.SiteIds;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.cluster.Topology;
@@ -40,7 +41,9 @@ class SiteQuotaTest {
   @ValueSource(ints = {96, 104, 112, 144})
   void oneSiteLeavesASmallHeapItsFixedPart(int heapMb) {
     long heapBytes = (long) heapMb << 20;
-    quota = new SiteQuota(MemoryBudget.forHeap(heapBytes, new InMemoryKeyDisk()), SITES);
+    quota =
+        new SiteQuota(
+            MemoryBudget.forHeap(heapBytes, new InMemoryKeyDisk(), PageStore.SIMULATED), SITES);
 
     assertThat(flood(first)).isBetween(heapBytes / 3, heapBytes - FIXED_BYTES);
   }

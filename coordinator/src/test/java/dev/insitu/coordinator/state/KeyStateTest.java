@@ -71,7 +71,7 @@ class KeyStateTest {
     assertThat(state.chargedSite()).isEqualTo(other);
     pushAt(one, 7, 600);
     assertThat(state.chargedSite()).isEqualTo(one);
-    state.evictBefore(8);
+    state.evictMost();
     pushAt(other, 8, 100);
     assertThat(state.chargedSite()).isEqualTo(other);
   }

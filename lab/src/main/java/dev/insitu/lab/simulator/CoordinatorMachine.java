@@ -165,27 +165,20 @@ public final class CoordinatorMachine extends Machine implements Workers {
    */
   private void poll() {
     LivenessTracker liveness = coordinator.liveness();
-    liveness.setWarm(!coordinator.memory().isDiskFull());
     liveness.setCommitting(log.reachesLeader(this, Timeouts.LOG_SILENCE_MS));
-    liveness.poll(isHealthy(), countedMs(), nowMs());
+    liveness.poll(log.isCaughtUp(this), countedMs(), nowMs());
     Processor processor = processor();
     if (processor == null) {
       pollCore();
     } else {
       processor.poll(this::pollCore);
     }
-    liveness.poll(isHealthy(), countedMs(), nowMs());
+    liveness.poll(log.isCaughtUp(this), countedMs(), nowMs());
     clock().followLead(liveness.view().assignment().lead(), countedMs());
     after(processor == null ? POLL_MS : NodeRuntime.POLL_MS, this::poll);
   }
 
-  private boolean isHealthy() {
-    return log.isCaughtUp(this) && !coordinator.memory().isOutOfRoom();
-  }
-
-  private InMemoryKeyDisk newKeyDisk() {
-    return new InMemoryKeyDisk(() -> world.hasFullDisk.test(name));
-  }
+  
 
   private void pollCore() {
     if (clock().isUsable()) {
@@ -235,8 +228,8 @@ public final class CoordinatorMachine extends Machine implements Workers {
         world.script,
         world.plan,
         (world.eventsOfOneKey > 0
-                ? new MemoryBudget(world.budgetBytes, world.eventsOfOneKey, newKeyDisk())
-                : new MemoryBudget(world.budgetBytes, newKeyDisk()))
+                ? new MemoryBudget(world.budgetBytes, world.eventsOfOneKey, new InMemoryKeyDisk(), world.pageStore)
+                : new MemoryBudget(world.budgetBytes, new InMemoryKeyDisk(), world.pageStore))
             .withLeastQuota(world.leastQuotaBytes),
         this,
         new AlertLogStateMachine(

@@ -1,4 +1,5 @@
 package dev.insitu.lab.simulator;
+import dev.insitu.coordinator.state.PageStore;
 
 import dev.insitu.coordinator.memory.MemoryBudget;
 import dev.insitu.coordinator.shard.PieceLimits;
@@ -86,8 +87,8 @@ public final class World {
   /** How many events of one key a coordinator holds, or 0 to go by the budget. */
   public int eventsOfOneKey;
 
-  /** By a coordinator's name, whether its scratch disk is full. */
-  public Predicate<String> hasFullDisk = name -> false;
+  /** Where the coordinators put the events of keys that are too large for their budget. */
+public PageStore pageStore = PageStore.SIMULATED;
 
   /**
    * If set, every machine's cluster time is exactly simulated time plus this. Otherwise each goes

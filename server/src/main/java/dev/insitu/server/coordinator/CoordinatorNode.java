@@ -96,7 +96,8 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   private final OverviewCollector overviews;
   private final InvestigationService investigations;
   private final BacktestService backtests;
-  private final WorkerPool workers;
+  private final ScratchFile scratch;
+private final WorkerPool workers;
   private final RocksDbKeyDisk keyDisk;
   private final CoreThread livenessThread;
   private final Coordinator coordinator;
@@ -120,6 +121,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
     keyDisk =
         new RocksDbKeyDisk(
             runtime.config().data().resolve("scratch"), RocksDbKeyDisk.RESERVE_BYTES);
+scratch = new ScratchFile(runtime.config().data().resolve("scratch/large-keys"));
 
     workers =
         new WorkerPool(
@@ -166,11 +168,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
     metrics.coreGauge("insitu_unreachable_sites", "Sites not heard", () -> unreachable.size());
   }
 
-  private Optional<String> keysHindrance() {
-    return coordinator.memory().isOutOfRoom()
-        ? Optional.of("a key has outgrown its heap, and its disk is full")
-        : workers.hindrance();
-  }
+  
 
   private void sampleLags() {
     long nowMs = runtime.nowMs();
@@ -189,7 +187,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
         config.topology(),
         runtime.script(),
         config.plan(),
-        MemoryBudget.forHeap(Runtime.getRuntime().maxMemory(), keyDisk),
+        MemoryBudget.forHeap(Runtime.getRuntime().maxMemory(), keyDisk, scratch),
         runtime.links(),
         logService.state(),
         logService.proposer(),
@@ -244,7 +242,8 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
     investigations.close();
     backtests.close();
     workers.close();
-    keyDisk.close();
+    scratch.close();
+keyDisk.close();
     logService.close();
   }
 
@@ -291,10 +290,10 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
             liveness.setWarm(
                 WarmupCluster.isDone()
                     && coordinator.hasCompiledRules()
-                    && !coordinator.memory().isDiskFull());
+                    );
             liveness.setCommitting(runtime.log().reachesLeader(Timeouts.LOG_SILENCE_MS));
             workers.watch(monotonicMs());
-            boolean fit = runtime.hindrance().or(this::keysHindrance).isEmpty();
+            boolean fit = runtime.hindrance().or(workers::hindrance).isEmpty();
             liveness.poll(fit, monotonicMs(), runtime.nowMs());
           };
       // While the links are not read, silence says nothing, so their stalls must count as pauses.
@@ -397,7 +396,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   public Optional<String> hindrance() {
     return runtime
         .hindrance()
-        .or(this::keysHindrance)
+        .or(workers::hindrance)
         .or(
             () ->
                 coordinator

@@ -1,28 +1,24 @@
 package dev.insitu.server.coordinator;
 
+import dev.insitu.server.runtime.RocksDbFiles;
 import dev.insitu.coordinator.state.KeyDisk;
 import dev.insitu.host.Folders;
-import dev.insitu.server.runtime.RocksDbFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.ref.Cleaner;
-import java.lang.ref.Reference;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BiPredicate;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.CompressionType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
+import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -34,8 +30,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The keys and pages that a coordinator's heap has no room for, in a RocksDB of their own. It is
- * emptied at every start, and opened when the first comes.
+ * The keys that a coordinator has spilled, in a RocksDB of their own. It is emptied at every start,
+ * and opened when the first key comes. A write never waits for the disk, but fails instead.
  */
 final class RocksDbKeyDisk implements KeyDisk, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RocksDbKeyDisk.class);
@@ -48,8 +44,6 @@ final class RocksDbKeyDisk implements KeyDisk, AutoCloseable {
   private static final long MEMTABLE_BYTES = 16 << 20;
   private static final int BLOOM_BITS_PER_KEY = 10;
 
-  private static final Cleaner CLEANER = Cleaner.create();
-
   private interface Write {
     void to(Database open) throws RocksDBException;
   }
@@ -57,7 +51,7 @@ final class RocksDbKeyDisk implements KeyDisk, AutoCloseable {
   private static final class Database implements AutoCloseable {
     final LRUCache cache = new LRUCache(CACHE_BYTES);
     final BloomFilter filter = new BloomFilter(BLOOM_BITS_PER_KEY);
-    final WriteOptions writing = new WriteOptions().setDisableWAL(true);
+    final WriteOptions writing = new WriteOptions().setDisableWAL(true).setNoSlowdown(true);
     final Options options =
         new Options()
             .setCreateIfMissing(true)
@@ -98,10 +92,6 @@ final class RocksDbKeyDisk implements KeyDisk, AutoCloseable {
   private final Path folder;
   private final long reserveBytes;
   private final AtomicLong puts = new AtomicLong();
-
-  /** Pages have negative numbers, so their names begin like no key's. */
-  private final AtomicLong pages = new AtomicLong();
-
   private final AtomicBoolean warned = new AtomicBoolean();
 
   /** Using a closed database would crash the process, so every use holds the read lock. */
@@ -150,32 +140,10 @@ final class RocksDbKeyDisk implements KeyDisk, AutoCloseable {
 
   @Override
   public boolean put(byte[] name, byte[] value) {
-    if (puts.getAndIncrement() % CHECK_ROOM_EVERY == 0 || !hasRoom) {
+    if (puts.getAndIncrement() % CHECK_ROOM_EVERY == 0) {
       checkRoom();
     }
     return hasRoom && write(open -> open.rows.put(open.writing, name, value));
-  }
-
-  /** An evaluation may read a page long after its key has dropped it. */
-  @Override
-  public @Nullable Supplier<byte[]> keep(byte[] page) {
-    byte[] name = ByteBuffer.allocate(Long.BYTES).putLong(pages.decrementAndGet()).array();
-    if (!put(name, page)) {
-      return null;
-    }
-    Supplier<byte[]> reader =
-        new Supplier<>() {
-          @Override
-          public byte[] get() {
-            try {
-              return Objects.requireNonNull(RocksDbKeyDisk.this.get(name));
-            } finally {
-              Reference.reachabilityFence(this);
-            }
-          }
-        };
-    CLEANER.register(reader, () -> delete(name));
-    return reader;
   }
 
   @Override
@@ -220,7 +188,7 @@ final class RocksDbKeyDisk implements KeyDisk, AutoCloseable {
 
   private void warnOnce(Exception failure) {
     if (!warned.getAndSet(true)) {
-      LOG.warn("No keys can be moved to {}: {}", folder, failure.getMessage());
+      LOG.warn("Keys stay on the heap while {} takes none: {}", folder, failure.getMessage());
     }
   }
 

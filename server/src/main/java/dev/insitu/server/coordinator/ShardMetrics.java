@@ -32,7 +32,7 @@ final class ShardMetrics {
     metrics.coreGauge(
         "insitu_coordinator_spilled_bytes",
         "What the keys that it has moved to its disk would add to that",
-        coordinator.memory().spillArea()::totalBytes);
+        coordinator::spilledBytes);
     metrics.coreGauge(
         "insitu_coordinator_budget_bytes", "Above this, sites are throttled", () -> budgetBytes);
     metrics.coreGauge(

@@ -5,10 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -46,31 +43,6 @@ class RocksDbKeyDiskTest {
   void theLastOfTheDiskIsLeftToOthers() throws IOException {
     try (RocksDbKeyDisk disk = new RocksDbKeyDisk(folder, Long.MAX_VALUE)) {
       assertThat(disk.put(bytes(1), bytes(1))).isFalse();
-      assertThat(disk.keep(bytes(1))).isNull();
-    }
-  }
-
-  @Test
-  void pagesComeBackWhileThoseThatNobodyHoldsAreDeleted() throws Exception {
-    Map<Integer, Supplier<byte[]>> kept = new HashMap<>();
-    try (RocksDbKeyDisk disk = new RocksDbKeyDisk(folder, 0)) {
-      for (int number = 0; number < 200; number++) {
-        kept.put(number, disk.keep(bytes(number)));
-      }
-      kept.keySet().removeIf(number -> number % 7 != 0);
-      List<byte[]> rows = new ArrayList<>();
-      for (int tries = 0; tries < 600 && rows.size() != kept.size(); tries++) {
-        System.gc();
-        Thread.sleep(50);
-        rows.clear();
-        disk.scan(
-            bytes(255),
-            new byte[] {-1, -1, -1, -1, -1, -1, -1, -1, -1},
-            (name, page) -> rows.add(page));
-      }
-
-      assertThat(rows).hasSize(kept.size());
-      kept.forEach((number, page) -> assertThat(page.get()).isEqualTo(bytes(number)));
     }
   }
 

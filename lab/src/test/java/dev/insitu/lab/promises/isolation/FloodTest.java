@@ -83,8 +83,7 @@ class FloodTest {
     assertThat(save("quiet", "switch", IntStream.range(1_000, 1_300), thenMs)).isTrue();
     pass(Time.LATEST_MS + 37 * 60_000);
     assertThat(mostHeldBytes()).isLessThan(BUDGET_BYTES / 100);
-    assertThat(world.coordinators)
-        .allMatch(machine -> machine.coordinator().memory().spillArea().totalBytes() == 0);
+    assertThat(world.coordinators).allMatch(machine -> machine.coordinator().spilledBytes() == 0);
     refusals = 0;
     flood(60);
     assertThat(refusals).isZero();

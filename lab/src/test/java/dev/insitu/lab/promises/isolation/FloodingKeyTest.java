@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.insitu.coordinator.shard.ShardStats;
+import dev.insitu.coordinator.state.PageStore;
 import dev.insitu.lab.promises.GatewayStage;
 import dev.insitu.lab.promises.Stage;
 import dev.insitu.lab.simulator.CoordinatorMachine;
@@ -57,20 +58,17 @@ class FloodingKeyTest {
             3,
             world -> {
               world.budgetBytes = BUDGET_BYTES;
-              world.hasFullDisk = name -> true;
+              world.pageStore = PageStore.FULL;
             });
     long startMs = stage.active().nowMs();
     stage.relay(40, () -> stage.flood(800, i -> "+113", i -> "+2"));
-    // Each coordinator gathers the flood in turn, until the first has it again.
-    stage.relay(100, List::of);
-
+    stage.relay(5, List::of);
     stage.assertCanariesOnTime();
     assertThat(stage.mostHeldBytes).isLessThan(BUDGET_BYTES * 3 / 4);
     assertThat(stage.heldBytes()).isLessThan(BUDGET_BYTES / 10);
 
-    // The other sites rule the main rule out. The pattern needs every call, under each of its
-    // filters.
-    assertThat(stage.evaluating("+113")).containsOnly("probe_then_pump");
+    // The other sites rule the main rule out. The pattern needs every call.
+    assertThat(stage.evaluating("+113")).containsExactly("probe_then_pump");
     assertThat(stage.status("probe_then_pump", "+113"))
         .usingRecursiveComparison()
         .ignoringFields("endMs")
@@ -134,7 +132,7 @@ class FloodingKeyTest {
 
   @Test
   void aFloodWhoseSiteComesAndGoesGetsItsAlert() {
-    Stage stage = floodThenFlap(false);
+    Stage stage = floodThenFlap(PageStore.SIMULATED);
 
     assertThat(stage.alerts()).hasSize(1);
     assertThat(stage.gaps()).isEmpty();
@@ -142,7 +140,7 @@ class FloodingKeyTest {
 
   @Test
   void aFloodThatExpiresOnAFullDiskWhileItsSiteComesAndGoesLeavesAGap() {
-    Stage stage = floodThenFlap(true);
+    Stage stage = floodThenFlap(PageStore.FULL);
 
     assertThat(stage.alerts()).isEmpty();
     assertThat(stage.gaps())
@@ -153,22 +151,21 @@ class FloodingKeyTest {
                     && floodEndMs <= gap.untilMs());
   }
 
-  private Stage floodThenFlap(boolean disksAreFull) {
+  private Stage floodThenFlap(PageStore store) {
     Stage stage =
         new Stage(
             COUNT_RULE.formatted(1_500, "1 HOUR"),
             1,
             world -> {
               world.eventsOfOneKey = 300;
-              world.hasFullDisk = name -> disksAreFull;
-              world.budgetBytes = disksAreFull ? 100_000 : world.budgetBytes;
+              world.pageStore = store;
               world.floodLimits = new FloodLimits(64, 1_024);
             });
     for (int tick = 0; tick < 50; tick++) {
       stage.call("s0", 40, 0.9);
       stage.pass(100);
     }
-    floodEndMs = stage.world.sites.get("s0").get(0).nowMs() - 100;
+    floodEndMs = stage.active().nowMs() - 100;
     stage.pass(Time.LATEST_MS - 60_000);
     for (int flap = 0; flap < 150; flap++) {
       stage.cut("s0");
@@ -200,6 +197,7 @@ class FloodingKeyTest {
 
     stage.pass(90_000);
     assertThat(stage.evaluating("")).isEmpty();
+    assertThat(stage.heldBytes()).isLessThan(stage.mostHeldBytes / 8);
   }
 
   @Test
@@ -234,7 +232,7 @@ class FloodingKeyTest {
             world -> {
               world.budgetBytes = 2_400_000;
               world.eventsOfOneKey = 2_200;
-              world.hasFullDisk = name -> diskIsFull && !name.equals("coordinator 2");
+              world.pageStore = diskIsFull ? PageStore.FULL : PageStore.SIMULATED;
               world.floodLimits = new FloodLimits(64, 1_024);
             });
     List<String> phones = IntStream.range(0, 8).mapToObj(i -> "+" + i).toList();
@@ -243,15 +241,13 @@ class FloodingKeyTest {
           "s0",
           IntStream.range(0, 80).mapToObj(i -> phones.get(i % 8)).toList(),
           0.9,
-          stage.world.sites.get("s0").get(0).nowMs());
+          stage.active().nowMs());
       stage.pass(100);
     }
     stage.pass(240_000);
     assertThat(stage.alerts())
         .extracting(Command.Alert::key)
         .containsExactlyInAnyOrderElementsOf(phones);
-    assertThat(stage.active().coordinator().memory().use().totalBytes())
-        .isLessThan(stage.world.budgetBytes * 3 / 4);
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.insitu.lab.promises.isolation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import dev.insitu.coordinator.state.PageStore;
 import dev.insitu.lab.promises.Stage;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.Command;
@@ -27,7 +28,7 @@ class PagedKeyTest {
       "WHERE premium HAVING COUNT(*) >= 4 WITH PROBABILITY >= 0.3 QUIET 1 HOUR";
 
   private final List<Event> saved = new ArrayList<>();
-  private boolean disksAreFull;
+  private PageStore disk = PageStore.SIMULATED;
   private Stage stage;
 
   @ParameterizedTest
@@ -90,7 +91,7 @@ class PagedKeyTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void anAlertIsRevisedWithTheFloodOfASiteThatReturns(boolean diskIsFullAtFirst) {
-    disksAreFull = diskIsFullAtFirst;
+    disk = diskIsFullAtFirst ? PageStore.FULL : disk;
     start(COUNT);
     stage.cut("s0");
     stage.pass(5_000);
@@ -101,7 +102,7 @@ class PagedKeyTest {
     stage.heal("s0");
     stage.pass(60_000);
     if (diskIsFullAtFirst) {
-      disksAreFull = false;
+      disk = PageStore.SIMULATED;
       stage.pass(90_000);
     }
 
@@ -144,7 +145,7 @@ class PagedKeyTest {
             1,
             world -> {
               world.eventsOfOneKey = EVENTS_OF_ONE_KEY;
-              world.hasFullDisk = name -> disksAreFull;
+              world.pageStore = page -> disk.write(page);
               world.floodLimits = new FloodLimits(16, 256);
             });
   }

@@ -3,20 +3,23 @@ package dev.insitu.lab.promises.isolation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.coordinator.liveness.Timeouts;
+import dev.insitu.coordinator.state.PageStore;
 import dev.insitu.lab.promises.Stage;
 import dev.insitu.lab.simulator.Machine;
 import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.message.PendingWindow;
 import dev.insitu.site.lane.FloodLimits;
-import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A phone has flooded s0 with more calls than a coordinator's heap holds, and disks are full. */
-class FullDiskTest {
+/**
+ * A phone has flooded s0 with more calls than a coordinator holds of one key, and its disk is full.
+ */
+class PausedKeyTest {
   private static final long MINUTE_MS = 60_000;
 
-  private Predicate<String> isFull = name -> true;
+  private PageStore disk = PageStore.FULL;
 
   private final Stage stage =
       new Stage(
@@ -28,36 +31,31 @@ class FullDiskTest {
           1,
           world -> {
             world.eventsOfOneKey = 300;
-            world.hasFullDisk = name -> isFull.test(name);
-            world.budgetBytes = 100_000;
+            world.pageStore = page -> disk.write(page);
             world.floodLimits = new FloodLimits(64, 1_024);
           });
 
   @ParameterizedTest
   @ValueSource(ints = {12, 30})
-  void anOwnerWithRoomTakesOverAndALaterMatchIsOnTime(int minutesAfterFlood) {
-    String first = stage.active().name;
-    isFull = first::equals;
-    long floodEndMs = flood(minutesAfterFlood);
+  void aLaterMatchIsAlertedOnTime(int minutesAfterFlood) {
+    flood(minutesAfterFlood);
 
     long endMs = callTwice("s0", "s1", 0);
     stage.pass(Timeouts.ALERT_DEADLINE_MS);
 
-    assertThat(stage.active().name).isNotEqualTo(first);
-    assertThat(stage.alerts()).map(Command.Alert::endMs).containsExactly(floodEndMs, endMs);
-    assertThat(stage.pending(stage.active(), 10)).isEmpty();
+    assertThat(stage.alerts()).map(Command.Alert::endMs).containsExactly(endMs);
+    assertThat(stage.pending(stage.active(), 10)).map(PendingWindow::key).containsExactly("+1");
   }
 
   @Test
   void aLaterMatchIsAlertedByANewOwnerThatMeetsItWithTheFlood() {
-    long floodEndMs = flood(30);
+    flood(30);
     stage.world.coordinators.forEach(Machine::kill);
     long endMs = callTwice("s0", "s1", 0);
-    isFull = name -> false;
     stage.world.coordinators.forEach(Machine::start);
     stage.pass(20_000);
 
-    assertThat(stage.alerts()).map(Command.Alert::endMs).containsExactly(floodEndMs, endMs);
+    assertThat(stage.alerts()).map(Command.Alert::endMs).containsExactly(endMs);
   }
 
   @Test
@@ -77,8 +75,7 @@ class FullDiskTest {
   void theFloodGetsItsVerdictOnceTheDiskHasRoomAgain() {
     flood(1);
     stage.pass(5 * MINUTE_MS);
-    assertThat(stage.alerts()).isEmpty();
-    isFull = name -> false;
+    disk = PageStore.SIMULATED;
     stage.pass(2 * MINUTE_MS);
 
     assertThat(stage.alerts()).singleElement().matches(alert -> alert.unheard().isEmpty());
@@ -86,7 +83,7 @@ class FullDiskTest {
   }
 
   /** One call at s1 may complete a match, which only all of the flood can decide. */
-  private long flood(int minutesAgo) {
+  private void flood(int minutesAgo) {
     long startMs = nowMs() - minutesAgo * MINUTE_MS;
     for (int batch = 0; batch < 100; batch++) {
       stage.call("s0", 10, 0.9, startMs + 10 * batch);
@@ -94,7 +91,7 @@ class FullDiskTest {
     }
     stage.call("s1", 1, 0.85, startMs + 1_000);
     stage.pass(20_000);
-    return startMs + 1_000;
+    assertThat(stage.alerts()).isEmpty();
   }
 
   private long callTwice(String site, String other, int minutesAgo) {
