@@ -317,8 +317,8 @@ public final class Coordinator {
   }
 
   /** How much heap the keys would take that have been moved to the disk. */
-public long spilledBytes() {
-return memory.spillArea().totalBytes();
+  public long spilledBytes() {
+    return memory.spillArea().totalBytes();
   }
 
   public Progress progress(long nowMs) {
@@ -518,7 +518,7 @@ return memory.spillArea().totalBytes();
             || alertLog.rules().stream().anyMatch(rule -> proposer.isFull(rule.rule().name()));
 
     memory.update(dispatcher.stats());
-OverloadDetector.Overload load =
+    OverloadDetector.Overload load =
         overload.endRound(dispatcher.stats(), alertsWait, nowMs, router::send);
     pauseRules(load, nowMs);
     stalledRules.endRound(dispatcher, nowMs);

@@ -54,7 +54,7 @@ public record Decision(
   }
 
   /** The same, with other ends left open. */
-Decision leaving(@Nullable Span nowWaiting, @Nullable Span nowPending) {
+  Decision leaving(@Nullable Span nowWaiting, @Nullable Span nowPending) {
     return new Decision(
         alerts,
         nowWaiting,

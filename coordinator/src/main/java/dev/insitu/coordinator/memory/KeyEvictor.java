@@ -26,8 +26,8 @@ public final class KeyEvictor {
   /** A key is old if none of its pushed events was saved within this time. */
   private static final long OLD_MS = 600_000;
 
-/** It is a little less than the share above which large keys stop growing. */
-private static final double SHARE_FOR_COLD = 0.7;
+  /** It is a little less than the share above which large keys stop growing. */
+  private static final double SHARE_FOR_COLD = 0.7;
 
   /** Sources stay refused at this share. */
   private static final double SHARE_FOR_ANY = 1.25;

@@ -1,10 +1,10 @@
 package dev.insitu.coordinator.shard;
-import dev.insitu.coordinator.memory.DecidedFloods;
 
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeyEvaluation;
 import dev.insitu.coordinator.gaps.DeletedRuleGaps;
 import dev.insitu.coordinator.liveness.Timeouts;
+import dev.insitu.coordinator.memory.DecidedFloods;
 import dev.insitu.coordinator.pending.KeysInProgress;
 import dev.insitu.coordinator.pending.ListedWindows;
 import dev.insitu.coordinator.pending.PendingLister;
@@ -58,7 +58,7 @@ public final class LaneEvaluator {
 
   private final OpenKeys open;
   private final IntPredicate mayWorkOff;
-private final DecidedFloods floods = new DecidedFloods();
+  private final DecidedFloods floods = new DecidedFloods();
 
   /** All lanes of the shard. A rule that was replaced may have ended in any of them. */
   private final Collection<LaneEvaluator> lanes;
@@ -104,7 +104,7 @@ private final DecidedFloods floods = new DecidedFloods();
   }
 
   void tick() {
-floods.poll(state, environment.memory());
+    floods.poll(state, environment.memory());
     inProgress.tick();
 
     for (Obligation owed : costly()) {
@@ -153,14 +153,15 @@ floods.poll(state, environment.memory());
     OpenKey key = next.key;
     EvaluationContext context = state.context();
     key.takeRecheckIfDue(context.nowMs());
-    if (key.backlog.keepWithin(environment.memory(), key.openFromMs(), state.evictBeforeMs(), context)) {
+    if (key.backlog.keepWithin(
+        environment.memory(), key.openFromMs(), state.evictBeforeMs(), context)) {
       open.table.take(next);
       open.wake(next);
       return UNITS_PER_WRITING;
     }
 
     floods.watch(key, environment.memory(), context.nowMs());
-oweGapIfExpired(key, context);
+    oweGapIfExpired(key, context);
     key.forgetAnsweredProposals(alert -> isLogged(key, alert));
     long units = evaluate(key, workClass, next.isPostponed(context));
     file(key);
@@ -293,7 +294,7 @@ oweGapIfExpired(key, context);
         RequestRound.fetch(
             key.fetch,
             key.state,
-            party ->  key.backlog.fetches(party, doubted, fromMs),
+            party -> key.backlog.fetches(party, doubted, fromMs),
             fromMs,
             !key.backlog.fetchesInBulk(),
             state.context(),

@@ -99,8 +99,6 @@ public final class LaneState {
     }
   }
 
-  
-
   public ClaimRebalancer rebalancer() {
     return rebalancer;
   }
@@ -154,7 +152,6 @@ public final class LaneState {
   public long spill(KeyStateStore.Spill wanted) {
     return store.spill(wanted, memory::isLarge);
   }
-    
 
   public void discard() {
     store.discard();

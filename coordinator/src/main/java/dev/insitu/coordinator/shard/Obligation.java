@@ -197,8 +197,11 @@ public final class Obligation {
     if (round == null) {
       return expiryMs;
     } else if (round.isUnderWay(context)) {
-      return Math.min(expiryMs, Math.max(nowMs + 1, round.timeoutMs(context))); }
-return key.fetch == null && round.isAnswered() && key.backlog.isDormant(nowMs) ? nowMs + 1 : nowMs;
+      return Math.min(expiryMs, Math.max(nowMs + 1, round.timeoutMs(context)));
+    }
+    return key.fetch == null && round.isAnswered() && key.backlog.isDormant(nowMs)
+        ? nowMs + 1
+        : nowMs;
   }
 
   /** Whether nothing but the answers to its urgent pull can decide these new ends and its own. */

@@ -112,7 +112,8 @@ public final class ParkedKeys {
         && undecidedEnds(key) != null
         && !key.any(owed -> owed.suspended != null || owed.background != null)
         && key.proposed.isEmpty()
-        && !key.backlog.hasDelays() && !key.backlog.isPaused()
+        && !key.backlog.hasDelays()
+        && !key.backlog.isPaused()
         && !key.state.parties().isEmpty();
   }
 

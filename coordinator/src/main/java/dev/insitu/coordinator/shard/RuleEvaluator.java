@@ -1,10 +1,10 @@
 package dev.insitu.coordinator.shard;
-import dev.insitu.coordinator.evaluation.PausedKeySplitter;
 
 import dev.insitu.coordinator.evaluation.Decision;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeyEvaluation;
 import dev.insitu.coordinator.evaluation.NewestWindows;
+import dev.insitu.coordinator.evaluation.PausedKeySplitter;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.pull.PullRound;
 import dev.insitu.coordinator.pull.SiteRequests;
@@ -199,10 +199,10 @@ final class RuleEvaluator {
   }
 
   private long resumedMs(OpenKey key, LaneRule member) {
-return key.backlog.resumedMs(member, environment.memory());
-}
+    return key.backlog.resumedMs(member, environment.memory());
+  }
 
-private boolean mayRaise(OpenKey key, LaneRule member) {
+  private boolean mayRaise(OpenKey key, LaneRule member) {
     return !lane.isHeldUpElsewhere(key, member)
         && !environment.proposer().isFull(member.rule().name());
   }
@@ -244,7 +244,7 @@ private boolean mayRaise(OpenKey key, LaneRule member) {
     owed.behindSinceMs = Time.MAX_TIME;
 
     long resumedMs = resumedMs(owed.key, member);
-costly.work.start(
+    costly.work.start(
         member.rule(),
         work -> PausedKeySplitter.decide(input, resumedMs, work),
         decision -> finish(owed, costly, input, decision),

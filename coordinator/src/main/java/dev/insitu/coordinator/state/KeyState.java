@@ -1,6 +1,4 @@
 package dev.insitu.coordinator.state;
-import java.util.stream.Collectors;
-import java.util.Map;
 
 import dev.insitu.protocol.bounds.Terms;
 import dev.insitu.protocol.catalog.Lane;
@@ -13,8 +11,10 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** All that this coordinator knows of one key in one lane. It belongs to its shard's thread. */
@@ -22,8 +22,6 @@ public final class KeyState {
 
   /** A key keeps its old events until it has so many, since evicting a few saves nothing. */
   private static final int LEAST_EVICTED = 8;
-
-  
 
   /** About so many of a site's events stay when most are evicted, and at most one in so many. */
   private static final int KEPT_ON_EVICTION = 32;

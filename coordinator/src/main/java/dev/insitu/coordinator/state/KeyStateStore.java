@@ -166,8 +166,6 @@ public final class KeyStateStore {
     }
   }
 
-  
-
   /** Drops what has expired of a key that is not open. */
   public void expire(Lane lane, String key, long beforeMs, long evictBeforeMs) {
     KeyState state = open(key);

@@ -178,8 +178,6 @@ public final class CoordinatorMachine extends Machine implements Workers {
     after(processor == null ? POLL_MS : NodeRuntime.POLL_MS, this::poll);
   }
 
-  
-
   private void pollCore() {
     if (clock().isUsable()) {
       coordinator.setTimeConfirmed(clock().isConfirmed());
@@ -228,7 +226,8 @@ public final class CoordinatorMachine extends Machine implements Workers {
         world.script,
         world.plan,
         (world.eventsOfOneKey > 0
-                ? new MemoryBudget(world.budgetBytes, world.eventsOfOneKey, new InMemoryKeyDisk(), world.pageStore)
+                ? new MemoryBudget(
+                    world.budgetBytes, world.eventsOfOneKey, new InMemoryKeyDisk(), world.pageStore)
                 : new MemoryBudget(world.budgetBytes, new InMemoryKeyDisk(), world.pageStore))
             .withLeastQuota(world.leastQuotaBytes),
         this,

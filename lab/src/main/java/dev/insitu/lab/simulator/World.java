@@ -1,8 +1,8 @@
 package dev.insitu.lab.simulator;
-import dev.insitu.coordinator.state.PageStore;
 
 import dev.insitu.coordinator.memory.MemoryBudget;
 import dev.insitu.coordinator.shard.PieceLimits;
+import dev.insitu.coordinator.state.PageStore;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Topology;
@@ -88,7 +88,7 @@ public final class World {
   public int eventsOfOneKey;
 
   /** Where the coordinators put the events of keys that are too large for their budget. */
-public PageStore pageStore = PageStore.SIMULATED;
+  public PageStore pageStore = PageStore.SIMULATED;
 
   /**
    * If set, every machine's cluster time is exactly simulated time plus this. Otherwise each goes

@@ -97,7 +97,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   private final InvestigationService investigations;
   private final BacktestService backtests;
   private final ScratchFile scratch;
-private final WorkerPool workers;
+  private final WorkerPool workers;
   private final RocksDbKeyDisk keyDisk;
   private final CoreThread livenessThread;
   private final Coordinator coordinator;
@@ -121,7 +121,7 @@ private final WorkerPool workers;
     keyDisk =
         new RocksDbKeyDisk(
             runtime.config().data().resolve("scratch"), RocksDbKeyDisk.RESERVE_BYTES);
-scratch = new ScratchFile(runtime.config().data().resolve("scratch/large-keys"));
+    scratch = new ScratchFile(runtime.config().data().resolve("scratch/large-keys"));
 
     workers =
         new WorkerPool(
@@ -167,8 +167,6 @@ scratch = new ScratchFile(runtime.config().data().resolve("scratch/large-keys"))
         () -> lossFoundMs.orElse(0) / 1000);
     metrics.coreGauge("insitu_unreachable_sites", "Sites not heard", () -> unreachable.size());
   }
-
-  
 
   private void sampleLags() {
     long nowMs = runtime.nowMs();
@@ -243,7 +241,7 @@ scratch = new ScratchFile(runtime.config().data().resolve("scratch/large-keys"))
     backtests.close();
     workers.close();
     scratch.close();
-keyDisk.close();
+    keyDisk.close();
     logService.close();
   }
 
@@ -287,10 +285,7 @@ keyDisk.close();
       LivenessTracker liveness = coordinator.liveness();
       Runnable poll =
           () -> {
-            liveness.setWarm(
-                WarmupCluster.isDone()
-                    && coordinator.hasCompiledRules()
-                    );
+            liveness.setWarm(WarmupCluster.isDone() && coordinator.hasCompiledRules());
             liveness.setCommitting(runtime.log().reachesLeader(Timeouts.LOG_SILENCE_MS));
             workers.watch(monotonicMs());
             boolean fit = runtime.hindrance().or(workers::hindrance).isEmpty();

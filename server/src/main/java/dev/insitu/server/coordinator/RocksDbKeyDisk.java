@@ -1,8 +1,8 @@
 package dev.insitu.server.coordinator;
 
-import dev.insitu.server.runtime.RocksDbFiles;
 import dev.insitu.coordinator.state.KeyDisk;
 import dev.insitu.host.Folders;
+import dev.insitu.server.runtime.RocksDbFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -18,7 +18,6 @@ import org.rocksdb.BloomFilter;
 import org.rocksdb.CompressionType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
-import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
