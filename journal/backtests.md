@@ -50,6 +50,10 @@ Those three changed together, so what each gains is not known. [The documents](.
 With a mistyped rule, which lists and fetches every key, the rig collapsed again, within 10 s of the start of the backtest and the investigations. Its 400 sites and its network filled their six cores, while the
 coordinators used 1.4 of their two. So that run shows the machine's limit, and also that a backtest did not give way on a member that is short of processor time. A pass now waits four times as long as its last slice had to queue.
 
+That did not help: two more runs collapsed in the same way, one of them with the investigations warmed up first. The wire carried 3 MB a second at most, as in the run that passed, so it is probably not the bytes.
+We did not profile the sites' processes, and did not run it on more cores. The pause costs an idle member nothing: with it, the first five rows above took 3.6, 9.2, 28.6, 26.2 and 33.4 s, partly beside a build.
+Three of the five runs on the rig also had a late alert at second 3, before any analyst had begun.
+
 ## The estimate of live bytes
 
 It is 6 bytes for each claim, 7 for each event that is heavy or lies in a window near a hit, and 330 for each alert. We fitted those by eye to the first seed of some simulations of 0.1.0 with 40 sites and 55 minutes,
