@@ -39,3 +39,21 @@ In the third warm run some shards were taken over twice. We did not find out why
 - It needs the cold path as well, for every second loss, so it only adds code. Its one run with a second change of owner was the worst of all.
 
 We had expected the warm design to be on time. It shows instead that lookups are only a part of the cost. It is worth another trial once a storm's evaluations leave half of the cores free.
+
+## What the cold design took from it
+Most lookups of a takeover are for first claims, and such a claim seldom completes a match unless its key has had a push. Every coordinator sees the pushes in the log, so it keeps a bit for each slot with one (`PushedSlots`).
+That costs no bytes, and 4 MB of heap. Those claims are looked up as before. The room for all others shrinks beyond 16 sites, and they wait for the sites' near keys.
+
+`insitu rig --cores 1 --sites 100 --phones 500000 --history 60 --seconds 35 --lose 1=s7 --kill 5=active-location --down 100` had only three cores in all. Its sites lagged by 0.7 to 5.4 s, so it calls every run too busy, and only the direction counts.
+
+| seeds 81 to 83, 140 matches each | without | with |
+| --- | --- | --- |
+| late or never seen | 32, 45, 119 | 16, 18, 77 |
+| slowest alert that came, s | 7.0, 11.0, 28.8 | 4.8, 6.1, 16.2 |
+| the load, s | 22, 14, never | 17, 13, 25 |
+| bytes per 1,000 events | 31,756, 18,630, 53,049 | 17,601, 11,673, 24,390 |
+| healthy sites named | 0, 0, 38 | 0, 44, 47 |
+
+The first pair is of an earlier build. One more run with the change is left out: its sites were 21 s behind before the kill.
+
+We did not defer pushes as well. A snapshot's first pass brings a key's terms without its events, which would put each such key in doubt again, and have it looked up after all.
