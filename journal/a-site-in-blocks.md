@@ -79,6 +79,7 @@ We also rejected calling a member ready before its old events are indexed. A rol
 
 - **The serial collector.** It gave 13a6be9d nothing (5.4 to 5.9 µs against 4.8 to 5.7). A full collection of 185 MB took 162 to 171 ms, so we expect the busiest site's to cost it its lead.
 - **Compilers at a lower priority.** In a cold start p99 was 303 ms against 276. Without the optimizing compiler it was 122 ms, but a warm event then costs about twice as much.
+- **Waking a replay's reader less often** (ca074cc9). That saved 60% of the context switches and no time: 20.9 and 18.6 s against 17.1.
 - **Flat tables for all of a history.** Its terms are shared between keys instead, which leaves one object to miss.
 - **Several parts of a report in flight.** One at a time limits a site to some tens of thousands of new keys a second. But a move of another member could take one part's step, and the next part would still apply. Not built.
 

@@ -112,10 +112,7 @@ public final class ApplyQueue {
   private synchronized void dequeue(int bytes) {
     queuedEntries--;
     queuedBytes -= bytes;
-    // In a replay on one core, a wake-up for each entry would cost more than most entries do.
-    if (queuedEntries <= MAX_QUEUED_ENTRIES / 4) {
-      notifyAll();
-    }
+    notifyAll();
   }
 
   private <T> void finish(long index, CompletableFuture<T> answer, T result) {
