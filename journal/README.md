@@ -32,7 +32,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - [Reading batches](ingest.md), and [correcting senders' clocks](sender-clocks.md).
 - [What one event and one window may cost](sliding-windows.md), and [refusing work before it is acknowledged](backpressure.md).
 - [Cluster time through restarts](cluster-time.md).
-- Memory and processor time of [a site](site-memory-and-cpu.md) and of [a coordinator](coordinator-memory.md).
+- Memory and processor time of [a site](site-memory-and-cpu.md), [which works in blocks](a-site-in-blocks.md), and of [a coordinator](coordinator-memory.md).
 - [A feature level](feature-level.md), so that a change of format needs no empty disks.
 - [Clients as witnesses](clients-as-witnesses.md) against a rollback.
 - [One reader for users' files](one-reader-of-files.md), [following a folder](following-a-folder.md), and [Kafka events that went unseen](unseen-kafka-events.md).
@@ -123,6 +123,7 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [A mirror that outlived a restore took a new lane for a lost one](lane-ids-after-a-restore.md)
 - [A restore moved a rule's `live_from` to the last change of its filter](live-from-after-a-restore.md)
 - [A fraud could hide under its own flood](keys-larger-than-the-heap.md)
+- [One store for a coordinator's keys](one-store-for-keys.md)
 - [A key that met a full disk never got its verdict](paused-key-after-a-full-disk.md)
 - [Alerts left out a site that had just been added or removed, and did not name it](alerts-across-a-change-of-sites.md)
 - [A key was called clear after a removal, although its window was a hit](key-status-after-a-removal.md)

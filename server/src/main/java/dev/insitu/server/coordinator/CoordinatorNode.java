@@ -96,6 +96,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   private final OverviewCollector overviews;
   private final InvestigationService investigations;
   private final BacktestService backtests;
+  private final ScratchFile scratch;
   private final WorkerPool workers;
   private final RocksDbKeyDisk keyDisk;
   private final CoreThread livenessThread;
@@ -120,6 +121,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
     keyDisk =
         new RocksDbKeyDisk(
             runtime.config().data().resolve("scratch"), RocksDbKeyDisk.RESERVE_BYTES);
+    scratch = new ScratchFile(runtime.config().data().resolve("scratch/large-keys"));
 
     workers =
         new WorkerPool(
@@ -166,12 +168,6 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
     metrics.coreGauge("insitu_unreachable_sites", "Sites not heard", () -> unreachable.size());
   }
 
-  private Optional<String> keysHindrance() {
-    return coordinator.memory().isOutOfRoom()
-        ? Optional.of("a key has outgrown its heap, and its disk is full")
-        : workers.hindrance();
-  }
-
   private void sampleLags() {
     long nowMs = runtime.nowMs();
     List<String> rules =
@@ -189,7 +185,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
         config.topology(),
         runtime.script(),
         config.plan(),
-        MemoryBudget.forHeap(Runtime.getRuntime().maxMemory(), keyDisk),
+        MemoryBudget.forHeap(Runtime.getRuntime().maxMemory(), keyDisk, scratch),
         runtime.links(),
         logService.state(),
         logService.proposer(),
@@ -244,6 +240,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
     investigations.close();
     backtests.close();
     workers.close();
+    scratch.close();
     keyDisk.close();
     logService.close();
   }
@@ -288,13 +285,10 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
       LivenessTracker liveness = coordinator.liveness();
       Runnable poll =
           () -> {
-            liveness.setWarm(
-                WarmupCluster.isDone()
-                    && coordinator.hasCompiledRules()
-                    && !coordinator.memory().isDiskFull());
+            liveness.setWarm(WarmupCluster.isDone() && coordinator.hasCompiledRules());
             liveness.setCommitting(runtime.log().reachesLeader(Timeouts.LOG_SILENCE_MS));
             workers.watch(monotonicMs());
-            boolean fit = runtime.hindrance().or(this::keysHindrance).isEmpty();
+            boolean fit = runtime.hindrance().or(workers::hindrance).isEmpty();
             liveness.poll(fit, monotonicMs(), runtime.nowMs());
           };
       // While the links are not read, silence says nothing, so their stalls must count as pauses.
@@ -397,7 +391,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   public Optional<String> hindrance() {
     return runtime
         .hindrance()
-        .or(this::keysHindrance)
+        .or(workers::hindrance)
         .or(
             () ->
                 coordinator
