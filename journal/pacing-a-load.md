@@ -73,3 +73,15 @@ With the default history, the rig's own sites overload eight cores before any fa
 
 The small storm with five takeovers went from 38 late alerts to 10, and its longest time without a whole pending list from 28 to 11 s.
 The small storm with changes of rules had 420 and 527 late alerts with builds from halfway. Its two workers were full of evaluations, under the quick compiler alone.
+
+With all changes (39a1fd1a), each on sixteen cores of a quiet machine:
+
+| run | result |
+| --- | --- |
+| the rig at its usual load, with full windows | Loaded in 49 s, where a third was in after 45 s. 150 of 260 matches were late, the slowest after 10.5 s, and the pending list waited 46 s. No site was named. Both cores were full, batches were refused, and the rig called the run too busy. |
+| the small storm with changes of rules | 59 late alerts, by up to 7.8 s, and 13 s without a whole pending list |
+| three sites and 2.1 million phones on one core: a cold start | no late alert; the slowest took 0.9 s |
+| the same, with a takeover after a minute | loaded in 12 s, where it took 19; the slowest alert took 1.3 s |
+| the same, with a takeover in the third second | loaded in 9 s, where it took 25; the slowest alert took 1.8 s. An earlier build on only eight cores had 70 late, by up to 6 s. |
+
+So the 30 s are missed at the rig's usual load, and so are the 2 s while it loads.
