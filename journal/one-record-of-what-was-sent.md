@@ -47,7 +47,21 @@ The simulator can't show that, as all its sites report in the same instant.
 - **A row for a site's whole beat** was decoded for each of its keys, which took half of the shards' time in a cut. Rows now have eight events.
 - **No index by key for what is not logged yet.** We guessed that a scan would do. In an overload it took 16% of the control thread.
 
+## Rules that come later
+`SentEventHoldsItsWindowTest` ran almost wholly at level 9. With `World.level` at 8, 14 of its 87 cases failed. Two of those put a join, which that level refuses, and one also fails in 0.1.0.
+
+| fault | mend |
+| --- | --- |
+| A shortened window passed over an event that was dated ahead | Such events get fine marks again, as in 0.1.0. |
+| A rule with a new key waited for no earlier event, even if it came before the cut | An owner marks the events that it has for each new lane. Marks under unused columns would also survive a takeover, but cost up to four more rows for every event. |
+| For a minute after a rule came, any mark for unrelated tests held it, since that might have been dated ahead. Ordeal 770046 with `--apart` was 17 s late at level 8, and 2000770257 was 9 s late at level 9. | The minute applies only to fine marks, and at level 9 only if the site left before the rule came. |
+
+Level 8 is still weaker than 0.1.0 where that used the logged events of a lost site, the evidence of alerts, or its proofs that a mark's events are all known. A new rule does not wait for the pass, which takes a key's last 1,024 events.
+To mend those would bring back most of what this design deleted, for the time between two steps of an upgrade.
+
+The false alerts of ordeals 950000770075 and 950000770085 were the checker's. It compared an event of a join with a copy that had the defaults of later columns. c30fbfeb mended that, and both fail again without its `withDefaults`.
+
 ## What is left
 - Workers wait while a lost site's rows are indexed. By the figure above, 40 sites in a storm take each coordinator 1.2 s of processor time for each kind of key and ten minutes.
-- At feature level 8 a block is written as marks for the rules of its time. A rule with a new key that is put during a cut then waits for no earlier event.
+- At feature level 8 a block is written as marks for the rules of its time. See above for what a later rule then misses.
 - Equal events of one instant that came in different reports count once in a pending probability. Their window is held all the same.

@@ -288,7 +288,7 @@ public final class Format8Rows {
     }
   }
 
-  private boolean isInForce() {
+  boolean isInForce() {
     return !catalog.ruleSet().catalog().level().allows(FeatureLevel.V9);
   }
 

@@ -175,6 +175,13 @@ public final class Outbox {
     return unlogged(shard).mapToLong(part -> part.sinceBeat).min().orElse(Long.MAX_VALUE);
   }
 
+  /**
+   * A pass over all keys adds only while this holds, so that it holds up nothing that sites send.
+   */
+  synchronized boolean isShort() {
+    return bytes < 2 * MOST_GATHERED_BYTES;
+  }
+
   public synchronized boolean isBehind() {
     return bytes >= MANY_BYTES && !due.isEmpty();
   }

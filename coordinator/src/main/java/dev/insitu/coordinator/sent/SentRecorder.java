@@ -1,16 +1,18 @@
 package dev.insitu.coordinator.sent;
 
+import dev.insitu.coordinator.shard.KeyScan;
 import dev.insitu.coordinator.shard.LaneState;
 import dev.insitu.coordinator.shard.OpenKey;
 import dev.insitu.coordinator.shard.ShardBatch;
 import dev.insitu.coordinator.shard.ShardEnvironment;
+import dev.insitu.coordinator.state.KeyState;
+import dev.insitu.coordinator.state.KeyStateStore;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.Span;
 import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
-import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Command.Block;
@@ -26,10 +28,12 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Hands the {@link Outbox} each event that reaches one shard, and each that a site only names as a
@@ -61,6 +65,10 @@ public final class SentRecorder {
   private final LongOpenHashSet remembered = new LongOpenHashSet(0);
 
   private boolean isReplaying = true;
+
+  // The lanes for which the events that were here before them are being marked.
+  private final List<LaneState> newLanes = new ArrayList<>(0);
+  private @Nullable KeyScan earlierKeys;
 
   public SentRecorder(
       int shard,
@@ -141,14 +149,46 @@ public final class SentRecorder {
     if (unreplayed.isEmpty()) {
       return;
     }
-    List<PushedEvent> held = lane.peek(key).eventsOf(unreplayed, span);
+    Map<SiteId, Block> parts = partsOf(lane, lane.peek(key).eventsOf(unreplayed, span));
+    parts.values().forEach(part -> part.events().removeIf(sent -> !remember(key, sent)));
+    parts.forEach((site, part) -> handOn(lane, key, site, part, replayBeat()));
+  }
+
+  /** In format 8 the log has no events, so it can't tell their keys in a new lane. */
+  public void onNewLane(LaneState lane) {
+    if (isFormat8()) {
+      newLanes.add(lane);
+      earlierKeys = new KeyScan(KeyStateStore.Selection.WITH_EVENTS);
+    }
+  }
+
+  /** Marks the events of one more key for the new lanes, and returns whether it could. */
+  public boolean markEarlierEvents(Map<Integer, LaneState> byId) {
+    if (earlierKeys == null || !environment.proposer().outbox().isShort()) {
+      return false;
+    }
+    if (earlierKeys.advance(byId, 1, this::markForNewLanes) || !isFormat8()) {
+      earlierKeys = null;
+      newLanes.clear();
+    }
+    return true;
+  }
+
+  private void markForNewLanes(LaneState lane, String key) {
+    KeyState state = lane.peek(key);
+    Set<SiteId> sites = new LinkedHashSet<>();
+    state.parties().forEach(party -> sites.add(party.site));
+    partsOf(lane, state.eventsOf(sites, Span.from(Time.MIN_TIME)))
+        .forEach((site, part) -> handOn(lane, key, site, part, OpenKey.NO_BEAT, newLanes));
+  }
+
+  private static Map<SiteId, Block> partsOf(LaneState lane, List<PushedEvent> held) {
     Map<SiteId, Block> parts = new LinkedHashMap<>();
     for (PushedEvent one : held.subList(Math.max(0, held.size() - MOST_SHOWN), held.size())) {
       Block part = parts.computeIfAbsent(one.site(), unused -> newPart(lane));
       add(lane, one.event(), one.columns(), part);
     }
-    parts.values().forEach(part -> part.events().removeIf(sent -> !remember(key, sent)));
-    parts.forEach((site, part) -> handOn(lane, key, site, part, replayBeat()));
+    return parts;
   }
 
   private static boolean isOfReplay(ShardBatch.Statements from) {
@@ -191,11 +231,12 @@ public final class SentRecorder {
   }
 
   /** The site has tested that event itself. */
-  private static void addViolation(LaneState lane, SiteId site, Statement.Raise raise, Block part) {
+  private void addViolation(LaneState lane, SiteId site, Statement.Raise raise, Block part) {
     LaneRule rule = lane.lane().member(raise.rule());
     if (rule != null) {
       long timeMs = raise.violationMs();
-      part.marks().add(new Mark(rule.relevance().fine(), raise.key(), site.name(), timeMs, timeMs));
+      Mark mark = new Mark(rule.relevance(), raise.key(), site.name(), timeMs, timeMs);
+      part.marks().add(isFormat8() && !isAhead(mark, lane) ? mark : fine(mark));
     }
   }
 
@@ -212,8 +253,18 @@ public final class SentRecorder {
   }
 
   private void handOn(LaneState lane, String key, SiteId site, Block part, long sinceBeat) {
-    boolean isFormat8 = !environment.alertLog().catalog().level().allows(FeatureLevel.V9);
-    Block logged = isFormat8 ? asMarks(part) : part;
+    handOn(lane, key, site, part, sinceBeat, lanes);
+  }
+
+  private void handOn(
+      LaneState lane,
+      String key,
+      SiteId site,
+      Block part,
+      long sinceBeat,
+      Collection<LaneState> readers) {
+    boolean isFormat8 = isFormat8();
+    Block logged = isFormat8 ? asMarks(part, readers) : part;
     if (logged.size() > 0) {
       environment
           .proposer()
@@ -224,11 +275,15 @@ public final class SentRecorder {
     }
   }
 
-  /** Format 8 has only marks, so each event is tested for every rule. */
-  private Block asMarks(Block part) {
+  private boolean isFormat8() {
+    return environment.alertLog().sent().format8().isInForce();
+  }
+
+  /** Format 8 has only marks, so each event is tested for every rule of some lanes. */
+  private static Block asMarks(Block part, Collection<LaneState> readers) {
     List<Mark> marks = new ArrayList<>(part.marks());
     WorkBudget work = WorkBudget.of(WorkBudget.MOST_UNCANCELLABLE);
-    for (LaneState lane : lanes) {
+    for (LaneState lane : readers) {
       Keying keying = lane.unheardEvents().keying;
       Map<String, List<Mark>> byKey = new LinkedHashMap<>();
       for (SentEvent sent : part.events()) {
@@ -242,8 +297,23 @@ public final class SentRecorder {
               byKey.computeIfAbsent(key, unused -> new ArrayList<>()));
         }
       }
-      byKey.values().forEach(own -> marks.addAll(Mark.joined(own)));
+      for (List<Mark> own : byKey.values()) {
+        own.replaceAll(mark -> isAhead(mark, lane) ? fine(mark) : mark);
+        marks.addAll(Mark.joined(own));
+      }
     }
     return new Block(part.beat(), part.keptLong(), List.of(), marks);
+  }
+
+  /**
+   * If so, a version with a shorter window may yet be put, and answer for the windows around it.
+   */
+  private static boolean isAhead(Mark mark, LaneState lane) {
+    return mark.firstMs() > lane.context().nowMs() + Time.CLOCK_TOLERANCE_MS;
+  }
+
+  private static Mark fine(Mark mark) {
+    return new Mark(
+        mark.relevance().fine(), mark.key(), mark.site(), mark.firstMs(), mark.lastMs());
   }
 }

@@ -2,6 +2,7 @@ package dev.insitu.coordinator.sent;
 
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeySnapshot;
+import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.coordinator.shard.ShardEnvironment;
 import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.coordinator.state.PushedEvent;
@@ -42,6 +43,7 @@ public final class UnheardEvents {
 
   final Keying keying;
   private final int shard;
+  private final AlertLogStateMachine alertLog;
   private final SentLog log;
   private final SiteIds sites;
   private final Object2ObjectLinkedOpenHashMap<String, KeyTrace> longTraces =
@@ -52,7 +54,8 @@ public final class UnheardEvents {
   public UnheardEvents(int shard, Lane lane, ShardEnvironment environment) {
     this.shard = shard;
     this.keying = new Keying(lane.stream(), lane.key());
-    this.log = environment.alertLog().sent();
+    this.alertLog = environment.alertLog();
+    this.log = alertLog.sent();
     this.sites = environment.sites();
     this.view = new IndexView(shard, keying, log);
   }
@@ -119,26 +122,47 @@ public final class UnheardEvents {
   private List<Mark> marksOf(KeyTrace trace, LaneRule rule, Span span, EvaluationContext context) {
     return Stream.concat(
             trace.tested.stream().filter(mark -> mark.relevance().equals(rule.relevance())),
-            trace.logged.stream()
-                .filter(mark -> counts(mark, rule, context.lane()))
-                .flatMap(mark -> Format8Rows.provenBy(mark, rule.relevance().gapMs())))
+            trace.logged.stream().flatMap(mark -> counted(mark, rule, context)))
         .filter(mark -> mark.meets(span.firstMs(), span.lastMs()))
         .filter(mark -> unheardSite(mark.site(), context) != null)
         .toList();
   }
 
+  /** The parts of a logged mark that hold a rule's windows. */
+  private Stream<Mark> counted(Mark mark, LaneRule rule, EvaluationContext context) {
+    long lastMs = countsUntilMs(mark, rule, context);
+    return Format8Rows.provenBy(mark, rule.relevance().gapMs())
+        .filter(part -> part.firstMs() <= lastMs)
+        .map(part -> part.within(part.firstMs(), lastMs));
+  }
+
   /**
    * A mark for other tests counts if the texts prove that the rule reads all such events. If they
-   * prove nothing, it counts only if the rule came later.
+   * prove nothing, it counts only as far as it may have been sent before the rule came.
    */
-  private boolean counts(Mark mark, LaneRule rule, Lane lane) {
+  private long countsUntilMs(Mark mark, LaneRule rule, EvaluationContext context) {
     long digest = mark.relevance().digest();
     if (digest == rule.relevance().digest() || Relevance.namesNoTests(digest)) {
-      return true;
+      return Time.MAX_TIME;
     }
     Overlap overlap = log.overlaps.of(digest, rule);
-    return overlap == Overlap.ALL
-        || (overlap == Overlap.UNKNOWN && KeyTrace.mayPredate(mark.firstMs(), lane, rule));
+    if (overlap != Overlap.UNKNOWN) {
+      return overlap == Overlap.ALL ? Time.MAX_TIME : Time.MIN_TIME;
+    }
+    // Format 8 has fine marks for what was dated ahead. In blocks all violations have them, and a
+    // site that has been heard with the rule in force has tested those for it.
+    long cameMs = context.lane().starterOf(rule).fromMs();
+    boolean mayBeAhead =
+        mark.relevance().gapMs() <= Relevance.FINE_GAP_MS
+            && (log.format8().isInForce() || heardBeat(mark.site()) < cameMs / context.beatMs());
+    return cameMs + (mayBeAhead ? Time.EARLIEST_MS : Time.CLOCK_TOLERANCE_MS);
+  }
+
+  /** A site that is back stays a laggard until it has caught up. */
+  private long heardBeat(String site) {
+    return Math.min(
+        alertLog.heardBeat(site),
+        alertLog.checkpointOf(shard).laggards().getOrDefault(site, Long.MAX_VALUE));
   }
 
   /** The rule's events at unheard sites that the log has, and the state lacks. */

@@ -241,6 +241,7 @@ final class ShardProcessor {
         WorkClass.OVERDUE,
         STEP_UNITS,
         () -> rescans.advance(environment.limits(), coverage.isLoading(), nowMs));
+    scheduler.addScan(WorkClass.OVERDUE, STEP_UNITS, () -> recorder.markEarlierEvents(lanes));
 
     scheduler.add(WorkClass.UPKEEP, () -> expiryCredit >= 1, () -> step(this::expireSome));
   }
@@ -399,7 +400,11 @@ final class ShardProcessor {
     Set<String> nowUnheard = new HashSet<>();
     for (EvaluationContext context : contexts) {
       LaneEvaluator known = evaluators.get(context.lane().id());
-      (known != null ? known : addLane(context)).update(context.forShard(id));
+      if (known == null) {
+        known = addLane(context);
+        recorder.onNewLane(known.state);
+      }
+      known.update(context.forShard(id));
       context.unheard().forEach(site -> nowUnheard.add(site.name()));
       nowMs = context.nowMs();
     }

@@ -16,11 +16,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.BiPredicate;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class SnapshotTest {
   private static final long STEP_MS = 600_000;
+  private static final int STEPS = 40;
 
   private final Random random = new Random(1);
   private final List<KeyValueStore.Batch> batches = new ArrayList<>();
@@ -29,11 +31,12 @@ class SnapshotTest {
   @Test
   void theStoreAfterAnyWriteIsASnapshotFromWhichReplayGivesTheSameState() {
     TestLog log = new TestLog(new RecordingStore());
-    for (int step = 0; step < 40; step++) {
+    for (int step = 0; step < STEPS; step++) {
       long nowMs = step * STEP_MS;
       log.apply(Stream.generate(() -> command(nowMs)).limit(6).toArray(Command[]::new));
     }
 
+    assertThat(heldWindows(log.state)).isNotEmpty();
     for (int written = 0; written <= batches.size(); written++) {
       KeyValueStore copy = new InMemoryStore();
       batches.subList(0, written).forEach(copy::write);
@@ -92,8 +95,20 @@ class SnapshotTest {
         state.catalog(),
         state.rules(),
         state.sent().position(),
+        heldWindows(state),
         List.of(state.postedTo("").count(), state.settledBeat("s1"), state.owedFromMs("s1")),
         state.records().read(AlertFilter.ALL, 0, 1000));
+  }
+
+  /** The windows in which the log reads an event that s1 has sent. */
+  private static List<Command.Alert> heldWindows(AlertLogStateMachine state) {
+    return LongStream.range(-2, STEPS)
+        .boxed()
+        .flatMap(
+            step ->
+                Stream.of("+0", "+1", "+2").map(key -> alert("each", key, step * STEP_MS, "s1")))
+        .filter(alert -> state.sent().contradicts(alert, TestLog.SCRIPT.rules().get(0), 0))
+        .toList();
   }
 
   private static List<String> rows(KeyValueStore store) {

@@ -48,6 +48,7 @@ class OrdealTest {
       longs = {
         Ordeal.FIRST_JOIN_SEED + 1000,
         Ordeal.FIRST_JOIN_SEED + 1001,
+        Ordeal.FIRST_JOIN_SEED + 770_085, // A stream gains columns after an event of a join.
         Ordeal.FIRST_LONG_SEED + 2000
       })
   void everyPromiseHoldsOverTwoStreamsAndLongWindows(long seed) {

@@ -22,6 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An owner that has never heard a site holds back just the windows with an event that it sent. */
 class SentEventHoldsItsWindowTest {
@@ -221,9 +222,10 @@ class SentEventHoldsItsWindowTest {
     assertThat(stage.alerts()).extracting(Command.Alert::rule).containsExactly("brief");
   }
 
-  @Test
-  void aWindowThatIsShortenedDuringTheCutWaitsForAnEventInsideAMark() {
-    Stage stage = new Stage(Stage.RULES, 1, Plan.CENTRAL, world -> {});
+  @ParameterizedTest
+  @EnumSource
+  void aWindowThatIsShortenedDuringTheCutWaitsForAnEventInsideAMark(FeatureLevel level) {
+    Stage stage = new Stage(Stage.RULES, 1, Plan.CENTRAL, world -> world.level = level);
     long aheadMs = stage.active().nowMs() + 30_000;
     stage.call("s0", 1, 0.1, aheadMs - 20_000);
     stage.call("s0", 1, 0.1, aheadMs);
@@ -337,12 +339,61 @@ class SentEventHoldsItsWindowTest {
   })
   void aNewRuleWithAnotherKeyWaitsJustForTheSentEventsOfThatKey(
       String takeover, String caller, boolean held) {
+    assertAnotherKey(FeatureLevel.NEWEST, takeover, caller, held);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "never, +1, true",
+    "never, +3, false",
+    "with the cut and after the put, +1, true",
+    "with the cut and after the put, +3, false"
+  })
+  void soDoesOneAtLevel8(String takeover, String caller, boolean held) {
+    assertAnotherKey(FeatureLevel.V8, takeover, caller, held);
+  }
+
+  @Test
+  @ExpectedToFail("At level 8 an owner does not log the events of a site that it loses")
+  void soDoesOneAtLevel8AfterATakeoverDuringTheCut() {
+    assertAnotherKey(FeatureLevel.V8, "after the cut", "+1", true);
+  }
+
+  @Test
+  @ExpectedToFail("At level 8 the evidence of alerts is not marked for a new key")
+  void soDoesOneAtLevel8IfOnlyAnAlertShowsTheEvent() {
+    assertAnotherKey(FeatureLevel.V8, "with the cut and after an alert", "+1", true);
+  }
+
+  /** The calls are pushed, or only named as a violation. No text tells that they are too short. */
+  @ParameterizedTest
+  @CsvSource({"V8, CENTRAL", "V8, ADAPTIVE", "V9, CENTRAL", "V9, ADAPTIVE"})
+  void aYoungRuleIsNotHeldByWhatWasSentForAnotherAfterItCame(FeatureLevel level, Plan plan) {
+    String first = timedRule("first", "", "duration >= 600").replace(">= 1 ", ">= 40 ");
+    Stage stage = new Stage(TIMED_STREAM + first + ";", 1, plan, world -> world.level = level);
+    add(stage, timedRule("busy", "", "duration >= 800"));
+    for (int i = 0; i < 10; i++) {
+      timedCall(stage, "s0", stage.active().nowMs(), 700, 1);
+    }
+    stage.pass(1_500);
+    loseWithAllCoordinators(stage, "s0");
+
+    assertMatch(stage, 900, false);
+  }
+
+  private static void assertAnotherKey(
+      FeatureLevel level, String takeover, String caller, boolean held) {
     String first =
         Stage.RULES
             .replace("caller TEXT,", "caller TEXT, callee TEXT,")
             .replace("busy", "first")
             .replace("BY caller", "BY callee");
-    Stage stage = new Stage(takeover.endsWith("alert") ? first.replace(">= 2", ">= 1") : first, 2);
+    Stage stage =
+        new Stage(
+            takeover.endsWith("alert") ? first.replace(">= 2", ">= 1") : first,
+            2,
+            Plan.ADAPTIVE,
+            world -> world.level = level);
     String busy = RULE.replace(";", "").replace(">= 2", ">= 40");
     callWithCallee(stage, "s0");
     stage.pass(1_500);
