@@ -48,7 +48,7 @@ The simulator can't show that, as all its sites report in the same instant.
 - **No index by key for what is not logged yet.** We guessed that a scan would do. In an overload it took 16% of the control thread.
 
 ## Rules that come later
-`SentEventHoldsItsWindowTest` ran almost wholly at level 9. With `World.level` at 8, 14 of its 87 cases failed. Two of those put a join, which that level refuses, and one also fails in 0.1.0.
+`SentEventHoldsItsWindowTest` ran almost wholly at level 9. With `World.level` at 8, 14 of its 87 cases failed. Two of those use a join, which needs level 9, and one also fails in 0.1.0.
 
 | fault | mend |
 | --- | --- |
@@ -60,6 +60,20 @@ Level 8 is still weaker than 0.1.0 where that used the logged events of a lost s
 To mend those would bring back most of what this design deleted, for the time between two steps of an upgrade.
 
 The false alerts of ordeals 950000770075 and 950000770085 were the checker's. It compared an event of a join with a copy that had the defaults of later columns. c30fbfeb mended that, and both fail again without its `withDefaults`.
+
+## The late ordeals
+Thirteen of about 800 seeds were late. Each was run again before the mends above, with `--apart`, and at 13a6be9d.
+
+| seeds | late at 13a6be9d | late with `--apart` |
+| --- | --- | --- |
+| 2000770235; 300000770085 and 232; 40000770078, 090, 099, 260 and 262 | yes | no |
+| 40000770087 and 091 | yes | yes, in both builds |
+| 2000770257, which is mended | no | no |
+| 40000770242, by about 0.4 s, for no known reason | no | no |
+| 300000770110, by about 6 s | no | yes |
+
+In the last, alerts come at five to eight a second after a site returns during another's cut. It is on time with `withUsualLimits`. We did not find which change slowed it.
+Of the others with tiny limits, 085 has 311 late alerts where it had 102, and 232 has 41 for 14.
 
 ## What is left
 - Workers wait while a lost site's rows are indexed. By the figure above, 40 sites in a storm take each coordinator 1.2 s of processor time for each kind of key and ten minutes.
