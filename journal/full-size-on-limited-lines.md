@@ -10,6 +10,7 @@
 | Does the full load hold into the storm's second window, and through the hot number? | second probe | 51 |
 | Does a site of the largest size get through a cold start? Does a site keep what it acknowledged when its machines lose power? | 11 machines, and then 6 | 4 |
 | Does a takeover of 30 million keys end, and how late are its alerts? | third probe | 33 |
+| Does the build for that run pass a short field test at all? Our own machine was too busy to tell. | 11 small machines | 1 |
 | Does the whole system keep every promise at the full size? | the run | |
 
 A *probe* is a [field test](../docs/field-test.md) with all 400 sites, 30 million phones and three coordinators of 8 cores and 8 GB, but with one member at each site. We deleted the others from `deployment.json`.
