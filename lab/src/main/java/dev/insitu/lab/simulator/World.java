@@ -2,6 +2,7 @@ package dev.insitu.lab.simulator;
 
 import dev.insitu.coordinator.memory.MemoryBudget;
 import dev.insitu.coordinator.shard.PieceLimits;
+import dev.insitu.coordinator.state.PageStore;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Topology;
@@ -86,8 +87,8 @@ public final class World {
   /** How many events of one key a coordinator holds, or 0 to go by the budget. */
   public int eventsOfOneKey;
 
-  /** By a coordinator's name, whether its scratch disk is full. */
-  public Predicate<String> hasFullDisk = name -> false;
+  /** Where the coordinators put the events of keys that are too large for their budget. */
+  public PageStore pageStore = PageStore.SIMULATED;
 
   /**
    * If set, every machine's cluster time is exactly simulated time plus this. Otherwise each goes
