@@ -11,7 +11,7 @@
 | Does a site of the largest size get through a cold start? Does a site keep what it acknowledged when its machines lose power? | 11 machines, and then 6 | 4 |
 | Does a takeover of 30 million keys end, and how late are its alerts? | third probe | 33 |
 | Does the build for that run pass a short field test at all? Our own machine was too busy to tell. | 11 small machines | 1 |
-| Does the whole system keep every promise at the full size? | the run | |
+| Does the whole system keep every promise at the full size? | [the run](#the-run) | 301 |
 
 A *probe* is a [field test](../docs/field-test.md) with all 400 sites, 30 million phones and three coordinators of 8 cores and 8 GB, but with one member at each site. We deleted the others from `deployment.json`.
 That needed no code, where spreading the rig over machines would have. Half of the sites were 150 ms from the first location, and half 40 ms. Members ran without the optimizing compiler.
@@ -45,7 +45,7 @@ We kept the first. Its young generation does shrink to 400 MB in a takeover, and
 **Memory that is first touched.** It cost 10 to 14 µs a page, or 2.6 s a gigabyte, also with huge pages, and freed memory went back to the host within seconds. Members began with 128 MB.
 In the first probe's cold start their machines were full for half a minute, 150 sites were named, and acknowledgements took up to 34 s. A node that is given a size now takes its whole heap at the start.
 Sites were made cheaper at the same time, so we can't say what either gains alone. With both, 19 members on 8 cores were 45 to 65% busy in the first seconds.
-With the optimizing compiler they were 97% busy, and one was named. Sites of up to 21,000 events a second then broke no promise in a cold start.
+With the optimizing compiler they were 97% busy, and one was named, so we stayed without it. Eleven sites of up to 21,000 events a second then broke no promise in a cold start.
 
 **One starved machine.** Both long probes held until the storm's tenth minute, when its windows fill. Frames then rise from 5,000 to 17,000 a second, and alerts from 20 to 140.
 A machine that had lost a third of its time to its host fell behind, and its senders' retries kept it there. Its sites were named and heard again in turns, and all alerts waited for them.
@@ -74,6 +74,27 @@ The check also found the logs of unequal length. We had let the killed location 
 
 The third location carried twice the frames that the first subscriptions account for. We infer that detours won some races, as ours were just as fast as the direct path for half of the sites.
 Such a win ends the direct feed, and its scans are asked for again. The direct path now has a head start of 100 ms. We did not measure what that gains.
+
+## The run
+It broke promise 2, and we stopped it early. [The figures are in the manual.](../docs/field-test.md#at-the-full-size)
+
+    ./insitu field run $HERE --start … --seed 16 --storm mixed --storm-at 20 --hot-at 740 --seconds 1390 --frauds 300 \
+      --kill 1225=s3 --kill 1245=active-first --kill 1325=active-location --down 25
+
+From second 5 to 900 every promise that we check held: through the storm's peak of 190 alerts a second, the hot number, and a cut of 14 minutes. Two moments did not.
+
+- **The first seconds.** One site's reports were 1.4 s behind, and three alerts took up to 2,236 ms. We did not find why.
+- **The site's return.** It was heard after under 3 s, and the coordinators had room. But its neighbours fell behind, `s398` by 12 s, and all alerts waited for that one: 868 were late.
+  The neighbours share its commuters, so we infer that 14 minutes of held keys were pulled from them at once. Answers travel in the same stream as the beats.
+  Our line made it worse. Packets could have 60,000 bytes, and a line's queue held 128 kB. That of `s398` dropped 106 packets, and its leader at last handed over for want of answers.
+  Of all 1,200 members' lines, only one other dropped any. So we can't say how late a real line would have made it.
+
+Pulls for held keys should be bulk work, with a share of each line as scans have. And a full line should delay only its own keys. Neither is built. A repeat should also limit its packets to 1,500 bytes.
+
+We stopped at second 1,085, before the second window's end and all kills. `field check` wants a whole run, so we cut the receipts at second 970 and the observations at 967, and had it demand the alerts that were due by 965.
+That left out the reading back of events and the comparison of the logs' lengths. The lines' own counters came to 646 MB, where the meter had counted 644.
+
+The short test before it failed through our own slip: its machines were given two different starts.
 
 ## Power loss
 A site of three members lost the power of one, and then twice of all, under load (b33ac309). Each member then served all 1,893,200 acknowledged events. The site was heard again 6.3 s after each loss.
