@@ -73,7 +73,7 @@ The third probe (0caeda86) had 15 sites on a machine, in a storm's first four mi
 The check also found the logs of unequal length. We had let the killed location start again only 10 s before the end.
 
 The third location carried twice the frames that the first subscriptions account for. We infer that detours won some races, as ours were just as fast as the direct path for half of the sites.
-Such a win ends the direct feed, and its scans are asked for again. The direct path now has a head start of 100 ms. We did not measure what that gains.
+Such a win ends the direct feed, and its scans are asked for again. We gave the direct path a head start of 100 ms (4c1c125c), without measuring what that gains. It then made an alert of the ordeal 156 ms late, where faults overlapped, so we took it back.
 
 ## The run
 It broke promise 2, and we stopped it early. [The figures are in the manual.](../docs/field-test.md#at-the-full-size)

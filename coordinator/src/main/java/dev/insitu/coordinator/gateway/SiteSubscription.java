@@ -34,12 +34,6 @@ public final class SiteSubscription implements ListSender.Line {
   /** From the first subscription, a leader that is cut off has handed over within this time. */
   private static final long HANDOVER_MS = 3 * Timeouts.ALERT_DEADLINE_MS / 4;
 
-  /**
-   * A new gateway tries the direct path so much sooner than the detours. A detour that wins by a
-   * hair ends the direct feed, and the scans of the takeover are lost with that.
-   */
-  private static final long HEAD_START_MS = Timeouts.ROUND_TRIP_MS / 2;
-
   final SiteId site;
   final int position;
   final SiteCredit credit;
@@ -85,7 +79,6 @@ public final class SiteSubscription implements ListSender.Line {
 
   private long subscribedMs = Time.MIN_TIME;
   private long firstSubscribedMs = Time.MAX_TIME;
-  private boolean detoursDue;
 
   /** When the site's next beat was due, by the latest word of a follower. */
   private long followersBeatDueMs = Time.MIN_TIME;
@@ -215,10 +208,6 @@ public final class SiteSubscription implements ListSender.Line {
       confirmed = false;
       subscribedMs = nowMs;
       members.forEach(member -> subscribe(Subscribe.Action.TRY, node, member));
-      detoursDue = true;
-    }
-    if (detoursDue && !confirmed && nowMs - firstSubscribedMs >= HEAD_START_MS) {
-      detoursDue = false;
       carriers.forEach(
           carrier -> members.forEach(member -> subscribe(Subscribe.Action.TRY, carrier, member)));
     }

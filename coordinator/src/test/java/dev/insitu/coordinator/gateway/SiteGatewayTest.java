@@ -77,22 +77,6 @@ class SiteGatewayTest implements Network, SiteGateway.Owner {
     assertThat(subscription.isOverdue(0, 690)).isFalse();
   }
 
-  @Test
-  void aNewGatewayTriesTheDetoursOnlyAfterTheDirectPathHasHadAHeadStart() {
-    SiteSubscription subscription =
-        new SiteSubscription(
-            "c1", new SiteId(0, "s0"), 0, List.of("s0a"), this, 1, 5, Credits.UNLIMITED, false);
-    Message direct = new Message.Subscribe(Message.Subscribe.Action.TRY, 1, 5);
-
-    subscription.tryAllPaths(List.of("c2"), 0, 0);
-    subscription.tryAllPaths(List.of("c2"), 0, 90);
-    assertThat(sent).containsExactly(direct);
-
-    subscription.tryAllPaths(List.of("c2"), 0, 100);
-    subscription.tryAllPaths(List.of("c2"), 0, 110);
-    assertThat(sent).containsExactly(direct, new Message.Relay("c1", "s0a", direct));
-  }
-
   private SiteSubscription subscribedAtReportSix() {
     SiteSubscription subscription =
         new SiteSubscription(
