@@ -160,6 +160,7 @@ Each check adds a row to the first table, and a column to one of the others.
 | 9 | 2027-01-06 | 4dc107a | 7501 | An independent check on real processes: 13 clusters, and the tester's own random rules and evaluator. |
 | 10 | 2027-01-06 | acb6f98 | 7503 | An independent check on real processes: 13 clusters. |
 | 11 | 2027-01-08 | 400f0a0 | 9101 | An independent check on real processes: 13 clusters, 2.2 million events and about 30,500 alerts. [Its results](#check-11) are apart, as the machine misbehaved. |
+| 12 | 2027-01-08 | d5f2c54 | 9303 | An independent check on real processes: 13 clusters, 2.1 million events and about 29,300 alerts. [Its results](#check-12) are apart. |
 
 In such a check every node is its own process. All that clients send and get is recorded while nodes fail under load, and the record is then held
 against each promise. "Held" means that the record shows no violation. It is no proof: [faults](../docs/faults.md) that a check does not inflict can still break the promise.
@@ -415,3 +416,68 @@ No rollback was tried. On one site, a rolling upgrade from the release worked, a
 | `rules put` of two rules without their stream did not name the cause | fixed since |
 
 We suspected that `saved_at` stands still after a site restarts while no coordinator runs. It does not, in this build or the release. With the members' `clock` files deleted, it went on running, but further behind.
+
+## Check 12
+
+It ran once, as two halves side by side, on eight cores each. No acknowledged event was lost, no alert was missed, false or double, and no other promise of safety was broken.
+P11, P12, P26 and P33 are still **broken** by lateness. Two later changes are not covered: 9226a27, to what a later rule waits for at level 8, and 71875a7, to the detours after a takeover.
+
+The halves kept 4.2 and 4.7 of their cores busy on average, and at times all eight. Other work kept 13 of the machine's other 16 cores busy, at a load average of 62, and at most 111.
+The machine did not freeze, and its wall clock did not drift. Delays are counted from when an alert was due.
+
+| cluster | P11: late, worst | P12: late, worst | P26: times without a list | P33: rules that lagged | P11 and P12 in check 11 |
+| --- | --- | --- | --- | --- | --- |
+| leaders together | 7, 0.3 s | | | | 9 and 0 |
+| takeovers in a storm | 1, 31.7 s | 2, 1.4 s | | | 58 and 276 |
+| changes of rules in a storm | 62, 15.5 s | 348, 24.8 s | 12 s and 36 s | 2 | 4 and 60 |
+| random faults | 12, 2.4 s | 3, 0.1 s | | | none |
+| the other nine | | | | | 942 and 815 |
+| all | 82 | 353 | 2 | 2 | 1,013 and 1,151 |
+
+Check 11 was disturbed in most clusters, so the fall in the totals does not measure the product. Its changes of rules were undisturbed, and far better than these.
+To tell the seed from the code, we ran that cluster with seed 9303 on two older builds, once each, side by side on the same cores:
+
+| build | P11 | P12 | longest without a list | rules that lagged |
+| --- | --- | --- | --- | --- |
+| 0.1.0 | 77, 29.4 s | 95, 24.8 s | 64 s | 0 |
+| 13a6be9 | 18, 7.7 s | 188, 31.7 s | 43 s | 3 |
+| d5f2c54 | 62, 15.5 s | 348, 24.8 s | 36 s | 2 |
+
+So this seed is hard for all three. The newest has twice as many late alerts as either, and one run each can't show whether that is chance.
+The seed replaces `premium_roaming` during a cut, 5 s before a takeover. For the next 50 s, through two more takeovers, the owners log that keys wait for processor time, with nearly seven of the eight cores busy.
+
+The alert that was 31.7 s late seems to have been held, and not slow. Its phone had made one call of 76 s to the hot number at a site that was then cut off. That call is irrelevant to `probe_then_pump`,
+and the other sites had a hit without it. But `hot_number` does not read `duration`, and [an event that lacks a rule's columns holds that rule's windows](sent-events-hold-every-rule.md).
+A key with the same history was late in the changes of rules, under 13a6be9 too. We inferred this from the events and the times, and did not see what was pushed.
+
+### Tests changed since 13a6be9
+
+They were read up to 71875a7, and none was run against a broken product. Where a class went with its tests, we compared mostly the names of the cases.
+Those not named here are as strict as before, or follow a change in the changelog.
+
+| test | finding |
+| --- | --- |
+| `PausedKeyTest`, `FloodingKeyTest`, `PagedKeyTest` | They had been eased for a design under which a flooded key's later match waited while all disks were full. That weakened P11. The design was taken back, and the tests are unchanged. |
+| `SnapshotTest` | It had come to compare only the position of the sent events. It now compares the windows that they hold too. |
+| `SentEventHoldsItsWindowTest` | Two new cases are expected to fail. They show that at feature level 8, P25 is weaker than in 0.1.0. |
+| `SiteQuotaTest` | Looser: the bound on all sites together is now tested only for sites that keep to their credit. The bound on one site that ignores it stays. |
+| `KnownEventsTest`, `SentKeysTest` | They went with their classes. By their names, no cases of `SentLogTest` bound the heap or the reads of the store as those did. |
+| `TruthCheck` | A long rule's exhibit may lack columns that the rule does not read, once it is over 67 minutes old. That is narrow, and documented. |
+| `LongerWindowTest`, `LargeBacklogTest`, `PendingTest`, `ShardProgressTest` | Their timing or workload changed, so that they still reach the state that they are about. Their limits did not. |
+| `GoldenFoldersTest` | It first waits until the site is heard. The comparisons are the same. |
+| `Trial` | The older kinds of random rule lose about a third of their tries to joins and pairs. |
+
+### Joins, long windows, backtests and files, tried by hand
+
+At bcc2481, none of these gave a loss or a wrong answer.
+
+| tried | result |
+| --- | --- |
+| Five rules on two sites, on up to three streams and 31 days, with 5,616 events in gzip, a third of them late. Faults: emptied disks, cuts, the death of a site with all coordinators, and new columns during a cut | The keys and ends of all 1,797 alerts were the reference's. Probabilities were not compared. |
+| Backtests of those rules | The counts were the reference's. |
+| Nine versions of a rule with `FROM NOW` and `SEVERITY`, and a shadow, through a promotion, rollbacks, a deletion and the same faults | Each version's alerts were those of a separate count. |
+| `send --watch --rejects` on files that grew, were rotated or truncated, in gzip and UTF-16, with two kills of the sender and one of a member | 44,682 rows were saved once, and 445 set aside once. |
+| 6,000 random bodies in CSV and JSON, against the parser of 0.1.0 | They differ only where `time` is `null`, which is now allowed. |
+| Four new ordeals with long windows, from seed 960000093030 | All promises held. Twelve had not ended within the 200 s that we first gave them. |
+
+The real cluster ran for eight minutes, so no event was left only in an archive. Only the ordeals cover that.
