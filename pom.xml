@@ -186,6 +186,9 @@
          one tree at once. See journal/tests-side-by-side.md. -->
     <profile>
       <id>built</id>
+      <properties>
+        <protobuf.skip>true</protobuf.skip>
+      </properties>
       <build>
         <plugins>
           <plugin>
