@@ -79,3 +79,8 @@ Of the others with tiny limits, 085 has 311 late alerts where it had 102, and 23
 - Workers wait while a lost site's rows are indexed. By the figure above, 40 sites in a storm take each coordinator 1.2 s of processor time for each kind of key and ten minutes.
 - At feature level 8 a block is written as marks for the rules of its time. See above for what a later rule then misses.
 - Equal events of one instant that came in different reports count once in a pending probability. Their window is held all the same.
+
+## Record bytes at 400 sites
+
+On one trace of a mixed storm, with 8,000 phones and the main rule, the records cost 175 bytes per 1,000 events at 13a6be9d, and 245 at 1b1f14b2, 4afdc182 and e5fd4332.
+Credits and the sites' blocks came between the first two as well, but the rise fits the larger logged push above. So this design most likely costs a storm 40% more record bytes.
