@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.codec.Numeral;
 import dev.insitu.protocol.message.FoundEvent;
 import dev.insitu.protocol.proto.EventAnswer;
 import dev.insitu.protocol.proto.EventPlace;
@@ -16,6 +17,7 @@ import dev.insitu.site.index.EventIndex;
 import dev.insitu.site.lane.LaneCache;
 import dev.insitu.site.log.SiteState;
 import dev.insitu.site.store.EventStore;
+import dev.insitu.site.store.SavedBlock;
 import dev.insitu.site.store.SavedEvent;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongComparators;
@@ -184,11 +186,15 @@ public final class KeyLookup {
     long from = Math.max(seq, searchedFrom - MOST_SCANNED);
     LongList matching = new LongArrayList();
     if (from < searchedFrom) {
-      store.scan(
+      store.scanBlocks(
           stream,
+          key.columns(),
           from,
           searchedFrom,
-          saved -> !matches(saved.event()) || matching.add(saved.seq()));
+          block -> {
+            addMatching(block, matching);
+            return true;
+          });
     }
     matching.sort(LongComparators.OPPOSITE_COMPARATOR);
     return take(matching, from) && from == seq;
@@ -231,6 +237,18 @@ public final class KeyLookup {
     }
     searchedFrom = Math.min(searchedFrom, from);
     return true;
+  }
+
+  /** A row whose key is another numeral is passed over without being made an object. */
+  private void addMatching(SavedBlock block, LongList seqs) {
+    int column = key.column();
+    long wanted = Numeral.codeOf(question.getKey());
+    for (int row = 0; row < block.size(); row++) {
+      long code = column == PartitionKey.COMPUTED ? Numeral.NO_CODE : block.code(row, column);
+      if ((code == wanted || code == Numeral.NO_CODE) && matches(block.event(row))) {
+        seqs.add(block.seq(row));
+      }
+    }
   }
 
   private boolean matches(Event event) {
