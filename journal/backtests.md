@@ -54,6 +54,25 @@ That did not help: two more runs collapsed in the same way, one of them with the
 We did not profile the sites' processes, and did not run it on more cores. The pause costs an idle member nothing: with it, the first five rows above took 3.6, 9.2, 28.6, 26.2 and 33.4 s, partly beside a build.
 Three of the five runs on the rig also had a late alert at second 3, before any analyst had begun.
 
+### What a profile showed
+
+We guessed at the passes' work, at the candidates that go to every site, and at a full heap. A fourth run, with a flight recording of the sites, collapsed too, and showed almost no work on the backtest's thread.
+In the first 10 s the links' threads rose from 0.3 to 1.5 cores, and the six cores were full. Then the sites' own threads rose from 0.7 to 3.5 cores, and 97% of their samples were in `KeyLookup.scanBackTo`.
+
+So the investigations kept the collapse going. Each made an object of every event that was too new for the index. A site that lags has more of those, so it lagged further.
+A member gives investigations a fifth of its time, but 67 of the rig's sites share a thread, so there that bounds nothing.
+
+The scan now reads blocks of the key's column, and compares numerals by their codes (00b9ecfa). Nothing else changed between these runs, all with the recording, on eight cores that nothing else used:
+
+| scan | live alerts under the load | backtests |
+| --- | --- | --- |
+| objects | stopped; all 400 sites unheard | none ended |
+| blocks | at most 1.4 s | 22 s and 24 s, for 36 and 54 MB |
+| blocks, again | 144 of the run's 300 late, the slowest after 41 s, and none lost; 268 sites named | none ended |
+
+That is a gain, but no cure. Even the good run took 5.4 of the six cores in the load's first 5 s. We have not found what the links' threads do then, and have not tried spreading a backtest's questions over time.
+All three runs also had a late alert at second 3 or 4, and the first two named healthy sites at their start, before any analyst had begun.
+
 ## The estimate of live bytes
 
 It is 6 bytes for each claim, 7 for each event that is heavy or lies in a window near a hit, and 330 for each alert. We fitted those by eye to the first seed of some simulations of 0.1.0 with 40 sites and 55 minutes,

@@ -154,6 +154,20 @@ class InvestigationTest {
     assertThat(sites.find(search("k")).keptFromMs()).containsOnlyKeys("s1");
   }
 
+  @Test
+  void aNumeralIsToldFromItsOtherSpellingsWithoutAnIndex() {
+    InvestigatedSites sites = new InvestigatedSites(2, RULE.formatted("AT SITES (s0)"));
+    List<String> keys = List.of("385", "+385", "0385", "386", "385x", "9".repeat(30));
+    sites.save(
+        1, IntStream.range(0, 300).mapToObj(i -> call(sites.nowMs - i, keys.get(i % 6))).toList());
+
+    for (String key : keys) {
+      assertThat(sites.find(search(key)).events())
+          .hasSize(50)
+          .containsExactlyInAnyOrderElementsOf(sites.saved(key, Time.MIN_TIME, Time.MAX_TIME));
+    }
+  }
+
   private static Event call(long timeMs, String caller) {
     return new Event(timeMs, "", List.of(new Value.Text(caller), new Value.Int(timeMs % 977)));
   }
