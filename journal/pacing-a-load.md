@@ -85,3 +85,32 @@ With all changes (39a1fd1a), each on sixteen cores of a quiet machine:
 | the same, with a takeover in the third second | loaded in 9 s, where it took 25; the slowest alert took 1.8 s. An earlier build on only eight cores had 70 late, by up to 6 s. |
 
 So the 30 s are missed at the rig's usual load, and so are the 2 s while it loads.
+
+## A return while rules change
+
+The small storm with changes of rules had 62 late alerts and 348 late held matches, where 13a6be9d had had 4 and 60 with another seed. We ran both builds with seed 9303.
+Each run had 15 nodes on eight cores of a busy machine, and so only the quick compiler. None had a wrong or missing alert.
+
+| build | late alerts | late held matches | longest time without a pending list |
+| --- | --- | --- | --- |
+| 13a6be9d | 18 | 188, by up to 32 s | 43 s |
+| 13a6be9d, profiled | 22 | 137, by up to 27 s | 17 s |
+| d5f2c54f | 62 | 348, by up to 25 s | 36 s |
+| a build just after it, profiled and with counters, twice | 75 and 50 | 361 and 375, by up to 9 and 24 s | 23 and 30 s |
+
+So the old build is late with this seed too, but under half as often. The runs are not quite alike. The third edit of a rule was answered at second 28 in the new build, before a site returned at about second 38, and at second 48 in the old.
+So the new one may have had one more version of a rule to prepare at the return. We did not measure how much that explains.
+
+**We guessed wrong that [the record of what was sent](one-record-of-what-was-sent.md) was the cause.** It took 13% of the shards' samples, and 22% during the cut. The marks had taken 20%, and the shards of both builds had the same total: 4,232 and 4,251 samples.
+Most of the added lateness comes in the 15 s after the return. No site is unheard in the first ten, and the record then takes 5.5%.
+
+Counters of turns by flow, in one run, showed what happens at the return:
+
+- The site's backlog comes as news, and makes about 6,100 keys live work within four seconds. It was away at the takeover, so they need urgent lookups too.
+- The two workers give about 3,000 live turns a second, and no part of the profile stands out.
+- The live flows of `Obligations` take equal turns. So the two for bulk get about two thirds of them, and new keys of short reports about 550 a second. Some 400 of those come each second, besides the 1,200 that the site has named as recent.
+- Short reports therefore waited up to 4.6 s for one turn, and held hits up to 2.8 s. A key that needs a lookup takes two turns. The owner was paused before it had caught up.
+
+Equal turns are older than 13a6be9d, and we did not find which change made the counts worse. Nothing was mended. Next we would give held hits and short reports several turns for each of a bulk flow, or make a returned site's backlog overdue work.
+
+In two runs, seven alerts of the added rule were also up to 4.5 s late at second 90, with no fault in force. The one with counters had short queues then. We did not trace that.
