@@ -1,13 +1,5 @@
 package dev.insitu.benchmarks;
 
-import java.io.BufferedOutputStream;
-import java.io.IOException;
-import java.io.OutputStream;
-import java.net.Socket;
-import java.util.Deque;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.locks.LockSupport;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.insitu.lab.client.Sender;
@@ -16,18 +8,26 @@ import dev.insitu.lab.traffic.Traffic;
 import dev.insitu.lab.traffic.TrafficSpec;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Value;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.Socket;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
-import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
@@ -92,8 +92,7 @@ public final class Flood implements Callable<Integer> {
   private long printedMs;
 
   public static void main(String[] arguments) {
-    System.exit(
-        new CommandLine(new Flood()).setOverwrittenOptionsAllowed(true).execute(arguments));
+    System.exit(new CommandLine(new Flood()).setOverwrittenOptionsAllowed(true).execute(arguments));
   }
 
   @Override
@@ -142,7 +141,9 @@ public final class Flood implements Callable<Integer> {
     return exchange("GET /ready HTTP/1.1\r\n", new byte[0]) == 200;
   }
 
-  /** Returns the status, or 0. The JDK's client would take more time for a batch than a site does. */
+  /**
+   * Returns the status, or 0. The JDK's client would take more time for a batch than a site does.
+   */
   private int exchange(String head, byte[] body) {
     try {
       Socket socket = idle.poll();
@@ -151,7 +152,8 @@ public final class Flood implements Callable<Integer> {
         socket.setTcpNoDelay(true);
       }
       OutputStream out = new BufferedOutputStream(socket.getOutputStream(), 512 + body.length);
-      out.write((head + "Host: site\r\nContent-Length: " + body.length + "\r\n\r\n").getBytes(UTF_8));
+      out.write(
+          (head + "Host: site\r\nContent-Length: " + body.length + "\r\n\r\n").getBytes(UTF_8));
       out.write(body);
       out.flush();
       // Each of these answers is short, and is written at once.
@@ -203,7 +205,10 @@ public final class Flood implements Callable<Integer> {
     for (long nanos : spentSinceLastLine()) {
       spent.append(
           String.format(
-              Locale.ROOT, " %.2f (%.0f%%)", nanos / 1e3 / Math.max(1, events), nanos / 1e4 / spanMs));
+              Locale.ROOT,
+              " %.2f (%.0f%%)",
+              nanos / 1e3 / Math.max(1, events),
+              nanos / 1e4 / spanMs));
     }
     System.out.printf(
         Locale.ROOT,

@@ -1,15 +1,9 @@
 package dev.insitu.benchmarks;
 
-import dev.insitu.server.site.ArchiveStore;
-import java.util.stream.Stream;
-import java.util.SplittableRandom;
-import dev.insitu.host.Folders;
-import dev.insitu.rules.Value;
-import dev.insitu.rules.Evaluator;
-import dev.insitu.protocol.clock.Time;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.management.ThreadMXBean;
+import dev.insitu.host.Folders;
 import dev.insitu.ingest.BatchFormat;
 import dev.insitu.ingest.Intake;
 import dev.insitu.lab.traffic.CarrierRules;
@@ -17,12 +11,16 @@ import dev.insitu.lab.traffic.Traffic;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Network;
+import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Script;
+import dev.insitu.rules.Value;
+import dev.insitu.server.site.ArchiveStore;
 import dev.insitu.server.site.ScratchPages;
 import dev.insitu.site.Site;
 import dev.insitu.site.log.Batch;
@@ -40,9 +38,11 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
+import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
 
@@ -63,7 +63,7 @@ public final class Soak implements Network, Callable<Integer> {
 
   private static final long INDEX_BYTES = Runtime.getRuntime().maxMemory() / 4;
 
-enum Format {
+  enum Format {
     CSV,
     NDJSON,
     /** One JSON record for each event, as a topic has them. */
@@ -88,15 +88,20 @@ enum Format {
   @Option(names = "--rules", description = "So many random rules instead of the examples.")
   private int randomRules;
 
-  @Option(names = "--days", description = "Adds a rule of 30 days, and first gives it so many days of its calls.")
+  @Option(
+      names = "--days",
+      description = "Adds a rule of 30 days, and first gives it so many days of its calls.")
   private int days = -1;
 
-@Option(names = "--where", description = "What that rule reads.") private String where = "duration > 737";
+  @Option(names = "--where", description = "What that rule reads.")
+  private String where = "duration > 737";
 
   private final Queue<byte[]> log = new ArrayDeque<>();
   private final Meter parsing = new Meter();
   private final Meter core = new Meter();
-  private long index; private long trimIndex; private long startMs; 
+  private long index;
+  private long trimIndex;
+  private long startMs;
   private long statements;
 
   /** The processor time and the allocation of some tasks. */
@@ -135,7 +140,9 @@ enum Format {
     long pageBytes = Runtime.getRuntime().maxMemory() / 16;
     Path copy = Files.createTempDirectory("soak");
     Path archive = Files.createTempDirectory("soak");
-    try (var pages = new ScratchPages(folder, pageBytes); var archives = new ArchiveStore(archive); var out = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(file)))) {
+    try (var pages = new ScratchPages(folder, pageBytes);
+        var archives = new ArchiveStore(archive);
+        var out = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(file)))) {
       Site site = site(pages, archives);
       play(site, out);
       trimIndex = site.trimIndex();
@@ -143,11 +150,13 @@ enum Format {
       System.out.printf("archive: %,d bytes%n", archives.bytes());
     }
     try (var pages = new ScratchPages(folder, pageBytes);
-        var archives = new ArchiveStore(archive); var in = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
+        var archives = new ArchiveStore(archive);
+        var in = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
       if (days >= 0) {
         core.time(() -> archives.loadCopy(copy));
       }
-      replay(site(pages, archives), in); }
+      replay(site(pages, archives), in);
+    }
     Folders.delete(copy);
     Folders.delete(archive);
     Files.delete(file);
@@ -164,8 +173,14 @@ enum Format {
             500);
     Site site =
         new Site(
-            "s0a", topology, pages, this, entry -> CompletableFuture.completedFuture(log.add(entry)));
-    site.limitIndexes(INDEX_BYTES); site.keepArchivesIn(archives); return site;
+            "s0a",
+            topology,
+            pages,
+            this,
+            entry -> CompletableFuture.completedFuture(log.add(entry)));
+    site.limitIndexes(INDEX_BYTES);
+    site.keepArchivesIn(archives);
+    return site;
   }
 
   private Message.Catalog catalog() throws IOException {
@@ -179,7 +194,9 @@ enum Format {
     }
     if (days >= 0) {
       List<Rule> month = List.of(Script.parseRule(LONG_RULE.formatted(where), script.streams()));
-      lanes.add(LaneSpec.of(lanes.size(), Plan.ADAPTIVE, month).keeping(new LaneSpec.Keep(LONG_RULE.formatted(where), Time.MIN_TIME)));
+      lanes.add(
+          LaneSpec.of(lanes.size(), Plan.ADAPTIVE, month)
+              .keeping(new LaneSpec.Keep(LONG_RULE.formatted(where), Time.MIN_TIME)));
     }
     return new Message.Catalog(1, 0, script.streams(), lanes);
   }
@@ -192,9 +209,13 @@ enum Format {
     applyAll(site, out);
     site.receive(
         "c0", new Message.Subscribe(Message.Subscribe.Action.TRY, 0, Message.Subscribe.LATEST));
-    fillArchive(site, out); Iterator<Event> calls = Flood.calls(rate); StringBuilder text = new StringBuilder();
+    fillArchive(site, out);
+    Iterator<Event> calls = Flood.calls(rate);
+    StringBuilder text = new StringBuilder();
     long nowMs = 0;
-    for (long lineMs = 1000L * lineSeconds; nowMs < 60_000L * minutes; lineMs += 1000L * lineSeconds) {
+    for (long lineMs = 1000L * lineSeconds;
+        nowMs < 60_000L * minutes;
+        lineMs += 1000L * lineSeconds) {
       long events = 0;
       for (core.longestNanos = 0; nowMs < lineMs; events += batchEvents) {
         text.setLength(0);
@@ -202,7 +223,8 @@ enum Format {
         for (int row = 0; row < batchEvents; row++) {
           Event call = calls.next();
           nowMs = call.time() + 1;
-          Flood.appendValues(text.append(format == Format.CSV ? "" : "{"), call, format != Format.CSV);
+          Flood.appendValues(
+              text.append(format == Format.CSV ? "" : "{"), call, format != Format.CSV);
         }
         save(site, text.toString(), startMs + nowMs, out);
         core.longestNanos = nowMs < WARM_MS && lineMs > WARM_MS ? 0 : core.longestNanos;
@@ -222,24 +244,31 @@ enum Format {
     }
   }
 
-  /** Saves only the calls that the long rule reads, ten minutes of them in each beat that it plays. */
+  /**
+   * Saves only the calls that the long rule reads, ten minutes of them in each beat that it plays.
+   */
   private void fillArchive(Site site, DataOutputStream out) throws IOException {
     if (days <= 0) {
       return;
     }
-    Evaluator month = Evaluator.of(Script.parseRule(LONG_RULE.formatted(where), List.of(Traffic.CALLS)));
+    Evaluator month =
+        Evaluator.of(Script.parseRule(LONG_RULE.formatted(where), List.of(Traffic.CALLS)));
     Iterator<Event> calls = Flood.calls(rate);
     List<Event> sample = Stream.generate(calls::next).limit(60L * rate).toList();
     List<Event> relevant = sample.stream().filter(month::isRelevant).toList();
-    SplittableRandom random = new SplittableRandom(1); site.limitIndexes(Long.MAX_VALUE);
+    SplittableRandom random = new SplittableRandom(1);
+    site.limitIndexes(Long.MAX_VALUE);
     for (startMs = 600_000; startMs <= 86_400_000L * days; startMs += 600_000) {
       List<Event> events = new ArrayList<>();
       for (int left = 10 * relevant.size(); left > 0; left--) {
-        List<Value> values = new ArrayList<>(relevant.get(random.nextInt(relevant.size())).values());
+        List<Value> values =
+            new ArrayList<>(relevant.get(random.nextInt(relevant.size())).values());
         values.set(0, sample.get(random.nextInt(sample.size())).value(0));
         events.add(new Event(startMs - random.nextInt(500), "s0", values));
       }
-      log.add(site.entryFor(List.of(BatchCodec.encode(new Batch(Traffic.CALLS, null, 0, events))), startMs));
+      log.add(
+          site.entryFor(
+              List.of(BatchCodec.encode(new Batch(Traffic.CALLS, null, 0, events))), startMs));
       for (int beat = 1; beat <= 2; beat++) {
         applyAll(site, out);
         while (site.catchUp()) {}
@@ -247,8 +276,11 @@ enum Format {
       }
       applyAll(site, out);
     }
-    System.out.printf("%,d events archived, which are %.2f%% of the calls%n", site.savedEvents(), 100.0 * relevant.size() / sample.size());
-    core.take(1); site.limitIndexes(INDEX_BYTES);
+    System.out.printf(
+        "%,d events archived, which are %.2f%% of the calls%n",
+        site.savedEvents(), 100.0 * relevant.size() / sample.size());
+    core.take(1);
+    site.limitIndexes(INDEX_BYTES);
   }
 
   private void save(Site site, String text, long nowMs, DataOutputStream out) throws IOException {
@@ -298,7 +330,9 @@ enum Format {
     for (long next = 0; next < index; next++) {
       byte[] entry = in.readNBytes(in.readInt());
       long at = next;
-      if (at >= trimIndex) { core.time(() -> site.apply(at, entry)); }
+      if (at >= trimIndex) {
+        core.time(() -> site.apply(at, entry));
+      }
     }
     String applying = core.take(site.heldEvents());
     while (!site.isReady()) {

@@ -1,6 +1,7 @@
 package dev.insitu.benchmarks.micro;
 
 import static dev.insitu.benchmarks.Budgets.ample;
+
 import dev.insitu.lab.traffic.Traffic;
 import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Event;

@@ -1,15 +1,14 @@
 package dev.insitu.benchmarks.micro;
 
-import dev.insitu.reference.trace.Cells;
-import dev.insitu.lab.traffic.Scenario;
-import dev.insitu.lab.traffic.Traffic;
 import dev.insitu.ingest.BatchFormat;
 import dev.insitu.ingest.Intake;
+import dev.insitu.lab.traffic.Scenario;
+import dev.insitu.lab.traffic.Traffic;
+import dev.insitu.reference.trace.Cells;
 import dev.insitu.rules.Event;
 import dev.insitu.site.log.Batch;
 import dev.insitu.site.log.BatchCodec;
 import java.nio.charset.StandardCharsets;
-import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
 import org.openjdk.jmh.annotations.Benchmark;
 import org.openjdk.jmh.annotations.BenchmarkMode;

@@ -1,3 +1,2 @@
 /** JMH benchmarks of single steps. */
 package dev.insitu.benchmarks.micro;
-

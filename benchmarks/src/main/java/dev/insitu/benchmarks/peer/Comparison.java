@@ -120,7 +120,11 @@ public final class Comparison implements Callable<Integer> {
   private Bench.Spec spec(long roundSeed) {
     TrafficSpec usual =
         TrafficSpec.of(
-            scenario, roundSeed, sites, TrafficSpec.phonesFor((double) sites * rate), Time.MAX_TIME);
+            scenario,
+            roundSeed,
+            sites,
+            TrafficSpec.phonesFor((double) sites * rate),
+            Time.MAX_TIME);
     TrafficSpec traffic =
         usual
             .withOnset((historySeconds + warmUpSeconds) * 1000, usual.callers())

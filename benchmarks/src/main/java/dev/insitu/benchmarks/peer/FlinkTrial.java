@@ -1,5 +1,6 @@
 package dev.insitu.benchmarks.peer;
 
+import dev.insitu.host.config.Address;
 import dev.insitu.lab.bench.Bench;
 import dev.insitu.lab.bench.BenchReport;
 import dev.insitu.lab.client.Clock;
@@ -11,9 +12,8 @@ import dev.insitu.lab.history.Checker;
 import dev.insitu.lab.history.Fault;
 import dev.insitu.lab.history.History;
 import dev.insitu.lab.traffic.Traffic;
-import dev.insitu.host.config.Address;
-import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.cluster.Topology;
+import dev.insitu.protocol.message.Command;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Script;

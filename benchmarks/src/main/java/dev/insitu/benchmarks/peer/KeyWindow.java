@@ -1,6 +1,7 @@
 package dev.insitu.benchmarks.peer;
 
 import static dev.insitu.benchmarks.Budgets.ample;
+
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Event;

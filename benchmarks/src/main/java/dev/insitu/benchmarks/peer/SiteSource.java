@@ -1,9 +1,9 @@
 package dev.insitu.benchmarks.peer;
 
-import dev.insitu.protocol.message.Message;
-import dev.insitu.protocol.message.Statement;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.codec.link.LinkDecoder;
+import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.message.Statement;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;

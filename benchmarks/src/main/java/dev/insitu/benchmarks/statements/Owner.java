@@ -1,32 +1,32 @@
 package dev.insitu.benchmarks.statements;
 
-import dev.insitu.coordinator.shard.ShardOutput;
-import dev.insitu.coordinator.log.AlertLogStateMachine;
-import dev.insitu.coordinator.log.AlertProposer;
-import dev.insitu.coordinator.log.KeyValueStore;
 import dev.insitu.coordinator.evaluation.Allowances;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.SitePosition;
+import dev.insitu.coordinator.log.AlertLogStateMachine;
+import dev.insitu.coordinator.log.AlertProposer;
+import dev.insitu.coordinator.log.KeyValueStore;
 import dev.insitu.coordinator.memory.MemoryBudget;
 import dev.insitu.coordinator.shard.Shard;
 import dev.insitu.coordinator.shard.ShardBatch;
 import dev.insitu.coordinator.shard.ShardEnvironment;
+import dev.insitu.coordinator.shard.ShardOutput;
 import dev.insitu.coordinator.shard.ShardStats;
 import dev.insitu.coordinator.shard.Workers;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.SiteIds;
-import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.bounds.Steps;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneCompiler;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.catalog.Plan;
-import dev.insitu.protocol.cluster.Shards;
-import dev.insitu.protocol.message.Request;
-import dev.insitu.protocol.message.Statement;
-import dev.insitu.protocol.bounds.Steps;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.codec.CommandCodec;
+import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.message.Request;
+import dev.insitu.protocol.message.Statement;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Script;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -43,12 +43,12 @@ import java.util.stream.Stream;
 
 /**
  * A coordinator's shards and its alert log, on the calling thread. It has so few shards that each
- * gets as many statements in a beat as at 30 million phones. The log commits at once, and
- * requests to the sites go nowhere, since their answers are part of the workload.
+ * gets as many statements in a beat as at 30 million phones. The log commits at once, and requests
+ * to the sites go nowhere, since their answers are part of the workload.
  */
 final class Owner implements Workers {
   private static final int PHONES_PER_SHARD = 30_000_000 / Shards.COUNT;
- private static final long ANSWERED_WITHIN_MS = 1_000;
+  private static final long ANSWERED_WITHIN_MS = 1_000;
   private static final long REPEATED_WITHIN_MS = 60_000;
 
   private final Topology topology =
@@ -64,13 +64,13 @@ final class Owner implements Workers {
   private final AlertLogStateMachine log;
   private final AlertProposer proposer = new AlertProposer(this::append);
   private final int shardCount;
- private final List<Shard> shards;
+  private final List<Shard> shards;
   private final List<Lane> lanes;
- private final Steps leastAllowance;
+  private final Steps leastAllowance;
   private final Map<Integer, Allowances> allowances = new HashMap<>();
 
   private List<List<ShardBatch.Statements>> gathered;
- private List<SiteId> unheard = List.of();
+  private List<SiteId> unheard = List.of();
   private long lostMs = Time.MIN_TIME;
   private long beat;
   private long logBytes;
@@ -81,10 +81,10 @@ final class Owner implements Workers {
   private long nowMs;
 
   /** No site has a lower allowance than the given one. */
- Owner(Script script, KeyValueStore store, int phones, Steps leastAllowance) {
- shardCount = Math.max(1, Math.round((float) phones / PHONES_PER_SHARD));
- gathered = perShard();
- this.leastAllowance = leastAllowance;
+  Owner(Script script, KeyValueStore store, int phones, Steps leastAllowance) {
+    shardCount = Math.max(1, Math.round((float) phones / PHONES_PER_SHARD));
+    gathered = perShard();
+    this.leastAllowance = leastAllowance;
     log = new AlertLogStateMachine(topology, store);
     List<String> rules = script.rules().stream().map(Rule::text).toList();
     log.apply(
@@ -95,15 +95,21 @@ final class Owner implements Workers {
     for (Lane lane : lanes) {
       allowances.put(lane.id(), new Allowances(sites, topology.roster()));
       for (LaneRule rule : lane.members()) {
-        sites.all().forEach(site -> allow(site, new Statement.Allowance(lane.id(), rule.id(), Steps.NONE)));
+        sites
+            .all()
+            .forEach(
+                site -> allow(site, new Statement.Allowance(lane.id(), rule.id(), Steps.NONE)));
       }
     }
     ShardEnvironment environment =
-        new ShardEnvironment(sites, log, proposer, this, new MemoryBudget(Long.MAX_VALUE / 4), this::onOutput);
+        new ShardEnvironment(
+            sites, log, proposer, this, new MemoryBudget(Long.MAX_VALUE / 4), this::onOutput);
     shards = IntStream.range(0, shardCount).mapToObj(id -> new Shard(id, environment)).toList();
     ShardBatch first = batches(0).get(0);
     for (int id = 0; id < shardCount; id++) {
-      shards.get(id).acquire(new Command.Checkpoint(Shards.only(id), 0, Map.of(), List.of()), first);
+      shards
+          .get(id)
+          .acquire(new Command.Checkpoint(Shards.only(id), 0, Map.of(), List.of()), first);
     }
   }
 
@@ -134,7 +140,7 @@ final class Owner implements Workers {
 
   /** Hands the shards what has been taken, and does all the work that follows. */
   void work(long nowMs, boolean ticks) {
- this.nowMs = nowMs;
+    this.nowMs = nowMs;
     List<ShardBatch> batches = batches(nowMs);
     for (int id = 0; id < shardCount; id++) {
       shards.get(id).deliver(batches.get(id), nowMs);
@@ -177,7 +183,9 @@ final class Owner implements Workers {
   private void onOutput(ShardOutput output) {
     if (output instanceof ShardOutput.ToSite to && to.request() instanceof Request.Pull pull) {
       Long lastMs = pulledMs.put(List.of(to.site(), pull.key()), nowMs);
-      if (lastMs != null && nowMs - lastMs < REPEATED_WITHIN_MS && nowMs - lastMs > ANSWERED_WITHIN_MS) {
+      if (lastMs != null
+          && nowMs - lastMs < REPEATED_WITHIN_MS
+          && nowMs - lastMs > ANSWERED_WITHIN_MS) {
         Statement limit =
             new Statement.Limit(
                 pull.lane(), pull.key(), pull.rule(), pull.fromMs(), pull.untilMs(), pull.level());
@@ -190,7 +198,9 @@ final class Owner implements Workers {
     Lane lane = lanes.get(allowance.lane());
     allowances.compute(
         lane.id(),
-        (id, before) -> before.with(lane, lane.member(allowance.rule()), site, allowance.level().max(leastAllowance)));
+        (id, before) ->
+            before.with(
+                lane, lane.member(allowance.rule()), site, allowance.level().max(leastAllowance)));
   }
 
   private List<ShardBatch> batches(long nowMs) {
@@ -198,20 +208,32 @@ final class Owner implements Workers {
     boolean moved = closedBeat != beat;
     beat = closedBeat;
     SitePosition heard =
-        new SitePosition(true, beat, Shards.NONE, Shards.NONE, Time.MIN_TIME, Time.MIN_TIME, Time.MIN_TIME);
+        new SitePosition(
+            true, beat, Shards.NONE, Shards.NONE, Time.MIN_TIME, Time.MIN_TIME, Time.MIN_TIME);
     SitePosition lost =
         new SitePosition(
-            false, topology.beatOf(lostMs) - 1, Shards.NONE, Shards.ALL, lostMs, Time.MIN_TIME, Time.MIN_TIME);
+            false,
+            topology.beatOf(lostMs) - 1,
+            Shards.NONE,
+            Shards.ALL,
+            lostMs,
+            Time.MIN_TIME,
+            Time.MIN_TIME);
     List<SitePosition> positions =
         sites.all().stream().map(site -> unheard.contains(site) ? lost : heard).toList();
     ShardBatch.Sites known = new ShardBatch.Sites(positions, unheard, Shards.NONE);
     List<EvaluationContext> contexts =
         lanes.stream()
-            .map(lane -> EvaluationContext.of(nowMs, topology, lane, sites.all(), allowances.get(lane.id()), positions))
+            .map(
+                lane ->
+                    EvaluationContext.of(
+                        nowMs, topology, lane, sites.all(), allowances.get(lane.id()), positions))
             .toList();
     List<List<ShardBatch.Statements>> taken = gathered;
     gathered = perShard();
-    return taken.stream().map(own -> new ShardBatch(own, IntList.of(), known, contexts, moved)).toList();
+    return taken.stream()
+        .map(own -> new ShardBatch(own, IntList.of(), known, contexts, moved))
+        .toList();
   }
 
   private List<List<ShardBatch.Statements>> perShard() {

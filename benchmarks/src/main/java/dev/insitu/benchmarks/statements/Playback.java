@@ -7,8 +7,8 @@ import dev.insitu.protocol.codec.link.LinkEncoder;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Statement;
 import java.util.List;
-import java.util.stream.Stream;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Gives an owner the sites' reports as they cross the links, as fast as it takes them. */
 final class Playback {

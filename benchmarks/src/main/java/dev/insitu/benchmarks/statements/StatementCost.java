@@ -1,18 +1,14 @@
 package dev.insitu.benchmarks.statements;
 
-import dev.insitu.protocol.bounds.Steps;
-import dev.insitu.protocol.clock.Time;
 import com.sun.management.OperatingSystemMXBean;
 import com.sun.management.ThreadMXBean;
-import dev.insitu.server.alertlog.RocksDbStore;
-import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.bounds.Steps;
+import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.ShardSecret;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.message.Statement;
-import dev.insitu.protocol.cluster.Topology;
-import dev.insitu.protocol.codec.link.LinkDecoder;
-import dev.insitu.protocol.codec.link.LinkEncoder;
 import dev.insitu.rules.Script;
+import dev.insitu.server.alertlog.RocksDbStore;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.ref.Reference;
@@ -20,8 +16,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -29,12 +23,12 @@ import picocli.CommandLine.Parameters;
 
 /**
  * Plays 400 sites' reports to one owner as fast as it takes them, from their bytes on the links to
- * the alert log's store. The cost is the whole process's processor time in the last part of the run,
- * with the collector and RocksDB's own threads, over the statements of one kind.
+ * the alert log's store. The cost is the whole process's processor time in the last part of the
+ * run, with the collector and RocksDB's own threads, over the statements of one kind.
  */
 @Command(name = "statements", mixinStandardHelpOptions = true, showDefaultValues = true)
 public final class StatementCost implements Callable<Integer> {
-  
+
   private static final int MINUTE_MS = 60_000;
   private static final int MEASURED_MINUTES = 4;
 
@@ -48,13 +42,18 @@ public final class StatementCost implements Callable<Integer> {
   @Parameters(description = "claims, of a cold start; or the pushed events of a mixed storm.")
   private Load load;
 
-  @Option(names = "--dir", required = true, description = "A scratch folder. It keeps the simulated storm.")
+  @Option(
+      names = "--dir",
+      required = true,
+      description = "A scratch folder. It keeps the simulated storm.")
   private Path dir;
 
   @Option(names = "--rules")
   private Path rules = Path.of("examples/rules.sql");
 
-  @Option(names = "--phones", description = "Default: 10 million for claims, 1 million for the storm.")
+  @Option(
+      names = "--phones",
+      description = "Default: 10 million for claims, 1 million for the storm.")
   private int phones;
 
   @Option(names = "--minutes", description = "Of the storm.")
@@ -72,14 +71,17 @@ public final class StatementCost implements Callable<Integer> {
   private long seed = 1;
 
   public static void main(String[] args) {
-    System.exit(new CommandLine(new StatementCost()).setCaseInsensitiveEnumValuesAllowed(true).execute(args));
+    System.exit(
+        new CommandLine(new StatementCost())
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .execute(args));
   }
 
   @Override
   public Integer call() throws IOException {
     Script script = Script.parse(Files.readString(rules));
     Files.createDirectories(dir);
- phones = phones > 0 ? phones : load == Load.CLAIMS ? 10_000_000 : 1_000_000;
+    phones = phones > 0 ? phones : load == Load.CLAIMS ? 10_000_000 : 1_000_000;
     List<Playback.Frame> frames;
     long measuredFromMs;
     if (load == Load.CLAIMS) {
@@ -99,12 +101,10 @@ public final class StatementCost implements Callable<Integer> {
     Shards.useSecret(new ShardSecret(seed, seed + 1));
     try (RocksDbStore store = new RocksDbStore(dir.resolve("store"), false)) {
       Steps least = Steps.NONE.set(Time.MIN_TIME, Time.MAX_TIME, allowances ? 1 : 0);
- measure(new Playback(new Owner(script, store, phones, least), frames), measuredFromMs);
+      measure(new Playback(new Owner(script, store, phones, least), frames), measuredFromMs);
     }
     return 0;
   }
-
-  
 
   private void measure(Playback playback, long fromMs) {
     long idleHeapBytes = liveHeapBytes();

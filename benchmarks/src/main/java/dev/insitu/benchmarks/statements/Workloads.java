@@ -5,16 +5,16 @@ import dev.insitu.lab.traffic.Scenario;
 import dev.insitu.lab.traffic.Traffic;
 import dev.insitu.lab.traffic.TrafficSpec;
 import dev.insitu.protocol.catalog.Lane;
-import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.catalog.Plan;
-import dev.insitu.protocol.message.Statement;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.codec.ByteReader;
 import dev.insitu.protocol.codec.ByteWriter;
 import dev.insitu.protocol.codec.Plain;
-import dev.insitu.rules.Value;
+import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.message.Statement;
 import dev.insitu.rules.Script;
+import dev.insitu.rules.Value;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -44,8 +44,8 @@ final class Workloads {
 
   /**
    * A cold start: each phone's first claim, and for some a few more from other sites. The sites'
-   * sizes are uneven, and the first phones roam far more than the others. None claims so much
-   * that it would be pulled, as nobody would answer.
+   * sizes are uneven, and the first phones roam far more than the others. None claims so much that
+   * it would be pulled, as nobody would answer.
    */
   static List<Report> firstClaims(int phones, long seed) {
     SplittableRandom random = new SplittableRandom(seed);
@@ -63,7 +63,9 @@ final class Workloads {
         String key = "+" + (386_000_000_000L + caller * 7_919L % 1_000_000_007);
         bySeat
             .get((int) (SITES * Math.pow(random.nextDouble(), 2)))
-            .add(new Statement.Claim(0, key, Statement.ALL_RULES, Time.floor(atMs), Lane.STANDARD_CLAIM));
+            .add(
+                new Statement.Claim(
+                    0, key, Statement.ALL_RULES, Time.floor(atMs), Lane.STANDARD_CLAIM));
       }
       for (int seat = 0; seat < SITES; seat++) {
         bySeat.get(seat).sort(Comparator.comparing(claim -> ((Statement.OfKey) claim).key()));
@@ -107,7 +109,8 @@ final class Workloads {
                 .withOnset(0, 1));
     List<Report> reports = new ArrayList<>();
     List<BitSet> seen = Stream.generate(BitSet::new).limit(SITES).toList();
-    Replay.Settings settings = new Replay.Settings(Plan.ADAPTIVE, 1, Topology.DEFAULT_BEAT_MS, seed, 1);
+    Replay.Settings settings =
+        new Replay.Settings(Plan.ADAPTIVE, 1, Topology.DEFAULT_BEAT_MS, seed, 1);
     new Replay(script, Traffic.CALLS, traffic.sites(), settings, record -> {})
         .tap(
             (atMs, from, to, message) -> {
@@ -142,18 +145,31 @@ final class Workloads {
     if (statement instanceof Statement.Push it) {
       List<Value> values =
           it.values().stream()
-              .map(one -> one instanceof Value.Text text ? new Value.Text(renumbered(text.text(), copy)) : one)
+              .map(
+                  one ->
+                      one instanceof Value.Text text
+                          ? new Value.Text(renumbered(text.text(), copy))
+                          : one)
               .toList();
       return new Statement.Push(
-          it.lane(), key, it.timeMs(), it.savedBeat(), it.seq(), values, it.columns(), it.replaces());
+          it.lane(),
+          key,
+          it.timeMs(),
+          it.savedBeat(),
+          it.seq(),
+          values,
+          it.columns(),
+          it.replaces());
     } else if (statement instanceof Statement.Claim it) {
-      return new Statement.Claim(it.lane(), key, it.rule(), it.fromMs(), it.level(), it.violationMs());
+      return new Statement.Claim(
+          it.lane(), key, it.rule(), it.fromMs(), it.level(), it.violationMs());
     } else if (statement instanceof Statement.Limit it) {
       return new Statement.Limit(it.lane(), key, it.rule(), it.fromMs(), it.untilMs(), it.level());
     } else if (statement instanceof Statement.Release it) {
       return new Statement.Release(it.lane(), key, it.fromMs(), it.level(), it.exceptions());
     } else if (statement instanceof Statement.Lift it) {
-      return new Statement.Lift(it.lane(), key, it.rule(), it.fromMs(), it.untilMs(), it.violationMs());
+      return new Statement.Lift(
+          it.lane(), key, it.rule(), it.fromMs(), it.untilMs(), it.violationMs());
     } else if (statement instanceof Statement.Resend it) {
       return new Statement.Resend(
           it.lane(), key, it.fromMs(), it.untilMs(), it.cutShort(), it.changedFromMs());
