@@ -24,6 +24,13 @@ Only the last was built.
 - A site that waits says so every 100 ms. That is its sign of life, and it repairs a lost grant. A report without statements is free.
 - A site that has just returned is left out once its report has waited half a second, as before. That now takes one condition, and `RefusedReports` is gone with its shared queue and two timers.
 
+## What is still dropped is logged first
+Level 8 has no credits, and restatements have none at any level. So we also built the first option: the events of a message that the quota drops go to the shards, which only log them.
+So do those of reports that come merged with old ones, and of a restatement that has passed a lost report. `CreditsTest` now runs at each level.
+
+With credits, a site may have only an overdraft's worth of such events waiting, so a stolen member can't fill the mailboxes. At level 8 only its line limits them.
+Holding all verdicts while such a site is away would need no memory, but would stop every alert for the whole cut.
+
 ## What is left
 - The quota still drops what a site sends beyond its credit. Only a stolen member does that, or any site while the cluster is at feature level 8, where there are no credits.
 - Each such site can take an eighth of the budget and 3 MB more than before.

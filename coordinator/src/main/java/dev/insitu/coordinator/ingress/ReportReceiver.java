@@ -310,6 +310,11 @@ public final class ReportReceiver implements SiteGateway.Owner {
     }
     if (!admitted) {
       stream.isRefused |= isInTurn(next) || !stream.isComplete();
+      // Without credits, nothing limits what an honest site sends.
+      if ((dispatcher.quota().admitsToLog(stream, bytesToKeep(next)) || !hasCredits())
+          && areSound(stream, statementsOf(next))) {
+        logOnly(stream, statementsOf(next));
+      }
       return true;
     }
     // An unsound message counts as lost. If the site can't do better when asked, it is stalled.
@@ -340,13 +345,20 @@ public final class ReportReceiver implements SiteGateway.Owner {
     return true;
   }
 
+  /** The site may be cut off before it says these again, and their windows must then wait. */
+  private void logOnly(SiteStream stream, List<Statement> dropped) {
+    dispatcher.add(
+        stream.site,
+        dropped.stream()
+            .filter(it -> it instanceof Statement.Push || it instanceof Statement.Raise)
+            .toList(),
+        stream.hasStarted() ? stream.closedBeat : Long.MAX_VALUE,
+        ShardBatch.Kind.OUT_OF_TURN);
+  }
+
   private void take(SiteStream stream, Reports reports) {
     if (reports.isOutOfTurn()) {
-      dispatcher.add(
-          stream.site,
-          reports.statements().stream().filter(Statement.OfKey.class::isInstance).toList(),
-          stream.hasStarted() ? stream.closedBeat : Long.MAX_VALUE,
-          ShardBatch.Kind.OUT_OF_TURN);
+      logOnly(stream, reports.statements());
       return;
     }
     if (reports.greeting()) {
@@ -367,7 +379,11 @@ public final class ReportReceiver implements SiteGateway.Owner {
     }
     // A new gateway may start further back, and get old reports merged with new ones. The old
     // events would count twice, so all are dropped, and the site restates the new ones' keys.
-    List<Statement> news = reports.first() < stream.cursor ? List.of() : reports.statements();
+    List<Statement> news = reports.statements();
+    if (reports.first() < stream.cursor) {
+      logOnly(stream, news);
+      news = List.of();
+    }
     // What came before the stream's start is found by the replay.
     dispatch(
         stream.site,
@@ -400,6 +416,9 @@ public final class ReportReceiver implements SiteGateway.Owner {
       dispatcher.onReports();
     }
     boolean inPlace = restated.next() == stream.cursor;
+    if (restated.next() > stream.cursor) {
+      logOnly(stream, restated.statements());
+    }
     if (!restated.page().equals(Scan.Page.NONE)) {
       recovery
           .cursorOf(stream, restated.page())

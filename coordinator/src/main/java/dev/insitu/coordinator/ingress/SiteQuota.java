@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Bounds what a site can make an owner hold, for when the shards can't move keys to the disk as
  * fast as they come. A site without room is granted no more {@link Credits}, and what it sends on
- * those that it has is still taken. Only a message beyond that is dropped, and counts as lost. A
+ * those that it has is still taken. Only a message beyond that is dropped: it counts as lost, and only its events are logged. A
  * site that goes on so is soon left out as stalled.
  *
  * <p>A site takes what the shards hold of it, which they count after each batch, and what its
@@ -162,6 +162,13 @@ public final class SiteQuota {
     boolean admitted = stream.overdraftBytes + excess <= mostOverdraftBytes();
     stream.overdraftBytes += admitted ? excess : 0;
     return admitted;
+  }
+
+  /** Whether the events of a dropped message may still wait for their shards to log them. */
+  boolean admitsToLog(SiteStream stream, long bytes) {
+    long waiting = unappliedBytes.get(stream.site.seat()) == 0 ? 0 : stream.droppedBytes;
+    stream.droppedBytes = waiting + bytes;
+    return waiting <= mostOverdraftBytes();
   }
 
   /** A teammate may have renewed the site's credit once more before it hears that room is short. */

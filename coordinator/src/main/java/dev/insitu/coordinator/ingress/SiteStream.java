@@ -29,6 +29,9 @@ public final class SiteStream {
   /** What its reports have taken since the {@link SiteQuota} last had room for it. */
   long overdraftBytes;
 
+  /** What the quota has dropped of it since the shards last had nothing of it to apply. */
+  long droppedBytes;
+
   /** Whether the quota has dropped a message of it, which it has yet to make up for. */
   public boolean isRefused;
 

@@ -1,5 +1,7 @@
 package dev.insitu.lab.promises.isolation;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.lab.promises.Stage;
@@ -24,10 +26,12 @@ class CreditsTest {
   private final AtomicInteger askedAgain = new AtomicInteger();
   private volatile String leader;
   private Stage stage;
+ private FeatureLevel level = FeatureLevel.NEWEST;
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void everyEventThatHasArrivedHoldsItsWindowOnceTheSiteIsCutOff(int teamSize) {
+  @CsvSource({"1, V9", "2, V9", "1, V8", "2, V8"})
+  void everyEventThatHasArrivedHoldsItsWindowOnceTheSiteIsCutOff(int teamSize, FeatureLevel at) {
+    level = at;
     overfill(teamSize);
     stage.pass(3_500);
     stage.cut("s0");
@@ -80,7 +84,8 @@ class CreditsTest {
             Stage.RULES,
             teamSize,
             world -> {
-              world.budgetBytes = (4 << 20) / teamSize;
+              world.level = level;
+world.budgetBytes = (4 << 20) / teamSize;
               world.leastQuotaBytes = world.budgetBytes;
               world.listener = (to, from, message) -> note(from, message);
             });
