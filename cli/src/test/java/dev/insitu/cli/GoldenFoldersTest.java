@@ -78,8 +78,10 @@ class GoldenFoldersTest {
     Caller.await(() -> cluster.run("upgrade", "--dry-run").exitCode() == 0);
     assertThat(cluster.run("upgrade", "--dry-run").out()).contains(Build.VERSION, "and can go to");
     Path entries = Files.writeString(folder.resolve("entries.txt"), "+1\n");
-    assertThat(cluster.run("lists", "put", "watched", entries).err())
-        .contains("feature level 9", "insitu upgrade");
+    if (!level.allows(FeatureLevel.V9)) {
+      assertThat(cluster.run("lists", "put", "further", entries).err())
+          .contains("feature level 9", "insitu upgrade");
+    }
     cluster.kill("s1c");
     Run refused = cluster.run("upgrade");
     assertThat(refused.exitCode()).isEqualTo(Failures.FOUND_WANTING);
@@ -89,7 +91,7 @@ class GoldenFoldersTest {
 
     assertThat(cluster.run("upgrade", "--without", "s1c").out())
         .contains("is now at feature level");
-    assertThat(cluster.run("lists", "put", "watched", entries).err())
+    assertThat(cluster.run("lists", "put", "further", entries).err())
         .doesNotContain("feature level");
     cluster.start("s1c");
   }
