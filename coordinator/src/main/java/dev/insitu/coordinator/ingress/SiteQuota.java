@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Bounds what a site can make an owner hold, for when the shards can't move keys to the disk as
  * fast as they come. A site without room is granted no more {@link Credits}, and what it sends on
- * those that it has is still taken. Only a message beyond that is dropped: it counts as lost, and only its events are logged. A
- * site that goes on so is soon left out as stalled.
+ * those that it has is still taken. Only a message beyond that is dropped: it counts as lost, and
+ * only its events are logged. A site that goes on so is soon left out as stalled.
  *
  * <p>A site takes what the shards hold of it, which they count after each batch, and what its
  * statements may need until they are applied. All limits are multiples of the budget.

@@ -1,10 +1,9 @@
 package dev.insitu.lab.promises.isolation;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import dev.insitu.protocol.cluster.FeatureLevel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.lab.promises.Stage;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Statement;
@@ -15,6 +14,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A site has more to report than the coordinators' heap holds, and keeps to its credit. */
@@ -26,7 +26,7 @@ class CreditsTest {
   private final AtomicInteger askedAgain = new AtomicInteger();
   private volatile String leader;
   private Stage stage;
- private FeatureLevel level = FeatureLevel.NEWEST;
+  private FeatureLevel level = FeatureLevel.NEWEST;
 
   @ParameterizedTest
   @CsvSource({"1, V9", "2, V9", "1, V8", "2, V8"})
@@ -85,7 +85,7 @@ class CreditsTest {
             teamSize,
             world -> {
               world.level = level;
-world.budgetBytes = (4 << 20) / teamSize;
+              world.budgetBytes = (4 << 20) / teamSize;
               world.leastQuotaBytes = world.budgetBytes;
               world.listener = (to, from, message) -> note(from, message);
             });
