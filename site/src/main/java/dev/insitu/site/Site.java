@@ -542,10 +542,8 @@ public final class Site {
     } else if (isReady() && nowMs != Time.MIN_TIME) {
       handover.receiveAsFollower(from, content, admission.hasRoomToLead(), topology);
     }
-    if (Topology.indexOf(topology.teams(), from) < 0 || content instanceof Message.ProbeAck) {
-      return;
-    }
-    if (content instanceof Message.Backpressure pressure) {
+    if (Topology.indexOf(topology.teams(), from) < 0) { return; }
+ if (content instanceof Message.ProbeAck) { feeds.onProbeAnswered(from); } else if (content instanceof Message.Backpressure pressure) {
       admission.receive(pressure);
     } else if (content instanceof Message.Probe) {
       network.send(from, probeAck(nowMs));
@@ -632,7 +630,7 @@ public final class Site {
    * Whether it has work that goes on only as it is polled: for a rule that lags, or for its line.
    */
   public boolean awaitsPoll() {
-    return lagging().findAny().isPresent() || (leading && !feeds.areUpToDate());
+    return lagging().findAny().isPresent() || (leading && !feeds.areUpToDate()) || (reporter != null && reporter.hasWaitingPulls());
   }
 
   /** Lets cluster time pass. Call it at least once just after each beat. */
@@ -701,8 +699,7 @@ public final class Site {
     if (check != null) {
       propose(check);
     }
-    current.setRestatementWaits(feeds.holdUpRestatement());
-    Entry.Move move = inFlight == null ? current.next(nowMs, provenMs, feeds.areUpToDate()) : null;
+    Entry.Move move = inFlight == null ? current.next(nowMs, provenMs) : null;
     if (move != null) {
       propose(move);
     }
@@ -752,7 +749,7 @@ public final class Site {
 
   private Reporter reporter(SiteState state) {
     if (reporter == null) {
-      reporter = new Reporter(state, admission);
+      reporter = new Reporter(state, admission, feeds);
     }
     return reporter;
   }

@@ -40,6 +40,7 @@ final class Feed {
 
   final long epoch;
   final Restater restater;
+ final LineWindow window;
 
   private final SiteState state;
   private final Consumer<Message> send;
@@ -64,8 +65,9 @@ final class Feed {
   /** Whether large reports have been sent since the last restatement. */
   private boolean restatersTurn;
 
-  Feed(SiteState state, long epoch, Consumer<Message> send, BooleanSupplier congested) {
-    this.state = state;
+  Feed(SiteState state, long epoch, Consumer<Message> send, BooleanSupplier congested, LineWindow window) {
+ this.window = window;
+ this.state = state;
     this.epoch = epoch;
     this.send = send;
     this.congested = congested;
@@ -111,6 +113,7 @@ final class Feed {
 
   /** Sends what is due, for as long as the link takes it and the credit lasts. */
   void pump(long nowMs) {
+ window.poll(nowMs);
     long beat = state.topology().beatOf(nowMs);
     while ((hasDueReports() || restater.isDue(beat)) && !congested.getAsBoolean()) {
       if (!canAfford(0)) {
@@ -123,7 +126,9 @@ final class Feed {
       // A restatement shows the state after the latest report, so it must not pass any.
       if (isBehind()) {
         Message.Reports reports = nextStretch();
-        restatersTurn |= send(reports, reports.statements()) >= LineBytes.LARGE;
+        int bytes = send(reports, reports.statements());
+ window.onSent(bytes);
+ restatersTurn |= bytes >= LineBytes.LARGE;
       } else {
         Message.Restatements restated = restater.next(beat);
         send(restated, restated.statements());

@@ -70,7 +70,8 @@ public final class Feeds {
                       state,
                       subscription.epoch(),
                       message -> send(path, message),
-                      () -> network.isCongested(path.via())))
+                      () -> network.isCongested(path.via()),
+ new LineWindow(() -> network.send(path.via(), new Message.Probe()))))
           .onTry(subscription.next(), nowMs);
       helloBeat = topology.get().beatOf(nowMs);
     } else if (action == Message.Subscribe.Action.KEEP) {
@@ -160,8 +161,23 @@ public final class Feeds {
     return feeds.values().stream().anyMatch(feed -> !feed.hasDueReports());
   }
 
+  /** Whether such a gateway's line has room for work that can wait. Ask only if there is some. */
+  boolean askForRoom() {
+    return feeds.values().stream()
+        .anyMatch(feed -> !feed.hasDueReports() && feed.window.askForRoom());
+  }
+
+  public void onProbeAnswered(String coordinator) {
+    feeds.forEach(
+        (path, feed) -> {
+          if (path.via().equals(coordinator)) {
+            feed.window.onProbeAnswered();
+          }
+        });
+  }
+
   /** Whether further large reports would keep an urgent restatement from its turn on the line. */
-  public boolean holdUpRestatement() {
+  boolean holdUpRestatement() {
     return feeds.values().stream().anyMatch(Feed::holdsUpRestatement);
   }
 

@@ -20,7 +20,6 @@ import dev.insitu.site.log.Entry;
 import dev.insitu.site.log.Note;
 import dev.insitu.site.log.Notes;
 import dev.insitu.site.log.SiteState;
-import dev.insitu.site.pull.CostlyPulls;
 import dev.insitu.site.pull.PacedAnswers;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -65,7 +64,8 @@ public final class Reporter {
   private final SiteState state;
   private final AdmissionControl admission;
   private final PacedAnswers paced;
-  private final CostlyPulls costlyPulls;
+  private final Feeds feeds;
+ private final LineScheduler pulls;
   private final RuleThrottle throttle;
   private final Map<LaneCache, LaneFilter> filters = new LinkedHashMap<>();
   private final Map<LaneCache, Iterator<String>> uncarried = new HashMap<>();
@@ -78,19 +78,21 @@ public final class Reporter {
   private long lastBeat = Long.MIN_VALUE;
   private boolean urgent;
   private boolean reportDue;
-  private boolean restatementWaits;
-  private boolean slicesPutOff;
+  
+  private boolean pullsTurn;
+ private boolean slicesPutOff;
   private long slicedBeat;
 
   /** Of the report that is being planned. */
   private int carriedBytes;
 
-  public Reporter(SiteState state, AdmissionControl admission) {
+  public Reporter(SiteState state, AdmissionControl admission, Feeds feeds) {
+ this.feeds = feeds;
     this.admission = admission;
     this.throttle = new RuleThrottle(admission);
     this.state = state;
     this.paced = new PacedAnswers(state);
-    this.costlyPulls = new CostlyPulls(state);
+    this.pulls = new LineScheduler(state);
   }
 
   public void receive(Message.Requests received) {
@@ -110,12 +112,9 @@ public final class Reporter {
     confirmation = latest;
   }
 
-  /** Says whether an urgent restatement waits for the line. It can't pass any report. */
-  public void setRestatementWaits(boolean waits) {
-    restatementWaits = waits;
-  }
+  public boolean hasWaitingPulls() { return pulls.hasWaiting(); }
 
-  /** Whether moves are numbered already, so that no other may come between. */
+ /** Whether moves are numbered already, so that no other may come between. */
   public boolean hasPlan() {
     return !planned.isEmpty();
   }
@@ -124,9 +123,8 @@ public final class Reporter {
    * The next move, now that the last has been applied.
    *
    * @param provenMs the time that has come whatever wall clocks say
-   * @param lineIsFree whether all reports so far have been sent
    */
-  public Entry.@Nullable Move next(long nowMs, long provenMs, boolean lineIsFree) {
+  public Entry.@Nullable Move next(long nowMs, long provenMs) {
     if (!planned.isEmpty()) {
       return planned.remove();
     }
@@ -140,7 +138,7 @@ public final class Reporter {
     if (reportDue || (urgent && beat == lastBeat)) {
       reportDue = false;
       pollThrottle(nowMs);
-      planReport(lineIsFree);
+      planReport();
       return planned.remove();
     }
     if (beat != lastBeat) {
@@ -171,15 +169,31 @@ public final class Reporter {
       return new Entry.Seal(state.step());
     }
     if (state.lanes().stream().anyMatch(LaneCache::canOpen)) {
-      planReport(lineIsFree);
-    } else if (lineIsFree && costlyPulls.hasWaiting() || slicesPutOff && !restatementWaits) {
+      planReport();
+    } else if (slicesPutOff && !feeds.holdUpRestatement()) {
       urgent = true;
-      planReport(lineIsFree);
-    } else if (lineIsFree && filters.values().stream().anyMatch(LaneFilter::lags)) {
+      planReport();
+    } else {
+      planOverdueWork(nowMs);
+    }
+    return planned.poll();
+  }
+
+  /** The rules that lag and the pulls that wait take turns at the line's room. */
+  private void planOverdueWork(long nowMs) {
+    boolean lags = filters.values().stream().anyMatch(LaneFilter::lags);
+    if (!(lags || pulls.hasWaiting()) || !feeds.askForRoom()) {
+      return;
+    }
+    if (lags && !(pullsTurn && pulls.hasWaiting())) {
       pollThrottle(nowMs);
       planCatchUp();
     }
-    return planned.poll();
+    pullsTurn = hasPlan();
+    if (!hasPlan() && pulls.hasWaiting()) {
+      urgent = true;
+      planReport();
+    }
   }
 
   /** A leap of under a minute is within the slack with which events are kept. */
@@ -211,7 +225,7 @@ public final class Reporter {
     }
   }
 
-  private void planReport(boolean lineIsFree) {
+  private void planReport() {
     state.indexer().catchUp();
     filters.keySet().retainAll(state.lanes());
     uncarried.keySet().retainAll(state.lanes());
@@ -230,14 +244,14 @@ public final class Reporter {
     }
     paced.forgetIdle();
     requests.removeIf(paced::take);
-    requests.removeIf(costlyPulls::take);
+    requests.removeIf(pulls::take);
     // Slices follow the report of a beat, so that no watermark waits for them.
     boolean closesBeat = state.reportedBeat() < state.closedBeat();
-    if (closesBeat || lineIsFree || costlyPulls.isOverdue()) {
-      List<Request> pulls = costlyPulls.next(!closesBeat);
+    if (pulls.hasWaiting()) {
+      List<Request> due = pulls.next(feeds.askForRoom(), closesBeat);
       // A key may have begun to flood while its pull waited.
-      pulls.removeIf(paced::take);
-      requests.addAll(pulls);
+      due.removeIf(paced::take);
+      requests.addAll(due);
     }
     if (closesBeat && admission.takeStrain()) {
       CostlyRuleDetector.find(state, admission.hasOneSource()).ifPresent(this::makeFallBehind);
@@ -268,13 +282,12 @@ public final class Reporter {
 
     split(notes, carried, !reportDue);
     requests.removeIf(request -> !isUnbuilt(state.lane(request.lane())));
-    urgent = closesBeat && (paced.hasWaiting() || costlyPulls.isOverdue());
+    urgent = closesBeat && (paced.hasWaiting() || pulls.owesTurn());
   }
 
   private List<PacedAnswers.Slice> nextSlices() {
     slicesPutOff =
-        restatementWaits
-            && paced.hasWaiting()
+        feeds.holdUpRestatement() && paced.hasWaiting()
             && state.closedBeat() - slicedBeat < MOST_BEATS_WITHOUT_SLICES;
     if (slicesPutOff) {
       return List.of();
