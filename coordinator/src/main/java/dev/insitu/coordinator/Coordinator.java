@@ -1,5 +1,6 @@
 package dev.insitu.coordinator;
 
+import dev.insitu.coordinator.ingress.Frontiers;
 import dev.insitu.coordinator.catalog.CatalogBootstrap;
 import dev.insitu.coordinator.catalog.CatalogSigner;
 import dev.insitu.coordinator.catalog.FilterPlanner;
@@ -18,7 +19,6 @@ import dev.insitu.coordinator.list.ListSender;
 import dev.insitu.coordinator.liveness.Assignment;
 import dev.insitu.coordinator.liveness.ClusterView;
 import dev.insitu.coordinator.liveness.LivenessTracker;
-import dev.insitu.coordinator.liveness.StalledRules;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.coordinator.log.AlertProposer;
@@ -105,7 +105,7 @@ public final class Coordinator {
   private SiteRouter router;
   private OverloadDetector overload;
   private RulePauser pauser;
-  private StalledRules stalledRules;
+  private Frontiers frontiers;
   private RecoveryScheduler recovery;
   private Checkpointer checkpointer;
   private QueryServer queryServer;
@@ -165,7 +165,6 @@ public final class Coordinator {
     supervisor = new RuleSupervisor(alertLog, proposer, dispatcher);
     overload = new OverloadDetector(memory.bytes(), topology, sites);
     pauser = new RulePauser(proposer);
-    stalledRules = new StalledRules(topology, streams);
     recovery =
         new RecoveryScheduler(
             node, topology, alertLog, streams, dispatcher, (site, scan) -> router.send(site, scan));
@@ -173,6 +172,7 @@ public final class Coordinator {
     receiver =
         new ReportReceiver(
             topology, alertLog, streams, dispatcher, recovery, gaps, planner, overload);
+ frontiers = receiver.frontiers();
     gateway =
         new SiteGateway(
             node,
@@ -342,7 +342,7 @@ public final class Coordinator {
         router.route(from, message, nowMs);
       }
     } else if (message instanceof Message.Requests ofTeammate) {
-      ofTeammate.requests().forEach(stalledRules::onRequest);
+      ofTeammate.requests().forEach(frontiers::onRequest);
     } else if (message instanceof Message.KeyAnswer answer) {
       queryClient.receive(answer);
     } else if (message instanceof Message.PendingAnswer answer) {
@@ -380,9 +380,9 @@ public final class Coordinator {
     followView(nowMs);
     gateway.setReached(liveness.reachedSites());
     gateway.poll(nowMs);
-    receiver.leaveOutStalledSites(view.assignment());
+    frontiers.poll(view.assignment(), site -> router.send(site, new Message.Probe()), nowMs);
     gateway.witness().poll(proposer);
-    receiver.updateHeard(gateway.unreachable(), view.unheard());
+    frontiers.follow(gateway.unreachable(), view.unheard(), nowMs);
     receiver.poll(router::send);
     recovery.passOnProgress(nowMs);
     overload.onDelay(dispatcher.delayMs(nowMs));
@@ -451,7 +451,7 @@ public final class Coordinator {
     makeParts(liveness.topology());
     gateway.follow(idle);
     receiver.setTime(nowMs);
-    receiver.updateHeard(gateway.unreachable(), idle.unheard());
+    frontiers.follow(gateway.unreachable(), idle.unheard(), nowMs);
   }
 
   private void followView(long nowMs) {
@@ -521,8 +521,7 @@ public final class Coordinator {
     OverloadDetector.Overload load =
         overload.endRound(dispatcher.stats(), alertsWait, nowMs, router::send);
     pauseRules(load, nowMs);
-    stalledRules.endRound(dispatcher, nowMs);
-  }
+    }
 
   /** All owners are told, so that none takes a site that is paused for stalled. */
   private void pauseRules(OverloadDetector.Overload load, long nowMs) {
@@ -554,7 +553,9 @@ public final class Coordinator {
         gaps.onPending(pending, nowMs);
       }
     } else if (output instanceof ShardOutput.Unanswered owed) {
-      receiver.onUnanswered(owed.site(), owed.sinceMs());
+      frontiers.onUnanswered(owed.site(), owed.sinceMs());
+} else if (output instanceof ShardOutput.HitWaits hit) {
+ frontiers.onHitWaits(hit);
     } else if (output instanceof ShardOutput.Alerted alerted) {
       alertLatencies.accept(alerted.latencyMs());
       supervisor.onAlert(alerted, nowMs);

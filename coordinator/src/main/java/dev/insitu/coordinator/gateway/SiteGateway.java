@@ -5,7 +5,6 @@ import dev.insitu.coordinator.list.ListSender;
 import dev.insitu.coordinator.liveness.Assignment;
 import dev.insitu.coordinator.liveness.ClusterView;
 import dev.insitu.coordinator.liveness.PauseMonitor;
-import dev.insitu.coordinator.liveness.StalledSites;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.coordinator.state.SiteId;
@@ -51,12 +50,6 @@ public final class SiteGateway {
    * be full of what that one asked for. After a death, the session timeout has let the line drain.
    */
   private static final long HANDOVER_MS = 2 * Timeouts.SESSION_TIMEOUT_MS;
-
-  /**
-   * A site that sends nothing for so long is given up, although it answers probes. That is longer
-   * than any announced message may take.
-   */
-  private static final long MUTE_MS = 2 * StalledSites.STALL_MS;
 
   /**
    * A site that was given up is called overdue again for the end of each such period. The probes
@@ -313,7 +306,9 @@ public final class SiteGateway {
       }
     } else if (message instanceof Message.OutOfCredit) {
       subscription.credit.withhold(clock.awakeMs());
-    } else if (message instanceof Message.Backpressure) {
+    } else if (message instanceof Message.Probe) {
+ subscription.neededBeat = subscription.closedBeat() + 1;
+} else if (message instanceof Message.Backpressure) {
       subscription.sendToAll(message);
     } else {
       subscription.send(
@@ -334,7 +329,8 @@ public final class SiteGateway {
     for (SiteSubscription subscription : subscriptions.values()) {
       String site = subscription.site.name();
       long muteMs = awakeMs - subscription.sharedMs;
-      if (muteMs > MUTE_MS + slackMs) {
+      // That is longer than any announced message may take.
+ if (muteMs > 2 * Timeouts.PATIENCE_MS + slackMs || holdsUpHit(subscription, slackMs + queueMs, nowMs)) {
         unreachable.add(site);
       }
       if (subscription.isOverdue(Math.max(slackMs / 2, queueMs), awakeMs)) {
@@ -364,6 +360,24 @@ public final class SiteGateway {
       }
     }
     overdue = late;
+  }
+
+  /**
+   * Whether an alert is about to be late for want of the site's report, and the fault is the site's:
+   * it can be reached, its line is idle, and the other sites are on time.
+   */
+  private boolean holdsUpHit(SiteSubscription site, long slackMs, long nowMs) {
+    if (site.closedBeat() >= site.neededBeat
+        || site.closedBeat() >= topology.beatOf(nowMs - Timeouts.LATEST_REPORT_MS - slackMs)
+        || unreachable.contains(site.site.name())) {
+      return false;
+    }
+    long dueBeat = topology.beatOf(nowMs) - 1;
+    long onTime = subscriptions.values().stream().filter(it -> it.closedBeat() >= dueBeat).count();
+    return 2 * onTime >= subscriptions.size()
+        && site.hasIdleLine(clock.awakeMs())
+        && (reached.contains(site.site.name())
+            || clock.awakeMs() - site.sharedMs < topology.beatMs());
   }
 
   /** Brings the sites' lists up to date. The lead also lets entries expire. */

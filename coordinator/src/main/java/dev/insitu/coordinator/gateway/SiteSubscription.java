@@ -47,7 +47,10 @@ public final class SiteSubscription implements ListSender.Line {
   /** When it last had reports or restatements to pass on, or else when it began. */
   long sharedMs;
 
-  /** The last beat that any gateway is known to have had from the site. */
+  /** An owner has said that a likely hit waits for this beat. */
+ long neededBeat = Long.MIN_VALUE;
+
+ /** The last beat that any gateway is known to have had from the site. */
   LongSupplier witnessedBeat = () -> Subscribe.NEVER;
 
   private final String node;
@@ -91,7 +94,10 @@ public final class SiteSubscription implements ListSender.Line {
   /** Until when the site's line may be taken up by a message that it has announced. */
   private long busyUntilMs = Time.MIN_TIME;
 
-  private List<Request> requests = new ArrayList<>();
+  /** Until when its reports may be late because they have filled its line, or lacked credit. */
+ private long fullUntilMs = Time.MIN_TIME;
+
+ private List<Request> requests = new ArrayList<>();
   private long gatheringSinceMs;
   private long catalogSentMs = Time.MIN_TIME;
   private long catalogConfirmedMs = Time.MIN_TIME;
@@ -182,6 +188,11 @@ public final class SiteSubscription implements ListSender.Line {
   /** Whether its leader's messages have come, and only wait for this coordinator. */
   boolean hasUnreadInput() {
     return path.equals(node) && !leader.isEmpty() && network.hasInputFrom(leader);
+  }
+
+  /** Whether a report would have come at once, had the site sent one. */
+  boolean hasIdleLine(long nowMs) {
+    return hasLeader() && nowMs >= Math.max(fullUntilMs, sparedUntilMs) && !hasUnreadInput();
   }
 
   /** For how long an announced message may take up the line. */
@@ -291,7 +302,8 @@ public final class SiteSubscription implements ListSender.Line {
   boolean onOutOfCredit(String from, String via, long beat, long nowMs) {
     if (credit.isWithheld(nowMs)) {
       sharedMs = nowMs;
-      heardBeat = Math.max(heardBeat, beat);
+ fullUntilMs = Math.max(fullUntilMs, nowMs + Timeouts.ALERT_DEADLINE_MS);
+ heardBeat = Math.max(heardBeat, beat);
       reportDueMs = Math.max(reportDueMs, nowMs + Message.OutOfCredit.EVERY_MS);
       askedMs = Math.max(askedMs, reportDueMs);
       return true;
@@ -307,6 +319,8 @@ public final class SiteSubscription implements ListSender.Line {
   /** Allows the time that the slowest line which is planned for needs for a large message. */
   void onAnnouncement(int bytes, long nowMs) {
     busyUntilMs = nowMs + busyMs(bytes);
+    fullUntilMs =
+        Math.min(Math.max(fullUntilMs, nowMs) + 4 * lineMs(bytes), nowMs + MOST_BUSY_MS);
     reportDueMs = Math.max(reportDueMs, busyUntilMs);
     askedMs = askedMs == Time.MAX_TIME ? askedMs : Math.max(askedMs, busyUntilMs);
   }

@@ -5,8 +5,6 @@ import dev.insitu.coordinator.gaps.GapTracker;
 import dev.insitu.coordinator.gateway.SiteGateway;
 import dev.insitu.coordinator.gateway.SiteSubscription;
 import dev.insitu.coordinator.liveness.Assignment;
-import dev.insitu.coordinator.liveness.StalledSites;
-import dev.insitu.coordinator.liveness.UnansweringSites;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.coordinator.overload.OverloadDetector;
 import dev.insitu.coordinator.recovery.RecoveryScheduler;
@@ -59,12 +57,8 @@ public final class ReportReceiver implements SiteGateway.Owner {
   /** The sites that the quota has no room for, and when their gateways were last told so. */
   private final Map<SiteStream, Long> withoutRoom = new LinkedHashMap<>();
 
-  private final StalledSites stalled = new StalledSites();
-  private final UnansweringSites unanswering = new UnansweringSites();
-
-  private IntFunction<String> gatewayOf = position -> "";
+  private final Frontiers frontiers;
   private long nowMs;
-  private long judgedBeat;
 
   public ReportReceiver(
       Topology topology,
@@ -83,7 +77,10 @@ public final class ReportReceiver implements SiteGateway.Owner {
     this.gaps = gaps;
     this.planner = planner;
     this.overload = overload;
-  }
+ this.frontiers = new Frontiers(topology, alertLog, streams, dispatcher, recovery);
+}
+
+ public Frontiers frontiers() { return frontiers; }
 
   public void setTime(long clusterMs) {
     nowMs = clusterMs;
@@ -108,20 +105,13 @@ public final class ReportReceiver implements SiteGateway.Owner {
     SiteStream stream = streams.of(site);
     stream.sharedMs = nowMs;
     if (share instanceof Message.Announcement carried) {
-      stalled.onBusyLine(stream, SiteSubscription.lineMs(carried.bytes()));
+      stream.lineMs += SiteSubscription.lineMs(carried.bytes());
       // A few wide events fill the line as many short ones do, and answers wait behind them.
       stream.busyMs = Math.max(stream.busyMs, nowMs);
       return;
     }
     if (share instanceof Message.OutOfCredit) {
-      // Want of heap is a reason to leave a site out only while it sends the backlog of an outage.
-      if (stream.heard
-          && stream.maySendBacklog(nowMs)
-          && stream.hasStarted()
-          && !keepsUp(stream)
-          && dispatcher.owned() != Shards.NONE) {
-        leaveOut(stream);
-      }
+      frontiers.onOutOfCredit(stream, nowMs);
       return;
     }
     // A deposed leader may have named a lost catalog, which the site can no longer hand over.
@@ -178,91 +168,6 @@ public final class ReportReceiver implements SiteGateway.Owner {
       List.copyOf(busy).forEach(this::drain);
       busy.removeIf(stream -> stream.early.isEmpty());
     }
-  }
-
-  /** Such a site is taken back as one that was unreachable is: when it has caught up. */
-  public void leaveOutStalledSites(Assignment assignment) {
-    gatewayOf = assignment::gatewayOf;
-    long beat = topology.beatOf(nowMs);
-    stalled.poll(dispatcher.delayMs(nowMs), nowMs);
-    if (dispatcher.owned() == Shards.NONE) {
-      stalled.clear();
-    } else if (beat != judgedBeat) {
-      judgedBeat = beat;
-      for (SiteStream stream : stalled.find(streams.all(), assignment, beat, nowMs)) {
-        leaveOut(stream);
-      }
-      unanswering.poll(streams.all(), dispatcher.delayMs(nowMs), beat, nowMs);
-      recovery.forEachLookup(
-          (stream, scan) -> onUnanswered(stream, scan.owedSinceMs(), scan.answeredMs()));
-    }
-  }
-
-  /** A verdict has waited for the site's answer to a pull since this instant. */
-  public void onUnanswered(SiteId site, long sinceMs) {
-    onUnanswered(streams.of(site), sinceMs, sinceMs);
-  }
-
-  private void onUnanswered(SiteStream stream, long askedMs, long progressMs) {
-    if (unanswering.judge(stream, askedMs, progressMs, nowMs)) {
-      leaveOut(stream);
-    }
-  }
-
-  private void leaveOut(SiteStream stream) {
-    streams.setHeard(stream, false, nowMs);
-    dispatcher.onChanged();
-  }
-
-  /**
-   * Leaves the unreachable sites out of verdicts, and takes one back when all of its backlog is
-   * here. A coordinator without shards goes by the owners, so that it starts from what they knew.
-   */
-  public void updateHeard(Set<String> unreachable, Set<String> unheardByOwners) {
-    boolean owner = dispatcher.owned() != Shards.NONE;
-    if (unreachable.isEmpty()
-        && streams.unheard().isEmpty()
-        && (owner || unheardByOwners.isEmpty())) {
-      return;
-    }
-    for (SiteStream stream : streams.all()) {
-      boolean heard =
-          !unreachable.contains(stream.site.name())
-              && (owner
-                  ? stream.heard || hasCaughtUp(stream) && unanswering.mayReturn(stream, nowMs)
-                  : !unheardByOwners.contains(stream.site.name()));
-      if (heard && !stream.heard) {
-        dispatcher.onReturned(stream.site, stream.leftBeat);
-      }
-      if (heard != stream.heard) {
-        streams.setHeard(stream, heard, nowMs);
-        dispatcher.onChanged();
-      }
-      if (!heard) {
-        noteDeparture(stream);
-      }
-    }
-  }
-
-  /** The site may have left long before this coordinator started. */
-  private void noteDeparture(SiteStream stream) {
-    long loggedBeat = alertLog.heardBeat(stream.site.name());
-    if (loggedBeat != Message.Subscribe.NEVER && loggedBeat < topology.beatOf(stream.changedMs)) {
-      stream.leftBeat = loggedBeat;
-    }
-  }
-
-  private boolean hasCaughtUp(SiteStream stream) {
-    return stream.isComplete() && keepsUp(stream) && !stream.isRefused;
-  }
-
-  /** A queue at its gateway, or between that and this coordinator, is not held against a site. */
-  private boolean keepsUp(SiteStream stream) {
-    return isCurrent(stream) || streams.keepsPace(stream, gatewayOf);
-  }
-
-  private boolean isCurrent(SiteStream stream) {
-    return stream.isCurrent(topology.beatOf(nowMs));
   }
 
   private static long catalogOf(Message share) {
@@ -404,7 +309,7 @@ public final class ReportReceiver implements SiteGateway.Owner {
     if (dispatcher.owned() != Shards.NONE) {
       gaps.note(stream, reports.lateMinutes(), nowMs);
     }
-    if (!isCurrent(stream) || reports.statements().size() >= Reports.BULK) {
+    if (!stream.isCurrent(topology.beatOf(nowMs)) || reports.statements().size() >= Reports.BULK) {
       stream.busyMs = Math.max(stream.busyMs, nowMs);
     }
   }

@@ -1,7 +1,7 @@
 package dev.insitu.coordinator.ingress;
 
+import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.evaluation.SitePosition;
-import dev.insitu.coordinator.liveness.StalledSites;
 import dev.insitu.coordinator.recovery.LinePace;
 import dev.insitu.coordinator.recovery.ScanCursor;
 import dev.insitu.coordinator.state.SiteId;
@@ -15,9 +15,6 @@ import java.util.Map;
 
 /** An owner's place in one site's reports, and in the scans that make up for what came before. */
 public final class SiteStream {
-  /** The bulk of a backlog follows the site's return within this time, as the answers to pulls. */
-  private static final long BACKLOG_MS = StalledSites.STALL_MS;
-
   public final SiteId site;
 
   /** Messages that wait for the alert log to reach their catalog. */
@@ -72,8 +69,20 @@ public final class SiteStream {
   /** When its gateway last passed on a message, whatever that was worth. */
   public long sharedMs = Time.MIN_TIME;
 
-  /** Whether it has spoken of a key or moved a rule's watermark in this round. */
-  public boolean worked;
+  /** Whether it has spoken of a key or moved a rule's watermark in this beat. */
+  boolean worked;
+
+  /** Its closed beat when it was last judged. */
+  long judgedBeat = Long.MAX_VALUE;
+
+  /** How much of its present delay its busy line accounts for. */
+  long lineMs;
+
+  /** When it or this coordinator was last behind, so that no answer could be expected. */
+  long excusedMs = Time.MIN_TIME;
+
+  /** When it was last left out for want of an answer. */
+  long barredMs = Time.MIN_TIME;
 
   public int reconnections;
   long reconnectedMs = Time.MIN_TIME;
@@ -117,7 +126,7 @@ public final class SiteStream {
 
   /** Whether the site is unheard, or has only just returned. */
   boolean maySendBacklog(long nowMs) {
-    return !heard || Math.abs(nowMs - changedMs) < BACKLOG_MS;
+    return !heard || Math.abs(nowMs - changedMs) < Timeouts.PATIENCE_MS;
   }
 
   public boolean isCurrent(long nowBeat) {

@@ -1,5 +1,9 @@
 package dev.insitu.coordinator.pull;
 
+import dev.insitu.protocol.bounds.WeightLevel;
+import dev.insitu.coordinator.state.SiteId;
+import java.util.stream.Collectors;
+import java.util.Set;
 import dev.insitu.coordinator.evaluation.Decision;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeyEvaluation;
@@ -61,6 +65,9 @@ public final class SiteRequests {
     }
     owed.noteExhibits(decision, context);
     askForExhibits(key, rule, decision.exhibits());
+    if (decision.isUrgent() && (plan == null || plan.level() == WeightLevel.NONE)) {
+      tellOfLikelyHit(key.state, input, context);
+    }
     if (pull != null) {
       pull.settlesAll =
           !decision.needsBeat() && decision.pending() == null && !key.hasProposed(rule);
@@ -97,6 +104,24 @@ public final class SiteRequests {
       if (owed.background != null && owed.pull != null) {
         owed.pull = owed.pull.continued(key.state, owed.background.member, state.context(), output);
       }
+    }
+  }
+
+  /** A site that is late with its beat is given up sooner if an alert could go without it. */
+  private void tellOfLikelyHit(KeyState key, KeyEvaluation.Input input, EvaluationContext context) {
+    LaneRule rule = input.key().rule();
+    List<PushedEvent> known = input.key().events();
+    if (key.isPaged() || known.isEmpty() || rule.isPreparing() || rule.rule().waitsForAllSites()) {
+      return;
+    }
+    long beat = known.get(known.size() - 1).savedBeat();
+    if (context.hasWatermark() && beat > context.asOfBeat() && context.keepsUp(rule)) {
+      Set<SiteId> parties =
+          key.parties().stream()
+              .filter(KeyState.Party::contributes)
+              .map(party -> party.site)
+              .collect(Collectors.toSet());
+      output.accept(new ShardOutput.HitWaits(beat, context.covered(), parties));
     }
   }
 

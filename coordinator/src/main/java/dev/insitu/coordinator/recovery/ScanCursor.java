@@ -63,8 +63,6 @@ public final class ScanCursor {
   /** When it was first asked, and when it last moved on. Neither is set back by a repeat. */
   private long owedSinceMs = Time.MAX_TIME;
 
-  private long answeredMs = Time.MIN_TIME;
-
   private int reconnections;
   private int tries;
   private int askedBytes;
@@ -201,9 +199,7 @@ public final class ScanCursor {
     return owedSinceMs;
   }
 
-  public long answeredMs() {
-    return answeredMs;
-  }
+  
 
   /** Whether the scan has had to start again before it was finished. */
   public boolean wasSetBack() {
@@ -289,7 +285,6 @@ public final class ScanCursor {
     nextSlot = page.nextSlot();
     nextPart = page.nextPart();
     progressMs = nowMs;
-    answeredMs = nowMs;
     asked &= !page.last();
     if (repeated && page.last()) {
       // A second answer may follow, and must not be taken for a very quick one to the next request.

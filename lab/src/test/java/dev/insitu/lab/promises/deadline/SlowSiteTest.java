@@ -1,0 +1,80 @@
+package dev.insitu.lab.promises.deadline;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.insitu.lab.promises.Stage;
+import dev.insitu.lab.simulator.Machine;
+import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.message.Message;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** s0 answers probes at once, but all its other work is late. See journal/frontiers.md. */
+class SlowSiteTest {
+  private final Stage stage = new Stage(Stage.RULES);
+  private final Set<Message> held = Collections.newSetFromMap(new IdentityHashMap<>());
+
+  @ParameterizedTest
+  @ValueSource(longs = {1_400, 2_500, 4_500})
+  void itDelaysNoMatchElsewhereAndLosesNoneOfItsOwn(long lateMs) {
+    slowDown(lateMs, 8_000);
+    stage.call("s0", 2, 0.9);
+    for (int match = 0; match < 40; match++) {
+      stage.save("s1", List.of("other " + match), 0.9, stage.active().nowMs());
+      stage.save("s2", List.of("other " + match), 0.9, stage.active().nowMs());
+      stage.pass(310);
+    }
+    stage.pass(5_000);
+
+    List<Command.Alert> alerts = stage.alerts().stream().filter(it -> !it.revision()).toList();
+    assertThat(alerts).hasSize(41);
+    assertThat(
+            alerts.stream()
+                .filter(it -> it.key().startsWith("other"))
+                .map(it -> stage.servedMs(it) - it.endMs()))
+        .allMatch(tookMs -> tookMs <= 2_000);
+    assertThat(stage.active().coordinator().unreachable()).isEmpty();
+  }
+
+  @Test
+  void itIsNotNamedWhileOnlyItsOwnMatchWaits() {
+    slowDown(3_000, 3_000);
+    stage.call("s0", 2, 0.9);
+
+    for (int step = 0; step < 100; step++) {
+      stage.pass(50);
+      assertThat(stage.active().coordinator().unreachable()).isEmpty();
+    }
+    assertThat(stage.alerts()).hasSize(1);
+  }
+
+  private void slowDown(long lateMs, long spanMs) {
+    stage.pass(2_010);
+    long endMs = stage.world.timeline.nowMs() + spanMs;
+    for (Machine member : stage.world.sites.get("s0")) {
+      for (Machine to : stage.world.coordinators) {
+        stage.world.fabric.loseBetween(
+            member.name,
+            to.name,
+            message ->
+                hold(member, to, message, Math.min(lateMs, endMs - stage.world.timeline.nowMs())));
+      }
+    }
+  }
+
+  private boolean hold(Machine from, Machine to, Message message, long forMs) {
+    Message content = message instanceof Message.Relay relay ? relay.message() : message;
+    boolean isWork = content instanceof Message.Reports || content instanceof Message.Restatements;
+    if (held.remove(message) || forMs <= 0 || !isWork) {
+      return false;
+    }
+    held.add(message);
+    from.after(forMs, () -> from.send(to.name, message));
+    return true;
+  }
+}
