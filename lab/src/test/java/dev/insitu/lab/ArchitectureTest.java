@@ -1,5 +1,6 @@
 package dev.insitu.lab;
 
+import dev.insitu.rules.Judge;
 import static com.tngtech.archunit.core.domain.JavaCall.Predicates.target;
 import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
@@ -113,11 +114,11 @@ class ArchitectureTest {
         .dependOnClassesThat()
         .resideInAnyPackage(
             "dev.insitu.rules.probability..",
-            "dev.insitu.rules.filters..",
+            "dev.insitu.rules.filters..", "dev.insitu.rules.judge..",
             "dev.insitu.coordinator..")
         .orShould()
         .dependOnClassesThat()
-        .belongToAnyOf(Evaluator.class, Filter.class, Lane.class)
+        .belongToAnyOf(Evaluator.class, Judge.class, Filter.class, Lane.class)
         .check(ALL);
   }
 

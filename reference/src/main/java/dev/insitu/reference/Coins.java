@@ -1,5 +1,6 @@
 package dev.insitu.reference;
 
+import java.util.Arrays;
 import dev.insitu.reference.Model.Bounds;
 
 /** The chance that independent coins, each with its own bias, show enough heads. */
@@ -13,7 +14,11 @@ public final class Coins {
     if (heads <= 0 || heads > coins.length) {
       return heads <= 0 ? 1 : 0;
     }
-    int goal = (int) heads;
+    return Math.min(1, distribution((int) heads, coins)[(int) heads]);
+}
+
+/** The chance of each number of heads up to a goal, which stands for all higher ones too. */
+static double[] distribution(int goal, double[] coins) {
     double[] exactly = new double[goal + 1];
     exactly[0] = 1;
     double reached = 0;
@@ -36,7 +41,10 @@ public final class Coins {
         high--;
       }
     }
-    return Math.min(1, reached);
+    Arrays.fill(exactly, 0, low, 0);
+Arrays.fill(exactly, high + 1, goal, 0);
+exactly[goal] = reached;
+return exactly;
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.insitu.reference;
 
+import org.jspecify.annotations.Nullable;
 import dev.insitu.protocol.message.Command.Exhibit;
 import dev.insitu.rules.Event;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
@@ -18,8 +19,14 @@ public final class SlidingWindow {
   private final LongArrayFIFOQueue amounts = new LongArrayFIFOQueue();
 
   private final long[] supplied;
-  private long newestMs;
+  /** The time of the last event that has made a window. */
+long madeMs = Long.MIN_VALUE;
+
+private long newestMs;
   private long eventsMissing;
+
+/** Only for a {@link JudgedModel}, once the supplies have left some window open. */
+private @Nullable Tracker tracker;
 
   /** The last upper bound, plus all that newer events can have added. Expiry only lowers it. */
   private double ceiling = 1;
@@ -34,6 +41,7 @@ public final class SlidingWindow {
     exhibits.addLast(new Exhibit(seq, event));
     newestMs = event.time();
     eventsMissing--;
+if (tracker != null) { tracker.add(event); }
     amounts.enqueue(event.time());
     double[] supplies = reference.model.supplies(event);
     for (int i = 0; i < supplied.length; i++) {
@@ -47,11 +55,11 @@ public final class SlidingWindow {
     }
   }
 
-  /** Drops the events that are too old for the window with this end. */
-  public void endAt(long endMs) {
-    long startMs = endMs - reference.rule().withinMs();
+  /** Drops the events that are too old for the window whose last instant this is. */
+public void endAt(long lastMs) { long startMs = lastMs - reference.rule().withinMs();
     while (!exhibits.isEmpty() && amounts.firstLong() <= startMs) {
-      exhibits.removeFirst();
+      Exhibit oldest = exhibits.removeFirst();
+if (tracker != null) { tracker.remove(oldest.event()); }
       amounts.dequeueLong();
       for (int i = 0; i < supplied.length; i++) {
         supplied[i] -= amounts.dequeueLong();
@@ -69,7 +77,11 @@ public final class SlidingWindow {
         return false;
       }
     }
-    Model.Bounds bounds = reference.model.decide(events(), reference.target());
+    if (reference.model instanceof JudgedModel judged) {
+  if (tracker == null) { tracker = judged.tracker(); events().forEach(tracker::add); }
+  return tracker.reaches(reference.target(), () -> exhibits.stream().map(Exhibit::event).iterator());
+}
+Model.Bounds bounds = reference.model.decide(events(), reference.target());
     ceiling = bounds.high();
     eventsMissing = bounds.eventsMissing();
     return bounds.low() >= reference.target();

@@ -140,7 +140,7 @@ final class Worlds {
     };
   }
 
-  private static int order(Value left, Value right) {
+  static int order(Value left, Value right) {
     return left instanceof Value.Text text
         ? text.text().compareTo(((Value.Text) right).text())
         : Numbers.compare(left, right);

@@ -4,6 +4,7 @@ import static dev.insitu.rules.EventBlock.MOST_ROWS;
 import static dev.insitu.rules.EventBlock.first;
 import static dev.insitu.rules.EventBlock.next;
 
+import dev.insitu.rules.judge.JudgedEvaluator;
 import dev.insitu.rules.probability.CompoundEvaluator;
 import dev.insitu.rules.probability.HavingEvaluator;
 import dev.insitu.rules.probability.PatternEvaluator;
@@ -14,6 +15,9 @@ import java.util.List;
 /**
  * The exact probability of a rule. Callers choose the events: relevant ones of one key, in time
  * order. Their span is not checked against the rule's WITHIN. Safe for concurrent use.
+ *
+ * <p>More events never lower it. So for a rule that {@linkplain Rule#settles settles} it is only
+ * that of the envelope, and a {@link Judge} gives the rule's own.
  */
 public interface Evaluator {
   static Evaluator of(Rule rule) {
@@ -23,6 +27,8 @@ public interface Evaluator {
       return new CompoundEvaluator(rule, compound);
     } else if (rule.body() instanceof Rule.Sequence sequence) {
       return new SequenceEvaluator(rule, sequence);
+    } else if (rule.body() instanceof Rule.Judged judged) {
+      return new JudgedEvaluator(rule, judged);
     }
     return new PatternEvaluator(rule, (Rule.Pattern) rule.body());
   }

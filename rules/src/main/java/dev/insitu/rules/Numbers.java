@@ -81,7 +81,8 @@ public final class Numbers {
     return whole instanceof Value.Fraction && signum(whole) > 0 ? need : 0;
   }
 
-  static Value add(Value left, Value right, int sign) {
+  /** Subtracts if the sign is -1. */
+  public static Value add(Value left, Value right, int sign) {
     if (left instanceof Value.Int one
         && right instanceof Value.Int other
         && fits(one, 62)
@@ -111,7 +112,8 @@ public final class Numbers {
         : multiply(number, new Value.Int(signum(number)));
   }
 
-  static Value divide(Value left, Value right) {
+  /** Missing if the divisor is 0. */
+  public static Value divide(Value left, Value right) {
     return of(cross(left, right), cross(right, left));
   }
 

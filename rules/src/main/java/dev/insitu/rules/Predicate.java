@@ -77,10 +77,33 @@ public sealed interface Predicate {
     GREATER(">"),
     GREATER_OR_EQUAL(">=");
 
-    final String sign;
+    public final String sign;
 
     Operator(String sign) {
       this.sign = sign;
+    }
+
+    /** The one that says the same with the two sides swapped. */
+    public Operator mirrored() {
+      return switch (this) {
+        case LESS -> GREATER;
+        case LESS_OR_EQUAL -> GREATER_OR_EQUAL;
+        case GREATER -> LESS;
+        case GREATER_OR_EQUAL -> LESS_OR_EQUAL;
+        case EQUAL, NOT_EQUAL -> this;
+      };
+    }
+
+    /** The one that is true of two values where this one is false. */
+    public Operator negated() {
+      return switch (this) {
+        case EQUAL -> NOT_EQUAL;
+        case NOT_EQUAL -> EQUAL;
+        case LESS -> GREATER_OR_EQUAL;
+        case LESS_OR_EQUAL -> GREATER;
+        case GREATER -> LESS_OR_EQUAL;
+        case GREATER_OR_EQUAL -> LESS;
+      };
     }
   }
 }

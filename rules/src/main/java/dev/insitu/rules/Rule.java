@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SortedSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -21,11 +22,11 @@ import java.util.stream.Stream;
  * @param sites the sites that it covers; empty for all
  * @param threshold 1 if the rule gives none
  * @param quietMs the least distance between two alerts of a key; 1 without a QUIET clause
- * @param waitsForAllSites whether it has WAIT FOR ALL SITES, so that no alert leaves out a site
- *     that is cut off. That is off by default because one such site then holds back all of the
- *     rule's alerts. Turn it on where a later revision would come too late to be of use. The gain
- *     was not measured. See journal/review-of-the-cores.md and journal/held-windows-are-pulled.md
- *     for how held matches are listed.
+ * @param waitsForAllSites whether it has WAIT FOR ALL SITES or SETTLE, so that no alert leaves out
+ *     a site that is cut off. That is off by default because one such site then holds back all of
+ *     the rule's alerts. Turn it on where a later revision would come too late to be of use. The
+ *     gain was not measured. See journal/review-of-the-cores.md and
+ *     journal/held-windows-are-pulled.md for how held matches are listed.
  * @param text the CREATE RULE statement, which parses to an equal rule
  * @param totals the aggregates of its HAVING, as alerts show them
  * @param fromNow whether it counts only the events that were saved since it was put
@@ -130,6 +131,15 @@ public record Rule(
   /** A test of certain values between the events of two steps, which are given by position. */
   public record Link(int earlier, int step, Predicate test) {}
 
+  /**
+   * A body that a {@link Judge} decides: any with SETTLE, and arithmetic on aggregates.
+   *
+   * @param envelope holds in every world in which the body does, and no further event can undo it.
+   *     It gives the filters.
+   * @param settleMs how long a window waits for late events; empty without SETTLE
+   */
+  public record Judged(Body envelope, Exact exact, OptionalLong settleMs) implements Body {}
+
   /** An aggregate that must reach {@code atLeast}. COUNT ignores {@code value}. */
   public record Demand(Aggregate aggregate, Predicate.Operand value, long atLeast) {
     public Demand(Aggregate aggregate, int column, long atLeast) {
@@ -219,6 +229,60 @@ public record Rule(
         severity);
   }
 
+  /** Whether it has SETTLE, so that each window is judged once, when it falls due. */
+  public boolean settles() {
+    return body instanceof Judged judged && judged.settleMs().isPresent();
+  }
+
+  /** It is 0 without SETTLE. */
+  public long settleMs() {
+    return body instanceof Judged judged ? judged.settleMs().orElse(0) : 0;
+  }
+
+  /** If so, an event starts each window, which holds that instant and not its end. */
+  public boolean endsInAbsence() {
+    return body instanceof Judged judged
+        && judged.exact() instanceof Exact.Steps steps
+        && steps.endsInAbsence();
+  }
+
+  /** From the event that makes a window to that window's end. */
+  public long leadMs() {
+    return endsInAbsence() ? withinMs : 0;
+  }
+
+  /** The first instant that the window with this end holds. */
+  public long firstMs(long endMs) {
+    return lastMs(endMs) - withinMs + 1;
+  }
+
+  /** The last instant that it holds. */
+  public long lastMs(long endMs) {
+    return endsInAbsence() ? endMs - 1 : endMs;
+  }
+
+  /** A window's events are less than this much older than its end. */
+  public long reachMs() {
+    return 1 - firstMs(0);
+  }
+
+  /** The rule that asks only for the envelope of a {@link Judged} body, or else this one. */
+  public Rule envelope() {
+    return body instanceof Judged judged
+        ? new Rule(
+            name,
+            stream,
+            sites,
+            key,
+            withinMs,
+            judged.envelope(),
+            threshold,
+            quietMs,
+            waitsForAllSites,
+            text)
+        : this;
+  }
+
   /** A short name for the text, for the parts of a rule that would each keep a copy of it. */
   public String fingerprint() {
     try {
@@ -248,6 +312,8 @@ public record Rule(
     } else if (body instanceof Sequence sequence) {
       sequence.steps().forEach(step -> tests.add(step.predicate()));
       sequence.links().forEach(link -> tests.add(link.test()));
+    } else if (body instanceof Judged judged) {
+      judged.exact().operands().forEach(add);
     }
     tests.forEach(test -> Expressions.forEachOperand(test, add));
     return read;

@@ -14,17 +14,35 @@ public final class RuleNotes {
   /** Whole sentences, for a person. */
   public static List<String> of(Rule rule) {
     return Stream.concat(
-            onSums(rule), predicates(rule.body()).flatMap(test -> onRanges(test, rule.stream())))
+            Stream.concat(onFilters(rule), onSums(rule)),
+            predicates(rule.body()).flatMap(test -> onRanges(test, rule.stream())))
         .distinct()
         .toList();
   }
 
+  private static Stream<String> onFilters(Rule rule) {
+    if (!(rule.body() instanceof Rule.Judged judged && judged.exact() instanceof Exact.Totals)) {
+      return Stream.empty();
+    }
+    long need = demands(judged.envelope()).mapToLong(Rule.Demand::atLeast).max().orElse(0);
+    String cause =
+        need == 0
+            ? "the rule gives no filter, so it sends all of its events"
+            : "one event can be a hit, so the rule sends all of its events that could be one";
+    return need > 1
+        ? Stream.empty()
+        : Stream.of(
+            "Warning: "
+                + cause
+                + ". A lower bound, such as COUNT(*) >= 20, would let the sites keep most.");
+  }
+
   private static Stream<String> onSums(Rule rule) {
     BitSet summed = new BitSet();
-    demands(rule.body())
+    demands(rule.envelope().body())
         .filter(demand -> demand.aggregate() == Rule.Aggregate.SUM)
         .forEach(demand -> summed.or(SummedColumns.of(demand.value())));
-    if (summed.isEmpty()) {
+    if (summed.isEmpty() || rule.settles()) {
       return Stream.empty();
     }
     String columns =
@@ -80,6 +98,8 @@ public final class RuleNotes {
     } else if (body instanceof Rule.Compound compound) {
       return Stream.concat(
           Stream.of(compound.where()), compound.goal().bounds().map(Rule.Bound::filter));
+    } else if (body instanceof Rule.Judged judged) {
+      return Stream.concat(judged.exact().relevance().stream(), predicates(judged.envelope()));
     }
     List<Rule.Step> steps =
         body instanceof Rule.Pattern pattern ? pattern.steps() : ((Rule.Sequence) body).steps();

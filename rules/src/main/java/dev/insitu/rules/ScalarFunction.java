@@ -37,6 +37,11 @@ public enum ScalarFunction {
     this.units = units;
   }
 
+  /** Whether it is one of the four operators. */
+  public boolean isArithmetic() {
+    return this == ADD || this == SUBTRACT || this == MULTIPLY || this == DIVIDE;
+  }
+
   /** Neither argument is missing. A function of one argument gets it twice. */
   Value apply(Value first, Value last) {
     return switch (this) {

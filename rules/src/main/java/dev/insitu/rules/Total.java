@@ -6,7 +6,8 @@ package dev.insitu.rules;
  *
  * @param filter the WHERE, and the aggregate's own FILTER
  * @param value what is summed, compared or told apart; COUNT ignores it
- * @param comparison what must hold between the total and the bound, such as {@code >=}
+ * @param comparison what must hold between the total and the bound, such as {@code >=}. It is
+ *     empty, and the bound is NaN, unless the aggregate by itself is compared with a number.
  */
 public record Total(
     String text,
@@ -19,7 +20,10 @@ public record Total(
   public enum Kind {
     COUNT,
     COUNT_DISTINCT,
+    /** Of the positive amounts. */
     SUM,
+    SIGNED_SUM,
+    AVG,
     MIN,
     MAX
   }

@@ -51,10 +51,8 @@ public final class RecordCsv {
 
   /** One of an alert's totals against its bound, in words. */
   public static String total(JsonNode total) {
-    return "%s = %s (needs %s %s)"
-        .formatted(
-            total.get("of").asText(),
-            amount(total.get("expected")),
+    String value = total.get("of").asText() + " = " + amount(total.get("expected"));
+return !total.path("bound").isNumber() ? value : "%s (needs %s %s)" .formatted(value,
             total.get("comparison").asText(),
             total.get("bound").decimalValue().stripTrailingZeros().toPlainString());
   }

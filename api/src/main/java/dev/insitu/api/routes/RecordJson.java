@@ -179,8 +179,7 @@ public final class RecordJson {
       json.writeStartObject();
       json.writeStringField("of", total.of());
       writeFinite(json, "expected", total.expected());
-      json.writeStringField("comparison", total.comparison());
-      writeFinite(json, "bound", total.bound());
+      if (!total.comparison().isEmpty()) { json.writeStringField("comparison", total.comparison()); writeFinite(json, "bound", total.bound()); }
       json.writeEndObject();
     }
     json.writeEndArray();

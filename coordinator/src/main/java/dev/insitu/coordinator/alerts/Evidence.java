@@ -1,5 +1,8 @@
 package dev.insitu.coordinator.alerts;
 
+import java.util.function.IntFunction;
+import dev.insitu.rules.Judge;
+import dev.insitu.rules.PagedList;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.codec.ByteWriter;
 import dev.insitu.protocol.message.Command;
@@ -50,8 +53,21 @@ public final class Evidence {
     return new Shown(chosen, stepsOf(rule, chosen, ranked));
   }
 
-  /**
-   * The step that each of some events plays, which are in time order and hold a match. There are
+  /** The same among all events of a window. Only those tell whether a match has been undone. */
+public static Shown selectFromWhole(LaneRule rule, List<Command.Exhibit> window, WorkBudget work) {
+  List<Judge.Role> match = rule.judge().match(PagedList.map(window, Command.Exhibit::event), work);
+  return match.isEmpty() ? select(rule, window, work) : ofMatch(match, window::get);
+}
+
+/** Just the events of a match, which the function gives by their positions. */
+public static Shown ofMatch(List<Judge.Role> match, IntFunction<Command.Exhibit> exhibits) {
+  return new Shown(
+      fitting(match.stream().map(role -> exhibits.apply(role.position())), match.size()),
+      match.stream().map(Judge.Role::step).toList());
+}
+
+/**
+ * The step that each of some events plays, which are in time order and hold a match. There are
    * none unless the rule is a pattern.
    */
   public static List<String> stepsOf(

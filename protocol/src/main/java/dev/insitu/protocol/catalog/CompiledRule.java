@@ -1,5 +1,6 @@
 package dev.insitu.protocol.catalog;
 
+import dev.insitu.rules.Judge;
 import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Filter;
 import dev.insitu.rules.Rule;
@@ -22,6 +23,7 @@ final class CompiledRule {
 
   // Compiled at their first use. Threads that race for one compile equal ones.
   private volatile @Nullable Cost cost;
+private volatile @Nullable Judge judge;
 
   private volatile @Nullable Summarizer summarizer;
   private volatile @Nullable PartialTest partialTest;
@@ -29,7 +31,7 @@ final class CompiledRule {
   CompiledRule(Rule rule) {
     this.rule = rule;
     this.evaluator = Evaluator.of(rule);
-    this.patternEvidence = PatternEvidence.of(rule, evaluator);
+    this.patternEvidence = PatternEvidence.of(rule.envelope(), evaluator);
     this.filters = Filter.of(rule);
   }
 
@@ -42,7 +44,13 @@ final class CompiledRule {
     return known;
   }
 
-  Cost cost() {
+  Judge judge() {
+ Judge known = judge;
+ if (known == null) { known = rule.body() instanceof Rule.Judged ? Judge.of(rule) : Judge.of(evaluator); judge = known; }
+ return known;
+}
+
+Cost cost() {
     Cost known = cost;
     if (known == null) {
       known = Cost.of(rule);

@@ -1,5 +1,6 @@
 package dev.insitu.protocol.catalog;
 
+import dev.insitu.rules.Judge;
 import dev.insitu.protocol.bounds.Terms;
 import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.clock.Time;
@@ -38,6 +39,7 @@ public final class LaneRule {
   private final LaneSpec.Member spec;
   private final Rule rule;
   private final long triedSinceMs;
+private final long reachMs;
   private final Evaluator evaluator;
   private final CompiledRule compiled;
   private final List<Filter> filters;
@@ -55,6 +57,7 @@ public final class LaneRule {
     this.triedSinceMs = triedSinceMs;
     this.spec = spec;
     this.rule = rule;
+this.reachMs = rule.reachMs();
     this.compiled = compiled;
     this.evaluator = compiled.evaluator;
     this.filters = compiled.filters;
@@ -124,15 +127,16 @@ public final class LaneRule {
     return spec.untilMs();
   }
 
-  public long withinMs() {
-    return rule.withinMs();
-  }
+  /** A window's events are less than this much older than its end. See {@link Rule#reachMs}. */
+public long withinMs() { return reachMs; }
 
   public Evaluator evaluator() {
     return evaluator;
   }
 
-  public Relevance relevance() {
+  public Judge judge() { return compiled.judge(); }
+
+public Relevance relevance() {
     return relevance;
   }
 

@@ -35,6 +35,6 @@ final class AnyEventFilter implements Filter {
 
   @Override
   public String describe() {
-    return "the demands always hold, so every relevant event is a hit and weighs 1";
+    return "no lower bound can fail, so every relevant event may be a hit and weighs 1";
   }
 }

@@ -17,7 +17,7 @@ public final class Filters {
    * need, the less of it an ordinary event is likely to meet.
    */
   public static List<Filter> of(Rule rule) {
-    if (rule.body() instanceof Rule.Compound || rule.body() instanceof Rule.Sequence) {
+    if (!(rule.body() instanceof Rule.Having || rule.body() instanceof Rule.Pattern)) {
       Evaluator evaluator = Evaluator.of(rule);
       List<Filter> implied =
           ImpliedRules.of(rule.stream(), rule.body()).stream()

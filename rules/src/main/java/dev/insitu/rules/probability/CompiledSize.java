@@ -1,5 +1,6 @@
 package dev.insitu.rules.probability;
 
+import dev.insitu.rules.Exact;
 import dev.insitu.rules.Expressions;
 import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Rule;
@@ -29,6 +30,14 @@ public final class CompiledSize {
           .sum();
     } else if (body instanceof Rule.Pattern pattern) {
       return pattern.steps().stream().mapToLong(step -> part(step.predicate())).sum();
+    } else if (body instanceof Rule.Judged judged) {
+      long parts =
+          judged.exact() instanceof Exact.Totals totals
+              ? totals.aggregations().size()
+              : judged.exact().relevance().size();
+      return tests(judged.envelope())
+          + TESTS_A_PART * parts
+          + judged.exact().operands().flatMap(Expressions::leaves).count() / 2;
     }
     Rule.Sequence sequence = (Rule.Sequence) body;
     long tests = sequence.steps().stream().mapToLong(step -> part(step.predicate())).sum();

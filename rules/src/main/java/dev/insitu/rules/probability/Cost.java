@@ -1,6 +1,8 @@
 package dev.insitu.rules.probability;
 
+import dev.insitu.rules.Aggregation;
 import dev.insitu.rules.Event;
+import dev.insitu.rules.Exact;
 import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Rule.Demand;
@@ -68,6 +70,9 @@ public final class Cost {
       sequence.links().forEach(link -> tests.add(new Odds(stream, List.of(), link.test())));
       UncertainPair.of(stream, List.of(), sequence).ifPresent(pair -> tests.add(pair.odds()));
       addImplied(body);
+    } else if (body instanceof Rule.Judged judged) {
+      addJudged(judged.exact());
+      addImplied(body);
     } else {
       ((Rule.Pattern) body)
           .steps().stream()
@@ -93,6 +98,25 @@ public final class Cost {
         .bounds()
         .filter(bound -> CompoundEvaluator.isUncertain(stream, body, bound))
         .toList();
+  }
+
+  /** A judge settles all columns together, but for those that only the WHERE reads. */
+  private void addJudged(Exact exact) {
+    exact.relevance().stream()
+        .distinct()
+        .forEach(test -> tests.add(new Odds(stream, List.of(), test)));
+    if (exact instanceof Exact.Totals totals) {
+      tests.add(
+          new Odds(
+              stream,
+              List.of(),
+              totals.where(),
+              totals.aggregations().stream().flatMap(Aggregation::operands).toList()));
+    } else {
+      tests.add(
+          new Odds(
+              stream, List.of(), new Predicate.Always(), exact.operands().distinct().toList()));
+    }
   }
 
   private void addImplied(Rule.Body body) {
@@ -125,6 +149,13 @@ public final class Cost {
    * include some tens of bytes for each event and total.
    */
   public static long windowBytes(Rule rule) {
+    if (rule.body() instanceof Rule.Judged judged) {
+      double cells =
+          judged.exact() instanceof Exact.Totals totals
+              ? TableSize.cells(totals.aggregations())
+              : 0;
+      return windowBytes(rule.envelope()) + TableSize.bytes(cells);
+    }
     List<Demand> binding =
         rule.body() instanceof Rule.Having having ? Demands.binding(having.demands()) : List.of();
     long states = (long) states(binding);

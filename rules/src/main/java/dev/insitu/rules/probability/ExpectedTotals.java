@@ -7,6 +7,7 @@ import dev.insitu.rules.Rule;
 import dev.insitu.rules.Total;
 import dev.insitu.rules.Value;
 import dev.insitu.rules.WorkBudget;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -15,8 +16,8 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
- * The mean of each of a rule's {@link Total}s over all possible worlds. That of a MIN or a MAX is
- * over the worlds in which it has a value. Safe for concurrent use.
+ * The mean of each of a rule's {@link Total}s over all possible worlds. That of an AVG, a MIN or a
+ * MAX is over the worlds in which it has a value. Safe for concurrent use.
  */
 public final class ExpectedTotals {
   /** A total remembers at most so many different values, since a window may outgrow the heap. */
@@ -50,7 +51,7 @@ public final class ExpectedTotals {
   public Result over(List<Event> events, long mostUnits, WorkBudget work) {
     Mean[] means = new Mean[totals.size()];
     for (int i = 0; i < means.length; i++) {
-      means[i] = newMean(totals.get(i), odds.get(i));
+      means[i] = newMean(totals.get(i), odds.get(i), work);
     }
     boolean complete = true;
     long units = 0;
@@ -72,9 +73,10 @@ public final class ExpectedTotals {
     return new Result(List.of(means).stream().map(Mean::value).toList(), complete);
   }
 
-  private static Mean newMean(Total total, Odds odds) {
+  private static Mean newMean(Total total, Odds odds, WorkBudget work) {
     return switch (total.kind()) {
-      case COUNT, SUM -> new Additive(total, odds);
+      case COUNT, SUM, SIGNED_SUM -> new Additive(total, odds);
+      case AVG -> new Average(total, odds, work);
       case COUNT_DISTINCT -> new Distinct(total, odds);
       case MIN, MAX -> new Extreme(total, odds);
     };
@@ -101,12 +103,81 @@ public final class ExpectedTotals {
         return 1;
       }
       Value value = Expressions.evaluate(total.value(), world);
-      return value instanceof Value.Absent ? 0 : Math.max(0, Numbers.toDouble(value));
+      double amount = value instanceof Value.Absent ? 0 : Numbers.toDouble(value);
+      return total.kind() == Total.Kind.SUM ? Math.max(0, amount) : amount;
     }
 
     @Override
     public double value() {
       return sum;
+    }
+  }
+
+  /** For each likely number of values, it keeps its chance, and the sum times that chance. */
+  private static final class Average implements Mean {
+    private static final double NEGLIGIBLE = 1e-18;
+
+    private final Total total;
+    private final Odds odds;
+    private final WorkBudget work;
+    private double[] chances = {1};
+    private double[] sums = {0};
+    private int fewest;
+
+    Average(Total total, Odds odds, WorkBudget work) {
+      this.total = total;
+      this.odds = odds;
+      this.work = work;
+    }
+
+    @Override
+    public boolean add(Event event) {
+      double[] own = {0, 0};
+      odds.forEachWay(
+          event,
+          (chance, world) -> {
+            Value value = Expressions.evaluate(total.value(), world);
+            if (!(value instanceof Value.Absent)) {
+              own[0] += chance;
+              own[1] += chance * Numbers.toDouble(value);
+            }
+          });
+      add(Math.min(1, own[0]), own[1]);
+      return true;
+    }
+
+    private void add(double counts, double mean) {
+      work.charge(4L * chances.length);
+      double[] laterChances = new double[chances.length + 1];
+      double[] laterSums = new double[chances.length + 1];
+      for (int i = 0; i < chances.length; i++) {
+        laterChances[i] += chances[i] * (1 - counts);
+        laterSums[i] += sums[i] * (1 - counts);
+        laterChances[i + 1] = chances[i] * counts;
+        laterSums[i + 1] = sums[i] * counts + chances[i] * mean;
+      }
+      int from = 0;
+      int until = laterChances.length;
+      while (laterChances[from] < NEGLIGIBLE) {
+        from++;
+      }
+      while (until > from + 2 && laterChances[until - 1] < NEGLIGIBLE) {
+        until--;
+      }
+      chances = Arrays.copyOfRange(laterChances, from, until);
+      sums = Arrays.copyOfRange(laterSums, from, until);
+      fewest += from;
+    }
+
+    @Override
+    public double value() {
+      double weight = 0;
+      double sum = 0;
+      for (int i = fewest == 0 ? 1 : 0; i < chances.length; i++) {
+        weight += chances[i];
+        sum += sums[i] / (fewest + i);
+      }
+      return sum / weight;
     }
   }
 

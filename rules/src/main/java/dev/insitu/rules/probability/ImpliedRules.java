@@ -1,5 +1,6 @@
 package dev.insitu.rules.probability;
 
+import dev.insitu.rules.Exact;
 import dev.insitu.rules.Expressions;
 import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Predicate.ColumnRef;
@@ -35,6 +36,10 @@ public final class ImpliedRules {
   public static List<List<Bound>> of(Schema stream, Rule.Body body) {
     if (body instanceof Rule.Compound compound) {
       return ofGoal(compound.where(), compound.goal());
+    } else if (body instanceof Rule.Judged judged) {
+      return of(
+          stream,
+          judged.exact() instanceof Exact.Steps steps ? steps.sequence() : judged.envelope());
     }
     Rule.Sequence sequence = (Rule.Sequence) body;
     List<Bound> bounds = new ArrayList<>();
@@ -57,9 +62,11 @@ public final class ImpliedRules {
         bound.filter() instanceof Predicate.Or either
             ? List.of(either, either.left(), either.right())
             : List.of(bound.filter());
-    return passing.contains(new Predicate.Always())
-        || ((Rule.Sequence) body)
-            .steps().stream().allMatch(step -> passing.contains(step.predicate()));
+    List<Predicate> relevant =
+        body instanceof Rule.Judged judged
+            ? judged.exact().relevance()
+            : ((Rule.Sequence) body).steps().stream().map(Rule.Step::predicate).toList();
+    return passing.contains(new Predicate.Always()) || passing.containsAll(relevant);
   }
 
   /** The rule that asks only for this bound. */

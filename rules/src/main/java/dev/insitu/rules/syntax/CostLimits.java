@@ -30,8 +30,9 @@ final class CostLimits {
     return cost.states() <= Cost.MOST_STATES && cost.rows() <= Cost.MOST_ROWS;
   }
 
-  static void checkTable(ParserRuleContext place, Rule.Body body, Cost cost) {
-    if (cost.states() > Cost.MOST_STATES) {
+  /** The rows are the combinations of the bounds that {@code which} names. */
+  static void checkTable(ParserRuleContext place, String which, double states, double rows) {
+    if (states > Cost.MOST_STATES) {
       throw Mistakes.at(
               place,
               String.format(
@@ -39,14 +40,11 @@ final class CostLimits {
               "the bounds multiply: lower or remove one, or sum in coarser units")
           .asTooCostly();
     }
-    if (cost.rows() > Cost.MOST_ROWS) {
+    if (rows > Cost.MOST_ROWS) {
       throw Mistakes.at(
               place,
               String.format(
-                  Locale.ROOT,
-                  "the bounds %s multiply to more than %,d",
-                  body instanceof Rule.Having ? "besides the highest" : "on uncertain totals",
-                  Cost.MOST_ROWS),
+                  Locale.ROOT, "the bounds %s multiply to more than %,d", which, Cost.MOST_ROWS),
               "lower or remove one, or sum in coarser units")
           .asTooCostly();
     }

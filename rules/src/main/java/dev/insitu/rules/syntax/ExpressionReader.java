@@ -52,6 +52,7 @@ final class ExpressionReader {
   private final Scope scope;
   private @Nullable String step;
   private boolean ignoresSteps;
+  private @Nullable AggregateReader aggregates;
   private final List<NameContext> otherSteps = new ArrayList<>();
 
   ExpressionReader(Scope scope) {
@@ -62,6 +63,13 @@ final class ExpressionReader {
   static ExpressionReader ofOneEvent(Scope scope) {
     ExpressionReader reader = new ExpressionReader(scope);
     reader.ignoresSteps = true;
+    return reader;
+  }
+
+  /** A reader of a HAVING, in which columns stand only inside aggregates. */
+  static ExpressionReader ofTotals(Scope totals, AggregateReader aggregates) {
+    ExpressionReader reader = new ExpressionReader(totals);
+    reader.aggregates = aggregates;
     return reader;
   }
 
@@ -143,6 +151,13 @@ final class ExpressionReader {
       return Typed.constant(term, new Value.Text(Literals.text(term.STRING())));
     } else if (term.first == null) {
       return new Typed(term, new Literal(new Value.Int(term.TRUE() == null ? 0 : 1)), Kind.TRUTH);
+    } else if (aggregates != null && AGGREGATES.contains(function(term))) {
+      return aggregates.read(term);
+    } else if (aggregates != null && term.arguments() == null) {
+      throw Mistakes.at(
+          term,
+          Mistakes.quote(term) + " is not inside an aggregate",
+          "take its SUM, AVG, MIN or MAX, or test single events in WHERE");
     }
     return term.arguments() == null ? column(term) : call(term);
   }
@@ -183,7 +198,7 @@ final class ExpressionReader {
         });
   }
 
-  private static Typed arithmetic(
+  static Typed arithmetic(
       ParserRuleContext place, Typed left, ScalarFunction function, Typed right) {
     Operand result =
         Expressions.call(
@@ -233,8 +248,8 @@ final class ExpressionReader {
     if (AGGREGATES.contains(name)) {
       throw Mistakes.at(
           term,
-          name + " can only be compared with a constant, in HAVING",
-          "write a bound such as COUNT(*) >= 10; " + Mistakes.NEEDS_SETTLE.formatted("a ratio"));
+          name + " can stand only in HAVING, and not inside another aggregate",
+          "write a bound there, such as COUNT(*) >= 10");
     }
     List<Kind> parameters = PARAMETERS.get(name);
     if (parameters == null) {

@@ -27,11 +27,16 @@ import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.antlr.v4.runtime.tree.ParseTree;
 import org.jspecify.annotations.Nullable;
 
-/** Checks a WHERE and a HAVING, and refuses what could not be evaluated in bounded time. */
+/**
+ * Checks a WHERE and a HAVING of plain lower bounds, and leaves any other to the {@link
+ * TotalsReader}.
+ */
 final class HavingReader {
   private static final int MOST_DEMANDS = 100;
   private static final int LONGEST_SHOWN = 120;
@@ -42,11 +47,11 @@ final class HavingReader {
   private final PredicateReader predicates;
   private final Predicate where;
   private final Set<Predicate.Operand> uncertainlyCounted = new HashSet<>();
-  private final Consumer<Total> totals;
+  private final List<Total> totals = new ArrayList<>();
   private int demands;
+  private boolean sumsQuotients;
 
-  private HavingReader(Scope scope, @Nullable PredicateContext where, Consumer<Total> totals) {
-    this.totals = totals;
+  private HavingReader(Scope scope, @Nullable PredicateContext where) {
     this.scope = scope;
     this.expressions = new ExpressionReader(scope);
     this.predicates = new PredicateReader(scope, expressions);
@@ -54,15 +59,55 @@ final class HavingReader {
   }
 
   /** Hands on each aggregate as it is written, too. */
-  static Rule.Body read(HavingContext having, Scope scope, Consumer<Total> totals) {
-    HavingReader reader = new HavingReader(scope, having.where, totals);
+  static Rule.Body read(
+      HavingContext having, Scope scope, OptionalLong settleMs, Consumer<Total> totals) {
+    if (settleMs.isPresent() || hasArithmetic(having.goal)) {
+      return TotalsReader.read(having, scope, settleMs, totals);
+    }
+    HavingReader reader = new HavingReader(scope, having.where);
     Goal goal = reader.goal(having.goal, false);
+    if (reader.sumsQuotients) {
+      return TotalsReader.read(having, scope, settleMs, totals);
+    }
+    reader.totals.forEach(totals);
     CostLimits.checkSize(having, new Rule.Compound(reader.where, goal));
     Rule.Body body = reader.body(goal);
     Cost cost = new Cost(scope.stream(), body);
-    CostLimits.checkTable(having.goal, body, cost);
+    CostLimits.checkTable(
+        having.goal,
+        body instanceof Rule.Having ? "besides the highest" : "on uncertain totals",
+        cost.states(),
+        cost.rows());
     CostLimits.checkEvent(having, cost);
     return body;
+  }
+
+  /** Whether some test has an aggregate inside an expression, or more than one. */
+  private static boolean hasArithmetic(PredicateContext goal) {
+    return goal.conjunction().stream()
+        .flatMap(it -> it.negation().stream())
+        .map(NegationContext::test)
+        .anyMatch(HavingReader::hasArithmetic);
+  }
+
+  private static boolean hasArithmetic(TestContext test) {
+    PredicateContext inner = PredicateReader.inner(test);
+    return inner != null
+        ? hasArithmetic(inner)
+        : aggregatesIn(test)
+            > (test.sum().stream().anyMatch(it -> aggregateOf(it) != null) ? 1 : 0);
+  }
+
+  private static int aggregatesIn(ParseTree tree) {
+    if (tree instanceof PrimaryContext term
+        && ExpressionReader.AGGREGATES.contains(ExpressionReader.function(term))) {
+      return 1;
+    }
+    int count = 0;
+    for (int i = 0; i < tree.getChildCount(); i++) {
+      count += aggregatesIn(tree.getChild(i));
+    }
+    return count;
   }
 
   /** The simple form is the faster one. Certain totals that outgrow its table need none. */
@@ -135,7 +180,7 @@ final class HavingReader {
     Operator operator = operator(test, name.equals("MIN"), mirrored, negated);
     String text = (negated ? "NOT " : "") + Mistakes.source(test);
     Bound bound = bound(call, operator, limit, text);
-    totals.accept(total(call, operator, limit, bound));
+    totals.add(total(call, operator, limit, bound));
     return bound;
   }
 
@@ -152,19 +197,19 @@ final class HavingReader {
       filter = Predicate.both(where, predicates.read(call.arguments().predicate()));
     }
     return new Total(
-        shown(name + Mistakes.source(call).substring(name.length()).stripLeading()),
+        shown(call),
         kind,
         filter,
         name.equals("COUNT")
             ? bound.demand().value()
             : expressions.read(call.arguments().sum(0)).operand(),
-        switch (operator) {
-          case GREATER -> ">";
-          case LESS -> "<";
-          case LESS_OR_EQUAL -> "<=";
-          default -> ">=";
-        },
+        operator.sign,
         Numbers.toDouble(((Literal) limit.operand()).value()));
+  }
+
+  static String shown(PrimaryContext call) {
+    String name = ExpressionReader.function(call);
+    return shown(name + Mistakes.source(call).substring(name.length()).stripLeading());
   }
 
   /** Every alert carries it, so it is one short line. */
@@ -202,7 +247,8 @@ final class HavingReader {
     return above ? Operator.GREATER_OR_EQUAL : Operator.LESS_OR_EQUAL;
   }
 
-  private Bound bound(PrimaryContext call, Operator operator, Typed limit, String text) {
+  /** Those of an aggregate. */
+  static ArgumentsContext arguments(PrimaryContext call) {
     String name = ExpressionReader.function(call);
     ArgumentsContext arguments = call.arguments();
     boolean distinct = arguments.DISTINCT() != null;
@@ -211,6 +257,12 @@ final class HavingReader {
       throw Mistakes.at(
           arguments, name + " takes one expression", "only COUNT also takes * or DISTINCT");
     }
+    return arguments;
+  }
+
+  private Bound bound(PrimaryContext call, Operator operator, Typed limit, String text) {
+    String name = ExpressionReader.function(call);
+    ArgumentsContext arguments = arguments(call);
     Predicate filter = predicates.read(arguments.predicate());
     Typed value = arguments.star == null ? expressions.read(arguments.sum(0)) : null;
     if (value != null && name.startsWith("M")) {
@@ -218,13 +270,19 @@ final class HavingReader {
       return new Bound(Predicate.both(filter, beyond), ONE_EVENT, text);
     }
     if (value != null && name.equals("SUM")) {
+      requireSummable(
+          value,
+          scope.isCertain(Predicate.both(where, filter)) && scope.isCertain(value.operand()),
+          false);
+      sumsQuotients |= value.denominator().signum() == 0;
       Predicate.Operand whole = summed(value);
       long need = need(operator, limit, value.denominator());
       return new Bound(filter, new Demand(Aggregate.SUM, whole, need), text);
     }
     long need = need(operator, limit, BigInteger.ONE);
-    if (value != null && distinct) {
-      Predicate.Operand counted = counted(call, value, filter);
+    if (value != null && arguments.DISTINCT() != null) {
+      Predicate.Operand counted =
+          counted(call, value, Predicate.both(where, filter), scope, uncertainlyCounted);
       return new Bound(filter, new Demand(Aggregate.COUNT_DISTINCT, counted, need), text);
     }
     if (value != null) {
@@ -252,23 +310,26 @@ final class HavingReader {
     return need.max(BigInteger.ZERO).longValueExact();
   }
 
-  /** The expression in units that make it whole. */
-  private Predicate.Operand summed(Typed value) {
+  static void requireSummable(Typed value, boolean isCertain, boolean settles) {
     String text = Mistakes.quote(value.place());
     if (value.kind() != Kind.NUMBER) {
       throw Mistakes.at(
           value.place(), text + " is not a number", "sum an INT, a DECIMAL or an UNCERTAIN INT");
-    } else if (value.denominator().signum() == 0) {
+    } else if (value.denominator().signum() == 0 && !isCertain) {
       throw Mistakes.at(
           value.place(),
-          text + " can't be summed exactly",
+          text + " can't be summed exactly over uncertain events",
           "take no root, and divide only by constants");
-    } else if (value.mayBeNegative()) {
+    } else if (value.mayBeNegative() && !settles) {
       throw Mistakes.at(
           value.place(),
           text + " may be negative, so a late event could undo the alert",
           "sum ABS(...) of it; " + Mistakes.NEEDS_SETTLE.formatted("a sum that can fall"));
     }
+  }
+
+  /** The expression in units that make it whole. */
+  private Predicate.Operand summed(Typed value) {
     for (int column : SummedColumns.of(value.operand()).stream().toArray()) {
       if (scope.declaration(column).fallback() instanceof Value.Int fallback
           && fallback.number() < 0) {
@@ -281,7 +342,15 @@ final class HavingReader {
     return Expressions.times(value.operand(), value.denominator());
   }
 
-  private Predicate.Operand counted(PrimaryContext call, Typed value, Predicate filter) {
+  /**
+   * What a COUNT(DISTINCT) tells apart. It joins the set unless the events that pass are certain.
+   */
+  static Predicate.Operand counted(
+      PrimaryContext call,
+      Typed value,
+      Predicate passing,
+      Scope scope,
+      Set<Predicate.Operand> uncertainlyCounted) {
     if (!scope.isCertain(value.operand())) {
       throw Mistakes.at(
               value.place(),
@@ -292,7 +361,7 @@ final class HavingReader {
     }
     Predicate.Operand counted =
         Expressions.times(value.operand(), value.denominator().max(BigInteger.ONE));
-    if (!scope.isCertain(Predicate.both(where, filter))
+    if (!scope.isCertain(passing)
         && uncertainlyCounted.add(counted)
         && uncertainlyCounted.size() > 1) {
       throw Mistakes.at(

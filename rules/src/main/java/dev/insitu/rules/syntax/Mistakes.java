@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 /** Explains mistakes to the person who wrote the rule, and stops the parser at the first one. */
 final class Mistakes extends BaseErrorListener {
   /** The end of a hint about something that a late event can undo. */
-  static final String NEEDS_SETTLE = "%s needs SETTLE, which is not available yet";
+  static final String NEEDS_SETTLE =
+      "%s needs SETTLE, as in SETTLE 10 SECONDS, which goes before QUIET";
 
   private static final int LONGEST_QUOTE = 40;
 

@@ -1,5 +1,6 @@
 package dev.insitu.rules.syntax;
 
+import dev.insitu.rules.Exact;
 import dev.insitu.rules.Expressions;
 import dev.insitu.rules.Join;
 import dev.insitu.rules.Predicate;
@@ -17,8 +18,11 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks a PATTERN, and refuses what could not be evaluated in bounded time. */
@@ -27,6 +31,8 @@ final class PatternReader {
 
   /** The sets of steps that may have been taken so far can be in 167 states for four steps. */
   private static final int MOST_PERMUTED = 4;
+
+  private static final int MOST_FRAGILE = 16;
 
   /** A definition: what it asks of its own event, and what it compares with an earlier step. */
   private record Definition(
@@ -39,20 +45,24 @@ final class PatternReader {
   private final List<List<Step>> stages = new ArrayList<>();
   private final List<Step> steps = new ArrayList<>();
 
-  private PatternReader(Scope scope) {
+  private final List<Exact.Absence> absences = new ArrayList<>();
+  private final OptionalLong settleMs;
+
+  private PatternReader(Scope scope, OptionalLong settleMs) {
+    this.settleMs = settleMs;
     this.scope = scope;
     this.expressions = new ExpressionReader(scope);
     this.predicates = new PredicateReader(scope, expressions);
   }
 
-  static Rule.Body read(PatternContext pattern, Scope scope) {
-    if (pattern.STRICT() != null) {
+  static Rule.Body read(PatternContext pattern, Scope scope, OptionalLong settleMs) {
+    if (pattern.STRICT() != null && settleMs.isEmpty()) {
       throw Mistakes.at(
           pattern,
           "a late event can undo a strict order",
           Mistakes.NEEDS_SETTLE.formatted("STRICT"));
     }
-    Rule.Body body = new PatternReader(scope).body(pattern);
+    Rule.Body body = new PatternReader(scope, settleMs).body(pattern);
     CostLimits.checkSize(pattern, body);
     CostLimits.checkEvent(
         pattern.definition().isEmpty() ? pattern : pattern.definition(0),
@@ -72,17 +82,50 @@ final class PatternReader {
     pattern.stage().forEach(this::add);
     definitions.forEach(
         (name, definition) -> {
-          if (positionsOf(name).isEmpty()) {
+          if (positionsOf(name).isEmpty()
+              && absences.stream().noneMatch(it -> it.step().name().equals(name))) {
             throw Mistakes.at(
                 definition.place(),
                 "step " + name + " is never used",
                 "add it to PATTERN, or remove it");
           }
         });
-    List<Link> links = links();
-    return links.isEmpty() && stages.size() == steps.size()
-        ? new Rule.Pattern(List.copyOf(steps))
-        : new Rule.Sequence(List.copyOf(stages), links);
+    boolean strict = pattern.STRICT() != null;
+    Rule.Sequence sequence =
+        new Rule.Sequence(List.copyOf(stages), links(strict || !absences.isEmpty()));
+    Rule.Body positive =
+        sequence.links().isEmpty() && stages.size() == steps.size()
+            ? new Rule.Pattern(List.copyOf(steps))
+            : sequence;
+    if (settleMs.isEmpty()) {
+      return positive;
+    }
+    Exact.Steps exact = new Exact.Steps(sequence, List.copyOf(absences), strict);
+    if (fragileMatches(strict) > MOST_FRAGILE && !exact.operands().allMatch(scope::isCertain)) {
+      throw Mistakes.at(
+              pattern,
+              "over "
+                  + MOST_FRAGILE
+                  + " partial matches could each be undone or not, in every combination of the uncertain events",
+              strict
+                  ? "use fewer steps, or test only certain columns"
+                  : "use fewer negated steps, or test only certain columns")
+          .asTooCostly();
+    }
+    return new Rule.Judged(positive, exact, settleMs);
+  }
+
+  /**
+   * How many partial matches a later event can end. Those of a first step that repeats go together.
+   */
+  private long fragileMatches(boolean strict) {
+    return strict
+        ? stages.stream()
+                .dropWhile(List.of(steps.get(0))::equals)
+                .mapToLong(stage -> (1L << stage.size()) - 1)
+                .sum()
+            + absences.size()
+        : absences.size();
   }
 
   private Definition define(DefinitionContext definition) {
@@ -127,8 +170,8 @@ final class PatternReader {
 
   private void add(StageContext stage) {
     if (stage.NOT() != null) {
-      throw Mistakes.at(
-          stage, "a late event can undo an absence", Mistakes.NEEDS_SETTLE.formatted("NOT"));
+      addAbsence(stage);
+      return;
     }
     if (stage.name().size() > MOST_PERMUTED) {
       throw Mistakes.at(
@@ -154,24 +197,87 @@ final class PatternReader {
     }
   }
 
+  private void addAbsence(StageContext stage) {
+    if (stages.isEmpty()) {
+      throw Mistakes.at(
+          stage,
+          "a pattern can't begin with NOT",
+          "put a step before it, or count with HAVING COUNT(*) FILTER (WHERE ...) = 0");
+    } else if (stage.PERMUTE() != null
+        || (stage.repeats != null && Literals.wholeNumber(stage.repeats) != 1)) {
+      throw Mistakes.at(
+          stage, "NOT takes a single step", "define one step that joins the tests with OR");
+    } else if (absences.stream().anyMatch(it -> it.stage() == stages.size())) {
+      throw Mistakes.at(
+          stage,
+          "a pattern can't have two NOT in a row",
+          "define one step that joins both tests with OR");
+    } else if (settleMs.isEmpty()) {
+      throw Mistakes.at(
+          stage, "a late event can undo an absence", Mistakes.NEEDS_SETTLE.formatted("NOT"));
+    }
+    absences.add(new Exact.Absence(stages.size(), step(stage.name(0).getText()), Optional.empty()));
+  }
+
   /** A step that is not defined matches any event. */
   private Step step(String name) {
     Definition definition = definitions.get(name);
     return new Step(name, definition == null ? new Predicate.Always() : definition.own());
   }
 
-  private List<Link> links() {
-    List<Link> links = new ArrayList<>();
-    for (int step = 0; step < steps.size(); step++) {
-      Definition definition = definitions.get(steps.get(step).name());
-      NameContext name = definition == null ? null : definition.earlier();
-      if (definition != null && name != null) {
-        Link link = new Link(earlier(name, step), step, definition.link());
-        requireTractable(name, link, links);
-        links.add(link);
+  /**
+   * Returns the links of the positive steps, and gives the absences theirs.
+   *
+   * @param canBeUndone whether the pattern is strict or has absences
+   */
+  private List<Link> links(boolean canBeUndone) {
+    List<Link> all = new ArrayList<>();
+    List<Link> positive = new ArrayList<>();
+    for (int step = 0, next = 0; step <= steps.size(); step++) {
+      // Where there are links, each stage has one step.
+      if (next < absences.size() && absences.get(next).stage() == step) {
+        Step absent = absences.get(next).step();
+        absences.set(
+            next++, new Exact.Absence(step, absent, link(absent, step, true, canBeUndone, all)));
+      }
+      if (step < steps.size()) {
+        link(steps.get(step), step, false, canBeUndone, all).ifPresent(positive::add);
       }
     }
-    return List.copyOf(links);
+    return List.copyOf(positive);
+  }
+
+  /** The link of a step that follows so many others, if it has one. It joins those before it. */
+  private Optional<Link> link(
+      Step step, int position, boolean negated, boolean canBeUndone, List<Link> before) {
+    Definition definition = definitions.get(step.name());
+    NameContext name = definition == null ? null : definition.earlier();
+    if (definition == null || name == null) {
+      return Optional.empty();
+    }
+    Link link = new Link(earlier(name, position), position, definition.link());
+    requireOneRemembered(name, link, before);
+    if (canBeUndone
+        ? !onlyStartIsUncertain()
+        : UncertainPair.of(scope.stream(), List.of(), new Rule.Sequence(stages, List.of(link)))
+            .isEmpty()) {
+      requireCertain(name, steps.subList(0, position));
+      requireCertain(
+          name,
+          absences.stream()
+              .filter(it -> it.stage() < position + (negated ? 1 : 0))
+              .map(Exact.Absence::step)
+              .toList());
+    }
+    before.add(link);
+    return Optional.of(link);
+  }
+
+  /** The few events at a window's start can then be tried one by one. */
+  private boolean onlyStartIsUncertain() {
+    return absences.stream().anyMatch(it -> it.stage() == stages.size())
+        && Stream.concat(steps.stream().skip(1), absences.stream().map(Exact.Absence::step))
+            .allMatch(it -> scope.isCertain(it.predicate()));
   }
 
   private int earlier(NameContext name, int step) {
@@ -191,7 +297,7 @@ final class PatternReader {
     return positions.get(0);
   }
 
-  private void requireTractable(NameContext name, Link link, List<Link> before) {
+  private static void requireOneRemembered(NameContext name, Link link, List<Link> before) {
     if (before.stream()
         .anyMatch(other -> other.earlier() != link.earlier() && other.step() > link.earlier())) {
       throw Mistakes.at(
@@ -200,15 +306,14 @@ final class PatternReader {
               "compare each step with the one before it, or all with the same one")
           .asTooCostly();
     }
-    if (UncertainPair.of(scope.stream(), List.of(), new Rule.Sequence(stages, List.of(link)))
-        .isPresent()) {
-      return;
-    }
-    for (Step step : steps.subList(0, link.step())) {
+  }
+
+  private void requireCertain(NameContext name, List<Step> some) {
+    for (Step step : some) {
       if (!scope.isCertain(step.predicate())) {
         throw Mistakes.at(
                 name,
-                "step %s is uncertain, so a comparison after it would have to be tried in every world"
+                "step %s is uncertain, so a comparison in it or after it would have to be tried in every world"
                     .formatted(step.name()),
                 "test uncertain columns only in the last step that compares, and after it. Or have just two steps,"
                     + " with one test of <, > or <> between an expression of each")

@@ -71,7 +71,7 @@ final class PredicateReader {
         negation.NOT().size() % 2 == 1, inner == null ? read(negation.test()) : read(inner));
   }
 
-  private Predicate read(TestContext test) {
+  Predicate read(TestContext test) {
     if (++tests > MOST_TESTS) {
       throw Mistakes.at(
           test, "a rule has at most " + MOST_TESTS + " tests", "list alternatives with IN");

@@ -19,11 +19,13 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Checks the clauses that every rule has. */
 final class RuleReader {
   private static final Duration LONGEST_WINDOW = Duration.ofDays(31);
+  private static final Duration LONGEST_SETTLE = Duration.ofHours(1);
 
   /** A thousand times the tolerance, and the precision that an alert's probability is given to. */
   private static final double LOWEST_THRESHOLD = 1e-9;
@@ -40,11 +42,13 @@ final class RuleReader {
     Scope scope = new Scope(JoinReader.read(rule, streams), lists);
     PartitionKey key = key(rule.sum(), scope);
     long withinMs = withinMs(rule.within);
+    OptionalLong settleMs =
+        rule.settle == null ? OptionalLong.empty() : OptionalLong.of(settleMs(rule.settle));
     List<Total> totals = new ArrayList<>();
     Rule.Body body =
         rule.having() == null
-            ? PatternReader.read(rule.pattern(), scope)
-            : HavingReader.read(rule.having(), scope, totals::add);
+            ? PatternReader.read(rule.pattern(), scope, settleMs)
+            : HavingReader.read(rule.having(), scope, settleMs, totals::add);
     Rule read =
         new Rule(
             rule.ruleName.getText(),
@@ -55,17 +59,12 @@ final class RuleReader {
             body,
             rule.threshold == null ? 1 : threshold(rule.threshold),
             rule.quiet == null ? 1 : quietMs(rule.quiet),
-            rule.WAIT() != null,
+            rule.WAIT() != null || settleMs.isPresent(),
             "CREATE " + Mistakes.source(rule) + ";",
             List.copyOf(totals),
             rule.FROM() != null,
             Optional.ofNullable(rule.severity).map(RuleReader::severity));
-    if (rule.SETTLE() != null) {
-      throw Mistakes.at(
-          rule.SETTLE().getSymbol(),
-          "SETTLE is not available yet",
-          "remove it: no late event can undo this rule");
-    }
+
     if (rule.threshold == null) {
       requireCertain(rule, read);
     }
@@ -142,6 +141,17 @@ final class RuleReader {
           "use at most " + LONGEST_WINDOW.toDays() + " DAYS");
     }
     return withinMs;
+  }
+
+  private static long settleMs(DurationContext duration) {
+    long settleMs = Literals.milliseconds(duration);
+    if (settleMs > LONGEST_SETTLE.toMillis()) {
+      throw Mistakes.at(
+          duration,
+          "no event is saved more than an hour late, so there is nothing to wait longer for",
+          "use at most 1 HOUR");
+    }
+    return settleMs;
   }
 
   private static long quietMs(DurationContext duration) {

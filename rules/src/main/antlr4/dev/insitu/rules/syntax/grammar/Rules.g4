@@ -1,5 +1,4 @@
 // One token of lookahead decides nearly everything here, so errors point at the word at fault.
-// SETTLE, STRICT and NOT in a pattern are parsed only to be refused with a reason.
 grammar Rules;
 
 options { caseInsensitive = true; }
@@ -23,7 +22,7 @@ createRule
     (PARTITION BY sum (',' sum)*)? WITHIN within=duration (FROM NOW)?
     (having | pattern)
     (WITH PROBABILITY '>=' threshold=number)?
-    (SETTLE duration)?
+    (SETTLE settle=duration)?
     (QUIET quiet=duration)?
     (WAIT FOR ALL SITES)?
     (SEVERITY severity=name)?

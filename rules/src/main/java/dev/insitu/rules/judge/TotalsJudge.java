@@ -1,0 +1,222 @@
+package dev.insitu.rules.judge;
+
+import dev.insitu.rules.Aggregation;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Exact;
+import dev.insitu.rules.Expressions;
+import dev.insitu.rules.Judge;
+import dev.insitu.rules.Predicate;
+import dev.insitu.rules.Row;
+import dev.insitu.rules.Rule;
+import dev.insitu.rules.Value;
+import dev.insitu.rules.WorkBudget;
+import dev.insitu.rules.probability.Condition;
+import dev.insitu.rules.probability.Threshold;
+import dev.insitu.rules.probability.Ways;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Judges any test of totals. The certain ones slide from window to window, and so do the mean and
+ * the variance of each uncertain count or sum. Those rule most windows out without a table.
+ */
+public final class TotalsJudge implements Judge {
+  private static final long UNITS_A_TOTAL = 30;
+
+  /** The test is tried on at most so many combinations of likely totals. */
+  private static final int MOST_TRIED = 4_096;
+
+  private final List<Aggregation> aggregations;
+  private final List<Condition> filters;
+  private final Condition test;
+  private final long testUnits;
+  private final Ways ways;
+  private final Judge envelope;
+  private final Threshold threshold;
+
+  /** The positions of the uncertain aggregations. */
+  private final int[] uncertain;
+
+  public TotalsJudge(Rule rule, Exact.Totals body) {
+    aggregations = body.aggregations();
+    List<Predicate> tests = aggregations.stream().map(Aggregation::filter).toList();
+    filters = tests.stream().map(it -> Condition.of(it, true)).toList();
+    test = Condition.of(body.test(), true);
+    testUnits = Expressions.operands(body.test()).mapToLong(it -> 10 + Expressions.units(it)).sum();
+    ways =
+        new Ways(rule, body.where(), aggregations.stream().map(Aggregation::value).toList(), tests);
+    envelope = Judge.of(rule.envelope());
+    threshold = Threshold.of(rule);
+    uncertain =
+        IntStream.range(0, aggregations.size())
+            .filter(i -> !aggregations.get(i).certain())
+            .toArray();
+  }
+
+  @Override
+  public Judge.Series over(List<Event> events, WorkBudget work) {
+    return new Slide(events, work);
+  }
+
+  /** Missing if the event does not count for that aggregation in this world. */
+  private Value valueOf(int aggregation, Row world) {
+    return filters.get(aggregation).holds(world)
+        ? Expressions.evaluate(aggregations.get(aggregation).value(), world)
+        : Value.ABSENT;
+  }
+
+  private final class Slide implements Judge.Series {
+    private final List<Event> events;
+    private final WorkBudget work;
+    private final Judge.Series enveloping;
+    private final SlidingTotal[] sliding = new SlidingTotal[aggregations.size()];
+    private final Spread[] spreads = new Spread[uncertain.length];
+
+    /** What the test reads. */
+    private final Value[] totals = new Value[aggregations.size()];
+
+    private int first;
+    private int next;
+
+    /** The probability of the window in hand, or NaN until it is known. */
+    private double exact = Double.NaN;
+
+    Slide(List<Event> events, WorkBudget work) {
+      this.events = events;
+      this.work = work;
+      enveloping = envelope.over(events, work);
+    }
+
+    @Override
+    public double probability(int from, int until) {
+      moveTo(from, until);
+      if (Double.isNaN(exact)) {
+        exact = uncertain.length > 0 ? fromTable() : holds() ? 1 : 0;
+      }
+      return exact;
+    }
+
+    @Override
+    public boolean isHit(int from, int until) {
+      moveTo(from, until);
+      return (uncertain.length == 0 || (mayHit() && enveloping.isHit(from, until)))
+          && probability(from, until) >= threshold.exact();
+    }
+
+    private void moveTo(int from, int until) {
+      if (from < first || until < next || from >= next) {
+        Arrays.setAll(sliding, i -> SlidingTotal.of(aggregations.get(i), work));
+        Arrays.setAll(spreads, i -> new Spread());
+        first = from;
+        next = from;
+      }
+      while (next < until) {
+        take(next++, true);
+      }
+      while (first < from) {
+        take(first++, false);
+      }
+      Arrays.setAll(totals, i -> sliding[i].total());
+    }
+
+    private void take(int position, boolean enters) {
+      exact = Double.NaN;
+      Event event = events.get(position);
+      work.charge(UNITS_A_TOTAL * sliding.length);
+      List<TotalsTable.Way> own = waysOf(event);
+      for (int i = 0; i < uncertain.length; i++) {
+        if (aggregations.get(uncertain[i]).isAdditive()) {
+          spreads[i].change(own, i, enters ? 1 : -1);
+        }
+      }
+      for (int i = 0; i < sliding.length; i++) {
+        Value value = aggregations.get(i).certain() ? valueOf(i, event) : Value.ABSENT;
+        if (value instanceof Value.Absent) {
+          continue;
+        } else if (enters) {
+          sliding[i].add(position, value);
+        } else {
+          sliding[i].remove(position, value);
+        }
+      }
+    }
+
+    /** They cover all worlds, also those in which the event fails the WHERE. */
+    private List<TotalsTable.Way> waysOf(Event event) {
+      List<TotalsTable.Way> own = new ArrayList<>(2);
+      double passes =
+          ways.forEach(
+              event,
+              work,
+              (world, chance) -> {
+                Value[] values = new Value[uncertain.length];
+                Arrays.setAll(values, i -> valueOf(uncertain[i], world));
+                own.add(new TotalsTable.Way(chance, Arrays.asList(values)));
+              });
+      if (passes < 1) {
+        own.add(
+            new TotalsTable.Way(1 - passes, Collections.nCopies(uncertain.length, Value.ABSENT)));
+      }
+      return own;
+    }
+
+    private boolean holds() {
+      work.charge(testUnits);
+      return test.holds(column -> totals[column]);
+    }
+
+    /**
+     * Each of k totals leaves its likely range with a chance under θ/k. So there is no hit if the
+     * test fails wherever all stay in theirs.
+     */
+    private boolean mayHit() {
+      long[] lows = new long[uncertain.length];
+      long[] highs = new long[uncertain.length];
+      double combinations = 1;
+      for (int i = 0; i < uncertain.length; i++) {
+        Aggregation total = aggregations.get(uncertain[i]);
+        if (total.isExtreme()) {
+          return true;
+        }
+        double reach = spreads[i].reach(threshold.lenient() / uncertain.length);
+        double low = total.isAdditive() ? Math.floor(spreads[i].mean() - reach) : 0;
+        double high = total.isAdditive() ? Math.ceil(spreads[i].mean() + reach) : next - first;
+        lows[i] = Math.max(total.low(), Math.min(total.high(), (long) low));
+        highs[i] = Math.max(total.low(), Math.min(total.high(), (long) high));
+        combinations *=
+            Double.isFinite(reach) ? highs[i] - lows[i] + 1.0 : Double.POSITIVE_INFINITY;
+      }
+      return combinations > MOST_TRIED || holdsSomewhere(0, lows, highs);
+    }
+
+    private boolean holdsSomewhere(int settled, long[] lows, long[] highs) {
+      if (settled == uncertain.length) {
+        return holds();
+      }
+      for (long total = highs[settled]; total >= lows[settled]; total--) {
+        totals[uncertain[settled]] = new Value.Int(total);
+        if (holdsSomewhere(settled + 1, lows, highs)) {
+          return true;
+        }
+      }
+      return false;
+    }
+
+    private double fromTable() {
+      TotalsTable table =
+          new TotalsTable(IntStream.of(uncertain).mapToObj(aggregations::get).toList(), work);
+      return table.probability(
+          events.subList(first, next),
+          this::waysOf,
+          values -> {
+            for (int i = 0; i < uncertain.length; i++) {
+              totals[uncertain[i]] = values.value(i);
+            }
+            return holds();
+          });
+    }
+  }
+}

@@ -1,0 +1,203 @@
+package dev.insitu.rules.syntax;
+
+import dev.insitu.rules.Aggregation;
+import dev.insitu.rules.Expressions;
+import dev.insitu.rules.Numbers;
+import dev.insitu.rules.Predicate;
+import dev.insitu.rules.Predicate.Operator;
+import dev.insitu.rules.Rule;
+import dev.insitu.rules.Rule.Bound;
+import dev.insitu.rules.Rule.Demand;
+import dev.insitu.rules.Rule.Goal;
+import dev.insitu.rules.ScalarFunction;
+import dev.insitu.rules.Schema;
+import dev.insitu.rules.Value;
+import dev.insitu.rules.probability.Condition;
+import dev.insitu.rules.probability.Cost;
+import dev.insitu.rules.syntax.grammar.RulesParser.HavingContext;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Finds the lower bounds that hold in every world in which a test of totals does. */
+final class Envelopes {
+  private final AggregateReader written;
+  private final Set<String> texts = new HashSet<>();
+
+  /**
+   * Whether to take what only says that some ordinary event is there, as {@code AVG(x) < 8} does of
+   * one under 8. Beside a better filter that would only make such events weigh more.
+   */
+  private boolean takesWeak;
+
+  Envelopes(AggregateReader written) {
+    this.written = written;
+  }
+
+  /** It has as many of the bounds as fit one table. */
+  Rule.Compound of(HavingContext place, Predicate test, Schema stream) {
+    List<Goal> needs = needs(test, true);
+    takesWeak = needs.isEmpty();
+    needs = takesWeak ? needs(test, true) : needs;
+    CostLimits.checkSize(place, allOf(needs));
+    List<Goal> kept = new ArrayList<>(needs);
+    while (!CostLimits.fitsTable(new Cost(stream, allOf(kept)))) {
+      kept.remove(kept.size() - 1);
+    }
+    return allOf(kept);
+  }
+
+  private Rule.Compound allOf(List<Goal> goals) {
+    Goal none =
+        new Bound(new Predicate.Always(), new Demand(Rule.Aggregate.COUNT, 0, 0), "any event");
+    return new Rule.Compound(
+        written.where, goals.isEmpty() ? none : new Rule.Junction(true, List.copyOf(goals)));
+  }
+
+  /** What is all needed for the test to come out true, or false. */
+  private List<Goal> needs(Predicate test, boolean truth) {
+    if (test instanceof Predicate.Not not) {
+      return needs(not.operand(), !truth);
+    } else if (test instanceof Predicate.And and) {
+      return join(truth, needs(and.left(), truth), needs(and.right(), truth));
+    } else if (test instanceof Predicate.Or or) {
+      return join(!truth, needs(or.left(), truth), needs(or.right(), truth));
+    } else if (test instanceof Predicate.In in && truth) {
+      Value least = Collections.min(in.values(), Condition::order);
+      return needs(in.operand(), Operator.GREATER_OR_EQUAL, new Predicate.Literal(least));
+    } else if (test instanceof Predicate.Compare compare) {
+      return needs(
+          compare.left(),
+          truth ? compare.operator() : compare.operator().negated(),
+          compare.right());
+    }
+    return List.of();
+  }
+
+  private static List<Goal> join(boolean needsBoth, List<Goal> one, List<Goal> other) {
+    if (needsBoth) {
+      return Stream.concat(one.stream(), other.stream()).toList();
+    }
+    return one.isEmpty() || other.isEmpty()
+        ? List.of()
+        : List.of(
+            new Rule.Junction(
+                false, List.of(new Rule.Junction(true, one), new Rule.Junction(true, other))));
+  }
+
+  private List<Goal> needs(Predicate.Operand left, Operator operator, Predicate.Operand right) {
+    return switch (operator) {
+      case GREATER -> above(left, right, true);
+      case GREATER_OR_EQUAL -> above(left, right, false);
+      case LESS -> above(right, left, true);
+      case LESS_OR_EQUAL -> above(right, left, false);
+      case EQUAL -> join(true, above(left, right, false), above(right, left, false));
+      case NOT_EQUAL -> List.of();
+    };
+  }
+
+  private List<Goal> above(Predicate.Operand more, Predicate.Operand less, boolean strictly) {
+    Linear.Ratio ratio = Linear.difference(more, less);
+    if (ratio == null || ratio.above().terms().isEmpty() || !isNeverNegative(ratio.below())) {
+      return List.of();
+    }
+    return positive(ratio.above().whole(), strictly);
+  }
+
+  private boolean isNeverNegative(Linear sum) {
+    return Numbers.signum(sum.constant()) >= 0
+        && sum.terms().entrySet().stream()
+            .allMatch(term -> isCount(term.getKey()) && Numbers.signum(term.getValue()) > 0);
+  }
+
+  private boolean isCount(int position) {
+    Aggregation total = written.total(position);
+    return !total.isExtreme() && total.kind() != Aggregation.Kind.SUM;
+  }
+
+  /** What it takes for a sum with whole factors to be above 0, or at least 0. */
+  private List<Goal> positive(Linear sum, boolean strictly) {
+    Value bound = Numbers.add(new Value.Int(0), sum.constant(), -1);
+    Aggregation first = written.total(sum.terms().firstKey());
+    String text =
+        sum.terms().keySet().stream()
+            .map(written::text)
+            .distinct()
+            .collect(Collectors.joining(" and ", "the bound on ", ""));
+    if (sum.terms().size() == 1 && first.isExtreme()) {
+      boolean rises = Numbers.signum(sum.terms().values().iterator().next()) > 0;
+      Operator operator = strictly ? Operator.GREATER : Operator.GREATER_OR_EQUAL;
+      Predicate beyond =
+          new Predicate.Compare(
+              first.value(),
+              rises ? operator : operator.mirrored(),
+              new Predicate.Literal(rises ? bound : sum.constant()));
+      return takesWeak || rises == (first.kind() == Aggregation.Kind.MAX)
+          ? bound(
+              Predicate.both(first.filter(), beyond), new Demand(Rule.Aggregate.COUNT, 0, 1), text)
+          : List.of();
+    }
+    BigInteger least =
+        strictly
+            ? BigInteger.ONE.subtract(Numbers.ceiling(sum.constant()))
+            : Numbers.ceiling(bound);
+    long need =
+        least.min(BigInteger.valueOf(Aggregation.UNBOUNDED)).max(BigInteger.ZERO).longValueExact();
+    if (need == 0 || (need == 1 && sum.terms().size() > 1 && !takesWeak)) {
+      return List.of();
+    } else if (sum.terms().size() == 1 && isCount(sum.terms().firstKey())) {
+      return bound(
+          first.filter(),
+          first.isAdditive()
+              ? new Demand(Rule.Aggregate.COUNT, 0, need)
+              : new Demand(Rule.Aggregate.COUNT_DISTINCT, first.value(), need),
+          text);
+    } else if (sum.terms().keySet().stream().allMatch(it -> written.total(it).isAdditive())) {
+      // A demand adds up only the positive amounts, which come to no less than all do.
+      Predicate.Operand amount = sum.amount(written::total);
+      return bound(
+          new Predicate.Always(),
+          new Demand(
+              Rule.Aggregate.SUM,
+              written.isAdditive(sum) ? amount : Expressions.call(ScalarFunction.CEILING, amount),
+              need),
+          text);
+    }
+    return anyShare(sum, strictly);
+  }
+
+  /** Of the k terms that can be positive, one must give a k-th of what they need together. */
+  private List<Goal> anyShare(Linear sum, boolean strictly) {
+    SortedMap<Integer, Value> helping = new TreeMap<>(sum.terms());
+    helping
+        .entrySet()
+        .removeIf(term -> isCount(term.getKey()) && Numbers.signum(term.getValue()) < 0);
+    Value share = Numbers.divide(sum.constant(), new Value.Int(helping.size()));
+    return helping.entrySet().stream()
+        .map(
+            term ->
+                positive(
+                    new Linear(new TreeMap<>(Map.of(term.getKey(), term.getValue())), share)
+                        .whole(),
+                    strictly))
+        .reduce((one, other) -> join(false, one, other))
+        .orElse(List.of());
+  }
+
+  /** Evaluators tell bounds apart by their texts. */
+  private List<Goal> bound(Predicate filter, Demand demand, String text) {
+    String own = text;
+    for (int copy = 2; !texts.add(own); copy++) {
+      own = text + " (" + copy + ")";
+    }
+    return List.of(new Bound(filter, demand, own));
+  }
+}
