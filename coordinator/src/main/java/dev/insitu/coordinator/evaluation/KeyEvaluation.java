@@ -176,7 +176,7 @@ public final class KeyEvaluation {
       if (complete && !whole && !isCertain(endMs)) {
         continue;
       }
-      boolean held = rule.waitsForAllSites() && !context.unheard().isEmpty();
+      boolean held = input.key().waitsForAllSites() && !context.unheard().isEmpty();
       // A held hit is still pulled, as only a known window can be listed as pending.
       if ((held || member.isPreparing()) && (complete || isCertain(endMs))) {
         suspended = new Span(endMs, ends.lastMs());
@@ -210,7 +210,10 @@ public final class KeyEvaluation {
   private @Nullable Span pending() {
     // Most keys have nothing to do with the unheard sites, and are wholly decided by now.
     boolean decided =
-        waiting == null && all == heard && heldEnds.hull() == null && !rule.waitsForAllSites();
+        waiting == null
+            && all == heard
+            && heldEnds.hull() == null
+            && !input.key().waitsForAllSites();
     Span found = decided || context.unheard().isEmpty() ? null : nextOpen(all, input.ends(), false);
     return found == null ? null : new Span(found.firstMs(), input.ends().lastMs());
   }
@@ -226,7 +229,7 @@ public final class KeyEvaluation {
     if (held != null) {
       held = openSpan(all, ends.within(held.firstMs(), held.lastMs()));
     }
-    if (rule.waitsForAllSites()) {
+    if (input.key().waitsForAllSites()) {
       held = Span.hull(held, openSpan(heard, ends));
     }
     if (held != null && !isHotAndListed(held) && planner.addHeld(held)) {
@@ -293,7 +296,7 @@ public final class KeyEvaluation {
   }
 
   private List<String> awaited(List<PushedEvent> window, long endMs) {
-    if (rule.waitsForAllSites()) {
+    if (input.key().waitsForAllSites()) {
       return context.unheardNames();
     }
     Stream<String> known =

@@ -30,7 +30,8 @@ public record KeySnapshot(
     List<PushedEvent> events,
     Map<SiteId, Steps> ownCeilings,
     List<Mark> marks,
-    long readPosition) {
+    long readPosition,
+    boolean waitsForAllSites) {
 
   /** The recovered events are those of unheard sites that only the alert log tells of. */
   public static KeySnapshot of(
@@ -49,13 +50,19 @@ public record KeySnapshot(
         events,
         ownCeilings(state, rule, span, context),
         List.of(),
-        0);
+        0,
+        rule.rule().waitsForAllSites());
+  }
+
+  public KeySnapshot waitingForAll(boolean waits) {
+    return new KeySnapshot(key, rule, context, events, ownCeilings, marks, readPosition, waits);
   }
 
   /** Where only a mark tells of a site's events, they may weigh anything. */
   public KeySnapshot withMarks(List<Mark> ofUnheard, long position) {
     if (ofUnheard.isEmpty()) {
-      return new KeySnapshot(key, rule, context, events, ownCeilings, ofUnheard, position);
+      return new KeySnapshot(
+          key, rule, context, events, ownCeilings, ofUnheard, position, waitsForAllSites);
     }
     Map<SiteId, Steps> raised = new LinkedHashMap<>(ownCeilings);
     for (SiteId site : context.unheard()) {
@@ -68,7 +75,8 @@ public record KeySnapshot(
         }
       }
     }
-    return new KeySnapshot(key, rule, context, events, raised, ofUnheard, position);
+    return new KeySnapshot(
+        key, rule, context, events, raised, ofUnheard, position, waitsForAllSites);
   }
 
   private boolean hasEvent(SiteId site, long timeMs) {

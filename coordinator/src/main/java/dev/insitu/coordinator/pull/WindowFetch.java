@@ -205,8 +205,8 @@ public final class WindowFetch {
   }
 
   /** Whether a mark shows that an unheard site has sent an event of the window. */
-  public boolean isMarked() {
-    return lane.isMarked(key, member, span);
+  public boolean isHeld() {
+    return lane.isHeld(key, member, span);
   }
 
   /** Whether the site has sent every event of the window that it had saved by its last report. */

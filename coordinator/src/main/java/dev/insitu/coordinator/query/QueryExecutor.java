@@ -170,8 +170,7 @@ public final class QueryExecutor {
     boolean match =
         window.reachesThreshold(finding)
             && !finding.missesKnownEvent()
-            && (allHeard || !window.isMarked())
-            && (allHeard || !window.member.rule().waitsForAllSites());
+            && (allHeard || !window.isHeld());
     return new KeyStatus(
         match
             ? KeyStatus.Verdict.MATCH

@@ -1,13 +1,16 @@
 package dev.insitu.coordinator.sent;
 
 import dev.insitu.coordinator.state.SiteId;
+import dev.insitu.coordinator.state.Span;
 import dev.insitu.protocol.clock.Time;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -34,6 +37,7 @@ final class IndexView {
   /** By a key's tag, the chunks that may have it: one bit for each number modulo 64. */
   private final Int2LongOpenHashMap chunksByTag = new Int2LongOpenHashMap(0);
 
+  private final Set<SentIndex.Chunk> withUntold = new HashSet<>();
   private final Set<String> askedSites = new HashSet<>();
   private long version = -1;
 
@@ -81,6 +85,17 @@ final class IndexView {
     return found;
   }
 
+  /** Whether one of these sites may have sent an event in the span that only 0.1.0 was told. */
+  boolean hasUntold(Span span, Predicate<String> sites) {
+    return withUntold.stream()
+        .anyMatch(
+            chunk ->
+                sites.test(chunk.shelf.site())
+                    && !Objects.requireNonNull(chunk.untold())
+                        .within(span.firstMs(), span.lastMs())
+                        .isEmpty());
+  }
+
   /** Keeps the chunks of these sites, and of those that were asked about since the last call. */
   void keep(List<String> unheard) {
     askedSites.addAll(unheard);
@@ -116,5 +131,8 @@ final class IndexView {
     one.entries =
         one.chunk.readTags(
             shard, one.entries, tag -> chunksByTag.put(tag, chunksByTag.get(tag) | bit));
+    if (one.chunk.untold() != null) {
+      withUntold.add(one.chunk);
+    }
   }
 }

@@ -16,11 +16,13 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -61,7 +63,10 @@ public final class Outbox {
     private final SiteId site;
     private final Block block;
     private final long sinceBeat;
-    private final boolean isFormat8;
+
+    /** What an owner of 0.1.0 reads instead. It is null from feature level 9 on. */
+    private final @Nullable List<Mark> copies;
+
     private final int bytes;
     private final int seat;
     private final long timeMs;
@@ -77,14 +82,14 @@ public final class Outbox {
         SiteId site,
         Block block,
         long sinceBeat,
-        boolean isFormat8) {
+        @Nullable List<Mark> copies) {
       this.shard = shard;
       this.key = key;
       this.keying = keying;
       this.site = site;
       this.block = block;
       this.sinceBeat = sinceBeat;
-      this.isFormat8 = isFormat8;
+      this.copies = copies;
       int size = ITEM_BYTES * block.size() + key.length() / 2;
       for (SentEvent sent : block.events()) {
         size += KeyStateStore.OBJECT_BYTES * (PushedEvent.unitsOf(sent.event().values()) - 1);
@@ -128,8 +133,8 @@ public final class Outbox {
   synchronized void add(Part part) {
     List<SentEvent> events = part.block.events();
     if (part.bytes > ENTRY_BYTES / 2 && events.size() > 1) {
-      add(piece(part, events.subList(0, events.size() / 2), part.block.marks()));
-      add(piece(part, events.subList(events.size() / 2, events.size()), List.of()));
+      add(piece(part, events.subList(0, events.size() / 2), part.block.marks(), part.copies));
+      add(piece(part, events.subList(events.size() / 2, events.size()), List.of(), List.of()));
       return;
     }
     byShard.get(part.shard).add(part);
@@ -143,9 +148,17 @@ public final class Outbox {
     }
   }
 
-  private static Part piece(Part of, List<SentEvent> events, List<Mark> marks) {
+  private static Part piece(
+      Part of, List<SentEvent> events, List<Mark> marks, @Nullable List<Mark> copies) {
     Block block = new Block(of.block.beat(), of.block.keptLong(), events, marks);
-    return new Part(of.shard, of.key, of.keying, of.site, block, of.sinceBeat, of.isFormat8);
+    return new Part(
+        of.shard,
+        of.key,
+        of.keying,
+        of.site,
+        block,
+        of.sinceBeat,
+        of.copies == null ? null : copies);
   }
 
   /** Lets all go that has gathered. It goes site by site, so that each site gets one row of it. */
@@ -265,7 +278,13 @@ public final class Outbox {
       }
     }
     if (!standIns.isEmpty()) {
-      sent.add(piece(own.get(own.size() - 1), List.of(), Mark.joined(standIns)));
+      List<Mark> joined = Mark.joined(standIns);
+      sent.add(
+          piece(
+              own.get(own.size() - 1),
+              List.of(),
+              joined,
+              copiesOf(own).filter(mark -> mark.key().equals(key)).toList()));
     }
   }
 
@@ -331,10 +350,19 @@ public final class Outbox {
       block.events().addAll(part.block.events());
       block.marks().addAll(part.block.marks());
     }
-    boolean isFormat8 = parts.stream().allMatch(part -> part.isFormat8);
-    return blocks.stream()
-        .filter(block -> block.size() > 0)
-        .<Command>map(block -> isFormat8 ? new Command.Sent(beat, block.marks()) : block)
-        .toList();
+    if (!parts.isEmpty() && parts.stream().allMatch(part -> part.copies != null)) {
+      List<Mark> marks = new ArrayList<>();
+      copiesOf(parts)
+          .collect(Collectors.groupingBy(Mark::key, LinkedHashMap::new, Collectors.toList()))
+          .values()
+          .forEach(ofKey -> marks.addAll(Mark.joined(ofKey)));
+      blocks.forEach(block -> marks.addAll(WrappedMarks.of(block)));
+      return List.of(new Command.Sent(beat, marks));
+    }
+    return blocks.stream().filter(block -> block.size() > 0).map(Command.class::cast).toList();
+  }
+
+  private static Stream<Mark> copiesOf(List<Part> parts) {
+    return parts.stream().flatMap(part -> Stream.ofNullable(part.copies)).flatMap(List::stream);
   }
 }

@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.sent;
 
+import dev.insitu.coordinator.state.Span;
 import dev.insitu.protocol.catalog.Relevance;
 import dev.insitu.protocol.cluster.Shards;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -16,6 +17,7 @@ import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the rows of the {@link SentLog} by key. It has only the sites and periods that some shard
@@ -49,6 +51,9 @@ final class SentIndex {
     /** The log's thread leaves new rows here, so that it never waits for a reader. */
     private final Queue<SentLog.Row> arrived = new ConcurrentLinkedQueue<>();
 
+    /** From the first to the last of the marks whose rows lack their events. */
+    private volatile @Nullable Span untold;
+
     private boolean isFilled;
     private volatile long usedRound = round.get();
     private volatile boolean isDropped;
@@ -61,6 +66,10 @@ final class SentIndex {
     /** If so, it no longer follows the log. */
     boolean isDropped() {
       return isDropped;
+    }
+
+    @Nullable Span untold() {
+      return untold;
     }
 
     void keep() {
@@ -97,7 +106,12 @@ final class SentIndex {
       return found;
     }
 
-    private void add(SentLog.Row row) {
+    private synchronized void add(SentLog.Row row) {
+      if (row.lacksEvents) {
+        row.block
+            .marks()
+            .forEach(mark -> untold = new Span(mark.firstMs(), mark.lastMs()).hull(untold));
+      }
       keying.forEachKey(
           row.block,
           key -> {

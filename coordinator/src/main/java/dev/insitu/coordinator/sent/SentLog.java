@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  * The alert log's record of what the sites have sent. Any thread may read it.
  *
  * <p>A {@link Block} becomes a few rows for each of its sites and {@link Period}s. Writing reads
- * nothing , and a site's rows are read only while it is unheard.
+ * nothing, and a site's rows are read only while it is unheard.
  */
 public final class SentLog implements StateHandler {
   /** The events of a lane with a longer window are kept long. */
@@ -60,7 +60,11 @@ public final class SentLog implements StateHandler {
     final byte[] key;
     final Block block;
 
-    Row(byte[] key, Block block) {
+    /** Whether 0.1.0 wrote it, which marked an event only for the rules of its lane and time. */
+    final boolean lacksEvents;
+
+    Row(byte[] key, Block block, boolean lacksEvents) {
+      this.lacksEvents = lacksEvents;
       this.key = key;
       this.block = block;
     }
@@ -169,7 +173,9 @@ public final class SentLog implements StateHandler {
     if (value == null) {
       return Block.EMPTY;
     }
-    return row[0] == PREFIX[0] ? decode(value) : Format8Rows.decode(row, value);
+    return row[0] == PREFIX[0]
+        ? decode(value)
+        : WrappedMarks.unwrap(row, Format8Rows.decode(row, value)).block;
   }
 
   /** Returns whether the visitor went on through all rows after a position. */
@@ -180,7 +186,7 @@ public final class SentLog implements StateHandler {
         rowOf(shelf, afterPosition + 1),
         rowOf(shelf, Long.MAX_VALUE),
         (key, value) -> {
-          goesOn[0] = visitor.test(new Row(key, decode(value)));
+          goesOn[0] = visitor.test(new Row(key, decode(value), false));
           return goesOn[0];
         });
     return goesOn[0];
@@ -209,7 +215,7 @@ public final class SentLog implements StateHandler {
             piece.events().addAll(rowFrom(first, part.events()));
             piece.marks().addAll(rowFrom(first, part.marks()));
             byte[] key = rowOf(shelf, position);
-            Row row = new Row(first == 0 ? key : Rows.of(key, first), piece);
+            Row row = new Row(first == 0 ? key : Rows.of(key, first), piece, false);
             batch.put(MARKS, row.key, CommandCodec.encode(List.of(piece)));
             noteWritten(shelf, row);
           }

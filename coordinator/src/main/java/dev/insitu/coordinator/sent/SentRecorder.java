@@ -1,12 +1,9 @@
 package dev.insitu.coordinator.sent;
 
-import dev.insitu.coordinator.shard.KeyScan;
 import dev.insitu.coordinator.shard.LaneState;
 import dev.insitu.coordinator.shard.OpenKey;
 import dev.insitu.coordinator.shard.ShardBatch;
 import dev.insitu.coordinator.shard.ShardEnvironment;
-import dev.insitu.coordinator.state.KeyState;
-import dev.insitu.coordinator.state.KeyStateStore;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.Span;
@@ -28,12 +25,10 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Hands the {@link Outbox} each event that reaches one shard, and each that a site only names as a
@@ -65,10 +60,6 @@ public final class SentRecorder {
   private final LongOpenHashSet remembered = new LongOpenHashSet(0);
 
   private boolean isReplaying = true;
-
-  // The lanes for which the events that were here before them are being marked.
-  private final List<LaneState> newLanes = new ArrayList<>(0);
-  private @Nullable KeyScan earlierKeys;
 
   public SentRecorder(
       int shard,
@@ -154,34 +145,6 @@ public final class SentRecorder {
     parts.forEach((site, part) -> handOn(lane, key, site, part, replayBeat()));
   }
 
-  /** In format 8 the log has no events, so it can't tell their keys in a new lane. */
-  public void onNewLane(LaneState lane) {
-    if (isFormat8()) {
-      newLanes.add(lane);
-      earlierKeys = new KeyScan(KeyStateStore.Selection.WITH_EVENTS);
-    }
-  }
-
-  /** Marks the events of one more key for the new lanes, and returns whether it could. */
-  public boolean markEarlierEvents(Map<Integer, LaneState> byId) {
-    if (earlierKeys == null || !environment.proposer().outbox().isShort()) {
-      return false;
-    }
-    if (earlierKeys.advance(byId, 1, this::markForNewLanes) || !isFormat8()) {
-      earlierKeys = null;
-      newLanes.clear();
-    }
-    return true;
-  }
-
-  private void markForNewLanes(LaneState lane, String key) {
-    KeyState state = lane.peek(key);
-    Set<SiteId> sites = new LinkedHashSet<>();
-    state.parties().forEach(party -> sites.add(party.site));
-    partsOf(lane, state.eventsOf(sites, Span.from(Time.MIN_TIME)))
-        .forEach((site, part) -> handOn(lane, key, site, part, OpenKey.NO_BEAT, newLanes));
-  }
-
   private static Map<SiteId, Block> partsOf(LaneState lane, List<PushedEvent> held) {
     Map<SiteId, Block> parts = new LinkedHashMap<>();
     for (PushedEvent one : held.subList(Math.max(0, held.size() - MOST_SHOWN), held.size())) {
@@ -235,8 +198,7 @@ public final class SentRecorder {
     LaneRule rule = lane.lane().member(raise.rule());
     if (rule != null) {
       long timeMs = raise.violationMs();
-      Mark mark = new Mark(rule.relevance(), raise.key(), site.name(), timeMs, timeMs);
-      part.marks().add(isFormat8() && !isAhead(mark, lane) ? mark : fine(mark));
+      part.marks().add(new Mark(rule.relevance().fine(), raise.key(), site.name(), timeMs, timeMs));
     }
   }
 
@@ -253,67 +215,32 @@ public final class SentRecorder {
   }
 
   private void handOn(LaneState lane, String key, SiteId site, Block part, long sinceBeat) {
-    handOn(lane, key, site, part, sinceBeat, lanes);
-  }
-
-  private void handOn(
-      LaneState lane,
-      String key,
-      SiteId site,
-      Block part,
-      long sinceBeat,
-      Collection<LaneState> readers) {
-    boolean isFormat8 = isFormat8();
-    Block logged = isFormat8 ? asMarks(part, readers) : part;
-    if (logged.size() > 0) {
+    if (part.size() > 0) {
+      List<Mark> copies =
+          environment.alertLog().sent().format8().isInForce() ? asMarks(part) : null;
       environment
           .proposer()
           .outbox()
           .add(
               new Outbox.Part(
-                  shard, key, lane.unheardEvents().keying, site, logged, sinceBeat, isFormat8));
+                  shard, key, lane.unheardEvents().keying, site, part, sinceBeat, copies));
     }
   }
 
-  private boolean isFormat8() {
-    return environment.alertLog().sent().format8().isInForce();
-  }
-
-  /** Format 8 has only marks, so each event is tested for every rule of some lanes. */
-  private static Block asMarks(Block part, Collection<LaneState> readers) {
+  /** An owner of 0.1.0 reads only marks, so each event is tested for every rule. */
+  private List<Mark> asMarks(Block part) {
     List<Mark> marks = new ArrayList<>(part.marks());
     WorkBudget work = WorkBudget.of(WorkBudget.MOST_UNCANCELLABLE);
-    for (LaneState lane : readers) {
+    for (LaneState lane : lanes) {
       Keying keying = lane.unheardEvents().keying;
-      Map<String, List<Mark>> byKey = new LinkedHashMap<>();
       for (SentEvent sent : part.events()) {
         String key = keying.keyOf(sent);
         if (key != null) {
-          KeyTrace.addMarks(
-              keying.asRow(sent),
-              key,
-              lane.lane(),
-              work,
-              byKey.computeIfAbsent(key, unused -> new ArrayList<>()));
+          KeyTrace.addMarks(keying.asRow(sent), key, lane.lane(), work, marks);
         }
       }
-      for (List<Mark> own : byKey.values()) {
-        own.replaceAll(mark -> isAhead(mark, lane) ? fine(mark) : mark);
-        marks.addAll(Mark.joined(own));
-      }
     }
-    return new Block(part.beat(), part.keptLong(), List.of(), marks);
-  }
-
-  /**
-   * If so, a version with a shorter window may yet be put, and answer for the windows around it.
-   */
-  private static boolean isAhead(Mark mark, LaneState lane) {
-    return mark.firstMs() > lane.context().nowMs() + Time.CLOCK_TOLERANCE_MS;
-  }
-
-  private static Mark fine(Mark mark) {
-    return new Mark(
-        mark.relevance().fine(), mark.key(), mark.site(), mark.firstMs(), mark.lastMs());
+    marks.replaceAll(WrappedMarks::copyOf);
+    return marks;
   }
 }

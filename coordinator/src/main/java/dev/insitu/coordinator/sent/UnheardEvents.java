@@ -76,10 +76,27 @@ public final class UnheardEvents {
   public KeySnapshot snapshot(KeyState state, LaneRule rule, Span span, EvaluationContext context) {
     long position = log.position();
     KeyTrace trace = traceOf(state.key, span, context);
-    return trace == null
-        ? KeySnapshot.of(state, rule, span, List.of(), context).withMarks(List.of(), position)
-        : KeySnapshot.of(state, rule, span, lacking(trace, state, rule, span, context), context)
-            .withMarks(marksOf(trace, rule, span, context), position);
+    KeySnapshot known =
+        trace == null
+            ? KeySnapshot.of(state, rule, span, List.of(), context).withMarks(List.of(), position)
+            : KeySnapshot.of(state, rule, span, lacking(trace, state, rule, span, context), context)
+                .withMarks(marksOf(trace, rule, span, context), position);
+    return known.waitingForAll(waitsForAllSites(rule, span, context));
+  }
+
+  /**
+   * Whether no alert on these events may leave out a site. That is also so for a rule that came
+   * after 0.1.0 had marked events of an unheard site among them, since nothing tells their keys
+   * under that rule.
+   */
+  public boolean waitsForAllSites(LaneRule rule, Span span, EvaluationContext context) {
+    Span earlier =
+        span.within(Time.MIN_TIME, context.lane().starterOf(rule).fromMs() + Time.EARLIEST_MS);
+    if (rule.rule().waitsForAllSites() || earlier.isEmpty() || context.unheard().isEmpty()) {
+      return rule.rule().waitsForAllSites();
+    }
+    follow(context.unheard(), span.firstMs());
+    return view.hasUntold(earlier, site -> unheardSite(site, context) != null);
   }
 
   /** Whether an unheard site has sent an event of the key in this span that the rule may read. */
@@ -149,12 +166,12 @@ public final class UnheardEvents {
     if (overlap != Overlap.UNKNOWN) {
       return overlap == Overlap.ALL ? Time.MAX_TIME : Time.MIN_TIME;
     }
-    // Format 8 has fine marks for what was dated ahead. In blocks all violations have them, and a
-    // site that has been heard with the rule in force has tested those for it.
+    // Violations have fine marks. A site that was heard with the rule in force has tested those for
+    // it.
     long cameMs = context.lane().starterOf(rule).fromMs();
     boolean mayBeAhead =
         mark.relevance().gapMs() <= Relevance.FINE_GAP_MS
-            && (log.format8().isInForce() || heardBeat(mark.site()) < cameMs / context.beatMs());
+            && heardBeat(mark.site()) < cameMs / context.beatMs();
     return cameMs + (mayBeAhead ? Time.EARLIEST_MS : Time.CLOCK_TOLERANCE_MS);
   }
 

@@ -362,11 +362,16 @@ public final class LaneState {
   public boolean mayWaitForASite(String key, LaneRule rule, Span ends) {
     return !ends.isEmpty()
         && !context.unheard().isEmpty()
-        && (rule.rule().waitsForAllSites() || isMarked(key, rule, ends.events(rule.withinMs())));
+        && isHeld(key, rule, ends.events(rule.withinMs()));
+  }
+
+  /** Whether the key's events in this span get no alert that leaves out the unheard sites. */
+  public boolean isHeld(String key, LaneRule rule, Span span) {
+    return unheardEvents.waitsForAllSites(rule, span, context) || isMarked(key, rule, span);
   }
 
   /** Whether an unheard site has sent an event of the key in this span that the rule reads. */
-  public boolean isMarked(String key, LaneRule rule, Span span) {
+  private boolean isMarked(String key, LaneRule rule, Span span) {
     return unheardEvents.isMarked(key, rule, span, context);
   }
 

@@ -241,7 +241,6 @@ final class ShardProcessor {
         WorkClass.OVERDUE,
         STEP_UNITS,
         () -> rescans.advance(environment.limits(), coverage.isLoading(), nowMs));
-    scheduler.addScan(WorkClass.OVERDUE, STEP_UNITS, () -> recorder.markEarlierEvents(lanes));
 
     scheduler.add(WorkClass.UPKEEP, () -> expiryCredit >= 1, () -> step(this::expireSome));
   }
@@ -402,7 +401,6 @@ final class ShardProcessor {
       LaneEvaluator known = evaluators.get(context.lane().id());
       if (known == null) {
         known = addLane(context);
-        recorder.onNewLane(known.state);
       }
       known.update(context.forShard(id));
       context.unheard().forEach(site -> nowUnheard.add(site.name()));

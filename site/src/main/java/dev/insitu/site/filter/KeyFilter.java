@@ -70,7 +70,7 @@ public final class KeyFilter {
     KeyHistory found = cache.find(key);
     this.history = found == null ? new KeyHistory(key, Time.MIN_TIME) : found;
     this.events = new KeyEvents(cache, key, nowMs);
-    this.pushes = new Pushes(lane, history, events);
+    this.pushes = new Pushes(cache, history, events);
     this.terms = history.terms;
     this.room = cache.floods().room(key);
   }

@@ -1,11 +1,11 @@
 package dev.insitu.site.filter;
 
-import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.message.Projection;
 import dev.insitu.rules.probability.PatternEvidence;
 import dev.insitu.site.index.KeyEvents;
 import dev.insitu.site.lane.KeyHistory;
+import dev.insitu.site.lane.LaneCache;
 import dev.insitu.site.log.Note;
 import dev.insitu.site.store.SavedEvent;
 import java.util.ArrayList;
@@ -44,7 +44,7 @@ public final class Pushes {
    */
   private record Push(SavedEvent saved, Projection columns, boolean evidence, int cause) {}
 
-  private final Lane lane;
+  private final LaneCache cache;
   private final KeyHistory history;
   private final KeyEvents events;
   private final Map<Long, Push> pushes = new TreeMap<>();
@@ -57,8 +57,8 @@ public final class Pushes {
 
   private @Nullable LaneRule pulled;
 
-  Pushes(Lane lane, KeyHistory history, KeyEvents events) {
-    this.lane = lane;
+  Pushes(LaneCache cache, KeyHistory history, KeyEvents events) {
+    this.cache = cache;
     this.history = history;
     this.events = events;
   }
@@ -202,10 +202,10 @@ public final class Pushes {
                 ? Exhibits.isChosen(seq, weight)
                 : push.evidence() || history.sentCount() == 0 && weight >= DECISIVE);
     return new Note.Pushed(
-        lane.id(),
+        cache.lane().id(),
         seq,
         exhibit,
-        exhibit ? lane.allColumns() : columns,
+        exhibit ? cache.lane().allColumns() : cache.withRejecting(columns, push.saved().event()),
         before == null ? null : before.columns(),
         push.cause());
   }

@@ -54,6 +54,7 @@ public final class LaneCache {
   /** Events with more columns are held without those that no rule of the lane reads. */
   private static final int FEW_COLUMNS = 32;
 
+  private final SiteState site;
   private final LaneEvents store;
   private final EventIndex index;
   private final Map<Integer, RuleState> rules = new TreeMap<>();
@@ -75,6 +76,7 @@ public final class LaneCache {
   private long reservedFromMs = Time.MAX_TIME;
 
   public LaneCache(Lane lane, SiteState site, PagedLog tape, Archives archives) {
+    this.site = site;
     this.lane = lane;
     if (lane.selection() == null) {
       this.store = new RecentEvents(site.store(), lane);
@@ -148,6 +150,11 @@ public final class LaneCache {
   /** The columns that the rules and their key read. */
   public Projection readColumns() {
     return readColumns;
+  }
+
+  /** These columns of an event that is pushed, and its {@link RejectingColumns}. */
+  public Projection withRejecting(Projection columns, Event event) {
+    return RejectingColumns.addTo(columns, event, lane, site.lanes());
   }
 
   public List<RuleState> rules() {

@@ -1,4 +1,5 @@
 package dev.insitu.lab.promises.pending;
+import dev.insitu.protocol.catalog.Relevance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -22,7 +23,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An owner that has never heard a site holds back just the windows with an event that it sent. */
 class SentEventHoldsItsWindowTest {
@@ -250,7 +250,14 @@ class SentEventHoldsItsWindowTest {
   })
   void aShortenedWindowAmongEventsThatAreDatedAhead(
       int apartMs, int withinMs, int afterMs, boolean held) {
-    Stage stage = new Stage(Stage.RULES, 1, Plan.CENTRAL, world -> {});
+    for (FeatureLevel level : FeatureLevel.values()) {
+      assertShortened(level, apartMs, withinMs, afterMs, held);
+    }
+  }
+
+  private static void assertShortened(
+      FeatureLevel level, int apartMs, int withinMs, int afterMs, boolean held) {
+    Stage stage = new Stage(Stage.RULES, 1, Plan.CENTRAL, world -> world.level = level);
     long middleMs = stage.active().nowMs() + 30_000;
     for (int i = -2; i <= 2; i++) {
       stage.call("s0", 1, 0.1, middleMs + (long) i * apartMs);
@@ -346,6 +353,12 @@ class SentEventHoldsItsWindowTest {
   @CsvSource({
     "never, +1, true",
     "never, +3, false",
+    "after the cut, +1, true",
+    "after the cut, +3, false",
+    "with the cut, +1, true",
+    "with the cut, +3, false",
+    "with the cut and after an alert, +1, true",
+    "with the cut and after an alert, +3, false",
     "with the cut and after the put, +1, true",
     "with the cut and after the put, +3, false"
   })
@@ -353,16 +366,26 @@ class SentEventHoldsItsWindowTest {
     assertAnotherKey(FeatureLevel.V8, takeover, caller, held);
   }
 
-  @Test
-  @ExpectedToFail("At level 8 an owner does not log the events of a site that it loses")
-  void soDoesOneAtLevel8AfterATakeoverDuringTheCut() {
-    assertAnotherKey(FeatureLevel.V8, "after the cut", "+1", true);
-  }
+  /** All that the log has of the event is a mark under another key. */
+  @ParameterizedTest
+  @CsvSource({"60000, true", "660000, false"})
+  void aNewRuleWaitsWhileItsWindowMeetsAMarkOfTheFirstRelease(long agoMs, boolean held) {
+    String first =
+        timedRule("first", "", "duration >= 600").replace("BY caller", "BY LEFT(caller, 1)");
+    Stage stage =
+        new Stage(
+            TIMED_STREAM + first + ";", 1, Plan.ADAPTIVE, world -> world.level = FeatureLevel.V8);
+    long sentMs = stage.active().nowMs() - agoMs;
+    Command.Mark mark =
+        new Command.Mark(
+            Relevance.of(stage.world.script.rules().get(0)), "+", "s0", sentMs, sentMs);
+    stage.world.alertLog.append(
+        stage.active(), CommandCodec.encode(List.of(new Command.Sent(0, List.of(mark)))));
+    stage.pass(1_500);
+    loseWithAllCoordinators(stage, "s0");
+    add(stage, timedRule("busy", "", "duration >= 600"));
 
-  @Test
-  @ExpectedToFail("At level 8 the evidence of alerts is not marked for a new key")
-  void soDoesOneAtLevel8IfOnlyAnAlertShowsTheEvent() {
-    assertAnotherKey(FeatureLevel.V8, "with the cut and after an alert", "+1", true);
+    assertMatch(stage, 900, held);
   }
 
   /** The calls are pushed, or only named as a violation. No text tells that they are too short. */
@@ -707,22 +730,22 @@ class SentEventHoldsItsWindowTest {
     assertMatch(stage, 900, held);
   }
 
-  /**
-   * The calls come without their duration, which the one rule only adds up, and the other tests.
-   */
+  /** The calls come without their duration, unless that is what rules them out. */
   @ParameterizedTest
   @CsvSource(
       quoteCharacter = '"',
       value = {
-        "HAVING SUM(duration) >= 600, true",
-        "AND duration >= 600 HAVING COUNT(*) >= 1, true",
-        "AND duration >= 600 AND site = 's1' HAVING COUNT(*) >= 1, false"
+        "HAVING SUM(duration) >= 600, 100, true",
+        "AND duration >= 600 HAVING COUNT(*) >= 1, 900, true",
+        "AND duration >= 600 HAVING COUNT(*) >= 1, 100, false",
+        "AND duration >= 600 AND site = 's1' HAVING COUNT(*) >= 1, 100, false"
       })
-  void anEventThatLacksAColumnHoldsARuleUnlessItsOtherColumnsFailATest(String rest, boolean held) {
+  void anEventThatLacksAColumnHoldsARuleUnlessItsOtherColumnsFailATest(
+      String rest, int duration, boolean held) {
     String busy = untimedRule("busy").replace("HAVING COUNT(*) >= 3", rest);
     String first = untimedRule("first").replace("premium", "premium AND site = 's0'");
     Stage stage = new Stage(TIMED_STREAM + busy + ";" + first + ";");
-    sendLightCalls(stage, "first", 100);
+    sendLightCalls(stage, "first", duration);
     stage.cut("s0");
     stage.pass(3_000);
 
@@ -751,6 +774,25 @@ class SentEventHoldsItsWindowTest {
     stage.pass(3_000);
 
     assertMatch(stage, 900, true);
+  }
+
+  /** The call is sent under another key, for a rule that does not read its duration. */
+  @ParameterizedTest
+  @CsvSource({"76, false, false", "76, true, false", "900, false, true", "900, true, true"})
+  void aMatchDoesNotWaitForACallThatWasSentInAnotherLaneAndIsTooShort(
+      int duration, boolean takeover, boolean held) {
+    String first = untimedRule("first").replace("BY caller", "BY LEFT(caller, 5)");
+    Stage stage =
+        new Stage(TIMED_STREAM + timedRule("busy", "", "duration >= 600") + ";" + first + ";");
+    sendLightCalls(stage, "first", duration);
+    if (takeover) {
+      loseWithAllCoordinators(stage, "s0");
+    } else {
+      stage.cut("s0");
+    }
+    stage.pass(3_000);
+
+    assertMatch(stage, 900, held);
   }
 
   /** Has s0 save calls that it keeps to itself, until a question under this rule pulls them. */
