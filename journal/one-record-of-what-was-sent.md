@@ -56,8 +56,25 @@ The simulator can't show that, as all its sites report in the same instant.
 | A rule with a new key waited for no earlier event, even if it came before the cut | An owner marks the events that it has for each new lane. Marks under unused columns would also survive a takeover, but cost up to four more rows for every event. |
 | For a minute after a rule came, any mark for unrelated tests held it, since that might have been dated ahead. Ordeal 770046 with `--apart` was 17 s late at level 8, and 2000770257 was 9 s late at level 9. | The minute applies only to fine marks, and at level 9 only if the site left before the rule came. |
 
-Level 8 is still weaker than 0.1.0 where that used the logged events of a lost site, the evidence of alerts, or its proofs that a mark's events are all known. A new rule does not wait for the pass, which takes a key's last 1,024 events.
-To mend those would bring back most of what this design deleted, for the time between two steps of an upgrade.
+That left level 8 weaker than 0.1.0, where that used the logged events of a lost site or the evidence of alerts. Those mends have since been replaced:
+
+| option | outcome |
+| --- | --- |
+| A version that is put at level 8 waits for all sites, or stays `preparing` | Sound, but late where 0.1.0 was on time. Two cases of the test demand those alerts. |
+| Log that the pass over the earlier events is done, and wait until then | The pass misses floods and evicted events. |
+| **Spell each event out in the key of a mark that no rule has** (`WrappedMarks`) | Chosen. 0.1.0 stores such marks and ignores them. This build reads the same events as at level 9, so the pass went. |
+
+The usual marks are still written for an owner of 0.1.0, with a gap of 997 ms. Any other gap shows that 0.1.0 wrote the mark, and that the event is unknown. Only then does a later rule wait for all sites.
+The price is a further row for each pushed event until the upgrade, which we did not measure. A rule of 0.1.0 with a window of exactly 997 ms would have its marks taken for ours.
+
+## An event that another rule rejects
+A call to the hot number came without its duration, and so [held a match of `probe_then_pump` for 31.7 s](promises.md#check-12). The contract allows that, as the event was sent. It is needless all the same.
+
+| option | outcome |
+| --- | --- |
+| A push names the rules that reject it | Cheapest, but it changes four formats, and tells a later rule nothing. |
+| **A push takes along the numbers that fail such a rule's test** (`RejectingColumns`) | Chosen. No format and no coordinator changes. |
+| The same for texts | A text costs about as much as the push, and may be the key of a third rule, whose windows it would then hold. |
 
 The false alerts of ordeals 950000770075 and 950000770085 were the checker's. It compared an event of a join with a copy that had the defaults of later columns. c30fbfeb mended that, and both fail again without its `withDefaults`.
 
@@ -77,7 +94,6 @@ Of the others with tiny limits, 085 has 311 late alerts where it had 102, and 23
 
 ## What is left
 - Workers wait while a lost site's rows are indexed. By the figure above, 40 sites in a storm take each coordinator 1.2 s of processor time for each kind of key and ten minutes.
-- At feature level 8 a block is written as marks for the rules of its time. See above for what a later rule then misses.
 - Equal events of one instant that came in different reports count once in a pending probability. Their window is held all the same.
 
 ## Record bytes at 400 sites

@@ -1,11 +1,11 @@
 package dev.insitu.lab.promises.pending;
-import dev.insitu.protocol.catalog.Relevance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.coordinator.shard.ShardStats;
 import dev.insitu.lab.promises.Stage;
 import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.protocol.catalog.Relevance;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.codec.CommandCodec;
