@@ -90,7 +90,7 @@ final class LogTrafficModel {
           commands,
           command -> command instanceof Command.Counted counted ? counted.events().size() : 0);
       add(
-          "Mark",
+          Usage.LOGGED_EVENTS,
           commands,
           command ->
               command instanceof Command.Block block

@@ -63,7 +63,7 @@ public final class Replay {
 
   private final World world;
   private final Schema stream;
-  private final int threads;
+  private final Settings settings;
   private final List<Runnable> readAhead = new ArrayList<>();
   private final RuleNames ruleNames = new RuleNames();
   private LongSupplier delaysMs = () -> 0;
@@ -90,7 +90,7 @@ public final class Replay {
             false,
             true,
             settings.seed());
-    this.threads = settings.threads();
+    this.settings = settings;
     this.stream = stream;
     world.reader =
         (coordinator, offset, record) -> {
@@ -150,7 +150,7 @@ public final class Replay {
     ArrivalOrder arrivals = new ArrivalOrder(events, delaysMs);
     originMs = originMs(arrivals.firstTimeMs());
     world.exactClockOffsetMs = OptionalLong.of(originMs);
-    try (ParallelScheduler scheduler = new ParallelScheduler(world.hub, sites, threads)) {
+    try (ParallelScheduler scheduler = new ParallelScheduler(world.hub, sites, settings.threads())) {
       world.start();
       if (!lists.entries().isEmpty()) {
         ListUploads.fill(world, lists.entries());
@@ -191,6 +191,10 @@ public final class Replay {
           Stream.concat(Stream.of(world.hub), sites.stream()).map(part -> part.meter).toList();
       List<Usage> minutes = TrafficMeter.sum(meters, TrafficMeter.minuteOf(lastMs));
       minutes.forEach(minute -> minute.rules.putAll(ruleNames.apportion(minute.accounts)));
+      if (settings.plan() == Plan.CENTRAL) {
+        // The baseline's records are each relevant event, once. A centralizer need not copy them on.
+        minutes.forEach(minute -> minute.countAsUpkeep(Usage.LOGGED_EVENTS));
+      }
       return new Outcome(withSkipped(minutes), slowestAlertMs);
     }
   }

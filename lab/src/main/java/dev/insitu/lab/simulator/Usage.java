@@ -8,6 +8,9 @@ import java.util.TreeMap;
 
 /** What crossed between sites in one simulated minute. */
 public final class Usage {
+  /** The kind of the copies that the alert log keeps of what sites have sent. */
+  static final String LOGGED_EVENTS = "Mark";
+
   public long events;
   public long records;
   public long recordBytes;
@@ -33,6 +36,15 @@ public final class Usage {
         kind,
         new Part(moreRecords, bytes),
         (one, other) -> new Part(one.records + other.records, one.bytes + other.bytes));
+  }
+
+  void countAsUpkeep(String kind) {
+    Part part = kinds.remove(kind);
+    if (part != null) {
+      records -= part.records;
+      recordBytes -= Math.round(part.bytes);
+      upkeepBytes += Math.round(part.bytes);
+    }
   }
 
   Usage upkeepOnly() {
