@@ -150,7 +150,8 @@ public final class Replay {
     ArrivalOrder arrivals = new ArrivalOrder(events, delaysMs);
     originMs = originMs(arrivals.firstTimeMs());
     world.exactClockOffsetMs = OptionalLong.of(originMs);
-    try (ParallelScheduler scheduler = new ParallelScheduler(world.hub, sites, settings.threads())) {
+    try (ParallelScheduler scheduler =
+        new ParallelScheduler(world.hub, sites, settings.threads())) {
       world.start();
       if (!lists.entries().isEmpty()) {
         ListUploads.fill(world, lists.entries());
@@ -192,7 +193,8 @@ public final class Replay {
       List<Usage> minutes = TrafficMeter.sum(meters, TrafficMeter.minuteOf(lastMs));
       minutes.forEach(minute -> minute.rules.putAll(ruleNames.apportion(minute.accounts)));
       if (settings.plan() == Plan.CENTRAL) {
-        // The baseline's records are each relevant event, once. A centralizer need not copy them on.
+        // The baseline's records are each relevant event, once. A centralizer need not copy them
+        // on.
         minutes.forEach(minute -> minute.countAsUpkeep(Usage.LOGGED_EVENTS));
       }
       return new Outcome(withSkipped(minutes), slowestAlertMs);
