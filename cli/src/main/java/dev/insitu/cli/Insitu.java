@@ -17,6 +17,7 @@ import dev.insitu.cli.lab.RulebooksCommand;
 import dev.insitu.cli.lab.SimulateCommand;
 import dev.insitu.cli.lab.SweepCommand;
 import dev.insitu.cli.lab.TrafficCommand;
+import dev.insitu.cli.operations.AuditCommand;
 import dev.insitu.cli.operations.ClusterCommand;
 import dev.insitu.cli.operations.CoordinatorCommand;
 import dev.insitu.cli.operations.DeployCommand;
@@ -63,6 +64,7 @@ import picocli.CommandLine.ScopeType;
       ReplaceCommand.class,
       SiteCommand.class,
       CoordinatorCommand.class,
+      AuditCommand.class,
       UpgradeCommand.class,
       ForceVoteCommand.class,
       ReferenceCommand.class,

@@ -10,7 +10,8 @@ public final class TimeRangeOptions {
   @Option(
       names = "--since",
       paramLabel = "TIME",
-      description = "The earliest time of an event or a window's end: ISO 8601, or an epoch time.")
+      description =
+          "The earliest time of an event, a window's end or an act: ISO 8601, or an epoch time.")
   private @Nullable String since;
 
   @Option(names = "--until", paramLabel = "TIME", description = "Likewise, the latest.")

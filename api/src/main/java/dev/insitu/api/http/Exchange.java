@@ -1,5 +1,7 @@
 package dev.insitu.api.http;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.HttpMethod;
@@ -177,11 +179,32 @@ final class Exchange {
             bytes,
             arrival,
             match.token(),
+            match.caller(),
             connection,
             server.readsInProgress + server.reads.queued(),
             thread);
-    return CompletableFuture.completedFuture(request)
-        .thenCompose(file == null ? match.route().handler()::handle : file::handle);
+    Route.Handler handler = file == null ? match.route().handler() : file::handle;
+    CompletableFuture<Reply> reply =
+        ifStillAdmitted(match, completedFuture(request)).thenCompose(handler::handle);
+    return head.method().equals(HttpMethod.GET)
+        ? ifStillAdmitted(match, reply).thenApply(it -> endingWithItsToken(match, it))
+        : reply;
+  }
+
+  private Reply endingWithItsToken(Router.Match match, Reply reply) {
+    return reply instanceof Reply.Endless endless
+        ? new Reply.Endless(
+            endless.mediaType(), () -> ifStillAdmitted(match, endless.chunks().get()))
+        : reply;
+  }
+
+  /** A token may be revoked while a body arrives, or while a reader waits. */
+  private <T> CompletableFuture<T> ifStillAdmitted(Router.Match match, CompletableFuture<T> step) {
+    return step.thenApply(
+        result -> {
+          server.router.admit(match.route(), head);
+          return result;
+        });
   }
 
   private void finish(Reply reply) {
@@ -195,7 +218,10 @@ final class Exchange {
   }
 
   private boolean isRead() {
-    return match != null && refusal == null && match.route().access() == Route.Access.READ;
+    return match != null
+        && refusal == null
+        && (match.route().access() == Route.Access.READ
+            || match.route().access() == Route.Access.METRICS);
   }
 
   private String label() {

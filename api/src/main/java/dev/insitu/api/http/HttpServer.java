@@ -3,8 +3,8 @@ package dev.insitu.api.http;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.insitu.host.Timers;
+import dev.insitu.host.config.Authenticator;
 import dev.insitu.host.config.HttpsFiles;
-import dev.insitu.host.config.Tokens;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -41,7 +41,10 @@ public final class HttpServer implements AutoCloseable {
 
   /** Where a server listens, and for whom. Port 0 picks a free one. */
   public record Settings(
-      InetSocketAddress address, Tokens tokens, Optional<HttpsFiles> https, HttpLimits limits) {}
+      InetSocketAddress address,
+      Authenticator tokens,
+      Optional<HttpsFiles> https,
+      HttpLimits limits) {}
 
   /** Starts to serve these routes. The clock must never step. */
   public HttpServer(

@@ -24,6 +24,10 @@ public final class Problem extends RuntimeException {
     return new Problem(400, detail);
   }
 
+  public static Problem unauthorized(String detail) {
+    return new Problem(401, detail).withHeader("WWW-Authenticate", "Bearer");
+  }
+
   public static Problem notFound(String detail) {
     return new Problem(404, detail);
   }

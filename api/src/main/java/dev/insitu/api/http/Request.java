@@ -1,5 +1,6 @@
 package dev.insitu.api.http;
 
+import dev.insitu.host.config.Caller;
 import dev.insitu.protocol.clock.Time;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.util.List;
@@ -24,6 +25,7 @@ public record Request(
     byte[] body,
     ArrivalClock.Arrival arrival,
     String token,
+    Caller caller,
     String connection,
     int readers,
     Executor thread) {

@@ -19,7 +19,10 @@ public record Route(
     ANYONE,
     ANY_TOKEN,
     INGEST,
+    METRICS,
     READ,
+    CASES,
+    RULES,
     ADMINISTER
   }
 

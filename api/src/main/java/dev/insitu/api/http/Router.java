@@ -3,8 +3,9 @@ package dev.insitu.api.http;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.insitu.host.config.Authenticator;
+import dev.insitu.host.config.Caller;
 import dev.insitu.host.config.Right;
-import dev.insitu.host.config.Tokens;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpRequest;
@@ -14,7 +15,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.regex.Pattern;
 
 /** Finds a request's route and checks its token, before any of its body is kept. */
@@ -27,12 +27,16 @@ final class Router {
 
   /** The token is empty if the route needs none. */
   record Match(
-      Route route, List<String> arguments, Map<String, List<String>> query, String token) {}
+      Route route,
+      List<String> arguments,
+      Map<String, List<String>> query,
+      String token,
+      Caller caller) {}
 
   private final List<Route> routes;
-  private final Tokens tokens;
+  private final Authenticator tokens;
 
-  Router(List<Route> routes, Tokens tokens) {
+  Router(List<Route> routes, Authenticator tokens) {
     this.routes = routes;
     this.tokens = tokens;
   }
@@ -61,19 +65,15 @@ final class Router {
     for (Route route : routes) {
       Optional<List<String>> arguments = route.match(segments);
       if (arguments.isPresent() && route.method().equals(head.method().name())) {
-        if (route.access() == Route.Access.ANY_TOKEN) {
-          rightsOf(head);
-        } else if (route.access() != Route.Access.ANYONE) {
-          require(Right.valueOf(route.access().name()), head);
-        }
+        Caller caller = admit(route, head);
         route.checkQuery(query);
         checkEncoding(head, route);
         String token = route.access() == Route.Access.ANYONE ? "" : tokenOf(head);
-        return new Match(route, arguments.get(), query, token);
+        return new Match(route, arguments.get(), query, token, caller);
       }
       arguments.ifPresent(unused -> otherMethods.add(route.method()));
     }
-    rightsOf(head);
+    callerOf(head);
     if (otherMethods.isEmpty()) {
       throw Problem.notFound("this node has no such path; " + ROLES);
     }
@@ -109,11 +109,24 @@ final class Router {
     }
   }
 
-  private void require(Right needed, HttpRequest head) {
-    if (!rightsOf(head).contains(needed)) {
-      throw new Problem(403, "this call needs a token that may " + needed.word())
+  /** Refuses a request whose token may not call this route now. */
+  Caller admit(Route route, HttpRequest head) {
+    return switch (route.access()) {
+      case ANYONE -> Caller.NOBODY;
+      case ANY_TOKEN -> callerOf(head);
+      default -> require(Right.valueOf(route.access().name()), callerOf(head));
+    };
+  }
+
+  private static Caller require(Right needed, Caller caller) {
+    if (!caller.rights().contains(needed)) {
+      throw new Problem(
+              403,
+              "this call needs the role '%s', which %s lacks"
+                  .formatted(needed.word(), caller.user()))
           .withHeader("WWW-Authenticate", "Bearer error=\"insufficient_scope\"");
     }
+    return caller;
   }
 
   private static String tokenOf(HttpRequest head) {
@@ -122,14 +135,13 @@ final class Router {
     return bearer ? header.substring(SCHEME.length()).strip() : "";
   }
 
-  /** Refuses a request whose token has none. */
-  private Set<Right> rightsOf(HttpRequest head) {
+  private Caller callerOf(HttpRequest head) {
     String token = tokenOf(head);
-    Set<Right> rights = token.isEmpty() ? Set.of() : tokens.rightsOf(token);
-    if (rights.isEmpty()) {
-      throw new Problem(401, "send one of the cluster's tokens as 'Authorization: Bearer TOKEN'")
-          .withHeader("WWW-Authenticate", "Bearer");
+    Optional<Caller> caller = token.isEmpty() ? Optional.empty() : tokens.identify(token);
+    if (caller.isEmpty()) {
+      throw Problem.unauthorized(
+          "send one of the cluster's tokens as 'Authorization: Bearer TOKEN'");
     }
-    return rights;
+    return caller.get();
   }
 }

@@ -35,6 +35,7 @@ public final class Api {
     routes.addAll(new ConsoleRoutes(coordinator).routes());
     routes.add(new NodesRoute(coordinator).route());
     routes.add(CostRoutes.of(coordinator));
+    routes.add(AuditRoutes.of(coordinator.audit()));
     routes.addAll(new UpgradeRoutes(coordinator).routes());
     return serve(settings, coordinator, routes);
   }

@@ -13,6 +13,7 @@ import dev.insitu.coordinator.catalog.RuleHistory;
 import dev.insitu.coordinator.catalog.RuleStatus;
 import dev.insitu.coordinator.investigation.EventSearch;
 import dev.insitu.coordinator.investigation.Findings;
+import dev.insitu.host.config.Caller;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.message.Command;
@@ -43,6 +44,7 @@ public interface CoordinatorApi extends NodeApi {
    * @param set the puts that this one becomes live with
    */
   record Asked(
+      Caller by,
       ArrivalClock.Arrival arrival,
       OptionalLong firstTryMs,
       Precondition precondition,
@@ -94,6 +96,8 @@ public interface CoordinatorApi extends NodeApi {
 
   ListsApi lists();
 
+  AuditApi audit();
+
   BacktestsApi backtests();
 
   /** Refuses a rule that names a site which the cluster lacks. */
@@ -119,7 +123,7 @@ public interface CoordinatorApi extends NodeApi {
   List<RuleHistory.Recorded> versionsOf(String name);
 
   /** Creates a stream or adds columns to it, and gives the stream as it then is. */
-  CompletableFuture<Schema> putStream(Schema stream);
+  CompletableFuture<Schema> putStream(Schema stream, Caller by);
 
   /** Gives the number of the version with this text, which may still be preparing. */
   CompletableFuture<Integer> putRule(Rule rule, Asked asked);
@@ -149,7 +153,7 @@ public interface CoordinatorApi extends NodeApi {
   FeatureLevel featureLevel();
 
   /** Completes once this coordinator is at that level. It does not ask what the nodes run. */
-  CompletableFuture<?> raiseFeatureLevel(FeatureLevel level);
+  CompletableFuture<?> raiseFeatureLevel(FeatureLevel level, Caller by);
 
   /** Asks every node how it is. This works even while this coordinator is not ready. */
   CompletableFuture<HealthCollector.Report> nodes();

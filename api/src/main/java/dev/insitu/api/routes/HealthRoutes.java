@@ -25,7 +25,7 @@ final class HealthRoutes {
   List<Route> routes() {
     return List.of(
         new Route("GET", "/ready", Route.Access.ANYONE, this::ready),
-        new Route("GET", "/metrics", Route.Access.READ, this::metrics),
+        new Route("GET", "/metrics", Route.Access.METRICS, this::metrics),
         new Route("POST", "/v1/nodes/{node}/force-vote", Route.Access.ADMINISTER, this::forceVote));
   }
 

@@ -118,9 +118,17 @@ final class InvestigationRoutes {
       throw refusalOf(stream, column);
     }
     EventSearch search = searchOf(request, stream, lanes.get(0));
+    Act act =
+        new Act(
+            request.caller(),
+            Act.Kind.KEY,
+            search.key(),
+            "investigate",
+            stream + "." + search.column());
     long nowMs = nowMs();
     return coordinator
         .investigate(search)
+        .thenCombine(coordinator.audit().note(act), (findings, noted) -> findings)
         .thenApplyAsync(
             findings -> Reply.json(json -> write(json, search, findings, lanes, nowMs)),
             calculator);

@@ -51,10 +51,10 @@ final class ListRoutes {
     return List.of(
         new Route("GET", "/v1/lists", Route.Access.READ, this::all),
         new Route("GET", PATH, Route.Access.READ, this::show).withQuery("after", "limit"),
-        new Route("PUT", PATH, Route.Access.ADMINISTER, new Upload()),
+        new Route("PUT", PATH, Route.Access.RULES, new Upload()),
         new Route("GET", PATH + "/{entry}", Route.Access.READ, this::showEntry),
-        new Route("PUT", PATH + "/{entry}", Route.Access.ADMINISTER, this::add),
-        new Route("DELETE", PATH + "/{entry}", Route.Access.ADMINISTER, this::remove));
+        new Route("PUT", PATH + "/{entry}", Route.Access.RULES, this::add),
+        new Route("DELETE", PATH + "/{entry}", Route.Access.RULES, this::remove));
   }
 
   /** How many entries a request for one list wants shown. */
@@ -131,7 +131,7 @@ final class ListRoutes {
     }
     return coordinator
         .lists()
-        .edit(request.arguments().get(0), entry.build(), lifeMs)
+        .edit(request.arguments().get(0), entry.build(), lifeMs, request.caller())
         .thenApply(ListRoutes::reply);
   }
 
@@ -139,7 +139,7 @@ final class ListRoutes {
     ListEntry removal = ListEntry.newBuilder().setText(entryOf(request)).build();
     return coordinator
         .lists()
-        .edit(request.arguments().get(0), removal, OptionalLong.empty())
+        .edit(request.arguments().get(0), removal, OptionalLong.empty(), request.caller())
         .thenApply(ListRoutes::reply);
   }
 
@@ -239,11 +239,14 @@ final class ListRoutes {
           || request.mediaType().startsWith("multipart/")) {
         throw new Problem(415, "send the list as text/plain, with one entry a line");
       } else if (request.header("If-None-Match").isEmpty()) {
-        return coordinator.lists().replace(name, body).thenApply(ListRoutes::reply);
+        return coordinator
+            .lists()
+            .replace(name, body, request.caller())
+            .thenApply(ListRoutes::reply);
       } else if (!request.header("If-None-Match").get().equals("*") || body.toFile().length() > 0) {
         throw Problem.badRequest("'If-None-Match: *' only creates a list, and takes no entries");
       }
-      return coordinator.lists().create(name).thenApply(ListRoutes::reply);
+      return coordinator.lists().create(name, request.caller()).thenApply(ListRoutes::reply);
     }
   }
 }

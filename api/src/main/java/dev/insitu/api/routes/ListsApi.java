@@ -1,5 +1,6 @@
 package dev.insitu.api.routes;
 
+import dev.insitu.host.config.Caller;
 import dev.insitu.protocol.proto.ListEntry;
 import dev.insitu.protocol.proto.ListHead;
 import java.nio.file.Path;
@@ -32,14 +33,14 @@ public interface ListsApi {
    * Adds or removes an entry. One that expires after a time, and not at an instant, has that time
    * given.
    */
-  CompletableFuture<Status> edit(String list, ListEntry entry, OptionalLong lifeMs);
+  CompletableFuture<Status> edit(String list, ListEntry entry, OptionalLong lifeMs, Caller by);
 
   /** A file for the body of an upload, which the caller removes. */
   Path newUploadFile();
 
   /** Makes the entries of a file the whole list, which is created if need be. */
-  CompletableFuture<Status> replace(String list, Path file);
+  CompletableFuture<Status> replace(String list, Path file, Caller by);
 
   /** Creates an empty list, and leaves one that exists alone. */
-  CompletableFuture<Status> create(String list);
+  CompletableFuture<Status> create(String list, Caller by);
 }

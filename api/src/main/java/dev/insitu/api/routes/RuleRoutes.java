@@ -55,9 +55,8 @@ final class RuleRoutes {
         new Route("GET", "/v1/rules", Route.Access.READ, this::list).withQuery("shadow"),
         new Route("POST", "/v1/explain", Route.Access.READ, this::explain),
         new Route("GET", "/v1/rules/{name}", Route.Access.READ, this::get).withQuery("shadow"),
-        new Route("PUT", "/v1/rules/{name}", Route.Access.ADMINISTER, this::put)
-            .withQuery("shadow"),
-        new Route("DELETE", "/v1/rules/{name}", Route.Access.ADMINISTER, this::delete)
+        new Route("PUT", "/v1/rules/{name}", Route.Access.RULES, this::put).withQuery("shadow"),
+        new Route("DELETE", "/v1/rules/{name}", Route.Access.RULES, this::delete)
             .withQuery("shadow"),
         new Route("GET", "/v1/rules/{name}/keys/{key}", Route.Access.READ, this::keyStatus)
             .withQuery("shadow"));
@@ -205,6 +204,7 @@ final class RuleRoutes {
 
   static CoordinatorApi.Asked asked(Request request) {
     return new CoordinatorApi.Asked(
+        request.caller(),
         request.arrival(),
         request.header("Asked-At").stream()
             .mapToLong(text -> Request.number("Asked-At", text))

@@ -81,7 +81,7 @@ final class StreamRoutes {
       throw Problem.badRequest(
           "the text creates " + stream.name() + ", but the path names " + name);
     }
-    return coordinator.putStream(stream).thenApply(StreamRoutes::show);
+    return coordinator.putStream(stream, request.caller()).thenApply(StreamRoutes::show);
   }
 
   private static Reply show(Schema stream) {

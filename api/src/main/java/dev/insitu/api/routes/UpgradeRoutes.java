@@ -6,6 +6,7 @@ import dev.insitu.api.http.Problem;
 import dev.insitu.api.http.Reply;
 import dev.insitu.api.http.Request;
 import dev.insitu.api.http.Route;
+import dev.insitu.host.config.Caller;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.message.NodeStatus;
 import dev.insitu.protocol.proto.NodeBuild;
@@ -42,11 +43,11 @@ final class UpgradeRoutes {
             .map(names -> Set.copyOf(Arrays.asList(names.split(",", -1))))
             .orElse(Set.of());
     return check()
-        .thenCompose(check -> raise(check, excused).thenApply(raised -> check))
+        .thenCompose(check -> raise(check, excused, request.caller()).thenApply(raised -> check))
         .thenApplyAsync(this::reply, request.thread());
   }
 
-  private CompletableFuture<?> raise(UpgradeCheck check, Set<String> excused) {
+  private CompletableFuture<?> raise(UpgradeCheck check, Set<String> excused, Caller by) {
     for (String name : excused) {
       if (!check.knows(name)) {
         throw Problem.badRequest("the cluster has no node or site '" + name + "'");
@@ -61,7 +62,7 @@ final class UpgradeRoutes {
           "the cluster stays at feature level %d: first %s"
               .formatted(coordinator.featureLevel().number(), obstacle.get()));
     }
-    return coordinator.raiseFeatureLevel(FeatureLevel.NEWEST);
+    return coordinator.raiseFeatureLevel(FeatureLevel.NEWEST, by);
   }
 
   private CompletableFuture<UpgradeCheck> check() {

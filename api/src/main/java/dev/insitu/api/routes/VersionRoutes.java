@@ -62,9 +62,9 @@ final class VersionRoutes {
     return List.of(
         new Route("GET", "/v1/rules/{name}/history", Route.Access.READ, this::history)
             .withQuery("shadow", "before", "limit"),
-        new Route("POST", "/v1/rules/{name}/rollback", Route.Access.ADMINISTER, this::rollBack)
+        new Route("POST", "/v1/rules/{name}/rollback", Route.Access.RULES, this::rollBack)
             .withQuery("version"),
-        new Route("POST", "/v1/rules/{name}/promote", Route.Access.ADMINISTER, this::promote)
+        new Route("POST", "/v1/rules/{name}/promote", Route.Access.RULES, this::promote)
             .withQuery("version"));
   }
 
@@ -159,7 +159,8 @@ final class VersionRoutes {
     Precondition unchanged =
         new Precondition(List.of(RuleVersion.tag(shadow.version(), shadow.text())), List.of());
     CoordinatorApi.Asked deletion =
-        new CoordinatorApi.Asked(asked.arrival(), asked.firstTryMs(), unchanged, Optional.empty());
+        new CoordinatorApi.Asked(
+            asked.by(), asked.arrival(), asked.firstTryMs(), unchanged, Optional.empty());
     return statusOf(rule.name())
         .thenCompose(
             status ->

@@ -26,7 +26,7 @@ paths:
     get:
       summary: Prometheus metrics
       tags: [site, coordinator]
-      security: [{token: [read]}]
+      security: [{token: [metrics]}]
       responses:
         "200": {description: No label holds a key., content: {text/plain: {}}}
         default: {$ref: "#/components/responses/Problem"}
@@ -270,7 +270,7 @@ paths:
     put:
       summary: Begin to prepare a new rule, or a new version of one
       tags: [coordinator]
-      security: [{token: [administer]}]
+      security: [{token: [rules]}]
       parameters:
         - $ref: "#/components/parameters/shadow"
       requestBody: {$ref: "#/components/requestBodies/Rule"}
@@ -280,7 +280,7 @@ paths:
     delete:
       summary: Delete a rule
       tags: [coordinator]
-      security: [{token: [administer]}]
+      security: [{token: [rules]}]
       parameters:
         - $ref: "#/components/parameters/shadow"
       responses:
@@ -340,7 +340,7 @@ paths:
       summary: Put the text of an earlier version as a new one
       description: It takes the headers of a put.
       tags: [coordinator]
-      security: [{token: [administer]}]
+      security: [{token: [rules]}]
       parameters:
         - $ref: "#/components/parameters/name"
         - {name: version, in: query, required: true, schema: {type: integer}, description: The one to go back to.}
@@ -352,7 +352,7 @@ paths:
       summary: Put the text of a rule's shadow, which ends when that is live
       description: It takes the headers of a put.
       tags: [coordinator]
-      security: [{token: [administer]}]
+      security: [{token: [rules]}]
       parameters:
         - $ref: "#/components/parameters/name"
         - {name: version, in: query, required: true, schema: {type: integer}, description: The shadow's.}
@@ -429,7 +429,7 @@ paths:
     put:
       summary: Replace a list or create it. With the header If-None-Match set to * and no body, only create it.
       tags: [coordinator]
-      security: [{token: [administer]}]
+      security: [{token: [rules]}]
       requestBody: {description: "One entry a line, up to 1 GiB.", content: {text/plain: {}}}
       responses:
         "200": {$ref: "#/components/responses/List"}
@@ -448,7 +448,7 @@ paths:
     put:
       summary: Add an entry, or replace its reason and its expiry
       tags: [coordinator]
-      security: [{token: [administer]}]
+      security: [{token: [rules]}]
       requestBody:
         content:
           application/json:
@@ -464,7 +464,7 @@ paths:
     delete:
       summary: Remove an entry, or get 404 if the list lacks it
       tags: [coordinator]
-      security: [{token: [administer]}]
+      security: [{token: [rules]}]
       responses:
         "200": {$ref: "#/components/responses/List"}
         default: {$ref: "#/components/responses/Problem"}
@@ -525,6 +525,43 @@ paths:
         "200":
           description: What this coordinator heard within two seconds. It need not be ready itself.
           content: {application/json: {schema: {$ref: "#/components/schemas/Nodes"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/audit:
+    get:
+      summary: Who changed what, and who investigated which key, newest first
+      tags: [coordinator]
+      security: [{token: [administer]}]
+      parameters:
+        - {name: user, in: query, schema: {type: string}}
+        - {name: kind, in: query, schema: {enum: [rule, list, stream, token, case, key, cluster]}}
+        - {name: name, in: query, schema: {type: string}, description: "That of the rule, list, stream or case, the token's user, or the key."}
+        - {name: since, in: query, schema: {type: integer}}
+        - {name: until, in: query, schema: {type: integer}}
+        - {name: after, in: query, schema: {type: string}, description: The last page's next.}
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: A page. It may be short or empty, and only the last has no next.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [records]
+                properties:
+                  next: {type: string}
+                  records:
+                    type: array
+                    items:
+                      type: object
+                      required: [at, user, kind, name, action, detail]
+                      properties:
+                        at: {type: integer}
+                        user: {type: string}
+                        token: {type: string, description: The id of the user's token. A user of OpenID Connect has none.}
+                        kind: {type: string}
+                        name: {type: string}
+                        action: {type: string}
+                        detail: {type: string}
         default: {$ref: "#/components/responses/Problem"}
   /v1/upgrade:
     get:

@@ -73,7 +73,7 @@ class AccessTest {
   void aRouteRefusesNoTokenAndTheWrongRole(String method, String path, Right needed)
       throws Exception {
     assertThat(status(method, path, "")).isEqualTo(401);
-    for (Right right : Right.values()) {
+    for (Right right : Right.DEPLOYED) {
       int status = status(method, path, token(right));
       if (right == needed || right == Right.ADMINISTER) {
         assertThat(status).isNotIn(401, 403);

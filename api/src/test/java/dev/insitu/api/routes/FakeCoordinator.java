@@ -16,6 +16,7 @@ import dev.insitu.coordinator.catalog.RuleStatus;
 import dev.insitu.coordinator.investigation.EventCursor;
 import dev.insitu.coordinator.investigation.EventSearch;
 import dev.insitu.coordinator.investigation.Findings;
+import dev.insitu.host.config.Caller;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.catalog.Plan;
@@ -171,7 +172,7 @@ public class FakeCoordinator extends FakeNode implements CoordinatorApi {
   }
 
   @Override
-  public CompletableFuture<Schema> putStream(Schema stream) {
+  public CompletableFuture<Schema> putStream(Schema stream, Caller by) {
     return completedFuture(stream);
   }
 
@@ -186,7 +187,12 @@ public class FakeCoordinator extends FakeNode implements CoordinatorApi {
   }
 
   @Override
-  public CompletableFuture<?> raiseFeatureLevel(FeatureLevel level) {
+  public AuditApi audit() {
+    return new FakeAudit();
+  }
+
+  @Override
+  public CompletableFuture<?> raiseFeatureLevel(FeatureLevel level, Caller by) {
     throw new AssertionError("it is at the newest level");
   }
 

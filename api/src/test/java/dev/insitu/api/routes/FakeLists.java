@@ -3,6 +3,7 @@ package dev.insitu.api.routes;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.insitu.api.http.Problem;
+import dev.insitu.host.config.Caller;
 import dev.insitu.protocol.proto.ListEntry;
 import dev.insitu.protocol.proto.ListHead;
 import dev.insitu.protocol.proto.ListVersion;
@@ -45,7 +46,8 @@ final class FakeLists implements ListsApi {
   }
 
   @Override
-  public CompletableFuture<Status> edit(String list, ListEntry entry, OptionalLong lifeMs) {
+  public CompletableFuture<Status> edit(
+      String list, ListEntry entry, OptionalLong lifeMs, Caller by) {
     return completedFuture(STATUS);
   }
 
@@ -55,12 +57,12 @@ final class FakeLists implements ListsApi {
   }
 
   @Override
-  public CompletableFuture<Status> replace(String list, Path file) {
+  public CompletableFuture<Status> replace(String list, Path file, Caller by) {
     return completedFuture(STATUS);
   }
 
   @Override
-  public CompletableFuture<Status> create(String list) {
+  public CompletableFuture<Status> create(String list, Caller by) {
     return completedFuture(STATUS);
   }
 }

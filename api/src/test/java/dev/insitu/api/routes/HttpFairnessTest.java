@@ -10,6 +10,7 @@ import dev.insitu.api.http.Reply;
 import dev.insitu.api.http.Request;
 import dev.insitu.api.http.Route;
 import dev.insitu.host.config.Right;
+import dev.insitu.host.config.Tokens;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
 import java.io.IOException;
@@ -59,7 +60,7 @@ class HttpFairnessTest {
         new HttpServer(
             new HttpServer.Settings(
                 usual.address(),
-                usual.tokens().with(Right.INGEST, "other"),
+                Tokens.of("secret").with(Right.INGEST, "other"),
                 usual.https(),
                 usual.limits()),
             routes,

@@ -6,6 +6,8 @@ import dev.insitu.coordinator.alerts.AlertHandler;
 import dev.insitu.coordinator.alerts.AlertedEnds;
 import dev.insitu.coordinator.alerts.RecordLog;
 import dev.insitu.coordinator.alerts.WebhookHandler;
+import dev.insitu.coordinator.audit.AuditTrail;
+import dev.insitu.coordinator.audit.TokenFacts;
 import dev.insitu.coordinator.catalog.CatalogHandler;
 import dev.insitu.coordinator.catalog.CatalogState;
 import dev.insitu.coordinator.catalog.RuleSet;
@@ -70,6 +72,8 @@ public final class AlertLogStateMachine {
   private final AlertHandler alerts;
   private final CheckpointHandler checkpoints;
   private final WebhookHandler webhook;
+  private final AuditTrail audit;
+  private final TokenFacts tokens;
 
   private volatile long appliedIndex;
 
@@ -97,6 +101,8 @@ public final class AlertLogStateMachine {
     lists = add(new ListHandler(store, maps, catalog, rules));
     checkpoints = add(new CheckpointHandler(maps, sites));
     webhook = add(new WebhookHandler(maps));
+    audit = add(new AuditTrail(store));
+    tokens = add(new TokenFacts(maps));
     add(new SiteHandler(topology, records, sites, settled, gaps, rules));
     add(new SettleHandler(settled, sent.format8(), gaps, rules, handlers));
     load();
@@ -200,6 +206,14 @@ public final class AlertLogStateMachine {
 
   public Command.Posted postedTo(String name) {
     return webhook.postedTo(name);
+  }
+
+  public AuditTrail audit() {
+    return audit;
+  }
+
+  public TokenFacts tokens() {
+    return tokens;
   }
 
   // Streams and rules.

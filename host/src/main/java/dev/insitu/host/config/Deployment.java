@@ -156,7 +156,7 @@ public record Deployment(
   /** The tokens that a node takes. */
   Tokens tokensAt(String node) {
     int own = Topology.indexOf(topology.sites(), node);
-    return tokens.keeping(site -> own >= 0 && topology.sites().get(own).name().equals(site));
+    return own < 0 ? tokens : tokens.at(topology.sites().get(own).name());
   }
 
   /** The same deployment with one more site, whose members run on these machines. */

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.security.MessageDigest;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.HexFormat;
 import java.util.List;
@@ -21,14 +20,17 @@ import java.util.regex.Pattern;
  * <p>Whoever has a node learns the tokens that it is sent. So each site has tokens of its own,
  * which no other node takes.
  */
-public final class Tokens {
+public final class Tokens implements Authenticator {
   private static final String DIGEST_MARK = "sha256:";
   private static final Pattern DIGEST = Pattern.compile(DIGEST_MARK + "[0-9a-f]{64}");
 
   /** Stands for the site of a token that is good at every node. */
-  static final String EVERYWHERE = "";
+  public static final String EVERYWHERE = "";
 
-  record Grant(String site, Right right, String written, byte[] digest) {
+  private static final int ID_DIGITS = 12;
+
+  /** One token of the deployment file. */
+  public record Grant(String site, Right right, String written, byte[] digest) {
     Grant(String site, Right right, String written) {
       this(
           site,
@@ -38,17 +40,26 @@ public final class Tokens {
               ? HexFormat.of().parseHex(written.substring(DIGEST_MARK.length()))
               : sha256(written));
     }
+
+    /** No named user has a colon. */
+    public String user() {
+      return "deployment:" + (site.equals(EVERYWHERE) ? "" : site + ":") + right.word();
+    }
   }
 
   private final List<Grant> grants;
 
-  private Tokens(List<Grant> grants) {
+  /** The site of the node that checks them. */
+  private final String ownSite;
+
+  private Tokens(List<Grant> grants, String ownSite) {
+    this.ownSite = ownSite;
     this.grants = List.copyOf(grants);
   }
 
   /** One token, which may do everything. */
   public static Tokens of(String main) {
-    return new Tokens(List.of(new Grant(EVERYWHERE, Right.ADMINISTER, main)));
+    return new Tokens(List.of(new Grant(EVERYWHERE, Right.ADMINISTER, main)), EVERYWHERE);
   }
 
   static Tokens read(Setting main, Optional<Setting> others, Map<String, Setting> bySite) {
@@ -64,7 +75,7 @@ public final class Tokens {
 
   private Tokens withListed(String site, Setting lists) {
     Tokens tokens = this;
-    lists.allow(Arrays.stream(Right.values()).map(Right::word).toArray(String[]::new));
+    lists.allow(Right.words());
     for (Right right : Right.values()) {
       for (Setting token : lists.find(right.word()).map(Setting::items).orElse(List.of())) {
         tokens = tokens.with(site, right, checked(token));
@@ -82,7 +93,16 @@ public final class Tokens {
 
   /** How to write a token without giving it away. */
   static String digestOf(String token) {
-    return DIGEST_MARK + HexFormat.of().formatHex(sha256(token));
+    return DIGEST_MARK + hexDigestOf(token);
+  }
+
+  public static String hexDigestOf(String token) {
+    return HexFormat.of().formatHex(sha256(token));
+  }
+
+  /** What names a token in lists and in the audit trail. */
+  public static String idOf(String hexDigest) {
+    return hexDigest.substring(0, ID_DIGITS);
   }
 
   public Tokens with(Right right, String written) {
@@ -92,7 +112,7 @@ public final class Tokens {
   Tokens with(String site, Right right, String written) {
     List<Grant> more = new ArrayList<>(grants);
     more.add(new Grant(site, right, written));
-    return new Tokens(more);
+    return new Tokens(more, ownSite);
   }
 
   /** These, less the tokens of all other sites. */
@@ -100,7 +120,23 @@ public final class Tokens {
     return new Tokens(
         grants.stream()
             .filter(it -> it.site().equals(EVERYWHERE) || sites.test(it.site()))
-            .toList());
+            .toList(),
+        ownSite);
+  }
+
+  /** These, as a member of this site checks them. */
+  Tokens at(String site) {
+    return new Tokens(grants, site);
+  }
+
+  /** Whether this node takes the tokens that are for this site. */
+  public boolean takesThoseOf(String site) {
+    return site.equals(EVERYWHERE) || site.equals(ownSite);
+  }
+
+  /** Those of every site too. */
+  public List<Grant> all() {
+    return grants;
   }
 
   /** The first token that may do everything, as it is written. */
@@ -118,15 +154,21 @@ public final class Tokens {
   }
 
   /** Compares digests, so that the time taken gives away neither a token nor its length. */
-  public Set<Right> rightsOf(String offered) {
+  @Override
+  public Optional<Caller> identify(String offered) {
     byte[] digest = sha256(offered);
     Set<Right> rights = EnumSet.noneOf(Right.class);
+    String user = "";
     for (Grant grant : grants) {
-      if (MessageDigest.isEqual(digest, grant.digest())) {
-        rights.add(grant.right());
+      if (takesThoseOf(grant.site())
+          && MessageDigest.isEqual(digest, grant.digest())
+          && rights.addAll(grant.right().withImplied())) {
+        user = grant.user();
       }
     }
-    return rights.contains(Right.ADMINISTER) ? EnumSet.allOf(Right.class) : rights;
+    return rights.isEmpty()
+        ? Optional.empty()
+        : Optional.of(new Caller(user, idOf(HexFormat.of().formatHex(digest)), rights));
   }
 
   private static byte[] sha256(String token) {

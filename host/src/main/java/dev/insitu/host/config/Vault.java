@@ -26,7 +26,7 @@ public record Vault(Path folder) {
   /** Makes and keeps a site's own token for each right, and adds them to the others. */
   Tokens withNewTokens(String site, Tokens others) throws IOException {
     Tokens tokens = others.keeping(other -> !other.equals(site));
-    for (Right right : Right.values()) {
+    for (Right right : Right.DEPLOYED) {
       tokens = tokens.with(site, right, Tokens.digestOf(newToken(tokenFile(site, right))));
     }
     return tokens;

@@ -119,7 +119,7 @@ class NodeConfigTest {
     Deployment grown =
         Deployment.read(folder.deploymentFile()).withSite("s9", List.of("n", "o", "p"));
     folder.save(folder.withNewTokens("s9", grown));
-    for (Right right : Right.values()) {
+    for (Right right : Right.DEPLOYED) {
       String own = Files.readString(folder.vault().tokenFile("s0", right)).strip();
       String general = Files.readString(folder.vault().tokenFile(right)).strip();
 
@@ -152,7 +152,11 @@ class NodeConfigTest {
   }
 
   private Set<Right> rightsAt(String node, String token) throws IOException {
-    return NodeConfig.read(folder.nodeFile(node)).tokens().rightsOf(token);
+    return NodeConfig.read(folder.nodeFile(node))
+        .tokens()
+        .identify(token)
+        .orElse(Caller.NOBODY)
+        .rights();
   }
 
   /** A folder in its place can't be read even by the superuser. */

@@ -9,6 +9,7 @@ import dev.insitu.api.http.FeatureGate;
 import dev.insitu.api.http.HttpServer;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.routes.Api;
+import dev.insitu.api.routes.AuditApi;
 import dev.insitu.api.routes.BacktestsApi;
 import dev.insitu.api.routes.CoordinatorApi;
 import dev.insitu.api.routes.KeySpelling;
@@ -35,6 +36,7 @@ import dev.insitu.coordinator.liveness.LivenessTracker;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.coordinator.memory.MemoryBudget;
+import dev.insitu.host.config.Caller;
 import dev.insitu.host.config.Connections;
 import dev.insitu.host.config.KafkaSettings;
 import dev.insitu.host.config.NodeConfig;
@@ -55,6 +57,7 @@ import dev.insitu.rules.Schema;
 import dev.insitu.rules.Severity;
 import dev.insitu.rules.Shadow;
 import dev.insitu.server.alertlog.AlertLogService;
+import dev.insitu.server.audit.AuditService;
 import dev.insitu.server.list.ListService;
 import dev.insitu.server.runtime.CoreThread;
 import dev.insitu.server.runtime.NodeMetrics;
@@ -93,6 +96,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   private final AlertLogService logService;
   private final RuleChanges ruleChanges;
   private final ListService lists;
+  private final AuditService audit;
   private final OverviewCollector overviews;
   private final InvestigationService investigations;
   private final BacktestService backtests;
@@ -133,8 +137,9 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
     sites = coordinator.siteList();
     investigations = new InvestigationService(runtime, () -> Set.copyOf(view().unheard()));
     backtests = new BacktestService(runtime, () -> Set.copyOf(view().unheard()));
-    ruleChanges = new RuleChanges(runtime, this::alertLog);
-    lists = new ListService(runtime, this::alertLog);
+    audit = new AuditService(runtime, logService.state());
+    ruleChanges = new RuleChanges(runtime, this::alertLog, audit);
+    lists = new ListService(runtime, this::alertLog, audit);
     CostMonitor costs =
         new CostMonitor(runtime.config().name(), runtime.metrics().registry(), LOG::warn);
     runtime
@@ -473,6 +478,11 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   }
 
   @Override
+  public AuditApi audit() {
+    return audit;
+  }
+
+  @Override
   public ListsApi lists() {
     return lists;
   }
@@ -556,8 +566,8 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   }
 
   @Override
-  public CompletableFuture<Schema> putStream(Schema stream) {
-    return ruleChanges.put(stream);
+  public CompletableFuture<Schema> putStream(Schema stream, Caller by) {
+    return ruleChanges.put(stream, by);
   }
 
   @Override
@@ -572,8 +582,8 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   }
 
   @Override
-  public CompletableFuture<?> raiseFeatureLevel(FeatureLevel level) {
-    return ruleChanges.raise(level);
+  public CompletableFuture<?> raiseFeatureLevel(FeatureLevel level, Caller by) {
+    return ruleChanges.raise(level, by);
   }
 
   @Override

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.insitu.api.http.Precondition;
 import dev.insitu.api.http.Problem;
+import dev.insitu.api.routes.Act;
 import dev.insitu.api.routes.CoordinatorApi.Asked;
 import dev.insitu.api.routes.CoordinatorApi.Deletion;
 import dev.insitu.coordinator.catalog.NamedRule;
@@ -12,9 +13,9 @@ import dev.insitu.coordinator.catalog.RuleSet;
 import dev.insitu.coordinator.catalog.RuleVersion;
 import dev.insitu.coordinator.catalog.StreamLimit;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
+import dev.insitu.host.config.Caller;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.FeatureLevel;
-import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.proto.ChangeRule;
 import dev.insitu.protocol.proto.CommandBody;
@@ -22,6 +23,8 @@ import dev.insitu.protocol.proto.RaiseLevel;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.SchemaEvolution;
+import dev.insitu.rules.Shadow;
+import dev.insitu.server.audit.AuditService;
 import dev.insitu.server.runtime.NodeRuntime;
 import java.util.List;
 import java.util.Objects;
@@ -57,10 +60,12 @@ final class RuleChanges {
 
   private final NodeRuntime runtime;
   private final Supplier<AlertLogStateMachine> alertLog;
+  private final AuditService audit;
   private final PutPacer pacer = new PutPacer();
 
   /** The alert log is fetched on the core thread, and may be refused with a {@link Problem}. */
-  RuleChanges(NodeRuntime runtime, Supplier<AlertLogStateMachine> alertLog) {
+  RuleChanges(NodeRuntime runtime, Supplier<AlertLogStateMachine> alertLog, AuditService audit) {
+    this.audit = audit;
     this.runtime = runtime;
     this.alertLog = alertLog;
   }
@@ -147,7 +152,9 @@ final class RuleChanges {
                       .setAtMs(put.atMs())
                       .setAskedMs(askedMs)
                       .setSeenMs(put.seenMs());
-              return append(withTerms(put, change, before.ruleSet(), asked))
+              return append(
+                      withTerms(put, change, before.ruleSet(), asked),
+                      actOn(rule.name(), "put", rule.text(), asked))
                   .thenCompose(
                       appended -> readLatest(after -> outcome(rule, put, after.ruleSet(), asked)));
             })
@@ -236,7 +243,7 @@ final class RuleChanges {
    * Answers once reachable sites have had time to hear, so that a sender can use the change at
    * once.
    */
-  CompletableFuture<Schema> put(Schema wanted) {
+  CompletableFuture<Schema> put(Schema wanted, Caller by) {
     return readLatest(
             before -> {
               Optional<Schema> old = Schema.named(wanted.name(), before.catalog().streams());
@@ -244,7 +251,8 @@ final class RuleChanges {
               requireRoom(before.catalog().streams(), wanted);
               return new Command.PutStream(wanted, runtime.nowMs());
             })
-        .thenCompose(this::append)
+        .thenCompose(
+            put -> append(put, new Act(by, Act.Kind.STREAM, wanted.name(), "put", wanted.text())))
         .thenCompose(
             appended ->
                 readLatest(
@@ -284,9 +292,11 @@ final class RuleChanges {
             });
   }
 
-  CompletableFuture<?> raise(FeatureLevel level) {
+  CompletableFuture<?> raise(FeatureLevel level, Caller by) {
     RaiseLevel raise = RaiseLevel.newBuilder().setLevel(level.number()).build();
-    return append(new Command.Envelope(CommandBody.newBuilder().setRaiseLevel(raise).build()))
+    return append(
+            new Command.Envelope(CommandBody.newBuilder().setRaiseLevel(raise).build()),
+            new Act(by, Act.Kind.CLUSTER, "level", "raise", "to " + level.number()))
         .thenCompose(appended -> readLatest(AlertLogStateMachine::catalog));
   }
 
@@ -312,7 +322,8 @@ final class RuleChanges {
             .setAtMs(delete.fromMs())
             .setAskedMs(askedMs)
             .setSeenMs(delete.seenMs());
-    return append(withTerms(delete, change, before.ruleSet(), asked))
+    return append(
+            withTerms(delete, change, before.ruleSet(), asked), actOn(name, "delete", "", asked))
         .thenCompose(
             appended ->
                 readLatest(
@@ -391,9 +402,17 @@ final class RuleChanges {
     return Objects.requireNonNullElse(rule.current(), rule.candidate()).version();
   }
 
-  private CompletableFuture<byte[]> append(Command command) {
-    return runtime.forClient(
-        runtime.log().append(CommandCodec.encode(List.of(command))), UNCONFIRMED);
+  private static Act actOn(String rule, String action, String text, Asked asked) {
+    return new Act(
+        asked.by(),
+        Act.Kind.RULE,
+        Shadow.plainName(rule),
+        Shadow.isShadow(rule) ? action + "-shadow" : action,
+        Shadow.plainText(text));
+  }
+
+  private CompletableFuture<byte[]> append(Command command, Act act) {
+    return runtime.forClient(audit.append(List.of(command), act), UNCONFIRMED);
   }
 
   private <T> CompletableFuture<T> readLatest(Function<AlertLogStateMachine, T> question) {

@@ -2,22 +2,24 @@ package dev.insitu.server.list;
 
 import dev.insitu.api.http.FeatureGate;
 import dev.insitu.api.http.Problem;
+import dev.insitu.api.routes.Act;
 import dev.insitu.api.routes.ListsApi;
 import dev.insitu.coordinator.catalog.RuleVersion;
 import dev.insitu.coordinator.list.ListHandler;
 import dev.insitu.coordinator.list.ListRows;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.host.Folders;
+import dev.insitu.host.config.Caller;
 import dev.insitu.ingest.ListFile;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Topology;
-import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.list.ListCommands;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.proto.ListEntry;
 import dev.insitu.protocol.proto.ListHead;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
+import dev.insitu.server.audit.AuditService;
 import dev.insitu.server.runtime.NodeRuntime;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
@@ -50,6 +52,7 @@ public final class ListService implements ListsApi, AutoCloseable {
   private final NodeRuntime runtime;
   private final Supplier<AlertLogStateMachine> log;
   private final Path folder;
+  private final AuditService audit;
   private final ExecutorService reader =
       Executors.newSingleThreadExecutor(new DefaultThreadFactory("list-read", true));
   private final ExecutorService uploads =
@@ -61,7 +64,9 @@ public final class ListService implements ListsApi, AutoCloseable {
   /**
    * The supplier of the log throws a {@link Problem} while this coordinator has yet to learn it.
    */
-  public ListService(NodeRuntime runtime, Supplier<AlertLogStateMachine> log) throws IOException {
+  public ListService(NodeRuntime runtime, Supplier<AlertLogStateMachine> log, AuditService audit)
+      throws IOException {
+    this.audit = audit;
     this.runtime = runtime;
     this.log = log;
     this.folder = runtime.config().data().resolve("uploads");
@@ -109,7 +114,10 @@ public final class ListService implements ListsApi, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<Status> edit(String list, ListEntry entry, OptionalLong lifeMs) {
+  public CompletableFuture<Status> edit(
+      String list, ListEntry entry, OptionalLong lifeMs, Caller by) {
+    Act act =
+        new Act(by, Act.Kind.LIST, list, entry.getPresent() ? "add" : "remove", entry.getText());
     return read(() -> {
           requireChangeable(list);
           requireWhole(status(rowsOf(list).head()));
@@ -132,13 +140,18 @@ public final class ListService implements ListsApi, AutoCloseable {
                   : entry.toBuilder().setExpiresMs(nowMs + lifeMs.getAsLong()).build(),
               nowMs);
         })
-        .thenCompose(command -> change(list, command));
+        .thenCompose(command -> change(list, command, act));
   }
 
   @Override
-  public CompletableFuture<Status> create(String list) {
+  public CompletableFuture<Status> create(String list, Caller by) {
     return read(() -> requireChangeable(list))
-        .thenCompose(lists -> change(list, ListCommands.create(list)));
+        .thenCompose(
+            lists ->
+                change(
+                    list,
+                    ListCommands.create(list),
+                    new Act(by, Act.Kind.LIST, list, "create", "")));
   }
 
   @Override
@@ -158,12 +171,12 @@ public final class ListService implements ListsApi, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<Status> replace(String list, Path file) {
+  public CompletableFuture<Status> replace(String list, Path file, Caller by) {
     return read(() -> requireChangeable(list))
         .thenApplyAsync(
             lists -> {
               try {
-                new ListUpload(runtime, lists, folder, list).run(file);
+                new ListUpload(runtime, lists, folder, list, audit).run(file, by);
                 return status(rowsOf(list).head());
               } catch (ListFile.BadLine bad) {
                 throw Problem.badRequest("line " + bad.line() + ": " + bad.reason())
@@ -184,9 +197,9 @@ public final class ListService implements ListsApi, AutoCloseable {
     reader.shutdownNow();
   }
 
-  private CompletableFuture<Status> change(String list, Command command) {
+  private CompletableFuture<Status> change(String list, Command command, Act act) {
     return runtime
-        .forClient(runtime.log().append(CommandCodec.encode(List.of(command))), UNCONFIRMED)
+        .forClient(audit.append(List.of(command), act), UNCONFIRMED)
         .thenCompose(appended -> read(() -> status(rowsOf(list).head())));
   }
 

@@ -2,8 +2,10 @@ package dev.insitu.server.list;
 
 import com.google.protobuf.ByteString;
 import dev.insitu.api.http.Problem;
+import dev.insitu.api.routes.Act;
 import dev.insitu.coordinator.list.ListHandler;
 import dev.insitu.coordinator.list.ListRows;
+import dev.insitu.host.config.Caller;
 import dev.insitu.ingest.ListFile;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.list.Change;
@@ -12,6 +14,7 @@ import dev.insitu.protocol.list.ListCommands;
 import dev.insitu.protocol.list.PieceWindow;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.proto.ListHead;
+import dev.insitu.server.audit.AuditService;
 import dev.insitu.server.runtime.NodeRuntime;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -49,25 +52,27 @@ final class ListUpload {
   private final ListHandler lists;
   private final Path folder;
   private final String list;
+  private final AuditService audit;
   private final long id = ThreadLocalRandom.current().nextLong(1, 1L << 61) * 2;
   private final PieceWindow window = new PieceWindow(MOST_ENTRIES_IN_FLIGHT);
   private final ArrayDeque<Sent> inFlight = new ArrayDeque<>();
 
-  ListUpload(NodeRuntime runtime, ListHandler lists, Path folder, String list) {
+  ListUpload(NodeRuntime runtime, ListHandler lists, Path folder, String list, AuditService audit) {
+    this.audit = audit;
     this.runtime = runtime;
     this.lists = lists;
     this.folder = folder;
     this.list = list;
   }
 
-  void run(Path file) throws IOException, InterruptedException {
+  void run(Path file, Caller by) throws IOException, InterruptedException {
     try (PieceFile base = new PieceFile(folder);
         PieceFile difference = new PieceFile(folder)) {
       try (ListSorter sorter = new ListSorter(folder)) {
         ListFile.read(file, sorter::add);
         base.write(sorter.sorted(), Long.MAX_VALUE);
       }
-      ListHead head = confirm(ListCommands.begin(list, id));
+      ListHead head = confirm(List.of(ListCommands.begin(list, id)));
       requireOwn(head);
       Iterator<Change> old = lists.rows(list).entriesAfter(head, new byte[0]);
       boolean differs =
@@ -77,13 +82,11 @@ final class ListUpload {
       if (differs) {
         stage(id + 1, difference);
       }
-      head =
-          confirm(
-              ListCommands.commit(
-                  list,
-                  base.asRun(id),
-                  differs ? difference.asRun(id + 1) : null,
-                  runtime.nowMs()));
+      Command commit =
+          ListCommands.commit(
+              list, base.asRun(id), differs ? difference.asRun(id + 1) : null, runtime.nowMs());
+      Act act = new Act(by, Act.Kind.LIST, list, "put", "entries: " + base.changes());
+      head = confirm(audit.recorded(List.of(commit), act));
       boolean staysEmpty = base.changes() == 0 && head.getVersion().getNumber() == 0;
       if (head.getBase().getId() != id && !staysEmpty) {
         throw overtaken();
@@ -109,10 +112,10 @@ final class ListUpload {
     }
   }
 
-  /** Logs a command after all earlier ones, and gives the list as it then is. */
-  private ListHead confirm(Command command) throws InterruptedException {
+  /** Logs an entry after all earlier ones, and gives the list as it then is. */
+  private ListHead confirm(List<Command> entry) throws InterruptedException {
     awaitFewerThan(() -> 1);
-    await(send(List.of(command)));
+    await(send(entry));
     long sinceMs = runtime.monotonicMs();
     while (true) {
       try {

@@ -1,0 +1,86 @@
+package dev.insitu.server.audit;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.insitu.api.http.FeatureGate;
+import dev.insitu.api.routes.Act;
+import dev.insitu.api.routes.AuditApi;
+import dev.insitu.api.routes.SideThreads;
+import dev.insitu.coordinator.audit.AuditTrail;
+import dev.insitu.coordinator.log.AlertLogStateMachine;
+import dev.insitu.protocol.cluster.FeatureLevel;
+import dev.insitu.protocol.codec.CommandCodec;
+import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.proto.AuditRecord;
+import dev.insitu.protocol.proto.CommandBody;
+import dev.insitu.server.runtime.NodeRuntime;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** The way by which a client's change enters the coordinators' log. Safe for concurrent use. */
+public final class AuditService implements AuditApi {
+  private final NodeRuntime runtime;
+  private final AlertLogStateMachine state;
+  private final Executor searcher =
+      SideThreads.of("audit-search", 1, 16, "too many searches of the audit trail are waiting");
+
+  /** It starts at random, so that no two coordinators give their records the same place. */
+  private final AtomicLong serial = new AtomicLong(ThreadLocalRandom.current().nextLong(1L << 48));
+
+  public AuditService(NodeRuntime runtime, AlertLogStateMachine state) {
+    this.runtime = runtime;
+    this.state = state;
+  }
+
+  /** Logs a change and its record in one entry, so the log has both or neither. */
+  public CompletableFuture<byte[]> append(List<Command> change, Act act) {
+    return runtime.log().append(CommandCodec.encode(recorded(change, act)));
+  }
+
+  /**
+   * The commands of that entry. Logging them again leaves no second record. Below level 10 there is
+   * none.
+   */
+  public List<Command> recorded(List<Command> change, Act act) {
+    if (!state.catalog().level().allows(FeatureLevel.V10)) {
+      return change;
+    }
+    AuditRecord.Builder record =
+        AuditRecord.newBuilder()
+            .setAtMs(runtime.nowMs())
+            .setSerial(serial.incrementAndGet())
+            .setUser(act.by().user())
+            .setToken(act.by().token())
+            .setKind(act.kind().word())
+            .setName(act.name())
+            .setAction(act.action())
+            .setDetail(act.detail());
+    List<Command> entry = new ArrayList<>(change);
+    entry.add(new Command.Envelope(CommandBody.newBuilder().setAudit(record).build()));
+    return entry;
+  }
+
+  @Override
+  public CompletableFuture<?> note(Act act) {
+    return state.catalog().level().allows(FeatureLevel.V10)
+        ? runtime.forClient(
+            append(List.of(), act), "the coordinators did not confirm the audit record in time")
+        : completedFuture(true);
+  }
+
+  @Override
+  public CompletableFuture<AuditTrail.Page> search(AuditTrail.Search search) {
+    return runtime
+        .askUpToDate(state::catalog)
+        .thenApplyAsync(
+            catalog -> {
+              FeatureGate.require(catalog, FeatureLevel.V10, "audit records");
+              return state.audit().search(search);
+            },
+            searcher);
+  }
+}
