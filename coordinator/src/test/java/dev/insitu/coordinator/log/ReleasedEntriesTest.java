@@ -17,17 +17,26 @@ import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
 
 /**
- * Until the feature level is raised, this build and 0.1.0 apply one log side by side, and load each
+ * Until the feature level is raised, this build and an earlier one apply one log side by side, and load each
  * other's snapshots. So both must make the very same rows of it.
  *
- * <p>The archive has logs that the tests and simulations of 0.1.0 wrote. Each file holds a log's
- * entries, and then each table's name and the checksum of its rows in 0.1.0. It never changes.
+ * <p>An archive has logs that the tests and simulations of its format's build wrote. Each file holds a log's
+ * entries, and then each table's name and the checksum of its rows in that build. It never changes.
  */
 class ReleasedEntriesTest {
   @TestFactory
   List<DynamicTest> theEntriesOfFormat8GiveTheSameRows() throws IOException {
+    return replays("src/test/golden/entries-8.zip");
+  }
+
+  @TestFactory
+  List<DynamicTest> theEntriesOfFormat9GiveTheSameRows() throws IOException {
+    return replays("src/test/golden/entries-9.zip");
+  }
+
+  private static List<DynamicTest> replays(String path) throws IOException {
     List<DynamicTest> tests = new ArrayList<>();
-    try (ZipFile archive = new ZipFile("src/test/golden/entries-8.zip")) {
+    try (ZipFile archive = new ZipFile(path)) {
       for (ZipEntry file : archive.stream().toList()) {
         ByteReader log = new ByteReader(archive.getInputStream(file).readAllBytes());
         tests.add(DynamicTest.dynamicTest(file.getName(), () -> replay(file.getName(), log)));
@@ -53,7 +62,7 @@ class ReleasedEntriesTest {
       tables.add(table);
     }
     assertThat(tables)
-        .as("0.1.0 can't open a store with other tables")
+        .as("an earlier build can't open a store with other tables")
         .containsOnly(KeyValueStore.Table.values());
   }
 

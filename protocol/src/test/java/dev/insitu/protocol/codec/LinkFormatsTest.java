@@ -18,6 +18,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A connection speaks the format that its two ends have agreed on. */
 class LinkFormatsTest {
@@ -28,15 +30,16 @@ class LinkFormatsTest {
           CatalogExtras.newBuilder().setLevel(FeatureLevel.V9.number()).build());
   private static final Message ENVELOPE = new Message.Envelope(MessageBody.getDefaultInstance());
 
-  /** The file has what the encoder of 0.1.0 made of {@link Samples} and {@link SiteTraffic}. */
-  @Test
-  void format16IsReadAndWrittenAsTheReleaseDoes() throws IOException {
-    ByteReader file = new ByteReader(Files.readAllBytes(Path.of("src/test/golden/links-16.bin")));
+  /** Each file has what its format's build made of {@link Samples} and {@link SiteTraffic}. */
+  @ParameterizedTest
+  @ValueSource(ints = {16, 17})
+  void anEarlierFormatIsReadAndWrittenAsItsBuildDoes(int format) throws IOException {
+    ByteReader file = new ByteReader(Files.readAllBytes(Path.of("src/test/golden/links-" + format + ".bin")));
     List<List<byte[]>> connections = file.readList(() -> file.readList(file::readBytes));
     assertThat(connections).isNotEmpty();
     for (List<byte[]> connection : connections) {
-      LinkDecoder decoder = decoder(OF_RELEASE);
-      LinkEncoder encoder = encoder(OF_RELEASE);
+      LinkDecoder decoder = decoder(format);
+      LinkEncoder encoder = encoder(format);
       for (byte[] sent : connection) {
         Message message = decoder.decode(sent);
         assertThat(encoder.encode(message)).as(message.getClass().getSimpleName()).isEqualTo(sent);
