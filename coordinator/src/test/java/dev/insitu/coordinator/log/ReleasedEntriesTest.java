@@ -17,11 +17,12 @@ import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
 
 /**
- * Until the feature level is raised, this build and an earlier one apply one log side by side, and load each
- * other's snapshots. So both must make the very same rows of it.
+ * Until the feature level is raised, this build and an earlier one apply one log side by side, and
+ * load each other's snapshots. So both must make the very same rows of it.
  *
- * <p>An archive has logs that the tests and simulations of its format's build wrote. Each file holds a log's
- * entries, and then each table's name and the checksum of its rows in that build. It never changes.
+ * <p>An archive has logs that the tests and simulations of its format's build wrote. Each file
+ * holds a log's entries, and then each table's name and the checksum of its rows in that build. It
+ * never changes.
  */
 class ReleasedEntriesTest {
   @TestFactory

@@ -34,7 +34,8 @@ class LinkFormatsTest {
   @ParameterizedTest
   @ValueSource(ints = {16, 17})
   void anEarlierFormatIsReadAndWrittenAsItsBuildDoes(int format) throws IOException {
-    ByteReader file = new ByteReader(Files.readAllBytes(Path.of("src/test/golden/links-" + format + ".bin")));
+    ByteReader file =
+        new ByteReader(Files.readAllBytes(Path.of("src/test/golden/links-" + format + ".bin")));
     List<List<byte[]>> connections = file.readList(() -> file.readList(file::readBytes));
     assertThat(connections).isNotEmpty();
     for (List<byte[]> connection : connections) {
