@@ -76,15 +76,19 @@ export function eventTable(events, columns, before = [], after = []) {
   return table(all.map(([heading]) => heading), events.map((event) => all.map(([, cell]) => cell(event))));
 }
 
-const NEEDS = { ">": "more than", ">=": "at least", "<": "less than", "<=": "at most" };
-const HOLDS = { ">": (a, b) => a > b, ">=": (a, b) => a >= b, "<": (a, b) => a < b, "<=": (a, b) => a <= b };
+const NEEDS = { ">": "more than", ">=": "at least", "<": "less than", "<=": "at most", "=": "exactly", "<>": "anything but" };
+const HOLDS = { ">": (a, b) => a > b, ">=": (a, b) => a >= b, "<": (a, b) => a < b, "<=": (a, b) => a <= b,
+  "=": (a, b) => a === b, "<>": (a, b) => a !== b };
 
 export const isMet = ({ expected, comparison, bound }) =>
-  expected !== null && HOLDS[comparison](Number(expected), Number(bound));
+  !comparison || (expected !== null && HOLDS[comparison](Number(expected), Number(bound)));
 
-/** A bar for each total, with a tick at its bound. */
+/** A bar for each total, with a tick at its bound. One that is part of a ratio, say, has neither. */
 export function totalBars(totals, complete) {
   return html("div", { class: "totals" }, totals.map(({ of, expected, comparison, bound }) => {
+    if (!comparison) {
+      return html("div", { class: "total" }, span("key", of), span("", html("b", {}, expected === null ? "none" : amount(expected))));
+    }
     const most = 1.05 * Math.max(Math.abs(expected), Math.abs(bound)) || 1;
     const share = (value) => `${Math.max(0, (100 * value) / most)}%`;
     const sign = complete ? "" : comparison.startsWith(">") ? "≥ " : "≤ ";

@@ -1,12 +1,11 @@
 package dev.insitu.coordinator.alerts;
 
-import java.util.function.IntFunction;
-import dev.insitu.rules.Judge;
-import dev.insitu.rules.PagedList;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.codec.ByteWriter;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.rules.Event;
+import dev.insitu.rules.Judge;
+import dev.insitu.rules.PagedList;
 import dev.insitu.rules.Value;
 import dev.insitu.rules.WorkBudget;
 import dev.insitu.rules.probability.PatternEvidence;
@@ -14,6 +13,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -42,7 +43,7 @@ public final class Evidence {
     exhibits.forEach(exhibit -> work.charge(rule.units(exhibit.event())));
     PatternEvidence pattern = rule.patternEvidence();
     if (pattern == null) {
-      return new Shown(fitting(weightiest(rule, exhibits)), List.of());
+      return new Shown(fitting(weightiest(rule, exhibits, Command.Exhibit::event)), List.of());
     }
     // Only the first events are sure to fit, so the match must be among those.
     List<Command.Exhibit> ranked =
@@ -54,20 +55,22 @@ public final class Evidence {
   }
 
   /** The same among all events of a window. Only those tell whether a match has been undone. */
-public static Shown selectFromWhole(LaneRule rule, List<Command.Exhibit> window, WorkBudget work) {
-  List<Judge.Role> match = rule.judge().match(PagedList.map(window, Command.Exhibit::event), work);
-  return match.isEmpty() ? select(rule, window, work) : ofMatch(match, window::get);
-}
+  public static Shown selectFromWhole(
+      LaneRule rule, List<Command.Exhibit> window, WorkBudget work) {
+    List<Judge.Role> match =
+        rule.judge().match(PagedList.map(window, Command.Exhibit::event), work);
+    return match.isEmpty() ? select(rule, window, work) : ofMatch(match, window::get);
+  }
 
-/** Just the events of a match, which the function gives by their positions. */
-public static Shown ofMatch(List<Judge.Role> match, IntFunction<Command.Exhibit> exhibits) {
-  return new Shown(
-      fitting(match.stream().map(role -> exhibits.apply(role.position())), match.size()),
-      match.stream().map(Judge.Role::step).toList());
-}
+  /** Just the events of a match, which the function gives by their positions. */
+  public static Shown ofMatch(List<Judge.Role> match, IntFunction<Command.Exhibit> exhibits) {
+    return new Shown(
+        fitting(match.stream().map(role -> exhibits.apply(role.position())), match.size()),
+        match.stream().map(Judge.Role::step).toList());
+  }
 
-/**
- * The step that each of some events plays, which are in time order and hold a match. There are
+  /**
+   * The step that each of some events plays, which are in time order and hold a match. There are
    * none unless the rule is a pattern.
    */
   public static List<String> stepsOf(
@@ -99,10 +102,10 @@ public static Shown ofMatch(List<Judge.Role> match, IntFunction<Command.Exhibit>
   }
 
   /** It holds only those that it returns, since the exhibits may be paged. */
-  private static Stream<Command.Exhibit> weightiest(LaneRule rule, List<Command.Exhibit> exhibits) {
-    List<Map.Entry<Command.Exhibit, Double>> best = new ArrayList<>();
-    for (Command.Exhibit exhibit : exhibits) {
-      best.add(Map.entry(exhibit, -rule.weight(exhibit.event())));
+  public static <T> Stream<T> weightiest(LaneRule rule, List<T> items, Function<T, Event> eventOf) {
+    List<Map.Entry<T, Double>> best = new ArrayList<>();
+    for (T item : items) {
+      best.add(Map.entry(item, -rule.weight(eventOf.apply(item))));
       best.sort(Map.Entry.comparingByValue());
       best.subList(Math.min(best.size(), MOST_EVENTS), best.size()).clear();
     }

@@ -3,8 +3,8 @@ package dev.insitu.coordinator.backtest;
 import dev.insitu.coordinator.alerts.Evidence;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.message.Command;
-import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Event;
+import dev.insitu.rules.Judge;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.WorkBudget;
 import dev.insitu.rules.syntax.Variants;
@@ -32,7 +32,7 @@ final class KeyJudge {
   private final BacktestSpec spec;
   private final Variants variants;
   private final LaneRule compiled;
-  private final Evaluator loosest;
+  private final Judge loosest;
   private final ListedAlerts listed;
   private final BooleanSupplier isStopped;
   private final Map<Variants.Setting, Variant> counted = new IdentityHashMap<>();
@@ -43,11 +43,11 @@ final class KeyJudge {
   private long nearEvents;
 
   private static final class Variant {
-    final Evaluator evaluator;
+    final Judge judge;
     long alerts;
 
     Variant(Rule rule) {
-      evaluator = Evaluator.of(rule);
+      judge = Judge.of(rule);
     }
   }
 
@@ -57,7 +57,7 @@ final class KeyJudge {
     this.listed = listed;
     this.isStopped = isStopped;
     compiled = LaneRule.alone(spec.rule());
-    loosest = Evaluator.of(variants.loosest());
+    loosest = Judge.of(variants.loosest());
     variants.dials().stream()
         .flatMap(dial -> dial.settings().stream())
         .filter(setting -> !isOwn(setting))
@@ -75,19 +75,19 @@ final class KeyJudge {
    *     nothing.
    */
   void judge(String key, List<Command.Exhibit> events, List<String> unheard) {
-    KeyWindows windows = new KeyWindows(events, spec.rule().withinMs(), spec.sinceMs());
+    KeyWindows windows = new KeyWindows(events, spec);
     Optional<IntList> near = matches(windows, loosest);
     if (near.filter(IntList::isEmpty).isPresent()) {
       return;
     }
-    IntList matches = matches(windows, compiled.evaluator()).orElse(null);
+    IntList matches = matches(windows, compiled.judge()).orElse(null);
     if (matches == null) {
       skip(key);
       return;
     }
     Map<Variant, Integer> more = new HashMap<>();
     for (Variant variant : counted.values()) {
-      matches(windows, variant.evaluator).ifPresent(found -> more.put(variant, found.size()));
+      matches(windows, variant.judge).ifPresent(found -> more.put(variant, found.size()));
     }
     List<Command.Alert> records = new ArrayList<>();
     bounded(
@@ -114,8 +114,8 @@ final class KeyJudge {
     }
   }
 
-  private Optional<IntList> matches(KeyWindows windows, Evaluator evaluator) {
-    return bounded(work -> windows.matches(evaluator, spec.rule().quietMs(), work));
+  private Optional<IntList> matches(KeyWindows windows, Judge judge) {
+    return bounded(work -> windows.matches(judge, work));
   }
 
   private <T> Optional<T> bounded(Function<WorkBudget, T> task) {
@@ -133,8 +133,8 @@ final class KeyJudge {
       String key, KeyWindows windows, int window, List<String> unheard, WorkBudget work) {
     Rule rule = spec.rule();
     List<Event> events = windows.events(window);
-    double probability = compiled.evaluator().probability(events, work);
-    Evidence.Shown shown = Evidence.select(compiled, windows.exhibits(window), work);
+    double probability = compiled.judge().probability(events, work);
+    Evidence.Shown shown = Evidence.selectFromWhole(compiled, windows.exhibits(window), work);
     return new Command.Alert(
             false,
             rule.name(),

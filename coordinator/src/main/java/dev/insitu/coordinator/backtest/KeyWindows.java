@@ -1,36 +1,45 @@
 package dev.insitu.coordinator.backtest;
 
 import dev.insitu.protocol.message.Command;
-import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Event;
+import dev.insitu.rules.Judge;
+import dev.insitu.rules.Rule;
 import dev.insitu.rules.WorkBudget;
 import dev.insitu.rules.probability.EventSeries;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
-import java.util.function.Predicate;
 
 /** All windows of one key, whose relevant events are all known. */
 final class KeyWindows {
   private final List<Command.Exhibit> exhibits;
   private final List<Event> events;
+  private final Rule rule;
 
   /** For each window, the position of its first event, and of the one after its last. */
   private final IntList firsts = new IntArrayList();
 
   private final IntList untils = new IntArrayList();
 
-  /** The windows that end from an instant on. The events must be in time order. */
-  KeyWindows(List<Command.Exhibit> exhibits, long withinMs, long sinceMs) {
+  /** The windows that end in the backtest's span. The events must be in time order. */
+  KeyWindows(List<Command.Exhibit> exhibits, BacktestSpec spec) {
     this.exhibits = exhibits;
+    this.rule = spec.rule();
     events = EventSeries.of(exhibits.stream().map(Command.Exhibit::event).toList());
     int first = 0;
-    for (int until = 1; until <= events.size(); until++) {
-      long endMs = events.get(until - 1).time();
-      while (events.get(first).time() <= endMs - withinMs) {
+    int until = 0;
+    for (int maker = 0; maker < events.size(); maker++) {
+      long timeMs = events.get(maker).time();
+      long endMs = timeMs + rule.leadMs();
+      while (events.get(first).time() < rule.firstMs(endMs)) {
         first++;
       }
-      if (endMs >= sinceMs && (until == events.size() || events.get(until).time() > endMs)) {
+      while (until < events.size() && events.get(until).time() <= rule.lastMs(endMs)) {
+        until++;
+      }
+      if (endMs >= spec.sinceMs()
+          && endMs <= spec.untilMs()
+          && (maker == 0 || events.get(maker - 1).time() < timeMs)) {
         firsts.add(first);
         untils.add(until);
       }
@@ -38,7 +47,10 @@ final class KeyWindows {
   }
 
   long endMs(int window) {
-    return events.get(untils.getInt(window) - 1).time();
+    return events
+            .get(rule.endsInAbsence() ? firsts.getInt(window) : untils.getInt(window) - 1)
+            .time()
+        + rule.leadMs();
   }
 
   List<Event> events(int window) {
@@ -61,32 +73,33 @@ final class KeyWindows {
   }
 
   /** The windows that get an alert, in order. */
-  IntList matches(Evaluator evaluator, long quietMs, WorkBudget work) {
+  IntList matches(Judge judge, WorkBudget work) {
     IntList found = new IntArrayList();
-    search(0, untils.size() - 1, window -> evaluator.isHit(window, work), quietMs, found);
+    search(0, untils.size() - 1, judge.over(events, work), found);
     return found;
   }
 
   /**
-   * More events never lower a probability, so windows are ruled out together if their union is no
-   * hit.
+   * Without SETTLE, more events never lower a probability, so windows are ruled out together if
+   * their union is no hit.
    */
-  private void search(
-      int from, int last, Predicate<List<Event>> isHit, long quietMs, IntList found) {
+  private void search(int from, int last, Judge.Series series, IntList found) {
     int first = from;
     while (first <= last
         && !found.isEmpty()
-        && endMs(first) - endMs(found.getInt(found.size() - 1)) < quietMs) {
+        && endMs(first) - endMs(found.getInt(found.size() - 1)) < rule.quietMs()) {
       first++;
     }
-    if (first > last || !isHit.test(events.subList(firsts.getInt(first), untils.getInt(last)))) {
+    if (first > last
+        || ((first == last || !rule.settles())
+            && !series.isHit(firsts.getInt(first), untils.getInt(last)))) {
       return;
     } else if (first == last) {
       found.add(first);
       return;
     }
     int middle = (first + last) >>> 1;
-    search(first, middle, isHit, quietMs, found);
-    search(middle + 1, last, isHit, quietMs, found);
+    search(first, middle, series, found);
+    search(middle + 1, last, series, found);
   }
 }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param waiting the ends that wait for a pull, for the watermark, or for their turn
  * @param pending the ends that only the return of unheard sites can decide
  * @param suspended the ends that only the activation of a preparing rule can decide
+ * @param due the ends of a rule with SETTLE that wait only for their time
  * @param exhibits the events that must be sent again in full, as their alerts would else show none,
  *     or not each step
  * @param needsBeat whether some end waits for something other than the pull
@@ -25,6 +26,7 @@ public record Decision(
     @Nullable Span waiting,
     @Nullable Span pending,
     @Nullable Span suspended,
+    @Nullable Due due,
     @Nullable PullPlan pull,
     List<PushedEvent> exhibits,
     boolean needsBeat,
@@ -37,6 +39,14 @@ public record Decision(
    * @param counted what the log needs to have for a revision
    */
   public record Raised(Command.Alert alert, long savedAfterMs, List<Command.Counted> counted) {}
+
+  /** Some ends, of which none falls due before this beat. */
+  public record Due(Span ends, long beat) {
+    /** Null stands for no ends. */
+    public Due and(@Nullable Due other) {
+      return other == null ? this : new Due(ends.hull(other.ends), Math.min(beat, other.beat));
+    }
+  }
 
   /** The same, for ends that follow some pending ones. */
   Decision afterPending(@Nullable Span earlier) {
@@ -60,6 +70,7 @@ public record Decision(
         nowWaiting,
         nowPending,
         suspended,
+        due,
         pull,
         exhibits,
         needsBeat,
@@ -71,12 +82,30 @@ public record Decision(
   Decision sparingUnlimited() {
     PullPlan sparing = pull == null ? null : pull.sparingUnlimited();
     return new Decision(
-        alerts, waiting, pending, suspended, sparing, exhibits, needsBeat, cutShort, quietUntilMs);
+        alerts,
+        waiting,
+        pending,
+        suspended,
+        due,
+        sparing,
+        exhibits,
+        needsBeat,
+        cutShort,
+        quietUntilMs);
   }
 
   /** The same for a longer stretch, whose later ends are left to the next turn, as is any pull. */
   Decision cutShortBefore(Span later) {
     return new Decision(
-        alerts, later.hull(waiting), pending, suspended, null, exhibits, true, true, quietUntilMs);
+        alerts,
+        later.hull(waiting),
+        pending,
+        suspended,
+        due,
+        null,
+        exhibits,
+        true,
+        true,
+        quietUntilMs);
   }
 }

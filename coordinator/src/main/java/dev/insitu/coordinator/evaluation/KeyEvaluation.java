@@ -3,6 +3,7 @@ package dev.insitu.coordinator.evaluation;
 import dev.insitu.coordinator.alerts.AlertedEnds;
 import dev.insitu.coordinator.pull.PullPlan;
 import dev.insitu.coordinator.pull.PullPlanner;
+import dev.insitu.coordinator.settle.SettledEvaluation;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.Span;
@@ -15,8 +16,6 @@ import dev.insitu.rules.WorkBudget;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.NavigableSet;
-import java.util.TreeSet;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +32,7 @@ public final class KeyEvaluation {
   public static final int COSTLY = 256;
 
   /** One evaluation raises at most so many alerts, which bounds what it adds to the log's queue. */
-  private static final int MOST_ALERTS = 256;
+  public static final int MOST_ALERTS = 256;
 
   /**
    * The inputs. They are immutable.
@@ -63,7 +62,7 @@ public final class KeyEvaluation {
   private final Windows heard;
   private final PullPlanner planner;
   private final HeldEnds heldEnds;
-  private final NavigableSet<Long> raised;
+  private final QuietEnds quiet;
   private final List<Decision.Raised> alerts = new ArrayList<>(0);
 
   private final List<PushedEvent> exhibits = new ArrayList<>(0);
@@ -82,8 +81,8 @@ public final class KeyEvaluation {
     this.all = Windows.of(input.key(), input.ends(), work);
     this.heard = all.amongHeard();
     this.planner = new PullPlanner(input, heard);
-    this.raised = new TreeSet<>(input.proposed());
-    this.heldEnds = new HeldEnds(rule.withinMs());
+    this.quiet = new QuietEnds(input);
+    this.heldEnds = new HeldEnds(member.withinMs());
     if (!context.unheard().isEmpty()) {
       input.key().marks().forEach(mark -> heldEnds.hold(mark.firstMs(), mark.lastMs()));
       for (PushedEvent event : all.known()) {
@@ -101,7 +100,9 @@ public final class KeyEvaluation {
    *     first
    */
   public static Decision decide(Input input, WorkBudget work) {
-    return BacklogSplitter.decide(input, part -> new KeyEvaluation(part, work).decide());
+    return SettledEvaluation.appliesTo(input)
+        ? SettledEvaluation.decide(input, work)
+        : BacklogSplitter.decide(input, part -> new KeyEvaluation(part, work).decide());
   }
 
   /**
@@ -152,11 +153,12 @@ public final class KeyEvaluation {
         waiting,
         member.isPreparing() ? null : pending,
         member.isPreparing() ? Span.hull(suspended, pending) : null,
+        null,
         planner.plan(),
         exhibits,
         needsBeat || cutShort,
         cutShort,
-        quietUntil(context.nowMs()));
+        quiet.freeFrom(context.nowMs()));
   }
 
   private void decideAmongHeard() {
@@ -192,13 +194,10 @@ public final class KeyEvaluation {
         needsBeat = true;
         if (known && wantExhibit(endMs)) {
           // It will be in these windows too.
-          fromMs = endMs + rule.withinMs();
+          fromMs = endMs + member.withinMs();
         }
       } else {
-        Long alertMs = alertAfter(endMs);
-        fromMs =
-            planner.add(endMs, ends, alertMs == null ? Time.MAX_TIME : alertMs - rule.quietMs())
-                + 1;
+        fromMs = planner.add(endMs, ends, quiet.freeUntil(endMs)) + 1;
       }
       // A pull also cuts the claims beyond its span, so the far future can wait for the answer.
       if (rule.quietMs() > 1 || !PullPlanner.isUrgent(fromMs, context)) {
@@ -223,7 +222,7 @@ public final class KeyEvaluation {
    * they have of the windows which are held, although no verdict can follow yet.
    */
   private void pullHeld(Span pending) {
-    long newestMs = context.nowMs() + Time.EARLIEST_MS + rule.withinMs();
+    long newestMs = context.nowMs() + Time.EARLIEST_MS + member.withinMs();
     Span ends = pending.within(Time.MIN_TIME, newestMs);
     Span held = heldEnds.hull();
     if (held != null) {
@@ -252,28 +251,36 @@ public final class KeyEvaluation {
 
   /** The first of the open ends at which an event is known, so that a window ends there. */
   private @Nullable Span nextEnded(Span ends) {
-    long eventMs = firstEventFrom(ends.firstMs());
+    long eventMs = firstEndFrom(ends.firstMs());
     while (eventMs <= Math.min(ends.lastMs(), Time.MAX_TIME - 1)) {
       // One test tells of this end, where a search would take several.
       Span own = nextOpen(all, new Span(eventMs, eventMs), false);
-      long laterMs = firstEventFrom(eventMs + 1);
+      long laterMs = firstEndFrom(eventMs + 1);
       if (own != null || laterMs > Math.min(ends.lastMs(), Time.MAX_TIME - 1)) {
         return own;
       }
       Span next = nextOpen(all, new Span(laterMs, ends.lastMs()), false);
-      eventMs = next == null ? Time.MAX_TIME : firstEventFrom(next.firstMs());
+      eventMs = next == null ? Time.MAX_TIME : firstEndFrom(next.firstMs());
     }
     return null;
   }
 
   /** A mark begins and ends at an event, even if no more is known of that. */
-  private long firstEventFrom(long timeMs) {
-    int next = PushedEvent.indexOf(all.known(), timeMs);
+  private long firstEndFrom(long timeMs) {
+    int next = PushedEvent.indexOf(all.known(), timeMs - rule.leadMs());
+    while (next < all.known().size()
+        && !member.judge().makesWindow(all.known().get(next).event(), work)) {
+      next++;
+    }
     return input.key().marks().stream()
         .flatMapToLong(mark -> LongStream.of(mark.firstMs(), mark.lastMs()))
-        .filter(eventMs -> eventMs >= timeMs)
+        .map(eventMs -> eventMs + rule.leadMs())
+        .filter(endMs -> endMs >= timeMs)
         .reduce(
-            next < all.known().size() ? all.known().get(next).timeMs() : Time.MAX_TIME, Math::min);
+            next < all.known().size()
+                ? all.known().get(next).timeMs() + rule.leadMs()
+                : Time.MAX_TIME,
+            Math::min);
   }
 
   /** A costly window is listed as evaluating, and stands for the costly ones that hold its end. */
@@ -283,16 +290,27 @@ public final class KeyEvaluation {
       long endMs = next.firstMs();
       List<PushedEvent> window = all.window(endMs);
       boolean costly = window.size() > COSTLY;
-      boolean skipped = costly && endMs < listedMs + rule.withinMs();
-      ends = new Span(skipped ? listedMs + rule.withinMs() : endMs + 1, ends.lastMs());
+      boolean skipped = costly && endMs < listedMs + member.withinMs();
+      ends = new Span(skipped ? listedMs + member.withinMs() : endMs + 1, ends.lastMs());
       List<String> awaited = skipped ? List.of() : awaited(window, endMs);
       if (!awaited.isEmpty()) {
         listedMs = costly ? endMs : listedMs;
         found.add(
             new PendingWindow(
-                rule.name(), input.key().key(), endMs, all.probability(window), awaited, costly));
+                rule.name(), input.key().key(), endMs, soFar(window, endMs), awaited, costly));
       }
     }
+  }
+
+  private double soFar(List<PushedEvent> window, long endMs) {
+    return rule.settles()
+        ? member
+            .judge()
+            .probability(
+                PushedEvent.events(
+                    PushedEvent.between(window, rule.firstMs(endMs), rule.lastMs(endMs))),
+                work)
+        : all.probability(window);
   }
 
   private List<String> awaited(List<PushedEvent> window, long endMs) {
@@ -306,7 +324,7 @@ public final class KeyEvaluation {
             .map(SiteId::name);
     Stream<String> marked =
         input.key().marks().stream()
-            .filter(mark -> mark.meets(endMs - rule.withinMs() + 1, endMs))
+            .filter(mark -> mark.meets(endMs - member.withinMs() + 1, endMs))
             .map(Command.Mark::site);
     List<String> holders = Stream.concat(known, marked).distinct().toList();
     // What the heard sites may yet prove by themselves is waiting for nobody.
@@ -315,30 +333,18 @@ public final class KeyEvaluation {
         : holders;
   }
 
-  /** The first instant from this one on that no alert stands for. */
-  private long quietUntil(long timeMs) {
-    for (Long endMs;
-        (endMs = alertAfter(timeMs - rule.quietMs())) != null
-            && endMs - rule.quietMs() < timeMs; ) {
-      timeMs = endMs + rule.quietMs();
-    }
-    return timeMs;
-  }
-
   /** Searches the stretches that no alert stands for, and that are not held for an unheard site. */
   private @Nullable Span nextOpen(Windows windows, Span ends, boolean skipHeld) {
-    HeldEnds skipped = skipHeld ? heldEnds : new HeldEnds(rule.withinMs());
-    for (long fromMs = quietUntil(ends.firstMs());
+    HeldEnds skipped = skipHeld ? heldEnds : new HeldEnds(member.withinMs());
+    for (long fromMs = quiet.freeFrom(ends.firstMs());
         fromMs <= ends.lastMs();
-        fromMs = quietUntil(fromMs)) {
+        fromMs = quiet.freeFrom(fromMs)) {
       work.charge(Windows.UNITS_PER_EVENT);
       if (skipped.freeFrom(fromMs) > fromMs) {
         fromMs = skipped.freeFrom(fromMs);
         continue;
       }
-      Long alertMs = alertAfter(fromMs);
-      long lastMs =
-          Math.min(ends.lastMs(), alertMs == null ? Time.MAX_TIME : alertMs - rule.quietMs());
+      long lastMs = Math.min(ends.lastMs(), quiet.freeUntil(fromMs));
       lastMs = Math.min(lastMs, skipped.freeUntil(fromMs));
       Span found = windows.firstOpen(new Span(fromMs, lastMs));
       if (found != null) {
@@ -347,12 +353,6 @@ public final class KeyEvaluation {
       fromMs = lastMs + 1;
     }
     return null;
-  }
-
-  private @Nullable Long alertAfter(long timeMs) {
-    Long logged = input.alerted().higher(timeMs);
-    Long proposed = raised.higher(timeMs);
-    return logged == null || (proposed != null && proposed < logged) ? proposed : logged;
   }
 
   /** Asks for an event at the window's end, and returns true, unless its alert has one to show. */
@@ -402,7 +402,7 @@ public final class KeyEvaluation {
     alerts.add(
         new Decision.Raised(
             alert, (savedBeat - 1) * context.beatMs(), CountedParts.forRecord(alert, shown)));
-    raised.add(endMs);
+    quiet.add(endMs);
     return true;
   }
 

@@ -48,6 +48,7 @@ public final class PausedKeySplitter {
         Span.hull(paused.waiting(), later.waiting()),
         Span.hull(paused.pending(), later.pending()),
         Span.hull(paused.suspended(), later.suspended()),
+        paused.due() == null ? later.due() : paused.due().and(later.due()),
         paused.pull() == null || pull != null && pull.urgent() ? pull : paused.pull(),
         Stream.concat(paused.exhibits().stream(), later.exhibits().stream()).toList(),
         paused.needsBeat() || later.needsBeat(),

@@ -59,7 +59,7 @@ public final class Windows {
       EvaluationContext context,
       WorkBudget work) {
     this.member = member;
-    this.withinMs = member.rule().withinMs();
+    this.withinMs = member.withinMs();
     this.known = known;
     this.events = events;
     this.cap = cap;
@@ -69,10 +69,10 @@ public final class Windows {
   }
 
   /** The windows that end in a span. */
-  static Windows of(KeySnapshot key, Span ends, WorkBudget work) {
+  public static Windows of(KeySnapshot key, Span ends, WorkBudget work) {
     EvaluationContext context = key.context();
     LaneRule member = key.rule();
-    Span span = ends.events(member.rule().withinMs());
+    Span span = ends.events(member.withinMs());
     List<PushedEvent> inSpan = PushedEvent.between(key.events(), span.firstMs(), span.lastMs());
     work.charge(UNITS_PER_EVENT * (inSpan.size() + key.ownCeilings().size()));
     List<PushedEvent> known =
@@ -98,7 +98,7 @@ public final class Windows {
         Steps few =
             Steps.NONE.raise(
                 Time.floor(pushed.timeMs()),
-                Time.ceil(pushed.timeMs() + member.rule().withinMs()),
+                Time.ceil(pushed.timeMs() + member.withinMs()),
                 member.roomForAFew());
         more.merge(pushed.site(), few, Steps::max);
       }
@@ -116,7 +116,7 @@ public final class Windows {
     return ceilings;
   }
 
-  List<PushedEvent> known() {
+  public List<PushedEvent> known() {
     return known;
   }
 
@@ -240,6 +240,16 @@ public final class Windows {
     return false;
   }
 
+  /**
+   * The first instant from this one on at which an event may be unseen, or {@link Time#MAX_TIME}.
+   */
+  public long firstUnseenFrom(long timeMs) {
+    Steps earlier = Steps.NONE.raise(Time.MIN_TIME, timeMs, WeightLevel.UNLIMITED);
+    return ceilings.stream()
+        .mapToLong(ceiling -> ceiling.steps().firstAbove(earlier))
+        .reduce(Time.MAX_TIME, Math::min);
+  }
+
   /** Whether some site is free of all limits at some time. */
   public boolean hasUnlimited() {
     return ceilings.stream()
@@ -284,10 +294,11 @@ public final class Windows {
     return found != null ? found : search(forward ? late : early, forward);
   }
 
-  /** Only a relevant event ends a window. */
+  /** Only a relevant event makes a window. */
   private boolean mayEndIn(Span ends) {
-    return !PushedEvent.between(known, ends.firstMs(), ends.lastMs()).isEmpty()
-        || mayHoldUnseen(ends.firstMs(), ends.lastMs());
+    long firstMs = ends.firstMs() - member.rule().leadMs();
+    long lastMs = ends.lastMs() - member.rule().leadMs();
+    return !PushedEvent.between(known, firstMs, lastMs).isEmpty() || mayHoldUnseen(firstMs, lastMs);
   }
 
   private boolean mayHit(Span ends) {

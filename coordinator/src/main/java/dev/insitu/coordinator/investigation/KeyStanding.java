@@ -28,7 +28,10 @@ public record KeyStanding(
   public enum Status {
     MATCH,
     CLEAR,
-    /** A site that the rule covers did not answer. */
+    /**
+     * A site that the rule covers did not answer, or only time is missing for a match of an
+     * absence.
+     */
     PENDING,
     /** Some of the window was not fetched, or is too costly to evaluate here. */
     UNKNOWN
@@ -67,13 +70,13 @@ public record KeyStanding(
           window.add(event);
         }
       }
-      double probability = member.evaluator().probability(window, work);
+      double probability = member.judge().standing(window, work);
+      boolean holds =
+          probability >= rule.threshold() - Rule.TOLERANCE && (complete || !rule.settles());
       Status status =
-          !unheard.isEmpty()
+          !unheard.isEmpty() || (holds && rule.endsInAbsence())
               ? Status.PENDING
-              : probability >= rule.threshold() - Rule.TOLERANCE
-                  ? Status.MATCH
-                  : complete ? Status.CLEAR : Status.UNKNOWN;
+              : holds ? Status.MATCH : complete ? Status.CLEAR : Status.UNKNOWN;
       AlertSummary summary = member.summarizer().of(window, complete, List.of(), work);
       return new KeyStanding(rule, status, endMs, probability, unheard, summary);
     } catch (WorkBudget.Exceeded tooCostly) {

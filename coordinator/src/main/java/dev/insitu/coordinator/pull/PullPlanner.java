@@ -78,7 +78,10 @@ public final class PullPlanner {
   public boolean addHeld(Span ends) {
     boolean urgent = isUrgent(ends.firstMs(), context);
     // While no window ends there yet, it is enough to hear of any event that would end one.
-    Span events = ends.firstMs() <= context.nowMs() ? ends.events(rule.withinMs()) : ends;
+    Span events =
+        ends.firstMs() <= context.nowMs() || rule.endsInAbsence()
+            ? ends.events(member.withinMs())
+            : ends;
     if (!heard.mayHoldUnseen(events.firstMs(), events.lastMs())) {
       return false;
     }
@@ -98,7 +101,7 @@ public final class PullPlanner {
         new Span(firstMs, Objects.requireNonNullElse(heard.lastOpen(near), near).lastMs());
     boolean urgent = isUrgent(firstMs, context);
 
-    Span events = doubted.events(rule.withinMs());
+    Span events = doubted.events(member.withinMs());
     if (lane.plan() == Plan.ADAPTIVE && urgent && heard.isRuledOutByLimitedSites(doubted)) {
       // A flood need not move if the other sites turn out to hold too little for a hit.
       plan = PullPlan.both(plan, new PullPlan(events, WeightLevel.NONE, true).sparingUnlimited());
@@ -114,17 +117,20 @@ public final class PullPlanner {
                 || lane.plan() != Plan.ADAPTIVE
             ? WeightLevel.NONE
             : levelFor(doubted);
-    long fromMs = firstMs - rule.withinMs() + 1;
+    long fromMs = firstMs - member.withinMs() + 1;
     long lastMs = doubted.lastMs();
     if (lane.plan() == Plan.EVEN) {
-      lastMs += rule.withinMs();
-    } else if (sure != null && sure.firstMs() + rule.quietMs() > lastMs) {
+      lastMs += member.withinMs();
+    } else if (sure != null && !rule.settles() && sure.firstMs() + rule.quietMs() > lastMs) {
       lastMs = sure.firstMs();
     } else if (level > WeightLevel.NONE) {
       // Held for a window beyond the doubt: the hysteresis that keeps a storm from flapping.
-      lastMs += rule.withinMs();
+      lastMs += member.withinMs();
     }
-    if (!urgent && sure == null && (level == WeightLevel.NONE || heard.hasUnlimited())) {
+    if (!urgent
+        && sure == null
+        && !rule.endsInAbsence()
+        && (level == WeightLevel.NONE || heard.hasUnlimited())) {
       // No window ends there yet. It is enough to hear of any event that would end one.
       plan = PullPlan.both(plan, new PullPlan(doubted, WeightLevel.NONE, false));
     } else {
@@ -147,7 +153,7 @@ public final class PullPlanner {
    * next doubt. Late events may have left hundreds, too many for a round trip each.
    */
   private Span reachFrom(long firstMs, long nextQuietMs) {
-    long lastMs = firstMs + rule.withinMs();
+    long lastMs = firstMs + member.withinMs();
     long newestMs = context.nowMs() + Time.EARLIEST_MS;
     PullPlan last = input.lastPull();
     if (last != null && last.urgent() && last.events().lastMs() < firstMs && firstMs < newestMs) {

@@ -151,6 +151,7 @@ public final class PullRound {
     double enough = PARTIAL * (1 + 3 * round) / rule.heaviest();
     boolean partial =
         plan.level() == WeightLevel.NONE
+            && !rule.rule().settles()
             && total > PLENTY
             && round < PARTIAL_ROUNDS
             && enough > 16 * LEAST_QUOTA;

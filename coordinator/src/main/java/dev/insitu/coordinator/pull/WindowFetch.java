@@ -226,7 +226,12 @@ public final class WindowFetch {
 
   public boolean reachesThreshold(Finding finding) {
     return finding.probability() >= member.rule().threshold() - Rule.TOLERANCE
-        && (isWhole(finding) || finding.probability() >= KeyEvaluation.CERTAIN);
+        && (isWhole(finding) || isCertain(finding));
+  }
+
+  /** Whether no further event can change its probability. */
+  private boolean isCertain(Finding finding) {
+    return finding.probability() >= KeyEvaluation.CERTAIN && !member.rule().settles();
   }
 
   /** Whether none of the window's events had expired when their site learned of the rule. */
@@ -315,9 +320,7 @@ public final class WindowFetch {
       finding = evaluate(pushed(), context, complete);
     }
     if (finding != null
-        && (complete
-            || finding.probability() >= KeyEvaluation.CERTAIN
-                && finding.counted().stream().anyMatch(sought))) {
+        && (complete || isCertain(finding) && finding.counted().stream().anyMatch(sought))) {
       return finding;
     }
     if (!mayGather(urgent)) {
@@ -375,7 +378,7 @@ public final class WindowFetch {
                   recalling(PagedList.charging(pushed, budget), logged),
                   event -> event.countsFor(member, budget));
           List<PushedEvent> counted = context.counted(window);
-          double probability = member.evaluator().probability(PushedEvent.events(counted), budget);
+          double probability = member.judge().standing(PushedEvent.events(counted), budget);
           return new Finding(
               context,
               counted instanceof PagedList ? lastOfEachSite(counted) : counted,

@@ -172,8 +172,11 @@ public final class QueryExecutor {
             && !finding.missesKnownEvent()
             && (allHeard || !window.isHeld());
     return new KeyStatus(
+        // A window that ends in an absence is still running.
         match
-            ? KeyStatus.Verdict.MATCH
+            ? (window.member.rule().endsInAbsence()
+                ? KeyStatus.Verdict.PENDING
+                : KeyStatus.Verdict.MATCH)
             : allHeard && removed.isEmpty() && window.isWhole(finding)
                 ? KeyStatus.Verdict.CLEAR
                 : KeyStatus.Verdict.PENDING,

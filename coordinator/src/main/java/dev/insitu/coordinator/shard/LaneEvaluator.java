@@ -100,6 +100,7 @@ public final class LaneEvaluator {
   }
 
   void onMoved(boolean hasReconnected) {
+    state.due().openDue();
     wakeups.onMoved(hasReconnected);
   }
 

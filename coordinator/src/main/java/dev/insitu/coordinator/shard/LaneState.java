@@ -8,6 +8,7 @@ import dev.insitu.coordinator.memory.MemoryBudget;
 import dev.insitu.coordinator.pull.ClaimRebalancer;
 import dev.insitu.coordinator.sent.SentRecorder;
 import dev.insitu.coordinator.sent.UnheardEvents;
+import dev.insitu.coordinator.settle.DueWindows;
 import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.coordinator.state.KeyStateStore;
 import dev.insitu.coordinator.state.KeyWeigher;
@@ -44,6 +45,7 @@ public final class LaneState {
   private final KeyCoverage coverage;
   private final OpenKeys open;
   private final ParkedKeys parked = new ParkedKeys(this);
+  private final DueWindows due = new DueWindows(this);
   private final LeftoverEvictor leftovers;
 
   private EvaluationContext context;
@@ -123,6 +125,10 @@ public final class LaneState {
     return open;
   }
 
+  public DueWindows due() {
+    return due;
+  }
+
   public ParkedKeys parked() {
     return parked;
   }
@@ -141,7 +147,7 @@ public final class LaneState {
 
   /** About the heap that its keys take, with the work that is open on them. */
   public long heapBytes() {
-    return store.heldBytes() + (long) HeapUse.OPEN_KEY_BYTES * open.size();
+    return store.heldBytes() + (long) HeapUse.OPEN_KEY_BYTES * open.size() + due.heapBytes();
   }
 
   public void addHeldBytes(long[] bySeat) {

@@ -154,6 +154,19 @@ public final class OpenKeys {
     return key;
   }
 
+  /** The same for ends that have fallen due under a rule with SETTLE. A deadline runs for them. */
+  public void onDue(String name, LaneRule rule, Span ends, long sinceBeat) {
+    OpenKey key = open(name, OpenKey.Origin.BULK);
+    key.origin = key.isUrgent() ? key.origin : OpenKey.Origin.BULK;
+    key.sinceBeat = Math.min(key.sinceBeat, sinceBeat);
+    Obligation owed = key.owe(rule.id());
+    if (owed.background != null) {
+      owed.background.defer(ends);
+    }
+    owed.ends = ends.hull(owed.ends);
+    wake(owed);
+  }
+
   /** The same for ends that are listed as pending under a rule. */
   public void relist(String name, LaneRule rule, Span ends) {
     OpenKey key = open(name, OpenKey.Origin.LIST);

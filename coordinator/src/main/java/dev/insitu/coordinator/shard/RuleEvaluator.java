@@ -291,6 +291,9 @@ final class RuleEvaluator {
         .forEach(alert -> proposals.propose(key, rule.rule(), alert, input.key().readPosition()));
     owed.ends = decision.waiting();
     owed.pending = decision.pending();
+    if (decision.due() != null) {
+      state.due().add(rule, key.state.key, decision.due(), key.sinceBeat);
+    }
     owed.suspended = Span.hull(decision.suspended(), owed.suspended);
     for (OpenKey.Proposed alert : key.proposed) {
       // An evaluation that goes on at once would else read the windows of its alerts again.

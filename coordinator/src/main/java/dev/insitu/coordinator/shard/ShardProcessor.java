@@ -52,6 +52,7 @@ final class ShardProcessor {
   private final int id;
   private final ShardEnvironment environment;
   private final Executor mailbox;
+  private final Command.Checkpoint start;
   private final KeyCoverage coverage;
   private final ShardProgress progress;
   private final Map<Integer, LaneState> lanes = new TreeMap<>();
@@ -100,6 +101,7 @@ final class ShardProcessor {
     this.id = id;
     this.environment = environment;
     this.mailbox = mailbox;
+    this.start = start;
     this.coverage = new KeyCoverage(environment.output());
     this.progress = new ShardProgress(id, environment, lanes.values(), start);
     this.recorder = new SentRecorder(id, environment, lanes.values(), start);
@@ -138,6 +140,10 @@ final class ShardProcessor {
     updateLanes(batch.contexts());
     boolean returned = progress.update(batch.sites());
     if (begins || returned || progress.hasAskedForReplay()) {
+      long owedBeat = start.laggards().values().stream().reduce(start.beat(), Math::min);
+      lanes.values().stream()
+          .flatMap(lane -> lane.due().rescans(owedBeat, begins ? start.beat() : owedBeat))
+          .forEach(this::rescan);
       owedReplay.onAsked(nowMs);
       coverage.forgetNames();
     }
@@ -317,7 +323,7 @@ final class ShardProcessor {
       if (lane.hasProposals() || queries.hasPages()) {
         return Shard.Interest.POLLS;
       }
-      waits |= lane.state.open().size() > 0;
+      waits |= lane.state.open().size() > 0 || !lane.state.due().isEmpty();
     }
     return waits ? Shard.Interest.BEATS : Shard.Interest.STATEMENTS;
   }

@@ -138,6 +138,7 @@ final class ShardProgress {
     List<Checkpoint.OpenKey> inProgress = new ArrayList<>();
     for (LaneState lane : lanes) {
       inProgress.addAll(entriesOf(lane, lane.open().inProgress.upTo(beat - 1)));
+      lane.due().missedBy(beat, LISTED_BYTES / BYTES_PER_KEY + 1).forEach(inProgress::add);
       inProgress.addAll(
           entriesOf(
               lane,

@@ -112,19 +112,24 @@ final class DeadlineCheck {
     }
     SlidingWindow sliding = new SlidingWindow(evidence.reference);
     long fromMs = evidence.term.fromMs();
-    for (int i = 0; i < events.size(); i++) {
-      long endMs = events.get(i).timeMs();
-      if (endMs <= evidence.term.fromMs() - rule.withinMs()) {
-        continue;
-      }
-      sliding.add(events.get(i).saved().seq(), events.get(i).saved().event());
-      sliding.endAt(endMs);
-      boolean endsWindow = i + 1 == events.size() || events.get(i + 1).timeMs() > endMs;
-      if (!endsWindow || endMs < fromMs || endMs >= evidence.term.untilMs()) {
-        continue;
-      }
+long lateMs = Time.MIN_TIME;
+int next = 0;
+for (Saved maker : events) {
+  long endMs = maker.timeMs() + rule.leadMs();
+  if (endMs < fromMs || endMs >= evidence.term.untilMs() || (rule.endsInAbsence() && !evidence.reference.makesWindow(maker.saved().event()))) {
+    continue;
+  }
+  fromMs = endMs + 1;
+  for (; next < events.size() && events.get(next).timeMs() <= rule.lastMs(endMs); next++) {
+    Saved event = events.get(next);
+    sliding.add(event.saved().seq(), event.saved().event());
+    lateMs = rule.settles() && event.saved().savedAtMs() > event.timeMs() + rule.settleMs() ? event.timeMs() : lateMs;
+  }
+  sliding.endAt(rule.lastMs(endMs));
+  // Under SETTLE, a window may have been a hit before a late event came.
+  boolean hasLate = lateMs >= rule.firstMs(endMs);
       // Most keys have no alert and no hit.
-      if (seenByEnd.isEmpty() && !sliding.isHit()) {
+      if (seenByEnd.isEmpty() && !hasLate && !sliding.isHit()) {
         continue;
       }
       long seenMs = Math.min(firstSeenMs(seenByEnd, endMs), evidence.givenUpMs(endMs));
@@ -138,8 +143,7 @@ final class DeadlineCheck {
                   ? seenMs - evidence.allowedDelayMs(key, seenMs)
                   : evidence.endMs);
       if (openedMs(window) < owedBeforeMs
-          && sliding.isHit()
-          && isHitBy(window, owedBeforeMs - 1)
+          && (hasLate || sliding.isHit()) && isHitBy(window, owedBeforeMs - 1)
           && reportUnlessExpired(key, window, seenMs, seenByEnd.containsKey(endMs), found)) {
         fromMs = endMs + rule.quietMs(); // One alert would have served the next hits too.
       }
@@ -185,7 +189,7 @@ final class DeadlineCheck {
     if (!fault.delaysItsSite() || !rule.covers(fault.site()) || window.isEmpty()) {
       return false;
     }
-    long endMs = window.get(window.size() - 1).timeMs();
+    long endMs = endOf(window);
     return history.received.getOrDefault(key, List.of()).stream()
         .filter(it -> it.site().equals(fault.site()) && it.atMs() < fault.untilMs())
         .filter(it -> it.push().timeMs() > endMs - rule.withinMs() && it.push().timeMs() <= endMs)
@@ -208,7 +212,7 @@ final class DeadlineCheck {
    */
   private boolean reportUnlessExpired(
       String key, List<Saved> window, long seenMs, boolean hasOwnAlert, List<Violation> found) {
-    long endMs = window.get(window.size() - 1).timeMs();
+    long endMs = endOf(window);
     long completedMs = completedMs(window);
     String name = "%s/%s/%d, complete at %d,".formatted(rule.name(), key, endMs, completedMs);
     List<Fault> outages =
@@ -261,15 +265,18 @@ final class DeadlineCheck {
         .anyMatch(gap -> gap.fromMs() <= endMs && endMs <= gap.untilMs());
   }
 
-  /** When the first event at the window's end was acknowledged, under a rule in force. */
-  private long openedMs(List<Saved> window) {
-    long endMs = window.get(window.size() - 1).timeMs();
-    long firstMs = Time.MAX_TIME;
-    for (int i = window.size() - 1; i >= 0 && window.get(i).timeMs() == endMs; i--) {
-      firstMs = Math.min(firstMs, window.get(i).ackedAtMs());
-    }
-    return Math.max(firstMs, evidence.term.fromMs());
-  }
+private long endOf(List<Saved> window) {
+  return window.get(rule.endsInAbsence() ? 0 : window.size() - 1).timeMs() + rule.leadMs();
+}
+
+/**
+ * When the first event that makes the window was acknowledged, under a rule in force. With SETTLE, it must have fallen due too.
+ */
+private long openedMs(List<Saved> window) {
+  long endMs = endOf(window);
+  long firstMs = evidence.makers(window, endMs).mapToLong(Saved::ackedAtMs).reduce(Time.MAX_TIME, Math::min);
+  return Math.max(firstMs, rule.settles() ? endMs + rule.settleMs() : evidence.term.fromMs());
+}
 
   /** The time of the acknowledgement that made the window a hit, or {@code Time.MAX_TIME}. */
   long completedMs(List<Saved> window) {
@@ -287,7 +294,12 @@ final class DeadlineCheck {
     return low == acksMs.length ? Time.MAX_TIME : Math.max(acksMs[low], openedMs(window));
   }
 
-  private boolean isHitBy(List<Saved> window, long ackedByMs) {
+  /** With SETTLE a window has one verdict, whenever its events were acknowledged. */
+private boolean isHitBy(List<Saved> window, long ackedByMs) {
+if (rule.settles()) {
+  long asOfMs = evidence.asOfMs(window, endOf(window));
+  return evidence.reference.isHit(Evidence.select(window, it -> it.saved().savedAtMs() <= asOfMs));
+}
     return evidence.reference.isHit(Evidence.select(window, it -> it.ackedAtMs() <= ackedByMs));
   }
 }

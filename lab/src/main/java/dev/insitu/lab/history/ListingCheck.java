@@ -74,32 +74,32 @@ final class ListingCheck {
     }
   }
 
-  private boolean isOverstated(PendingWindow listed) {
+  /** With SETTLE, the probability so far is no lower bound. */
+private boolean isOverstated(PendingWindow listed) {
     List<Saved> window = evidence.window(listed.key(), listed.endMs());
-    return window.size() <= MOST_EVENTS
-        && listed.atLeast()
+    return !rule.settles() && window.size() <= MOST_EVENTS && listed.atLeast()
             > evidence.reference.probability(Evidence.select(window, any -> true))
                 + TruthCheck.ACCURACY;
   }
 
   private void checkKey(String key, List<Occasion> occasions, List<Violation> violations) {
     List<Saved> events = evidence.relevantEvents(key);
-    for (long endMs : events.stream().mapToLong(Saved::timeMs).distinct().toArray()) {
+    for (long endMs : events.stream().mapToLong(it -> it.timeMs() + rule.leadMs()).distinct().toArray()) {
       List<Saved> window = evidence.window(events, endMs);
       if (!isOwn(endMs) || window.size() > MOST_EVENTS) {
         continue;
       }
       long alertedMs = alertedMs(key, endMs);
-      List<Saved> noHit = List.of();
+      long asOfMs = rule.settles() ? evidence.asOfMs(window, endMs) : Time.MAX_TIME;
+List<Saved> noHit = List.of();
       for (Occasion occasion : occasions) {
         PendingPage page = occasion.page();
         if (alertedMs <= page.answeredMs() + Fault.DEADLINE_MS
             || endMs < page.answeredMs() - Time.LATEST_MS
-            || mayFlood(key, page)
-            || !page.reachesPast(new Cursor(rule.name(), key, Time.MAX_TIME))) {
+            || (rule.settles() && asOfMs > dueMs(page)) || mayFlood(key, page) || !page.reachesPast(new Cursor(rule.name(), key, Time.MAX_TIME))) {
           continue;
         }
-        List<Saved> known = window.stream().filter(it -> isKnown(key, it, occasion)).toList();
+        List<Saved> known = window.stream().filter(it -> it.saved().savedAtMs() <= asOfMs && isKnown(key, it, occasion)).toList();
         if (known.equals(noHit)
             || !mustWait(known, endMs, occasion)
             || lists(occasion, key, known)) {
@@ -117,20 +117,20 @@ final class ListingCheck {
   }
 
   private boolean mustWait(List<Saved> known, long endMs, Occasion occasion) {
-    return !known.isEmpty()
-        && known.get(known.size() - 1).timeMs() == endMs
+    return evidence.makers(known, endMs).findAny().isPresent()
         && (rule.waitsForAllSites()
             || known.stream().anyMatch(event -> occasion.cut().contains(event.site())));
   }
 
   /** A mark tells only of the first and the last of a site's events, so those are not demanded. */
   private boolean lists(Occasion occasion, String key, List<Saved> known) {
-    Saved last = known.get(known.size() - 1);
+    Saved maker = known.get(rule.endsInAbsence() ? 0 : known.size() - 1);
+long endMs = maker.timeMs() + rule.leadMs();
     boolean anyWillDo =
-        occasion.cut().contains(last.site()) || evidence.window(key, last.timeMs()).size() > HOT;
+        occasion.cut().contains(maker.site()) || evidence.window(key, endMs).size() > HOT;
     return occasion.page().windows().stream()
         .filter(window -> window.rule().equals(rule.name()) && window.key().equals(key))
-        .anyMatch(window -> anyWillDo || window.evaluating() || window.endMs() == last.timeMs());
+        .anyMatch(window -> anyWillDo || window.evaluating() || window.endMs() == endMs);
   }
 
   /** Whether its site had sent it before a cut, or has had the time to. */

@@ -1,8 +1,8 @@
 package dev.insitu.protocol.catalog;
 
-import dev.insitu.rules.Judge;
 import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Filter;
+import dev.insitu.rules.Judge;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.probability.Cost;
 import dev.insitu.rules.probability.PartialTest;
@@ -23,7 +23,7 @@ final class CompiledRule {
 
   // Compiled at their first use. Threads that race for one compile equal ones.
   private volatile @Nullable Cost cost;
-private volatile @Nullable Judge judge;
+  private volatile @Nullable Judge judge;
 
   private volatile @Nullable Summarizer summarizer;
   private volatile @Nullable PartialTest partialTest;
@@ -45,12 +45,15 @@ private volatile @Nullable Judge judge;
   }
 
   Judge judge() {
- Judge known = judge;
- if (known == null) { known = rule.body() instanceof Rule.Judged ? Judge.of(rule) : Judge.of(evaluator); judge = known; }
- return known;
-}
+    Judge known = judge;
+    if (known == null) {
+      known = rule.body() instanceof Rule.Judged ? Judge.of(rule) : Judge.of(evaluator);
+      judge = known;
+    }
+    return known;
+  }
 
-Cost cost() {
+  Cost cost() {
     Cost known = cost;
     if (known == null) {
       known = Cost.of(rule);

@@ -1,6 +1,5 @@
 package dev.insitu.protocol.catalog;
 
-import dev.insitu.rules.Judge;
 import dev.insitu.protocol.bounds.Terms;
 import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.clock.Time;
@@ -8,6 +7,7 @@ import dev.insitu.protocol.message.Projection;
 import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Filter;
+import dev.insitu.rules.Judge;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Shadow;
 import dev.insitu.rules.Unseen;
@@ -39,7 +39,7 @@ public final class LaneRule {
   private final LaneSpec.Member spec;
   private final Rule rule;
   private final long triedSinceMs;
-private final long reachMs;
+  private final long reachMs;
   private final Evaluator evaluator;
   private final CompiledRule compiled;
   private final List<Filter> filters;
@@ -57,7 +57,7 @@ private final long reachMs;
     this.triedSinceMs = triedSinceMs;
     this.spec = spec;
     this.rule = rule;
-this.reachMs = rule.reachMs();
+    this.reachMs = rule.reachMs();
     this.compiled = compiled;
     this.evaluator = compiled.evaluator;
     this.filters = compiled.filters;
@@ -128,15 +128,19 @@ this.reachMs = rule.reachMs();
   }
 
   /** A window's events are less than this much older than its end. See {@link Rule#reachMs}. */
-public long withinMs() { return reachMs; }
+  public long withinMs() {
+    return reachMs;
+  }
 
   public Evaluator evaluator() {
     return evaluator;
   }
 
-  public Judge judge() { return compiled.judge(); }
+  public Judge judge() {
+    return compiled.judge();
+  }
 
-public Relevance relevance() {
+  public Relevance relevance() {
     return relevance;
   }
 

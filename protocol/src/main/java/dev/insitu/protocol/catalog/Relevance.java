@@ -68,7 +68,10 @@ public record Relevance(long digest, int gapMs) {
     if (body instanceof Rule.Having having) {
       return Stream.of(having.where());
     } else if (body instanceof Rule.Compound compound) {
-      return Stream.of(compound.where()); } else if (body instanceof Rule.Judged judged) { return judged.exact().relevance().stream(); }
+      return Stream.of(compound.where());
+    } else if (body instanceof Rule.Judged judged) {
+      return judged.exact().relevance().stream();
+    }
     List<Rule.Step> steps =
         body instanceof Rule.Pattern pattern ? pattern.steps() : ((Rule.Sequence) body).steps();
     return steps.stream().map(Rule.Step::predicate);

@@ -32,13 +32,19 @@ public final class Summarizer {
 
   /**
    * Beyond a small amount, it works no longer than the verdict did that has been paid from the same
-   * budget. The totals are then lower bounds.
+   * budget. The totals are then lower bounds. A part says nothing under SETTLE, so those take all
+   * the work that they need.
    *
    * @param complete whether these are all relevant events of the window
    */
   public AlertSummary of(
       List<Event> counted, boolean complete, List<String> names, WorkBudget work) {
-    return of(counted, complete, names, LEAST_UNITS + work.spent(), work);
+    return of(
+        counted,
+        complete,
+        names,
+        rule.settles() ? Long.MAX_VALUE : LEAST_UNITS + work.spent(),
+        work);
   }
 
   /** The same with any limit on the work for the totals. */

@@ -1,0 +1,144 @@
+package dev.insitu.coordinator.settle;
+
+import dev.insitu.coordinator.evaluation.Decision;
+import dev.insitu.coordinator.evaluation.EvaluationContext;
+import dev.insitu.coordinator.shard.LaneState;
+import dev.insitu.coordinator.shard.RescanRequest;
+import dev.insitu.protocol.catalog.LaneRule;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.message.Command;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+
+/**
+ * The keys of one lane in one shard whose windows have yet to fall due, which can take a month.
+ * Such a key is closed meanwhile, and is opened again when its rule's watermark has come to that
+ * beat.
+ *
+ * <p>A checkpoint names the keys that fall due within a minute, so a new owner has those at once.
+ * It finds the others when it has loaded all keys, by a {@link #rescans rescan}.
+ */
+public final class DueWindows {
+  private static final long NAMED_AHEAD_MS = 60_000;
+
+  /** About what one of them takes of the heap. */
+  private static final int BYTES = 300;
+
+  /** A replay from {@code sinceBeat} would find these windows again. */
+  private record Waiting(String key, Decision.Due due, long sinceBeat) {}
+
+  /** Those under one rule. */
+  private static final class Queue {
+    final Map<String, Waiting> byKey = new HashMap<>();
+    final NavigableSet<Waiting> byBeat = sorted(it -> it.due().beat());
+    final NavigableSet<Waiting> bySinceBeat = sorted(Waiting::sinceBeat);
+
+    private static NavigableSet<Waiting> sorted(ToLongFunction<Waiting> beat) {
+      return new TreeSet<>(Comparator.comparingLong(beat).thenComparing(Waiting::key));
+    }
+
+    void add(Waiting waiting) {
+      byKey.put(waiting.key(), waiting);
+      byBeat.add(waiting);
+      bySinceBeat.add(waiting);
+    }
+
+    void remove(Waiting waiting) {
+      byKey.remove(waiting.key());
+      byBeat.remove(waiting);
+      bySinceBeat.remove(waiting);
+    }
+  }
+
+  private final LaneState lane;
+
+  /** By the id of the rule. None is empty. */
+  private final Map<Integer, Queue> byRule = new TreeMap<>();
+
+  public DueWindows(LaneState lane) {
+    this.lane = lane;
+  }
+
+  /**
+   * The passes that find the windows which fall due from one beat on. A replay of the sites'
+   * mentions needs them too, since a window falls due without a word from any site.
+   *
+   * @param sinceBeat a replay from this beat would ask for them again
+   */
+  public Stream<RescanRequest> rescans(long dueBeat, long sinceBeat) {
+    EvaluationContext context = lane.context();
+    long dueMs = Math.max(dueBeat, context.horizonMs() / context.beatMs() - 1) * context.beatMs();
+    return lane.lane().members().stream()
+        .filter(member -> member.rule().settles())
+        .map(
+            member ->
+                new RescanRequest(
+                    new RescanRequest.Scope(lane.id(), member.id()),
+                    dueMs - member.rule().settleMs(),
+                    sinceBeat));
+  }
+
+  public boolean isEmpty() {
+    return byRule.isEmpty();
+  }
+
+  public long heapBytes() {
+    return isEmpty()
+        ? 0
+        : byRule.values().stream().mapToLong(queue -> (long) BYTES * queue.byKey.size()).sum();
+  }
+
+  /** A replay from {@code sinceBeat} would open these ends of the key. */
+  public void add(LaneRule rule, String key, Decision.Due due, long sinceBeat) {
+    Queue queue = byRule.computeIfAbsent(rule.id(), unused -> new Queue());
+    long since =
+        Math.max(
+            Math.min(sinceBeat, due.beat()), due.beat() - NAMED_AHEAD_MS / lane.context().beatMs());
+    Waiting before = queue.byKey.get(key);
+    if (before == null) {
+      queue.add(new Waiting(key, due, since));
+    } else {
+      queue.remove(before);
+      queue.add(new Waiting(key, due.and(before.due()), Math.min(since, before.sinceBeat())));
+    }
+  }
+
+  /** Opens the keys whose beat has come. Call it when a watermark may have moved. */
+  public void openDue() {
+    byRule
+        .entrySet()
+        .removeIf(
+            entry -> {
+              LaneRule rule = lane.lane().member(entry.getKey());
+              return rule == null || openDue(rule, entry.getValue());
+            });
+  }
+
+  /** Returns whether none is left. */
+  private boolean openDue(LaneRule rule, Queue queue) {
+    long beat = lane.context().forRule(rule).asOfBeat();
+    while (!queue.byBeat.isEmpty() && queue.byBeat.first().due().beat() <= beat) {
+      Waiting next = queue.byBeat.first();
+      queue.remove(next);
+      lane.open().onDue(next.key(), rule, next.due().ends(), next.sinceBeat());
+    }
+    return queue.byKey.isEmpty();
+  }
+
+  /** For each rule, the first keys that a replay from this beat would not open in time. */
+  public Stream<Command.Checkpoint.OpenKey> missedBy(long beat, int most) {
+    return byRule.values().stream()
+        .flatMap(
+            queue -> queue.bySinceBeat.stream().takeWhile(it -> it.sinceBeat() < beat).limit(most))
+        .map(
+            it ->
+                new Command.Checkpoint.OpenKey(
+                    lane.id(), it.key(), Time.floor(it.due().ends().firstMs()), it.sinceBeat()));
+  }
+}
