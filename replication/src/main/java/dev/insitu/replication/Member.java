@@ -72,7 +72,12 @@ final class Member {
     this.settings = settings;
     this.queue = queue;
     this.gate = gate;
-    peers = new Peers(settings, workers, CompactFrameCodec::new, counters);
+    peers =
+        new Peers(
+            settings,
+            workers,
+            format -> new CompactFrameCodec(format, counters.byKind()),
+            counters);
     try {
       store = openStore(folder);
     } catch (IOException e) {

@@ -73,7 +73,7 @@ class DistantPeersTest {
         new Peers(
             settings,
             Runnable::run,
-            () -> new Recorder(new CompactFrameCodec(), sentTypes),
+            format -> new Recorder(new CompactFrameCodec(format), sentTypes),
             new LinkCounters());
     peers.open((name, call, body) -> CompletableFuture.completedFuture(body));
     return peers;

@@ -320,7 +320,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
               version,
               beatMs,
               identified().distant ? linkContext : new LinkContext(),
-              counters.byRule());
+              (record, lane, rule, bytes) -> {
+                counters.byRule().encoded(record, lane, rule, bytes);
+                counters.byKind().add(record, bytes);
+              });
     }
     byte[] payload;
     try {
@@ -331,6 +334,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       return null;
     }
     counters.add(Count.MESSAGES, 1);
+    counters.byKind().add(message, payload.length - encoder.lastRecordBytes());
     counters.add(Count.RECORDS, encoder.lastRecords());
     counters.add(Count.RECORD_BYTES, encoder.lastRecordBytes());
     return payload;

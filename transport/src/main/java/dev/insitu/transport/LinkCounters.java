@@ -1,5 +1,6 @@
 package dev.insitu.transport;
 
+import dev.insitu.protocol.codec.link.KindBytes;
 import dev.insitu.protocol.codec.link.RuleBytes;
 import java.util.concurrent.atomic.AtomicLongArray;
 
@@ -29,6 +30,12 @@ public final class LinkCounters {
   private final AtomicLongArray totals = new AtomicLongArray(Count.values().length);
 
   private final RuleBytes byRule = new RuleBytes();
+  private final KindBytes byKind = new KindBytes();
+
+  /** What was sent, without any headers. */
+  public KindBytes byKind() {
+    return byKind;
+  }
 
   /** The part of {@link Count#RECORD_BYTES} that statements and requests took. */
   public RuleBytes byRule() {

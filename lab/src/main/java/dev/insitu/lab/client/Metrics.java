@@ -1,4 +1,6 @@
 package dev.insitu.lab.client;
+import java.util.stream.Collectors;
+import java.util.Map;
 
 import dev.insitu.lab.cluster.LocalNode;
 import java.io.IOException;
@@ -32,7 +34,10 @@ public record Metrics(List<String> lines) {
     return sum("insitu_link_record_bytes_total{reach=\"distant\"}");
   }
 
-  public long nearDatagramBytesSent() {
+  public Map<String, Long> payloadBytesByKind() {
+return lines.stream().filter(line -> line.startsWith("insitu_link_payload_bytes_total{")).collect(Collectors.toMap(line -> line.split("\"", 3)[1], this::sum)); }
+
+public long nearDatagramBytesSent() {
     return sum("insitu_link_sent_datagram_bytes_total{reach=\"near\"}");
   }
 

@@ -1,4 +1,5 @@
 package dev.insitu.lab.field;
+import dev.insitu.lab.client.WireBytes;
 
 import dev.insitu.lab.bench.BenchReport;
 import dev.insitu.lab.client.Clock;
@@ -124,13 +125,16 @@ public final class FieldReport {
     double thousands = Math.max(1, tally.get(Sum.EVENTS)) / 1000.0;
     long links = tally.get(Sum.SITE_LINK_BYTES);
     long far = tally.get(Sum.BETWEEN_TEAMS_BYTES);
-    long near = tally.get(Sum.WITHIN_TEAM_BYTES);
+    WireBytes kinds = new WireBytes(tally.get(Sum.EVENTS), links, far, tally.payloadBytes());
+long near = tally.get(Sum.WITHIN_TEAM_BYTES);
     return """
           load              %,d events, %,.0f a second
           per 1,000 events  %,.0f bytes (%,.0f on sites' links, %,.0f between locations)
                             %,.2f records, %,.2f frames
           sites' links      %,.1f bytes in datagrams and the rest in TCP; the sites' records took %,.1f
           coordinators      %,.1f in datagrams, %,.1f for the alert log; their records took %,.1f
+          on the lines      %s
+          between locations %s
           staying local     %,.0f bytes within teams, %,.0f within sites, per 1,000 events
           cross-check       coordinators' interfaces carried %.2f times the bytes counted for them
           busiest link      %s, %,d bytes in its peak second
@@ -154,7 +158,7 @@ public final class FieldReport {
             tally.get(Sum.COORDINATOR_DATAGRAM_BYTES) / thousands,
             tally.get(Sum.ALERT_LOG_BYTES) / thousands,
             tally.get(Sum.COORDINATOR_RECORD_BYTES) / thousands,
-            near / thousands,
+            kinds.describeLines(), kinds.describeLocations(), near / thousands,
             tally.get(Sum.WITHIN_SITE_BYTES) / thousands,
             tally.get(Sum.INTERFACE_BYTES) / (links + 2.0 * (far + near)),
             tally.get(Gauge.LINK_BYTES).holder(),

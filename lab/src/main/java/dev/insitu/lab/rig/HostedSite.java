@@ -1,4 +1,5 @@
 package dev.insitu.lab.rig;
+import java.util.Map;
 
 import dev.insitu.host.clock.MachineClocks;
 import dev.insitu.host.config.NodeConfig;
@@ -46,7 +47,7 @@ final class HostedSite implements Network {
   private final Site site;
   private final LookupServer lookups = new LookupServer(System::nanoTime);
   private final BacktestWorker backtests;
-  private long index;
+  private Map<String, Long> payloadBytes = Map.of(); private long index;
   private boolean leading = true;
   private boolean ready;
 
@@ -88,7 +89,9 @@ final class HostedSite implements Network {
     }
   }
 
-  /** A site without a leader stands for one that holds an election. */
+  void tellPayloads() { Map<String, Long> earlier = payloadBytes; payloadBytes = links.distant().byKind().totals(""); news.get().countPayloads(earlier, payloadBytes); }
+
+/** A site without a leader stands for one that holds an election. */
   void setLeading(boolean leads) {
     if (leads != leading) {
       leading = leads;

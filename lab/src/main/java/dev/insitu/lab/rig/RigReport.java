@@ -89,8 +89,8 @@ public final class RigReport {
     add(
         "wire bytes per 1,000 events: %,d",
         1000 * sum(rows, row -> row.spent().wireBytes()) / Math.max(1, events));
-    add(
-        "active coordinators: %.1f s of processor time, %.2f cores; at most %,d MB of heap in use",
+    add("%s", Row.describeBytes(rows));
+add("active coordinators: %.1f s of processor time, %.2f cores; at most %,d MB of heap in use",
         processorSeconds,
         processorSeconds / seconds,
         highest(rows, row -> row.gauges().heapBytes()) >> 20);

@@ -15,7 +15,7 @@ import java.util.Map;
  */
 record SiteNews(
     Map<Count, Long> counts,
-    Map<Delay, Long> longestMs,
+    Map<String, Long> payloadBytes, Map<Delay, Long> longestMs,
     Map<Integer, List<byte[]>> sampled,
     List<PlantedCall> planted) {
 
@@ -42,14 +42,18 @@ record SiteNews(
 
   static SiteNews none() {
     return new SiteNews(
-        new EnumMap<>(Count.class), new EnumMap<>(Delay.class), new HashMap<>(), new ArrayList<>());
+        new EnumMap<>(Count.class), new HashMap<>(), new EnumMap<>(Delay.class), new HashMap<>(), new ArrayList<>());
   }
 
   void count(Count what, long more) {
     counts.merge(what, more, Long::sum);
   }
 
-  long get(Count what) {
+  /** Takes two readings of a node's totals. One that has fallen has started anew. */
+void countPayloads(Map<String, Long> earlier, Map<String, Long> later) {
+later.forEach((kind, total) -> { long before = earlier.getOrDefault(kind, 0L); payloadBytes.merge(kind, total < before ? total : total - before, Long::sum); }); }
+
+long get(Count what) {
     return counts.getOrDefault(what, 0L);
   }
 
@@ -63,7 +67,7 @@ record SiteNews(
 
   /** Adds the figures, and not the calls. */
   void add(SiteNews other) {
-    other.counts.forEach(this::count);
+    other.counts.forEach(this::count); countPayloads(Map.of(), other.payloadBytes);
     other.longestMs.forEach(this::note);
   }
 }

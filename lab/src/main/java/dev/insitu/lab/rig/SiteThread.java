@@ -72,7 +72,7 @@ final class SiteThread {
   CompletableFuture<SiteNews> takeNews() {
     return thread.ask(
         () -> {
-          SiteNews taken = news;
+          sites.values().forEach(HostedSite::tellPayloads); SiteNews taken = news;
           news = SiteNews.none();
           return taken;
         });

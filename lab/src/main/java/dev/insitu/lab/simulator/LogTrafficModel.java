@@ -1,4 +1,5 @@
 package dev.insitu.lab.simulator;
+import dev.insitu.protocol.codec.link.LinkEncoder;
 
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.codec.coding.RangeDecoder;
@@ -23,9 +24,9 @@ final class LogTrafficModel {
 
   /** One direction of the connection from a leader to a follower. */
   private final class Direction {
-    private final RangeEncoder coder = new RangeEncoder();
+    private final RangeEncoder coder = new RangeEncoder(LinkEncoder.VERSION);
     private final EntryModel entries = new EntryModel(coder);
-    private final RangeDecoder decoder = new RangeDecoder();
+    private final RangeDecoder decoder = new RangeDecoder(LinkEncoder.VERSION);
     private final EntryModel decoded = new EntryModel(decoder);
     private final WireCostModel wireCost = new WireCostModel(timeline);
 

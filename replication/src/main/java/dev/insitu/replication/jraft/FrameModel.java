@@ -5,6 +5,7 @@ import dev.insitu.protocol.codec.coding.Coder;
 import dev.insitu.protocol.codec.coding.FlagModel;
 import dev.insitu.protocol.codec.coding.NumberModel;
 import dev.insitu.protocol.codec.link.EntryModel;
+import dev.insitu.protocol.codec.link.KindBytes;
 import dev.insitu.replication.peers.Call;
 import dev.insitu.replication.peers.Frame;
 import java.util.Arrays;
@@ -57,14 +58,17 @@ final class FrameModel {
    * callee does, so the callee may refer to it.
    */
   FrameModel(
-      Coder coder, Map<Integer, byte[]> forwardedSameWay, Map<Integer, byte[]> forwardedOtherWay) {
+      Coder coder,
+      KindBytes meter,
+      Map<Integer, byte[]> forwardedSameWay,
+      Map<Integer, byte[]> forwardedOtherWay) {
     this.coder = coder;
     this.forwardedSameWay = forwardedSameWay;
     this.forwardedOtherWay = forwardedOtherWay;
     this.numbers = new NumberModel(coder, Field.values().length);
     this.shortBytes = new NumberModel(coder, SHORT_BYTES);
     this.flags = new FlagModel(coder, Flag.values().length);
-    this.entries = new EntryModel(coder);
+    this.entries = new EntryModel(coder, meter);
     this.appends = new AppendModel(coder, this::appendedEntry);
   }
 

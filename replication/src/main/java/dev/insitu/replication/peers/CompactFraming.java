@@ -7,11 +7,15 @@ import dev.insitu.transport.LinkCounters;
 import dev.insitu.transport.OrderedTransport;
 import dev.insitu.transport.Outbox;
 import dev.insitu.transport.RemoteEnd;
+import dev.insitu.transport.Signal;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,14 +26,19 @@ final class CompactFraming extends ChannelDuplexHandler implements Framing {
   private record Outgoing(Frame frame, boolean routine) {}
 
   private final Channel channel;
-  private final FrameCodec codec;
+  private final IntFunction<FrameCodec> codecs;
   private final Datagrams datagrams;
   private final LinkCounters counters;
   private @Nullable OrderedTransport transport;
 
-  CompactFraming(Channel channel, FrameCodec codec, Datagrams datagrams, LinkCounters counters) {
+  // Frames wait for the other end's greeting, which tells their format.
+  private final List<Outgoing> waiting = new ArrayList<>();
+  private @Nullable FrameCodec codec;
+
+  CompactFraming(
+      Channel channel, IntFunction<FrameCodec> codecs, Datagrams datagrams, LinkCounters counters) {
     this.channel = channel;
-    this.codec = codec;
+    this.codecs = codecs;
     this.datagrams = datagrams;
     this.counters = counters;
   }
@@ -60,8 +69,8 @@ final class CompactFraming extends ChannelDuplexHandler implements Framing {
   @Override
   public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
     if (message instanceof Outgoing outgoing) {
-      transport().send(codec.encode(outgoing.frame()), outgoing.routine());
-      transport().flush();
+      waiting.add(outgoing);
+      sendWaiting();
     } else {
       context.write(message, promise);
     }
@@ -70,11 +79,26 @@ final class CompactFraming extends ChannelDuplexHandler implements Framing {
   @Override
   public void channelRead(ChannelHandlerContext context, Object signalOrPayload) {
     transport().receive(signalOrPayload);
+    if (signalOrPayload instanceof Signal.Greeting greeting) {
+      codec = codecs.apply(greeting.version());
+      sendWaiting();
+    }
+  }
+
+  private void sendWaiting() {
+    if (codec != null) {
+      List<Outgoing> taken = List.copyOf(waiting);
+      waiting.clear();
+      for (Outgoing outgoing : taken) {
+        transport().send(codec.encode(outgoing.frame()), outgoing.routine());
+      }
+      transport().flush();
+    }
   }
 
   /** After a bad frame the two ends no longer agree, so what follows it must not be decoded. */
   private void deliver(byte[] payload) {
-    if (channel.isOpen()) {
+    if (channel.isOpen() && codec != null) {
       channel.pipeline().context(this).fireChannelRead(codec.decode(payload));
     }
   }

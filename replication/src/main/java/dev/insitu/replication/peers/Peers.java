@@ -25,7 +25,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.function.IntFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -61,7 +61,7 @@ public final class Peers implements AutoCloseable {
   private final LinkSecurity security;
   private final Executor resolver;
   private final EventLoopGroup thread;
-  private final Supplier<FrameCodec> codecs;
+  private final IntFunction<FrameCodec> codecs;
   private final LinkCounters counters;
   private final Datagrams datagrams = new Datagrams(this::resolve);
   private final Map<String, Dialled> outgoing = new ConcurrentHashMap<>();
@@ -78,11 +78,14 @@ public final class Peers implements AutoCloseable {
 
   /**
    * @param resolver where host names are looked up, which may block
-   * @param codecs used if the profile saves bytes
+   * @param codecs by the link format, if the profile saves bytes
    * @param counters of the traffic, if the profile saves bytes
    */
   public Peers(
-      LogSettings settings, Executor resolver, Supplier<FrameCodec> codecs, LinkCounters counters)
+      LogSettings settings,
+      Executor resolver,
+      IntFunction<FrameCodec> codecs,
+      LinkCounters counters)
       throws IOException {
     this.codecs = codecs;
     this.counters = counters;

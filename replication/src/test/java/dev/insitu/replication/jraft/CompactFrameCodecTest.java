@@ -8,6 +8,7 @@ import dev.insitu.protocol.codec.ByteReader;
 import dev.insitu.protocol.codec.ByteWriter;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.codec.WireException;
+import dev.insitu.protocol.codec.link.LinkEncoder;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.replication.peers.Call;
 import dev.insitu.replication.peers.Frame;
@@ -30,8 +31,8 @@ class CompactFrameCodecTest {
   private static final int FORWARD = Call.FORWARD.ordinal();
   private static final byte[] ENTRY = "an entry of no known form".getBytes(UTF_8);
 
-  private final CompactFrameCodec leader = new CompactFrameCodec();
-  private final CompactFrameCodec follower = new CompactFrameCodec();
+  private final CompactFrameCodec leader = new CompactFrameCodec(LinkEncoder.VERSION);
+  private final CompactFrameCodec follower = new CompactFrameCodec(LinkEncoder.VERSION);
 
   @Test
   void aHeartbeatAndItsAnswerSoonTakeOneByteEach() {
@@ -58,7 +59,7 @@ class CompactFrameCodecTest {
   @MethodSource("connections")
   @FuzzTest(maxDuration = "10m")
   void anyBytesAreRefusedOrMeanFramesThatSurviveAnotherTrip(byte[] bytes) {
-    CompactFrameCodec victim = new CompactFrameCodec();
+    CompactFrameCodec victim = new CompactFrameCodec(LinkEncoder.VERSION);
     victim.encode(new Frame(FORWARD, 1, ENTRY));
     List<Frame> frames = new ArrayList<>();
     try {
@@ -68,8 +69,8 @@ class CompactFrameCodecTest {
     } catch (WireException refused) {
       // The frames before the bad one still count.
     }
-    CompactFrameCodec from = new CompactFrameCodec();
-    CompactFrameCodec to = new CompactFrameCodec();
+    CompactFrameCodec from = new CompactFrameCodec(LinkEncoder.VERSION);
+    CompactFrameCodec to = new CompactFrameCodec(LinkEncoder.VERSION);
     frames.forEach(frame -> carry(from, to, frame));
   }
 
@@ -85,8 +86,8 @@ class CompactFrameCodecTest {
   }
 
   static Stream<byte[]> connections() {
-    CompactFrameCodec sender = new CompactFrameCodec();
-    sender.decode(new CompactFrameCodec().encode(new Frame(FORWARD, 1, ENTRY)));
+    CompactFrameCodec sender = new CompactFrameCodec(LinkEncoder.VERSION);
+    sender.decode(new CompactFrameCodec(LinkEncoder.VERSION).encode(new Frame(FORWARD, 1, ENTRY)));
     byte[] command = CommandCodec.encode(List.of(new Command.Trim(5)));
     ByteWriter out = new ByteWriter();
     Stream.of(

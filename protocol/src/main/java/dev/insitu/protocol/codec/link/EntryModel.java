@@ -58,6 +58,7 @@ public final class EntryModel {
   }
 
   private final Coder coder;
+  private final KindBytes meter;
   private final NumberModel numbers;
   private final FlagModel flags;
   private final TextModel names;
@@ -73,6 +74,11 @@ public final class EntryModel {
   private OpenKey lastOpen = BLANK_KEY;
 
   public EntryModel(Coder coder) {
+    this(coder, new KindBytes());
+  }
+
+  public EntryModel(Coder coder, KindBytes meter) {
+    this.meter = meter;
     this.coder = coder;
     this.numbers = new NumberModel(coder, Field.values().length);
     this.flags = new FlagModel(coder, Flag.values().length);
@@ -91,7 +97,7 @@ public final class EntryModel {
     if (flag(Flag.MODELLED, !commands.isEmpty())) {
       byte[] entry =
           CommandCodec.encode(
-              numbers.list(Field.COMMANDS.ordinal(), commands, BLANK, this::command));
+              numbers.list(Field.COMMANDS.ordinal(), commands, BLANK, this::metered));
       if (flag(Flag.RESTORED_EXACTLY, Arrays.equals(entry, given))) {
         // Replicas that differed would be far worse than a connection that breaks.
         int checksum = checksumOf(entry);
@@ -99,7 +105,15 @@ public final class EntryModel {
         return entry;
       }
     }
+    meter.add(given, given.length);
     return bytes(given);
+  }
+
+  private Command metered(Command given) {
+    double startBits = coder.positionBits();
+    Command coded = command(given);
+    meter.add(coded, (coder.positionBits() - startBits) / Byte.SIZE);
+    return coded;
   }
 
   private static List<Command> commandsOf(byte[] entry) {
