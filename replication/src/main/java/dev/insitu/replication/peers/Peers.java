@@ -207,7 +207,7 @@ public final class Peers implements AutoCloseable {
                 security,
                 dialled,
                 settings.profile().savesBytes
-                    ? new CompactFraming(channel, codecs.get(), datagrams, counters)
+                    ? new CompactFraming(channel, codecs, datagrams, counters)
                     : new PlainFraming(channel),
                 service,
                 admits,
