@@ -1,10 +1,10 @@
 package dev.insitu.lab.client;
-import java.util.stream.Collectors;
-import java.util.Map;
 
 import dev.insitu.lab.cluster.LocalNode;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /** One reading of a node's Prometheus metrics. */
 public record Metrics(List<String> lines) {
@@ -35,9 +35,12 @@ public record Metrics(List<String> lines) {
   }
 
   public Map<String, Long> payloadBytesByKind() {
-return lines.stream().filter(line -> line.startsWith("insitu_link_payload_bytes_total{")).collect(Collectors.toMap(line -> line.split("\"", 3)[1], this::sum)); }
+    return lines.stream()
+        .filter(line -> line.startsWith("insitu_link_payload_bytes_total{"))
+        .collect(Collectors.toMap(line -> line.split("\"", 3)[1], this::sum));
+  }
 
-public long nearDatagramBytesSent() {
+  public long nearDatagramBytesSent() {
     return sum("insitu_link_sent_datagram_bytes_total{reach=\"near\"}");
   }
 

@@ -7,22 +7,42 @@ import java.util.Map;
 import java.util.stream.Collectors;
 
 /** The bytes that crossed between places in some span, and the payloads among them by kind. */
-public record WireBytes(long events, long onLines, long betweenLocations, Map<String, Long> payloads) {
+public record WireBytes(
+    long events, long onLines, long betweenLocations, Map<String, Long> payloads) {
   /** Per 1,000 events. Smaller kinds count as headers. */
   private static final double LEAST_SHOWN = 0.5;
 
-  public String describeLines() { return describe(onLines, false); }
+  public String describeLines() {
+    return describe(onLines, false);
+  }
 
-  public String describeLocations() { return describe(betweenLocations, true); }
+  public String describeLocations() {
+    return describe(betweenLocations, true);
+  }
 
   private String describe(long wireBytes, boolean ofLog) {
     Map<String, Long> parts = new HashMap<>(payloads);
-    parts.entrySet().removeIf(part -> part.getKey().startsWith(KindBytes.OF_LOG) != ofLog || per1000(part.getValue()) < LEAST_SHOWN);
+    parts
+        .entrySet()
+        .removeIf(
+            part ->
+                part.getKey().startsWith(KindBytes.OF_LOG) != ofLog
+                    || per1000(part.getValue()) < LEAST_SHOWN);
     parts.put("headers", wireBytes - parts.values().stream().reduce(0L, Long::sum));
-    return parts.entrySet().stream().sorted(Map.Entry.<String, Long>comparingByValue().reversed())
-      .map(part -> String.format(Locale.ROOT, "%s %.1f", part.getKey().replace(KindBytes.OF_LOG, ""), per1000(part.getValue())))
-      .collect(Collectors.joining(", ", String.format(Locale.ROOT, "%.1f: ", per1000(wireBytes)), ""));
+    return parts.entrySet().stream()
+        .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
+        .map(
+            part ->
+                String.format(
+                    Locale.ROOT,
+                    "%s %.1f",
+                    part.getKey().replace(KindBytes.OF_LOG, ""),
+                    per1000(part.getValue())))
+        .collect(
+            Collectors.joining(", ", String.format(Locale.ROOT, "%.1f: ", per1000(wireBytes)), ""));
   }
 
-  private double per1000(long bytes) { return 1000.0 * bytes / Math.max(1, events); }
+  private double per1000(long bytes) {
+    return 1000.0 * bytes / Math.max(1, events);
+  }
 }

@@ -1,8 +1,8 @@
 package dev.insitu.lab.field;
-import dev.insitu.lab.client.WireBytes;
 
 import dev.insitu.lab.bench.BenchReport;
 import dev.insitu.lab.client.Clock;
+import dev.insitu.lab.client.WireBytes;
 import dev.insitu.lab.cluster.JsonFiles;
 import dev.insitu.lab.field.Tally.Gauge;
 import dev.insitu.lab.field.Tally.Readings;
@@ -126,7 +126,7 @@ public final class FieldReport {
     long links = tally.get(Sum.SITE_LINK_BYTES);
     long far = tally.get(Sum.BETWEEN_TEAMS_BYTES);
     WireBytes kinds = new WireBytes(tally.get(Sum.EVENTS), links, far, tally.payloadBytes());
-long near = tally.get(Sum.WITHIN_TEAM_BYTES);
+    long near = tally.get(Sum.WITHIN_TEAM_BYTES);
     return """
           load              %,d events, %,.0f a second
           per 1,000 events  %,.0f bytes (%,.0f on sites' links, %,.0f between locations)
@@ -158,7 +158,9 @@ long near = tally.get(Sum.WITHIN_TEAM_BYTES);
             tally.get(Sum.COORDINATOR_DATAGRAM_BYTES) / thousands,
             tally.get(Sum.ALERT_LOG_BYTES) / thousands,
             tally.get(Sum.COORDINATOR_RECORD_BYTES) / thousands,
-            kinds.describeLines(), kinds.describeLocations(), near / thousands,
+            kinds.describeLines(),
+            kinds.describeLocations(),
+            near / thousands,
             tally.get(Sum.WITHIN_SITE_BYTES) / thousands,
             tally.get(Sum.INTERFACE_BYTES) / (links + 2.0 * (far + near)),
             tally.get(Gauge.LINK_BYTES).holder(),

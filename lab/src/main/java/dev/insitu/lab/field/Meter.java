@@ -74,8 +74,12 @@ final class Meter {
   private void addMetrics(LocalNode node, Metrics metrics, Tally tally) {
     tally.add(Sum.RECORDS, rise(node.name() + " records", metrics.recordsSent()));
     tally.add(Sum.FRAMES, rise(node.name() + " frames", metrics.framesSent()));
-    metrics.payloadBytesByKind().forEach((kind, total) -> tally.payloadBytes().merge(kind, rise(node.name() + " " + kind, total), Long::sum));
-long recordBytes = rise(node.name() + " record bytes", metrics.recordBytesSent());
+    metrics
+        .payloadBytesByKind()
+        .forEach(
+            (kind, total) ->
+                tally.payloadBytes().merge(kind, rise(node.name() + " " + kind, total), Long::sum));
+    long recordBytes = rise(node.name() + " record bytes", metrics.recordBytesSent());
     // The kernel counts UDP only by interface, which the report holds these against.
     long sent = rise(node.name() + " sent", metrics.datagramBytesSent());
     long received = rise(node.name() + " received", metrics.datagramBytesReceived());

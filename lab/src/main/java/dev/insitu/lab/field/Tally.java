@@ -11,7 +11,8 @@ import java.util.TreeMap;
  */
 record Tally(
     Map<Sum, Long> sums,
-    Map<String, Long> payloadBytes, Map<Gauge, Readings> gauges,
+    Map<String, Long> payloadBytes,
+    Map<Gauge, Readings> gauges,
     TreeMap<Long, Long> acknowledgementsMs,
     TreeMap<Long, Long> alertsMs) {
 
@@ -62,7 +63,11 @@ record Tally(
 
   static Tally empty() {
     return new Tally(
-        new EnumMap<>(Sum.class), new TreeMap<>(), new EnumMap<>(Gauge.class), new TreeMap<>(), new TreeMap<>());
+        new EnumMap<>(Sum.class),
+        new TreeMap<>(),
+        new EnumMap<>(Gauge.class),
+        new TreeMap<>(),
+        new TreeMap<>());
   }
 
   void add(Sum sum, long amount) {
@@ -74,7 +79,8 @@ record Tally(
   }
 
   void add(Tally other) {
-    other.sums.forEach(this::add); other.payloadBytes.forEach((kind, bytes) -> payloadBytes.merge(kind, bytes, Long::sum));
+    other.sums.forEach(this::add);
+    other.payloadBytes.forEach((kind, bytes) -> payloadBytes.merge(kind, bytes, Long::sum));
     other.gauges.forEach((gauge, readings) -> gauges.merge(gauge, readings, Readings::plus));
     other.acknowledgementsMs.forEach((ms, times) -> acknowledgementsMs.merge(ms, times, Long::sum));
     other.alertsMs.forEach((ms, times) -> alertsMs.merge(ms, times, Long::sum));

@@ -52,8 +52,13 @@ final class CostMeter {
     long foreignMs = Math.max(0, busyMs - earlierBusyMs - activeMs - otherMs);
     Traffic traffic = cluster.resetTraffic();
     List<String> locations = coordinators.nodes.stream().map(LocalNode::place).toList();
-long lineBytes = traffic.flows().stream().filter(flow -> !locations.contains(flow.from()) || !locations.contains(flow.to())).mapToLong(Traffic.Flow::wireBytes).sum();
-return new Row.Spent(spanMs, traffic.wireBytes(), lineBytes, activeMs, otherMs, foreignMs, traffic.lagMs());
+    long lineBytes =
+        traffic.flows().stream()
+            .filter(flow -> !locations.contains(flow.from()) || !locations.contains(flow.to()))
+            .mapToLong(Traffic.Flow::wireBytes)
+            .sum();
+    return new Row.Spent(
+        spanMs, traffic.wireBytes(), lineBytes, activeMs, otherMs, foreignMs, traffic.lagMs());
   }
 
   /** The first figure of a thread's {@code schedstat} is its processor time in nanoseconds. */

@@ -1,5 +1,4 @@
 package dev.insitu.lab.rig;
-import java.util.Map;
 
 import dev.insitu.host.clock.MachineClocks;
 import dev.insitu.host.config.NodeConfig;
@@ -21,6 +20,7 @@ import dev.insitu.site.lookup.LookupServer;
 import dev.insitu.transport.Links;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -47,7 +47,8 @@ final class HostedSite implements Network {
   private final Site site;
   private final LookupServer lookups = new LookupServer(System::nanoTime);
   private final BacktestWorker backtests;
-  private Map<String, Long> payloadBytes = Map.of(); private long index;
+  private Map<String, Long> payloadBytes = Map.of();
+  private long index;
   private boolean leading = true;
   private boolean ready;
 
@@ -89,9 +90,13 @@ final class HostedSite implements Network {
     }
   }
 
-  void tellPayloads() { Map<String, Long> earlier = payloadBytes; payloadBytes = links.distant().byKind().totals(""); news.get().countPayloads(earlier, payloadBytes); }
+  void tellPayloads() {
+    Map<String, Long> earlier = payloadBytes;
+    payloadBytes = links.distant().byKind().totals("");
+    news.get().countPayloads(earlier, payloadBytes);
+  }
 
-/** A site without a leader stands for one that holds an election. */
+  /** A site without a leader stands for one that holds an election. */
   void setLeading(boolean leads) {
     if (leads != leading) {
       leading = leads;

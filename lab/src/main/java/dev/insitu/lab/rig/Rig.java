@@ -29,7 +29,8 @@ public final class Rig implements AutoCloseable {
   private static final double CALM_SHARE = 0.3;
   private static final long ROW_MS = 5_000;
   private static final long JUDGE_MS = 250;
-  private static final int ROWS_PER_HEADER = 25; private static final int ROWS_PER_BREAKDOWN = 4;
+  private static final int ROWS_PER_HEADER = 25;
+  private static final int ROWS_PER_BREAKDOWN = 4;
 
   /** Time for the sites to make their first calls. */
   private static final long NOTICE_MS = 1_000;
@@ -165,8 +166,12 @@ public final class Rig implements AutoCloseable {
         Row row = board.takeRow(nowMs, meter.take(nowMs, board::isActive));
         rows.add(row);
         out.accept(row.toString());
-        if (rows.size() % ROWS_PER_BREAKDOWN == 0) { out.accept("# " + Row.describeBytes(rows.subList(rows.size() - ROWS_PER_BREAKDOWN, rows.size()))); }
-rowMs += ROW_MS;
+        if (rows.size() % ROWS_PER_BREAKDOWN == 0) {
+          out.accept(
+              "# "
+                  + Row.describeBytes(rows.subList(rows.size() - ROWS_PER_BREAKDOWN, rows.size())));
+        }
+        rowMs += ROW_MS;
       }
     }
     return rows;

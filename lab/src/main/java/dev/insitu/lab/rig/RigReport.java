@@ -90,7 +90,8 @@ public final class RigReport {
         "wire bytes per 1,000 events: %,d",
         1000 * sum(rows, row -> row.spent().wireBytes()) / Math.max(1, events));
     add("%s", Row.describeBytes(rows));
-add("active coordinators: %.1f s of processor time, %.2f cores; at most %,d MB of heap in use",
+    add(
+        "active coordinators: %.1f s of processor time, %.2f cores; at most %,d MB of heap in use",
         processorSeconds,
         processorSeconds / seconds,
         highest(rows, row -> row.gauges().heapBytes()) >> 20);

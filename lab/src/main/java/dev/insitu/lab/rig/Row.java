@@ -1,6 +1,6 @@
 package dev.insitu.lab.rig;
-import dev.insitu.lab.client.WireBytes;
 
+import dev.insitu.lab.client.WireBytes;
 import java.util.List;
 import java.util.Locale;
 
@@ -57,7 +57,8 @@ record Row(
    */
   record Spent(
       long spanMs,
-      long wireBytes, long lineBytes,
+      long wireBytes,
+      long lineBytes,
       long coordinatorMs,
       long otherMs,
       long foreignMs,
@@ -102,14 +103,18 @@ record Row(
   }
 
   /** What the bytes of some rows were spent on, per 1,000 events. */
-static String describeBytes(List<Row> rows) {
-SiteNews sum = SiteNews.none(); rows.forEach(row -> sum.add(row.news));
-long all = rows.stream().mapToLong(row -> row.spent.wireBytes()).sum();
-long lines = rows.stream().mapToLong(row -> row.spent.lineBytes()).sum();
-WireBytes bytes = new WireBytes(sum.get(SiteNews.Count.EVENTS), lines, all - lines, sum.payloadBytes());
-return "on the lines %s; between locations %s".formatted(bytes.describeLines(), bytes.describeLocations()); }
+  static String describeBytes(List<Row> rows) {
+    SiteNews sum = SiteNews.none();
+    rows.forEach(row -> sum.add(row.news));
+    long all = rows.stream().mapToLong(row -> row.spent.wireBytes()).sum();
+    long lines = rows.stream().mapToLong(row -> row.spent.lineBytes()).sum();
+    WireBytes bytes =
+        new WireBytes(sum.get(SiteNews.Count.EVENTS), lines, all - lines, sum.payloadBytes());
+    return "on the lines %s; between locations %s"
+        .formatted(bytes.describeLines(), bytes.describeLocations());
+  }
 
-/** The longest that the sites or the network were kept from their work. */
+  /** The longest that the sites or the network were kept from their work. */
   long lagMs() {
     return Math.max(news.slowestMs(), spent.networkLagMs());
   }

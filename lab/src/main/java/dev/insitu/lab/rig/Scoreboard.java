@@ -34,7 +34,7 @@ final class Scoreboard {
   private final List<KeySample.Sighting> sightings = new ArrayList<>();
   private final Map<LocalNode, Metrics> readings = new HashMap<>();
   private final Map<LocalNode, Map<String, Long>> payloadBytes = new HashMap<>();
-private final Set<String> namedSites = new TreeSet<>();
+  private final Set<String> namedSites = new TreeSet<>();
   private final List<RigSpec.Span> loads = new ArrayList<>();
   private SiteNews news = SiteNews.none();
   private boolean watching = true;
@@ -91,8 +91,14 @@ private final Set<String> namedSites = new TreeSet<>();
   }
 
   synchronized void read(LocalNode coordinator, Optional<Metrics> metrics) {
-    metrics.map(Metrics::payloadBytesByKind).ifPresent(later -> { news.countPayloads(payloadBytes.getOrDefault(coordinator, Map.of()), later); payloadBytes.put(coordinator, later); });
-readings.compute(
+    metrics
+        .map(Metrics::payloadBytesByKind)
+        .ifPresent(
+            later -> {
+              news.countPayloads(payloadBytes.getOrDefault(coordinator, Map.of()), later);
+              payloadBytes.put(coordinator, later);
+            });
+    readings.compute(
         coordinator, (node, earlier) -> metrics.filter(Metrics::isActiveCoordinator).orElse(null));
   }
 

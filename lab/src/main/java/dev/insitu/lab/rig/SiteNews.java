@@ -15,7 +15,8 @@ import java.util.Map;
  */
 record SiteNews(
     Map<Count, Long> counts,
-    Map<String, Long> payloadBytes, Map<Delay, Long> longestMs,
+    Map<String, Long> payloadBytes,
+    Map<Delay, Long> longestMs,
     Map<Integer, List<byte[]>> sampled,
     List<PlantedCall> planted) {
 
@@ -42,7 +43,11 @@ record SiteNews(
 
   static SiteNews none() {
     return new SiteNews(
-        new EnumMap<>(Count.class), new HashMap<>(), new EnumMap<>(Delay.class), new HashMap<>(), new ArrayList<>());
+        new EnumMap<>(Count.class),
+        new HashMap<>(),
+        new EnumMap<>(Delay.class),
+        new HashMap<>(),
+        new ArrayList<>());
   }
 
   void count(Count what, long more) {
@@ -50,10 +55,15 @@ record SiteNews(
   }
 
   /** Takes two readings of a node's totals. One that has fallen has started anew. */
-void countPayloads(Map<String, Long> earlier, Map<String, Long> later) {
-later.forEach((kind, total) -> { long before = earlier.getOrDefault(kind, 0L); payloadBytes.merge(kind, total < before ? total : total - before, Long::sum); }); }
+  void countPayloads(Map<String, Long> earlier, Map<String, Long> later) {
+    later.forEach(
+        (kind, total) -> {
+          long before = earlier.getOrDefault(kind, 0L);
+          payloadBytes.merge(kind, total < before ? total : total - before, Long::sum);
+        });
+  }
 
-long get(Count what) {
+  long get(Count what) {
     return counts.getOrDefault(what, 0L);
   }
 
@@ -67,7 +77,8 @@ long get(Count what) {
 
   /** Adds the figures, and not the calls. */
   void add(SiteNews other) {
-    other.counts.forEach(this::count); countPayloads(Map.of(), other.payloadBytes);
+    other.counts.forEach(this::count);
+    countPayloads(Map.of(), other.payloadBytes);
     other.longestMs.forEach(this::note);
   }
 }

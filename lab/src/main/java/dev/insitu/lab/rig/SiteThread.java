@@ -72,7 +72,8 @@ final class SiteThread {
   CompletableFuture<SiteNews> takeNews() {
     return thread.ask(
         () -> {
-          sites.values().forEach(HostedSite::tellPayloads); SiteNews taken = news;
+          sites.values().forEach(HostedSite::tellPayloads);
+          SiteNews taken = news;
           news = SiteNews.none();
           return taken;
         });

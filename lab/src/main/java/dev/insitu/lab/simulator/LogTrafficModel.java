@@ -1,10 +1,10 @@
 package dev.insitu.lab.simulator;
-import dev.insitu.protocol.codec.link.LinkEncoder;
 
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.codec.coding.RangeDecoder;
 import dev.insitu.protocol.codec.coding.RangeEncoder;
 import dev.insitu.protocol.codec.link.EntryModel;
+import dev.insitu.protocol.codec.link.LinkEncoder;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.replication.LogSettings;
 import java.util.ArrayList;

@@ -1,8 +1,8 @@
 package dev.insitu.server.runtime;
-import dev.insitu.protocol.codec.link.KindBytes;
 
 import dev.insitu.api.health.CertificateCheck;
 import dev.insitu.api.health.NodeHealth;
+import dev.insitu.protocol.codec.link.KindBytes;
 import dev.insitu.protocol.codec.link.RuleBytes;
 import dev.insitu.protocol.codec.link.RuleNames;
 import dev.insitu.protocol.message.Message;
@@ -60,10 +60,25 @@ public final class NodeMetrics {
               })
           .register(registry);
     }
-    CounterWithCallback.builder().name("insitu_link_payload_bytes_total").help("Bytes that this node sent to other locations, without headers").labelNames("kind")
-.callback(series -> { links.distant().byKind().totals("").forEach((kind, bytes) -> series.call(bytes.doubleValue(), kind));
-log.counters().byKind().totals(KindBytes.OF_LOG).forEach((kind, bytes) -> series.call(bytes.doubleValue(), kind)); }).register(registry);
-gauge("insitu_log_leading",
+    CounterWithCallback.builder()
+        .name("insitu_link_payload_bytes_total")
+        .help("Bytes that this node sent to other locations, without headers")
+        .labelNames("kind")
+        .callback(
+            series -> {
+              links
+                  .distant()
+                  .byKind()
+                  .totals("")
+                  .forEach((kind, bytes) -> series.call(bytes.doubleValue(), kind));
+              log.counters()
+                  .byKind()
+                  .totals(KindBytes.OF_LOG)
+                  .forEach((kind, bytes) -> series.call(bytes.doubleValue(), kind));
+            })
+        .register(registry);
+    gauge(
+        "insitu_log_leading",
         "1 while this node leads its group's log",
         () -> log.leader().filter(self::equals).isPresent() ? 1 : 0);
     gauge("insitu_log_term", "Rises with every election in this node's group", log::term);
