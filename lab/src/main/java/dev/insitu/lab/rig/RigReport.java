@@ -89,6 +89,7 @@ public final class RigReport {
     add(
         "wire bytes per 1,000 events: %,d",
         1000 * sum(rows, row -> row.spent().wireBytes()) / Math.max(1, events));
+    add("%s", Row.describeBytes(rows));
     add(
         "active coordinators: %.1f s of processor time, %.2f cores; at most %,d MB of heap in use",
         processorSeconds,
