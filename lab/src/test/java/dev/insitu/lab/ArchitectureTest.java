@@ -1,6 +1,5 @@
 package dev.insitu.lab;
 
-import dev.insitu.rules.Judge;
 import static com.tngtech.archunit.core.domain.JavaCall.Predicates.target;
 import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
@@ -11,6 +10,7 @@ import com.tngtech.archunit.core.importer.ImportOption;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Filter;
+import dev.insitu.rules.Judge;
 import dev.insitu.rules.WorkBudget;
 import java.util.Arrays;
 import java.util.Random;
@@ -114,7 +114,8 @@ class ArchitectureTest {
         .dependOnClassesThat()
         .resideInAnyPackage(
             "dev.insitu.rules.probability..",
-            "dev.insitu.rules.filters..", "dev.insitu.rules.judge..",
+            "dev.insitu.rules.filters..",
+            "dev.insitu.rules.judge..",
             "dev.insitu.coordinator..")
         .orShould()
         .dependOnClassesThat()

@@ -1,7 +1,7 @@
 package dev.insitu.reference;
 
-import java.util.Arrays;
 import dev.insitu.reference.Model.Bounds;
+import java.util.Arrays;
 
 /** The chance that independent coins, each with its own bias, show enough heads. */
 public final class Coins {
@@ -15,10 +15,10 @@ public final class Coins {
       return heads <= 0 ? 1 : 0;
     }
     return Math.min(1, distribution((int) heads, coins)[(int) heads]);
-}
+  }
 
-/** The chance of each number of heads up to a goal, which stands for all higher ones too. */
-static double[] distribution(int goal, double[] coins) {
+  /** The chance of each number of heads up to a goal, which stands for all higher ones too. */
+  static double[] distribution(int goal, double[] coins) {
     double[] exactly = new double[goal + 1];
     exactly[0] = 1;
     double reached = 0;
@@ -42,9 +42,9 @@ static double[] distribution(int goal, double[] coins) {
       }
     }
     Arrays.fill(exactly, 0, low, 0);
-Arrays.fill(exactly, high + 1, goal, 0);
-exactly[goal] = reached;
-return exactly;
+    Arrays.fill(exactly, high + 1, goal, 0);
+    exactly[goal] = reached;
+    return exactly;
   }
 
   /**

@@ -1,18 +1,21 @@
 package dev.insitu.reference;
 
 import dev.insitu.rules.Aggregation;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Expressions;
+import dev.insitu.rules.Numbers;
+import dev.insitu.rules.Row;
+import dev.insitu.rules.Value;
+import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
+import it.unimi.dsi.fastutil.doubles.DoubleList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
-import dev.insitu.rules.Event;
-import dev.insitu.rules.Expressions;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import dev.insitu.rules.Numbers;
-import dev.insitu.rules.Row;
 import java.util.Set;
-import dev.insitu.rules.Value;
+
 /**
  * Carries the joint distribution of uncertain totals through the events. They count distinct values
  * of one expression at most, so events are taken in groups that share its value.
@@ -34,7 +37,9 @@ final class JointTotals {
 
   /** What an event that passes the WHERE gives to a total, or else a missing value. */
   static Value valueOf(Aggregation total, Row world) {
-    return Worlds.holds(total.filter(), world) ? Expressions.evaluate(total.value(), world) : Value.ABSENT;
+    return Worlds.holds(total.filter(), world)
+        ? Expressions.evaluate(total.value(), world)
+        : Value.ABSENT;
   }
 
   /** A total beyond its aggregation's range may be given as any other on that side. */
@@ -48,12 +53,18 @@ final class JointTotals {
     Value[] lows = totals.stream().map(it -> new Value.Int(it.low())).toArray(Value[]::new);
     Value[] highs = totals.stream().map(it -> new Value.Int(it.high())).toArray(Value[]::new);
     for (Event event : window) {
-      List<Value> group = totals.stream().filter(it -> it.kind() == Aggregation.Kind.COUNT_DISTINCT).map(it -> Expressions.evaluate(it.value(), event)).toList();
+      List<Value> group =
+          totals.stream()
+              .filter(it -> it.kind() == Aggregation.Kind.COUNT_DISTINCT)
+              .map(it -> Expressions.evaluate(it.value(), event))
+              .toList();
       Map<List<Value>, Double> ways = waysOf(event);
       groups.computeIfAbsent(group, unused -> new ArrayList<>()).add(ways);
       widen(lows, highs, ways.keySet(), 1);
     }
-    State none = new State(totals.stream().map(it -> it.isExtreme() ? Value.ABSENT : ZERO).toList(), new BitSet());
+    State none =
+        new State(
+            totals.stream().map(it -> it.isExtreme() ? Value.ABSENT : ZERO).toList(), new BitSet());
     Map<State, Double> states = Map.of(none, 1.0);
     for (List<Map<List<Value>, Double>> group : groups.values()) {
       for (int i = 0; i < group.size(); i++) {
@@ -61,11 +72,17 @@ final class JointTotals {
         Map<List<Value>, Double> ways = group.get(i);
         widen(lows, highs, ways.keySet(), -1);
         Map<State, Double> next = new LinkedHashMap<>();
-        states.forEach((state, weight) -> ways.forEach((values, chance) -> {
-          if (weight * chance > NEGLIGIBLE) {
-            next.merge(after(state, values, isLast, lows, highs), weight * chance, Double::sum);
-          }
-        }));
+        states.forEach(
+            (state, weight) ->
+                ways.forEach(
+                    (values, chance) -> {
+                      if (weight * chance > NEGLIGIBLE) {
+                        next.merge(
+                            after(state, values, isLast, lows, highs),
+                            weight * chance,
+                            Double::sum);
+                      }
+                    }));
         states = next;
       }
     }
@@ -78,7 +95,9 @@ final class JointTotals {
     DoubleList coins = new DoubleArrayList();
     for (Event event : window) {
       double[] coin = {0};
-      where.forEach(event, (world, weight) -> coin[0] += Worlds.holds(totals.get(0).filter(), world) ? weight : 0);
+      where.forEach(
+          event,
+          (world, weight) -> coin[0] += Worlds.holds(totals.get(0).filter(), world) ? weight : 0);
       coins.add(Math.min(1, coin[0]));
     }
     double[] chances = Coins.distribution(coins.size() + 1, coins.toDoubleArray());
@@ -93,8 +112,13 @@ final class JointTotals {
 
   private Map<List<Value>, Double> waysOf(Event event) {
     Map<List<Value>, Double> ways = new LinkedHashMap<>();
-    where.forEach(event, (world, weight) -> ways.merge(totals.stream().map(it -> valueOf(it, world)).toList(), weight, Double::sum));
-    ways.merge(Collections.nCopies(totals.size(), Value.ABSENT), 1 - where.chance(event), Double::sum);
+    where.forEach(
+        event,
+        (world, weight) ->
+            ways.merge(
+                totals.stream().map(it -> valueOf(it, world)).toList(), weight, Double::sum));
+    ways.merge(
+        Collections.nCopies(totals.size(), Value.ABSENT), 1 - where.chance(event), Double::sum);
     return ways;
   }
 
@@ -110,7 +134,8 @@ final class JointTotals {
     }
   }
 
-  private State after(State state, List<Value> values, boolean endsGroup, Value[] lows, Value[] highs) {
+  private State after(
+      State state, List<Value> values, boolean endsGroup, Value[] lows, Value[] highs) {
     Value[] next = state.totals().toArray(Value[]::new);
     BitSet counted = (BitSet) state.counted().clone();
     for (int i = 0; i < next.length; i++) {
@@ -118,11 +143,16 @@ final class JointTotals {
       Value value = values.get(i);
       if (total.isAdditive()) {
         Value sum = value instanceof Value.Absent ? next[i] : Numbers.add(next[i], value, 1);
-        next[i] = Numbers.compare(sum, lows[i]) < 0 ? lows[i] : Numbers.compare(sum, highs[i]) > 0 ? highs[i] : sum;
+        next[i] =
+            Numbers.compare(sum, lows[i]) < 0
+                ? lows[i]
+                : Numbers.compare(sum, highs[i]) > 0 ? highs[i] : sum;
       } else if (value instanceof Value.Absent) {
         continue;
       } else if (total.isExtreme()) {
-        boolean isBeyond = next[i] instanceof Value.Absent || (Worlds.order(value, next[i]) > 0) == (total.kind() == Aggregation.Kind.MAX);
+        boolean isBeyond =
+            next[i] instanceof Value.Absent
+                || (Worlds.order(value, next[i]) > 0) == (total.kind() == Aggregation.Kind.MAX);
         next[i] = isBeyond ? value : next[i];
       } else if (!counted.get(i) && Numbers.compare(next[i], highs[i]) < 0) {
         counted.set(i);

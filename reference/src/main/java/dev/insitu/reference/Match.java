@@ -14,20 +14,23 @@ public record Match(Rule rule, String key, long endMs, double probability, List<
 
   /** The record of a system that knows everything at once, with the likeliest events. */
   public Command.Alert toAlert() {
-    return toAlert(shown().sorted(Comparator.comparingLong(exhibit -> exhibit.event().time())).toList());
-}
+    return toAlert(
+        shown().sorted(Comparator.comparingLong(exhibit -> exhibit.event().time())).toList());
+  }
 
-/** The same with other evidence. */
-public Command.Alert toAlert(List<Exhibit> evidence) {
+  /** The same with other evidence. */
+  public Command.Alert toAlert(List<Exhibit> evidence) {
     long asOfMs = rule.settles() ? Reference.asOfMs(rule, endMs, endMs) : endMs;
-return new Command.Alert(
+    return new Command.Alert(
         false,
         rule.name(),
         1,
         rule.stream().name(),
         key,
         endMs,
-        probability, asOfMs, asOfMs,
+        probability,
+        asOfMs,
+        asOfMs,
         List.of(),
         evidence);
   }

@@ -1,10 +1,9 @@
 package dev.insitu.reference;
 
-import java.util.ArrayDeque;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Rule;
+import java.util.ArrayDeque;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 
@@ -18,8 +17,8 @@ public final class Matcher {
 
   private record Open(String key, SlidingWindow window, long endMs) {}
 
-/** The windows that further events may yet lie in, by their ends. */
-private final ArrayDeque<Open> open = new ArrayDeque<>();
+  /** The windows that further events may yet lie in, by their ends. */
+  private final ArrayDeque<Open> open = new ArrayDeque<>();
 
   private long nowMs = Long.MIN_VALUE;
   private long nextSweepMs = Long.MIN_VALUE;
@@ -30,51 +29,53 @@ private final ArrayDeque<Open> open = new ArrayDeque<>();
     this.matches = matches;
   }
 
-public void accept(long seq, Event event) {
-  advanceTo(event.time());
-  if (reference.isRelevant(event)) {
-    String key = rule.keyOf(event);
-    SlidingWindow window = windows.computeIfAbsent(key, unused -> new SlidingWindow(reference));
-    window.add(seq, event);
-    window.endAt(nowMs);
-    if (window.madeMs != nowMs && reference.model.makesWindow(event)) {
-      window.madeMs = nowMs;
-      open.add(new Open(key, window, nowMs + rule.leadMs()));
+  public void accept(long seq, Event event) {
+    advanceTo(event.time());
+    if (reference.isRelevant(event)) {
+      String key = rule.keyOf(event);
+      SlidingWindow window = windows.computeIfAbsent(key, unused -> new SlidingWindow(reference));
+      window.add(seq, event);
+      window.endAt(nowMs);
+      if (window.madeMs != nowMs && reference.model.makesWindow(event)) {
+        window.madeMs = nowMs;
+        open.add(new Open(key, window, nowMs + rule.leadMs()));
+      }
     }
   }
-}
 
-/** Judges the windows that no event from this instant on can lie in. */
-public void advanceTo(long timeMs) {
-  if (timeMs < nowMs) {
-    throw new IllegalArgumentException("time falls from " + nowMs + " to " + timeMs);
+  /** Judges the windows that no event from this instant on can lie in. */
+  public void advanceTo(long timeMs) {
+    if (timeMs < nowMs) {
+      throw new IllegalArgumentException("time falls from " + nowMs + " to " + timeMs);
+    }
+    if (timeMs > nowMs) {
+      judgeBefore(timeMs);
+      nowMs = timeMs;
+      sweep();
+    }
   }
-  if (timeMs > nowMs) {
-    judgeBefore(timeMs);
-    nowMs = timeMs;
-    sweep();
-  }
-}
 
-/** Judges the windows that are left, after the last event. */
-public void finish() { judgeBefore(Long.MAX_VALUE); }
-
-private void judgeBefore(long timeMs) {
-  while (!open.isEmpty() && rule.lastMs(open.element().endMs()) < timeMs) {
-    Open next = open.remove();
-    judge(next.key(), next.window(), next.endMs());
+  /** Judges the windows that are left, after the last event. */
+  public void finish() {
+    judgeBefore(Long.MAX_VALUE);
   }
-}
 
-private void judge(String key, SlidingWindow window, long endMs) {
-  window.endAt(rule.lastMs(endMs));
-  Long lastMs = alertedMs.get(key);
-  if ((lastMs == null || endMs - lastMs >= rule.quietMs()) && window.isHit()) {
-    alertedMs.put(key, endMs);
-    double probability = reference.model.probability(window.events());
-    matches.accept(new Match(rule, key, endMs, probability, window.exhibits()));
+  private void judgeBefore(long timeMs) {
+    while (!open.isEmpty() && rule.lastMs(open.element().endMs()) < timeMs) {
+      Open next = open.remove();
+      judge(next.key(), next.window(), next.endMs());
+    }
   }
-}
+
+  private void judge(String key, SlidingWindow window, long endMs) {
+    window.endAt(rule.lastMs(endMs));
+    Long lastMs = alertedMs.get(key);
+    if ((lastMs == null || endMs - lastMs >= rule.quietMs()) && window.isHit()) {
+      alertedMs.put(key, endMs);
+      double probability = reference.model.probability(window.events());
+      matches.accept(new Match(rule, key, endMs, probability, window.exhibits()));
+    }
+  }
 
   private void sweep() {
     if (nowMs >= nextSweepMs) {

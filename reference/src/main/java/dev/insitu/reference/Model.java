@@ -6,7 +6,8 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** The probability of one kind of rule body. Windows hold relevant events, in time order. */
-public sealed interface Model permits AggregateModel, CompoundModel, JudgedModel, PatternModel, SequenceModel {
+public sealed interface Model
+    permits AggregateModel, CompoundModel, JudgedModel, PatternModel, SequenceModel {
   /**
    * A probability lies between these two.
    *
@@ -33,9 +34,11 @@ public sealed interface Model permits AggregateModel, CompoundModel, JudgedModel
   }
 
   /** Whether a relevant event ends a window, or starts one if the rule ends in an absence. */
-default boolean makesWindow(Event event) { return true; }
+  default boolean makesWindow(Event event) {
+    return true;
+  }
 
-double probability(List<Event> window);
+  double probability(List<Event> window);
 
   /** Bounds that leave {@code target} outside, or else are both the probability. */
   default Bounds decide(List<Event> window, double target) {

@@ -1,10 +1,10 @@
 package dev.insitu.reference;
 
-import dev.insitu.rules.Exact;
-import dev.insitu.rules.Schema;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.rules.Event;
+import dev.insitu.rules.Exact;
 import dev.insitu.rules.Rule;
+import dev.insitu.rules.Schema;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -23,22 +23,29 @@ public final class Reference {
 
   public Reference(Rule rule) {
     this.rule = rule;
-this.model = modelOf(rule.stream(), rule.body());
-this.needs = model.needs();
-}
-
-private static Model modelOf(Schema stream, Rule.Body body) {
-  if (body instanceof Rule.Having having) { return new AggregateModel(having);
-  } else if (body instanceof Rule.Compound compound) { return new CompoundModel(stream, compound);
-  } else if (body instanceof Rule.Sequence sequence) { return new SequenceModel(sequence);
-  } else if (body instanceof Rule.Pattern pattern) { return new PatternModel(pattern); }
-  Rule.Judged judged = (Rule.Judged) body;
-  Model envelope = modelOf(stream, judged.envelope());
-  if (judged.exact() instanceof Exact.Steps steps) {
-    return steps.strict() || !steps.absences().isEmpty() ? new StepsModel(envelope, steps) : envelope;
+    this.model = modelOf(rule.stream(), rule.body());
+    this.needs = model.needs();
   }
-  return new TotalsModel(envelope, (Exact.Totals) judged.exact());
-}
+
+  private static Model modelOf(Schema stream, Rule.Body body) {
+    if (body instanceof Rule.Having having) {
+      return new AggregateModel(having);
+    } else if (body instanceof Rule.Compound compound) {
+      return new CompoundModel(stream, compound);
+    } else if (body instanceof Rule.Sequence sequence) {
+      return new SequenceModel(sequence);
+    } else if (body instanceof Rule.Pattern pattern) {
+      return new PatternModel(pattern);
+    }
+    Rule.Judged judged = (Rule.Judged) body;
+    Model envelope = modelOf(stream, judged.envelope());
+    if (judged.exact() instanceof Exact.Steps steps) {
+      return steps.strict() || !steps.absences().isEmpty()
+          ? new StepsModel(envelope, steps)
+          : envelope;
+    }
+    return new TotalsModel(envelope, (Exact.Totals) judged.exact());
+  }
 
   public Rule rule() {
     return rule;
@@ -49,19 +56,24 @@ private static Model modelOf(Schema stream, Rule.Body body) {
   }
 
   /** Whether a window ends {@link Rule#leadMs} after this event. */
-public boolean makesWindow(Event event) { return isRelevant(event) && model.makesWindow(event); }
+  public boolean makesWindow(Event event) {
+    return isRelevant(event) && model.makesWindow(event);
+  }
 
-/**
- * When a window with SETTLE is judged.
- *
- * @param savedAtMs that of the first event that makes it
- */
-public static long asOfMs(Rule rule, long endMs, long savedAtMs) {
-  long dueMs = Math.max(endMs + rule.settleMs(), savedAtMs);
-  return dueMs + Math.floorMod(-dueMs, Topology.DEFAULT_BEAT_MS);
-}
+  /**
+   * When a window with SETTLE is judged.
+   *
+   * @param savedAtMs that of the first event that makes it
+   */
+  public static long asOfMs(Rule rule, long endMs, long savedAtMs) {
+    long dueMs = Math.max(endMs + rule.settleMs(), savedAtMs);
+    return dueMs + Math.floorMod(-dueMs, Topology.DEFAULT_BEAT_MS);
+  }
 
-/** The probability on one key's events, in any order. Their span is not checked. If the rule ends in an absence, the window starts at the first. */
+  /**
+   * The probability on one key's events, in any order. Their span is not checked. If the rule ends
+   * in an absence, the window starts at the first.
+   */
   public double probability(List<Event> window) {
     return model.probability(prepared(window));
   }

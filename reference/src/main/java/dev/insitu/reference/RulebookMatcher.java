@@ -77,7 +77,10 @@ public final class RulebookMatcher {
                                   next.seq(),
                                   lists.rowOf(worker.stream(), next.stream(), next.event())));
               if (last) {
-                worker.matcher().finish(); } else { worker.matcher().advanceTo(batch.get(batch.size() - 1).event().time()); }
+                worker.matcher().finish();
+              } else {
+                worker.matcher().advanceTo(batch.get(batch.size() - 1).event().time());
+              }
             });
     batch.clear();
     workers.stream()

@@ -1,11 +1,11 @@
 package dev.insitu.reference;
 
-import org.jspecify.annotations.Nullable;
 import dev.insitu.protocol.message.Command.Exhibit;
 import dev.insitu.rules.Event;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.util.ArrayDeque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One key's window as it moves forward in time. Most are ruled out without reading the events. */
 public final class SlidingWindow {
@@ -19,14 +19,15 @@ public final class SlidingWindow {
   private final LongArrayFIFOQueue amounts = new LongArrayFIFOQueue();
 
   private final long[] supplied;
-  /** The time of the last event that has made a window. */
-long madeMs = Long.MIN_VALUE;
 
-private long newestMs;
+  /** The time of the last event that has made a window. */
+  long madeMs = Long.MIN_VALUE;
+
+  private long newestMs;
   private long eventsMissing;
 
-/** Only for a {@link JudgedModel}, once the supplies have left some window open. */
-private @Nullable Tracker tracker;
+  /** Only for a {@link JudgedModel}, once the supplies have left some window open. */
+  private @Nullable Tracker tracker;
 
   /** The last upper bound, plus all that newer events can have added. Expiry only lowers it. */
   private double ceiling = 1;
@@ -41,7 +42,9 @@ private @Nullable Tracker tracker;
     exhibits.addLast(new Exhibit(seq, event));
     newestMs = event.time();
     eventsMissing--;
-if (tracker != null) { tracker.add(event); }
+    if (tracker != null) {
+      tracker.add(event);
+    }
     amounts.enqueue(event.time());
     double[] supplies = reference.model.supplies(event);
     for (int i = 0; i < supplied.length; i++) {
@@ -56,10 +59,13 @@ if (tracker != null) { tracker.add(event); }
   }
 
   /** Drops the events that are too old for the window whose last instant this is. */
-public void endAt(long lastMs) { long startMs = lastMs - reference.rule().withinMs();
+  public void endAt(long lastMs) {
+    long startMs = lastMs - reference.rule().withinMs();
     while (!exhibits.isEmpty() && amounts.firstLong() <= startMs) {
       Exhibit oldest = exhibits.removeFirst();
-if (tracker != null) { tracker.remove(oldest.event()); }
+      if (tracker != null) {
+        tracker.remove(oldest.event());
+      }
       amounts.dequeueLong();
       for (int i = 0; i < supplied.length; i++) {
         supplied[i] -= amounts.dequeueLong();
@@ -78,10 +84,14 @@ if (tracker != null) { tracker.remove(oldest.event()); }
       }
     }
     if (reference.model instanceof JudgedModel judged) {
-  if (tracker == null) { tracker = judged.tracker(); events().forEach(tracker::add); }
-  return tracker.reaches(reference.target(), () -> exhibits.stream().map(Exhibit::event).iterator());
-}
-Model.Bounds bounds = reference.model.decide(events(), reference.target());
+      if (tracker == null) {
+        tracker = judged.tracker();
+        events().forEach(tracker::add);
+      }
+      return tracker.reaches(
+          reference.target(), () -> exhibits.stream().map(Exhibit::event).iterator());
+    }
+    Model.Bounds bounds = reference.model.decide(events(), reference.target());
     ceiling = bounds.high();
     eventsMissing = bounds.eventsMissing();
     return bounds.low() >= reference.target();

@@ -1,20 +1,21 @@
 package dev.insitu.reference;
 
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Exact;
+import dev.insitu.rules.Predicate;
+import dev.insitu.rules.Row;
+import dev.insitu.rules.Rule;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
-import dev.insitu.rules.Event;
-import dev.insitu.rules.Exact;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import dev.insitu.rules.Predicate;
-import dev.insitu.rules.Row;
-import dev.insitu.rules.Rule;
 import java.util.Set;
+
 /**
  * A pattern whose partial matches can be ended, by a negated step or under STRICT by any event. It
  * carries the distribution of the set of those that are alive through the events.
@@ -52,7 +53,8 @@ final class StepsModel extends JudgedModel {
     links = body.links();
     worlds = new Worlds(new Predicate.Always(), body.operands());
     List<List<Rule.Step>> stages = body.sequence().stages();
-    stages.forEach(stage -> stepsBefore.addAll(Collections.nCopies(stage.size(), stepsBefore.size())));
+    stages.forEach(
+        stage -> stepsBefore.addAll(Collections.nCopies(stage.size(), stepsBefore.size())));
     stepsBefore.add(steps.size());
     for (Exact.Absence absence : body.absences()) {
       absences.put(stages.subList(0, absence.stage()).stream().mapToInt(List::size).sum(), absence);
@@ -64,7 +66,10 @@ final class StepsModel extends JudgedModel {
     boolean[] starts = {!body.endsInAbsence()};
     if (body.endsInAbsence()) {
       List<Rule.Step> first = body.sequence().stages().get(0);
-      worlds.forEach(event, (world, weight) -> starts[0] |= first.stream().anyMatch(step -> Worlds.holds(step.predicate(), world)));
+      worlds.forEach(
+          event,
+          (world, weight) ->
+              starts[0] |= first.stream().anyMatch(step -> Worlds.holds(step.predicate(), world)));
     }
     return starts[0];
   }
@@ -127,44 +132,57 @@ final class StepsModel extends JudgedModel {
         nowMs = event.time();
       }
       Map<State, Double> next = new LinkedHashMap<>();
-      worlds.forEach(event, (world, chance) -> states.forEach((state, weight) -> {
-        State later = after(state, event, world);
-        if (!body.endsInAbsence() && hasWhole(later.made())) {
-          matched += weight * chance;
-        } else if (weight * chance > NEGLIGIBLE) {
-          next.merge(later, weight * chance, Double::sum);
-        }
-      }));
+      worlds.forEach(
+          event,
+          (world, chance) ->
+              states.forEach(
+                  (state, weight) -> {
+                    State later = after(state, event, world);
+                    if (!body.endsInAbsence() && hasWhole(later.made())) {
+                      matched += weight * chance;
+                    } else if (weight * chance > NEGLIGIBLE) {
+                      next.merge(later, weight * chance, Double::sum);
+                    }
+                  }));
       states = next;
     }
 
     private void beginInstant(boolean mayStart) {
       Map<State, Double> next = new LinkedHashMap<>();
-      states.forEach((state, weight) -> {
-        Set<Partial> old = state.alive();
-        if (mayStart) {
-          old.add(new Partial(new BitSet(), Map.of()));
-        }
-        // A partial match that nothing can end makes those of earlier stages needless.
-        int safe = old.stream().filter(it -> !canEnd(it) && it.remembered().isEmpty()).mapToInt(it -> stage(it)).max().orElse(0);
-        old.removeIf(it -> stage(it) < safe);
-        Set<Partial> lasting = new HashSet<>(old);
-        lasting.removeIf(it -> it.taken().isEmpty() || (body.strict() && stage(it) < steps.size()));
-        if (!old.isEmpty()) {
-          next.merge(new State(old, lasting, Set.of()), weight, Double::sum);
-        }
-      });
+      states.forEach(
+          (state, weight) -> {
+            Set<Partial> old = state.alive();
+            if (mayStart) {
+              old.add(new Partial(new BitSet(), Map.of()));
+            }
+            // A partial match that nothing can end makes those of earlier stages needless.
+            int safe =
+                old.stream()
+                    .filter(it -> !canEnd(it) && it.remembered().isEmpty())
+                    .mapToInt(it -> stage(it))
+                    .max()
+                    .orElse(0);
+            old.removeIf(it -> stage(it) < safe);
+            Set<Partial> lasting = new HashSet<>(old);
+            lasting.removeIf(
+                it -> it.taken().isEmpty() || (body.strict() && stage(it) < steps.size()));
+            if (!old.isEmpty()) {
+              next.merge(new State(old, lasting, Set.of()), weight, Double::sum);
+            }
+          });
       states = next;
     }
   }
 
   private State after(State state, Event event, Row world) {
     Set<Partial> lasting = new HashSet<>(state.lasting());
-    lasting.removeIf(partial -> {
-      Exact.Absence absence = absences.get(partial.taken().cardinality());
-      return absence != null && Worlds.holds(absence.step().predicate(), world)
-          && absence.link().stream().allMatch(link -> compares(link, partial, event));
-    });
+    lasting.removeIf(
+        partial -> {
+          Exact.Absence absence = absences.get(partial.taken().cardinality());
+          return absence != null
+              && Worlds.holds(absence.step().predicate(), world)
+              && absence.link().stream().allMatch(link -> compares(link, partial, event));
+        });
     Set<Partial> made = new HashSet<>(state.made());
     for (int step = 0; step < steps.size(); step++) {
       if (Worlds.holds(steps.get(step).predicate(), world)) {
@@ -177,13 +195,18 @@ final class StepsModel extends JudgedModel {
   }
 
   private void extend(Partial partial, int step, Event event, Set<Partial> made) {
-    if (!partial.taken().get(step) && stepsBefore.get(step) == stage(partial)
-        && body.sequence().links().stream().allMatch(link -> link.step() != step || compares(link, partial, event))) {
+    if (!partial.taken().get(step)
+        && stepsBefore.get(step) == stage(partial)
+        && body.sequence().links().stream()
+            .allMatch(link -> link.step() != step || compares(link, partial, event))) {
       BitSet taken = (BitSet) partial.taken().clone();
       taken.set(step);
       Map<Integer, Event> remembered = new HashMap<>(partial.remembered());
       remembered.put(step, event);
-      remembered.keySet().removeIf(it -> links.stream().noneMatch(link -> link.earlier() == it && link.step() > step));
+      remembered
+          .keySet()
+          .removeIf(
+              it -> links.stream().noneMatch(link -> link.earlier() == it && link.step() > step));
       made.add(new Partial(taken, remembered));
     }
   }

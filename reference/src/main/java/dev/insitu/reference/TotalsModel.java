@@ -1,16 +1,19 @@
 package dev.insitu.reference;
 
 import dev.insitu.rules.Aggregation;
-import java.util.Arrays;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Exact;
-import java.util.stream.IntStream;
+import dev.insitu.rules.Numbers;
+import dev.insitu.rules.Value;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import dev.insitu.rules.Numbers;
 import java.util.TreeMap;
-import dev.insitu.rules.Value;
-/** Keeps the certain totals as events come and go, and tests them with each outcome of the others. */
+import java.util.stream.IntStream;
+
+/**
+ * Keeps the certain totals as events come and go, and tests them with each outcome of the others.
+ */
 final class TotalsModel extends JudgedModel {
   private static final int MOST_TRIED = 4_096;
 
@@ -40,7 +43,9 @@ final class TotalsModel extends JudgedModel {
     return window.isEmpty() ? 0 : running.probability(window);
   }
 
-  /** One total of a window. Of an uncertain one it has only the mean and a limit on the variance. */
+  /**
+   * One total of a window. Of an uncertain one it has only the mean and a limit on the variance.
+   */
   private static final class Tally {
     final Aggregation of;
     final TreeMap<Value, Integer> occurrences = new TreeMap<>(Worlds::order);
@@ -79,10 +84,16 @@ final class TotalsModel extends JudgedModel {
       };
     }
 
-    /** The end of a range that the total leaves with less than this chance, by Chebyshev's inequality. */
+    /**
+     * The end of a range that the total leaves with less than this chance, by Chebyshev's
+     * inequality.
+     */
     long likelyEnd(int side, double chance) {
       double reach = Math.sqrt((squares + 1e-8 * passed) / chance) + 1;
-      long end = of.isAdditive() && Double.isFinite(reach) ? (long) (mean + side * reach) : side * Long.MAX_VALUE;
+      long end =
+          of.isAdditive() && Double.isFinite(reach)
+              ? (long) (mean + side * reach)
+              : side * Long.MAX_VALUE;
       return Math.max(of.low(), Math.min(of.high(), end));
     }
   }
@@ -106,7 +117,9 @@ final class TotalsModel extends JudgedModel {
         if (tally.of.certain()) {
           tally.change(JointTotals.valueOf(tally.of, event), sign);
         } else {
-          where.forEach(event, (world, weight) -> tally.change(JointTotals.valueOf(tally.of, world), sign * weight));
+          where.forEach(
+              event,
+              (world, weight) -> tally.change(JointTotals.valueOf(tally.of, world), sign * weight));
         }
       }
       Arrays.setAll(totals, i -> tallies.get(i).certainTotal());
@@ -114,7 +127,8 @@ final class TotalsModel extends JudgedModel {
 
     @Override
     public boolean reaches(double target, Iterable<Event> window) {
-      return holdsForLikelyTotals(0, 0.99 * target / uncertain.length, 1) && probability(window) >= target;
+      return holdsForLikelyTotals(0, 0.99 * target / uncertain.length, 1)
+          && probability(window) >= target;
     }
 
     /** It says yes where there are too many to try. */

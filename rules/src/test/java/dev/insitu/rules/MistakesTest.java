@@ -47,7 +47,7 @@ class MistakesTest {
           BY k          | BY ^within                | unexpected within        | a name
           10 MINUTES    | 10 ^WEEKS                 | unexpected WEEKS         | HOURS, MILLISECONDS
           10 MINUTES    | ^32 DAYS                  | too long                 | 31 DAYS
-          QUIET         | ^SETTLE 1 SECOND QUIET    | SETTLE is not available  | remove
+          QUIET         | SETTLE ^61 MINUTES QUIET  | more than an hour late   | at most 1 HOUR
           b WITH PROBABILITY >= 0.5 | ^b            | reads the uncertain b    | WITH PROBABILITY
           10 MINUTES    | ^745 HOURS                | too long                 | 31 DAYS
           10 MINUTES    | ^9223372036854775807 HOURS | too long                | 31 DAYS
@@ -89,7 +89,7 @@ class MistakesTest {
           COUNT(*) > 2  | MIN(n) ^> 2               | can't be compared with > | use < or <=
           COUNT(*) > 2  | 2 ^>= MAX(n)              | can't be compared with >= | SETTLE
           COUNT(*) > 2  | ^COUNT(*) BETWEEN 2 AND 5 | not a lower bound        | SETTLE
-          COUNT(*) > 2  | 2 * ^SUM(n) > COUNT(*)    | compared with a constant | SETTLE
+          COUNT(*) > 2  | ^2 * SUM(n) > COUNT(*)    | late event could undo    | SETTLE
           COUNT(*) > 2  | COUNT(*) > ^n             | compared with a constant | number
           COUNT(*) > 2  | ^n > 2                    | not a lower bound        | WHERE
           COUNT(*) > 2  | SUM(^n - 1) > 2           | may be negative          | SETTLE

@@ -1,10 +1,10 @@
 package dev.insitu.api.console;
 
-import dev.insitu.rules.Judge;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Command.Exhibit;
 import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Event;
+import dev.insitu.rules.Judge;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.WorkBudget;
 import java.util.ArrayList;
@@ -14,7 +14,8 @@ import java.util.List;
 /**
  * How a match's probability rose, worked out anew from its alert's evidence alone. The evidence may
  * be only some of the window's events, so each step is a lower bound. Steps that the budget does
- * not reach repeat the last probability, which is a lower bound too. Under SETTLE a step is no bound, but only what the evidence so far would give by itself.
+ * not reach repeat the last probability, which is a lower bound too. Under SETTLE a step is no
+ * bound, but only what the evidence so far would give by itself.
  *
  * @param complete whether the evidence accounts for all of the alert's probability
  */
@@ -26,7 +27,7 @@ public record ProbabilityTimeline(Rule rule, List<Step> steps, boolean complete)
 
   public static ProbabilityTimeline of(Rule rule, Command.Alert alert) {
     Evaluator evaluator = Evaluator.of(rule);
-Judge judge = Judge.of(rule);
+    Judge judge = Judge.of(rule);
     List<Exhibit> exhibits = new ArrayList<>(alert.evidence());
     exhibits.sort(Comparator.comparingLong(exhibit -> exhibit.event().time()));
     List<Event> seen = new ArrayList<>();
@@ -42,11 +43,14 @@ Judge judge = Judge.of(rule);
       }
       steps.add(new Step(exhibit, probability));
     }
-    return new ProbabilityTimeline(rule, steps, Math.abs(alert.probability() - probability) <= TOLERANCE);
+    return new ProbabilityTimeline(
+        rule, steps, Math.abs(alert.probability() - probability) <= TOLERANCE);
   }
 
   private static double probabilityOr(
-      double lowerBound, Judge judge, List<Event> events, WorkBudget work) { try { return judge.probability(events, work);
+      double lowerBound, Judge judge, List<Event> events, WorkBudget work) {
+    try {
+      return judge.probability(events, work);
     } catch (WorkBudget.Exceeded overrun) {
       return lowerBound;
     }

@@ -52,9 +52,13 @@ public final class RecordCsv {
   /** One of an alert's totals against its bound, in words. */
   public static String total(JsonNode total) {
     String value = total.get("of").asText() + " = " + amount(total.get("expected"));
-return !total.path("bound").isNumber() ? value : "%s (needs %s %s)" .formatted(value,
-            total.get("comparison").asText(),
-            total.get("bound").decimalValue().stripTrailingZeros().toPlainString());
+    return !total.path("bound").isNumber()
+        ? value
+        : "%s (needs %s %s)"
+            .formatted(
+                value,
+                total.get("comparison").asText(),
+                total.get("bound").decimalValue().stripTrailingZeros().toPlainString());
   }
 
   private static String summary(JsonNode alert) {

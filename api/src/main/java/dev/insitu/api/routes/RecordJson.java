@@ -179,7 +179,10 @@ public final class RecordJson {
       json.writeStartObject();
       json.writeStringField("of", total.of());
       writeFinite(json, "expected", total.expected());
-      if (!total.comparison().isEmpty()) { json.writeStringField("comparison", total.comparison()); writeFinite(json, "bound", total.bound()); }
+      if (!total.comparison().isEmpty()) {
+        json.writeStringField("comparison", total.comparison());
+        writeFinite(json, "bound", total.bound());
+      }
       json.writeEndObject();
     }
     json.writeEndArray();

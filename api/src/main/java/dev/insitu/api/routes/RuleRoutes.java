@@ -245,7 +245,9 @@ final class RuleRoutes {
             statement ->
                 Script.parseRule(
                     statement, StreamRoutes.known(coordinator), coordinator.listNames()));
-    if (rule.body() instanceof Rule.Judged) { coordinator.requireLevel(FeatureLevel.V10, "SETTLE and arithmetic on aggregates"); } else if (Script.needsLevel9(rule)) {
+    if (rule.body() instanceof Rule.Judged) {
+      coordinator.requireLevel(FeatureLevel.V10, "SETTLE and arithmetic on aggregates");
+    } else if (Script.needsLevel9(rule)) {
       coordinator.requireLevel(
           FeatureLevel.V9,
           "lists, several streams, compared uncertain steps, windows over a day, FROM NOW, SEVERITY, CASE, COALESCE and LENGTH");

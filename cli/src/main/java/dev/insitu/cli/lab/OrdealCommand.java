@@ -29,7 +29,8 @@ public final class OrdealCommand implements Callable<Integer> {
               + " draw rules from the whole language, those from 40000000000 to 79999999999 also break single links,"
               + " those from 100000000000 on give the sites tiny limits, those from 200000000000 on have full sites and wide events instead,"
               + " those from 300000000000 on give the coordinators tiny limits and heaps, those from 900000000000 on have lists instead,"
-              + " those from 950000000000 on have two streams, and those from 960000000000 on also have windows of hours or days.")
+              + " those from 950000000000 on have two streams, those from 960000000000 on also have windows of hours or days,"
+              + " and those from 970000000000 on have rules with SETTLE.")
   long seed;
 
   @Option(names = "--seeds", paramLabel = "N", description = "How many seeds to run. Default: 1.")

@@ -71,10 +71,16 @@ public final class ReferenceCommand implements Callable<Integer> {
     List<Event> events = match.events().stream().map(Exhibit::event).toList();
     WorkBudget work = WorkBudget.of(WorkBudget.MOST_UNCANCELLABLE);
     try {
-      Evidence.Shown shown = match.rule().settles() && rule.patternEvidence() != null
- ? Evidence.selectFromWhole(rule, match.events(), work)
- : new Evidence.Shown(alert.evidence(), Evidence.stepsOf(rule, alert.evidence(), work));
-return match.toAlert(shown.exhibits()).withSummary( rule.summarizer().of(events, true, shown.steps(), WorkBudget.MOST_UNCANCELLABLE / 2, work));
+      Evidence.Shown shown =
+          match.rule().settles() && rule.patternEvidence() != null
+              ? Evidence.selectFromWhole(rule, match.events(), work)
+              : new Evidence.Shown(
+                  alert.evidence(), Evidence.stepsOf(rule, alert.evidence(), work));
+      return match
+          .toAlert(shown.exhibits())
+          .withSummary(
+              rule.summarizer()
+                  .of(events, true, shown.steps(), WorkBudget.MOST_UNCANCELLABLE / 2, work));
     } catch (WorkBudget.Exceeded tooCostly) {
       return alert.withSummary(new AlertSummary(events.size(), false, List.of(), List.of()));
     }

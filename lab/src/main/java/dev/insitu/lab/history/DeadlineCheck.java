@@ -112,22 +112,27 @@ final class DeadlineCheck {
     }
     SlidingWindow sliding = new SlidingWindow(evidence.reference);
     long fromMs = evidence.term.fromMs();
-long lateMs = Time.MIN_TIME;
-int next = 0;
-for (Saved maker : events) {
-  long endMs = maker.timeMs() + rule.leadMs();
-  if (endMs < fromMs || endMs >= evidence.term.untilMs() || (rule.endsInAbsence() && !evidence.reference.makesWindow(maker.saved().event()))) {
-    continue;
-  }
-  fromMs = endMs + 1;
-  for (; next < events.size() && events.get(next).timeMs() <= rule.lastMs(endMs); next++) {
-    Saved event = events.get(next);
-    sliding.add(event.saved().seq(), event.saved().event());
-    lateMs = rule.settles() && event.saved().savedAtMs() > event.timeMs() + rule.settleMs() ? event.timeMs() : lateMs;
-  }
-  sliding.endAt(rule.lastMs(endMs));
-  // Under SETTLE, a window may have been a hit before a late event came.
-  boolean hasLate = lateMs >= rule.firstMs(endMs);
+    long lateMs = Time.MIN_TIME;
+    int next = 0;
+    for (Saved maker : events) {
+      long endMs = maker.timeMs() + rule.leadMs();
+      if (endMs < fromMs
+          || endMs >= evidence.term.untilMs()
+          || (rule.endsInAbsence() && !evidence.reference.makesWindow(maker.saved().event()))) {
+        continue;
+      }
+      fromMs = endMs + 1;
+      for (; next < events.size() && events.get(next).timeMs() <= rule.lastMs(endMs); next++) {
+        Saved event = events.get(next);
+        sliding.add(event.saved().seq(), event.saved().event());
+        lateMs =
+            rule.settles() && event.saved().savedAtMs() > event.timeMs() + rule.settleMs()
+                ? event.timeMs()
+                : lateMs;
+      }
+      sliding.endAt(rule.lastMs(endMs));
+      // Under SETTLE, a window may have been a hit before a late event came.
+      boolean hasLate = lateMs >= rule.firstMs(endMs);
       // Most keys have no alert and no hit.
       if (seenByEnd.isEmpty() && !hasLate && !sliding.isHit()) {
         continue;
@@ -143,7 +148,8 @@ for (Saved maker : events) {
                   ? seenMs - evidence.allowedDelayMs(key, seenMs)
                   : evidence.endMs);
       if (openedMs(window) < owedBeforeMs
-          && (hasLate || sliding.isHit()) && isHitBy(window, owedBeforeMs - 1)
+          && (hasLate || sliding.isHit())
+          && isHitBy(window, owedBeforeMs - 1)
           && reportUnlessExpired(key, window, seenMs, seenByEnd.containsKey(endMs), found)) {
         fromMs = endMs + rule.quietMs(); // One alert would have served the next hits too.
       }
@@ -265,18 +271,20 @@ for (Saved maker : events) {
         .anyMatch(gap -> gap.fromMs() <= endMs && endMs <= gap.untilMs());
   }
 
-private long endOf(List<Saved> window) {
-  return window.get(rule.endsInAbsence() ? 0 : window.size() - 1).timeMs() + rule.leadMs();
-}
+  private long endOf(List<Saved> window) {
+    return window.get(rule.endsInAbsence() ? 0 : window.size() - 1).timeMs() + rule.leadMs();
+  }
 
-/**
- * When the first event that makes the window was acknowledged, under a rule in force. With SETTLE, it must have fallen due too.
- */
-private long openedMs(List<Saved> window) {
-  long endMs = endOf(window);
-  long firstMs = evidence.makers(window, endMs).mapToLong(Saved::ackedAtMs).reduce(Time.MAX_TIME, Math::min);
-  return Math.max(firstMs, rule.settles() ? endMs + rule.settleMs() : evidence.term.fromMs());
-}
+  /**
+   * When the first event that makes the window was acknowledged, under a rule in force. With
+   * SETTLE, it must have fallen due too.
+   */
+  private long openedMs(List<Saved> window) {
+    long endMs = endOf(window);
+    long firstMs =
+        evidence.makers(window, endMs).mapToLong(Saved::ackedAtMs).reduce(Time.MAX_TIME, Math::min);
+    return Math.max(firstMs, rule.settles() ? endMs + rule.settleMs() : evidence.term.fromMs());
+  }
 
   /** The time of the acknowledgement that made the window a hit, or {@code Time.MAX_TIME}. */
   long completedMs(List<Saved> window) {
@@ -295,11 +303,12 @@ private long openedMs(List<Saved> window) {
   }
 
   /** With SETTLE a window has one verdict, whenever its events were acknowledged. */
-private boolean isHitBy(List<Saved> window, long ackedByMs) {
-if (rule.settles()) {
-  long asOfMs = evidence.asOfMs(window, endOf(window));
-  return evidence.reference.isHit(Evidence.select(window, it -> it.saved().savedAtMs() <= asOfMs));
-}
+  private boolean isHitBy(List<Saved> window, long ackedByMs) {
+    if (rule.settles()) {
+      long asOfMs = evidence.asOfMs(window, endOf(window));
+      return evidence.reference.isHit(
+          Evidence.select(window, it -> it.saved().savedAtMs() <= asOfMs));
+    }
     return evidence.reference.isHit(Evidence.select(window, it -> it.ackedAtMs() <= ackedByMs));
   }
 }

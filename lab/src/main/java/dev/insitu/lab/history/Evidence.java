@@ -144,18 +144,22 @@ final class Evidence {
 
   List<Saved> window(List<Saved> events, long windowEndMs) {
     return events.subList(
-        countUpTo(events, rule.firstMs(windowEndMs) - 1), countUpTo(events, rule.lastMs(windowEndMs)));
-}
+        countUpTo(events, rule.firstMs(windowEndMs) - 1),
+        countUpTo(events, rule.lastMs(windowEndMs)));
+  }
 
-/** Of a window's events, those that end it, or start it if the rule ends in an absence. */
-Stream<Saved> makers(List<Saved> window, long windowEndMs) {
-  long timeMs = windowEndMs - rule.leadMs();
-  return window.subList(countUpTo(window, timeMs - 1), countUpTo(window, timeMs)).stream().filter(it -> reference.makesWindow(it.saved().event()));
-}
+  /** Of a window's events, those that end it, or start it if the rule ends in an absence. */
+  Stream<Saved> makers(List<Saved> window, long windowEndMs) {
+    long timeMs = windowEndMs - rule.leadMs();
+    return window.subList(countUpTo(window, timeMs - 1), countUpTo(window, timeMs)).stream()
+        .filter(it -> reference.makesWindow(it.saved().event()));
+  }
 
-/** When a window with SETTLE is judged, or {@code Time.MAX_TIME} if no event makes it. */
-long asOfMs(List<Saved> window, long windowEndMs) {
-  return makers(window, windowEndMs).mapToLong(it -> Reference.asOfMs(rule, windowEndMs, it.saved().savedAtMs())).reduce(Time.MAX_TIME, Math::min);
+  /** When a window with SETTLE is judged, or {@code Time.MAX_TIME} if no event makes it. */
+  long asOfMs(List<Saved> window, long windowEndMs) {
+    return makers(window, windowEndMs)
+        .mapToLong(it -> Reference.asOfMs(rule, windowEndMs, it.saved().savedAtMs()))
+        .reduce(Time.MAX_TIME, Math::min);
   }
 
   /** How much later than others an alert of the key may be, if it is seen at this instant. */

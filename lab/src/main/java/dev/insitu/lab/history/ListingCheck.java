@@ -75,31 +75,39 @@ final class ListingCheck {
   }
 
   /** With SETTLE, the probability so far is no lower bound. */
-private boolean isOverstated(PendingWindow listed) {
+  private boolean isOverstated(PendingWindow listed) {
     List<Saved> window = evidence.window(listed.key(), listed.endMs());
-    return !rule.settles() && window.size() <= MOST_EVENTS && listed.atLeast()
+    return !rule.settles()
+        && window.size() <= MOST_EVENTS
+        && listed.atLeast()
             > evidence.reference.probability(Evidence.select(window, any -> true))
                 + TruthCheck.ACCURACY;
   }
 
   private void checkKey(String key, List<Occasion> occasions, List<Violation> violations) {
     List<Saved> events = evidence.relevantEvents(key);
-    for (long endMs : events.stream().mapToLong(it -> it.timeMs() + rule.leadMs()).distinct().toArray()) {
+    for (long endMs :
+        events.stream().mapToLong(it -> it.timeMs() + rule.leadMs()).distinct().toArray()) {
       List<Saved> window = evidence.window(events, endMs);
       if (!isOwn(endMs) || window.size() > MOST_EVENTS) {
         continue;
       }
       long alertedMs = alertedMs(key, endMs);
       long asOfMs = rule.settles() ? evidence.asOfMs(window, endMs) : Time.MAX_TIME;
-List<Saved> noHit = List.of();
+      List<Saved> noHit = List.of();
       for (Occasion occasion : occasions) {
         PendingPage page = occasion.page();
         if (alertedMs <= page.answeredMs() + Fault.DEADLINE_MS
             || endMs < page.answeredMs() - Time.LATEST_MS
-            || (rule.settles() && asOfMs > dueMs(page)) || mayFlood(key, page) || !page.reachesPast(new Cursor(rule.name(), key, Time.MAX_TIME))) {
+            || (rule.settles() && asOfMs > dueMs(page))
+            || mayFlood(key, page)
+            || !page.reachesPast(new Cursor(rule.name(), key, Time.MAX_TIME))) {
           continue;
         }
-        List<Saved> known = window.stream().filter(it -> it.saved().savedAtMs() <= asOfMs && isKnown(key, it, occasion)).toList();
+        List<Saved> known =
+            window.stream()
+                .filter(it -> it.saved().savedAtMs() <= asOfMs && isKnown(key, it, occasion))
+                .toList();
         if (known.equals(noHit)
             || !mustWait(known, endMs, occasion)
             || lists(occasion, key, known)) {
@@ -125,7 +133,7 @@ List<Saved> noHit = List.of();
   /** A mark tells only of the first and the last of a site's events, so those are not demanded. */
   private boolean lists(Occasion occasion, String key, List<Saved> known) {
     Saved maker = known.get(rule.endsInAbsence() ? 0 : known.size() - 1);
-long endMs = maker.timeMs() + rule.leadMs();
+    long endMs = maker.timeMs() + rule.leadMs();
     boolean anyWillDo =
         occasion.cut().contains(maker.site()) || evidence.window(key, endMs).size() > HOT;
     return occasion.page().windows().stream()

@@ -62,8 +62,12 @@ final class TruthCheck {
     if (basis.stream().noneMatch(event -> event.time() == alert.endMs() - rule.leadMs())) {
       report(Kind.FALSE_ALERT, alert, "ends at no relevant event that it can have known");
     } else if (rule.settles() && alert.asOfMs() != evidence.asOfMs(window(alert), alert.endMs())) {
-report(Kind.FALSE_ALERT, alert, "is as of %d, but fell due at %d".formatted(alert.asOfMs(), evidence.asOfMs(window(alert), alert.endMs())));
-} else if (!(Math.abs(exact - alert.probability()) <= ACCURACY)) {
+      report(
+          Kind.FALSE_ALERT,
+          alert,
+          "is as of %d, but fell due at %d"
+              .formatted(alert.asOfMs(), evidence.asOfMs(window(alert), alert.endMs())));
+    } else if (!(Math.abs(exact - alert.probability()) <= ACCURACY)) {
       String detail = "says %s, but its %d events as of %d without %s give %s";
       report(
           Kind.FALSE_ALERT,
@@ -88,7 +92,7 @@ report(Kind.FALSE_ALERT, alert, "is as of %d, but fell due at %d".formatted(aler
       report(Kind.FALSE_ALERT, alert, "shows no event");
     }
     Rule.Body body = rule.envelope().body();
-boolean pattern = body instanceof Rule.Pattern || body instanceof Rule.Sequence;
+    boolean pattern = body instanceof Rule.Pattern || body instanceof Rule.Sequence;
     List<Event> events = alert.evidence().stream().map(Exhibit::event).toList();
     if (pattern && !(evidence.reference.probability(events) > 0)) {
       report(Kind.FALSE_ALERT, alert, "does not show each step, but only " + events);

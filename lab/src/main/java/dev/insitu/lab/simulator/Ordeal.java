@@ -67,6 +67,12 @@ public final class Ordeal {
   /** From this seed on, they also have windows of hours or days, and most runs last for hours. */
   public static final long FIRST_LONG_SEED = 960_000_000_000L;
 
+  /**
+   * From this seed on, most rules have SETTLE. One run in four has long windows, and one in four
+   * tiny limits.
+   */
+  public static final long FIRST_SETTLE_SEED = 970_000_000_000L;
+
   /** From this seed up to twice as far, half of the faults break single links. */
   public static final long FIRST_BROKEN_LINK_SEED = 40_000_000_000L;
 
@@ -113,11 +119,13 @@ public final class Ordeal {
     boolean isWide = isFullRange && forRange.nextInt(3) > 0;
     boolean isFull = isFullRange && (!isWide || forRange.nextBoolean());
     this.breaksLinks = seed / FIRST_BROKEN_LINK_SEED == 1 || isFullRange && forRange.nextBoolean();
+    boolean settles = seed >= FIRST_SETTLE_SEED;
+    boolean isLong = settles ? seed % 8 < 2 : seed >= FIRST_LONG_SEED;
     this.hasDiary = diary != null;
     this.random = new SplittableRandom(seed);
     this.diary = diary == null ? line -> {} : line -> diary.accept(nowMs() + " " + line);
     this.spanMs =
-        seed >= FIRST_LONG_SEED && random.nextInt(4) > 0
+        isLong && random.nextInt(4) > 0
             ? random.nextLong(7_000_000, 14_000_000)
             : random.nextInt(25) == 0
                 ? random.nextLong(5_000_000, 9_000_000)
@@ -135,7 +143,8 @@ public final class Ordeal {
             extended,
             withLists,
             seed >= FIRST_JOIN_SEED,
-            seed >= FIRST_LONG_SEED);
+            isLong,
+            settles);
     Plan plan =
         random.nextInt(5) > 0 ? Plan.ADAPTIVE : random.nextBoolean() ? Plan.EVEN : Plan.CENTRAL;
     Topology topology =
@@ -168,13 +177,13 @@ public final class Ordeal {
     world.breaches = history::breached;
     world.listener = new ReceivedPushes(world, history, this::nowMs);
     this.fullSites = isFull ? new FullSites(forRange.split(), world, this.diary) : null;
-    if (seed >= FIRST_CRAMPED_COORDINATOR_SEED && !isUsual) {
+    if (settles ? seed % 8 >= 6 : seed >= FIRST_CRAMPED_COORDINATOR_SEED && !isUsual) {
       world.pieceLimits = smallPieces(forRange);
       world.workLimits = forRange.nextInt(4) == 0 ? smallLimits(forRange) : WorkLimits.USUAL;
     } else if (seed >= FIRST_CRAMPED_SEED && !isFullRange && !isUsual) {
       world.workLimits = smallLimits(new SplittableRandom(47 * seed + 31));
     }
-    if (seed >= FIRST_LONG_SEED && forRange.nextBoolean()) {
+    if (isLong && forRange.nextBoolean()) {
       // Most histories of long lanes are then read back from the store.
       world.indexBytes = 16_384L << forRange.nextInt(4);
     }

@@ -5,6 +5,7 @@ import dev.insitu.lab.traffic.RandomJoins;
 import dev.insitu.lab.traffic.RandomListRules;
 import dev.insitu.lab.traffic.RandomPairs;
 import dev.insitu.lab.traffic.RandomRules;
+import dev.insitu.lab.traffic.RandomSettled;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.PartitionKey;
@@ -34,6 +35,7 @@ final class Workload {
   private final boolean hasCrowd;
   private final boolean withJoins;
   private final boolean withLongWindows;
+  private final boolean withSettle;
 
   /** The mean time between batches, over all sites. */
   final long gapMs;
@@ -45,7 +47,9 @@ final class Workload {
       boolean extended,
       boolean withLists,
       boolean withJoins,
-      boolean withLongWindows) {
+      boolean withLongWindows,
+      boolean withSettle) {
+    this.withSettle = withSettle;
     this.withJoins = withJoins;
     this.withLongWindows = withLongWindows;
     this.random = random;
@@ -82,11 +86,15 @@ final class Workload {
   String ruleText(String name) {
     boolean isJoin = withJoins && random.nextInt(withLongWindows ? 2 : 5) > 0;
     String text =
-        isJoin
-            ? RandomJoins.ruleText(source, name)
-            : withJoins && random.nextInt(3) == 0
-                ? RandomPairs.ruleText(source, name)
-                : textOnOneStream(name);
+        withSettle && random.nextInt(5) > 0
+            ? random.nextInt(3) == 0
+                ? RandomJoins.ruleText(source, () -> settledText(name))
+                : settledText(name)
+            : isJoin
+                ? RandomJoins.ruleText(source, name)
+                : withJoins && random.nextInt(3) == 0
+                    ? RandomPairs.ruleText(source, name)
+                    : textOnOneStream(name);
     // The checker would take too long over one key that has all events of hours.
     if (!withLongWindows || random.nextInt(5) == 0 || !text.contains("PARTITION BY")) {
       return text;
@@ -96,6 +104,10 @@ final class Workload {
             ? random.nextInt(1, 32) + " DAYS"
             : random.nextInt(61, 200) + " MINUTES";
     return text.replaceFirst("WITHIN \\d+ MILLISECONDS", "WITHIN " + window);
+  }
+
+  private String settledText(String name) {
+    return RandomSettled.ruleText((RandomExtendedRules) source, name);
   }
 
   /** Whether the next batch goes to the second stream. */

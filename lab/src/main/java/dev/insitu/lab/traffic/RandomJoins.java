@@ -7,6 +7,7 @@ import dev.insitu.rules.Script;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 
 /**
@@ -38,8 +39,13 @@ public final class RandomJoins {
   }
 
   public static String ruleText(RandomRules source, String name) {
+    return ruleText(source, () -> source.ruleText(name));
+  }
+
+  /** The same, out of other rules on the source's stream. */
+  public static String ruleText(RandomRules source, Supplier<String> onOneStream) {
     while (true) {
-      String text = source.ruleText(name);
+      String text = onOneStream.get();
       if (text.contains("PATTERN") && !text.substring(0, text.indexOf("WITHIN")).contains("LIST")) {
         String joined =
             DEFINITION

@@ -49,7 +49,7 @@ class EngineEvaluatorTest extends EvaluatorProperties {
     assertThat(Script.parseRule(rule.text(), rule.stream().sources())).isEqualTo(rule);
   }
 
-  private static Event keepOnly(BitSet columns, Event event) {
+  static Event keepOnly(BitSet columns, Event event) {
     List<Value> values =
         IntStream.range(0, event.values().size())
             .mapToObj(column -> columns.get(column) ? event.values().get(column) : Value.ABSENT)

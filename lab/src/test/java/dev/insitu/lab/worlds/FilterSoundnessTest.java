@@ -143,7 +143,7 @@ class FilterSoundnessTest {
         .isGreaterThanOrEqualTo(1);
   }
 
-  private static Map<String, Double> weightsBySite(Filter filter, List<Event> events) {
+  static Map<String, Double> weightsBySite(Filter filter, List<Event> events) {
     return events.stream()
         .collect(
             Collectors.groupingBy(

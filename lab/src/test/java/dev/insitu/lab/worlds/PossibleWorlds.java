@@ -30,6 +30,8 @@ final class PossibleWorlds {
       predicates = List.of(having.where());
     } else if (rule.body() instanceof Rule.Compound compound) {
       predicates = List.of(compound.where());
+    } else if (rule.body() instanceof Rule.Judged judged) {
+      predicates = judged.exact().relevance();
     } else {
       List<Rule.Step> steps =
           rule.body() instanceof Rule.Sequence sequence
@@ -46,12 +48,17 @@ final class PossibleWorlds {
 
   static double probability(Rule rule, List<Event> events) {
     return probability(
-        rule, events.stream().map(event -> settle(rule, event)).toList(), new ArrayList<>());
+        rule.body() instanceof Rule.Judged judged
+            ? JudgedMeaning.of(rule, judged)
+            : world -> holds(rule, world),
+        events.stream().map(event -> settle(rule, event)).toList(),
+        new ArrayList<>());
   }
 
-  private static double probability(Rule rule, List<List<Settled>> ways, List<Event> world) {
+  private static double probability(
+      java.util.function.Predicate<List<Event>> rule, List<List<Settled>> ways, List<Event> world) {
     if (world.size() == ways.size()) {
-      return holds(rule, world) ? 1 : 0;
+      return rule.test(world) ? 1 : 0;
     }
     double total = 0;
     for (Settled way : ways.get(world.size())) {

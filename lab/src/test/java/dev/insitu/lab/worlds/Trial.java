@@ -5,6 +5,7 @@ import dev.insitu.lab.traffic.RandomJoins;
 import dev.insitu.lab.traffic.RandomListRules;
 import dev.insitu.lab.traffic.RandomPairs;
 import dev.insitu.lab.traffic.RandomRules;
+import dev.insitu.lab.traffic.RandomSettled;
 import dev.insitu.reference.Lists;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Rule;
@@ -14,6 +15,7 @@ import dev.insitu.rules.Value;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 
 /** A random rule and some events of one key, in time order and often at equal times. */
 record Trial(Rule rule, List<Event> events, SplittableRandom random) {
@@ -32,6 +34,25 @@ record Trial(Rule rule, List<Event> events, SplittableRandom random) {
         Math.floorMod(seed, 5) == 4
             ? RandomJoins.ruleText(rules, "r")
             : Math.floorMod(seed, 7) == 6 ? RandomPairs.ruleText(rules, "r") : rules.ruleText("r");
+    return of(text, rules, random, mostEvents);
+  }
+
+  /** The same with a rule that has SETTLE, or arithmetic on its aggregates. */
+  static Trial judged(long seed, int mostEvents) {
+    SplittableRandom random = new SplittableRandom(seed);
+    RandomExtendedRules rules =
+        random.nextInt(3) > 0
+            ? new RandomExtendedRules(random, SITES, 8, seed % 2 == 0)
+            : new RandomListRules(random, SITES, 8, seed % 2 == 0);
+    Supplier<String> text = () -> RandomSettled.ruleText(rules, "r");
+    return of(
+        random.nextInt(8) == 0 ? RandomJoins.ruleText(rules, text) : text.get(),
+        rules,
+        random,
+        mostEvents);
+  }
+
+  private static Trial of(String text, RandomRules rules, SplittableRandom random, int mostEvents) {
     Rule rule = Script.parse(RandomJoins.schemaText(rules) + text).rules().get(0);
     List<Event> events = new ArrayList<>();
     long time = 0;

@@ -22,7 +22,7 @@ public final class Summarizer {
   Summarizer(Rule rule) {
     this.rule = rule;
     this.totals = new ExpectedTotals(rule);
-    this.steps = new StepNames(rule);
+    this.steps = new StepNames(rule.envelope());
   }
 
   /** See {@link StepNames#of}. */

@@ -406,7 +406,10 @@ public final class LaneFilter {
     }
   }
 
-  /** The event that was saved first is sure to count in the alert. A pattern may need others. */
+  /**
+   * The event that was saved first is sure to count in the alert. A pattern may need others, and
+   * under SETTLE only the coordinator can tell which.
+   */
   private void exhibit(LaneRule rule, Request.Exhibit wanted) {
     KeyFilter filter = filterOf(wanted.key());
     List<SavedEvent> candidates =
@@ -418,9 +421,12 @@ public final class LaneFilter {
                     saved != null
                         && saved.event().time() == wanted.timeMs()
                         && rule.isRelevant(saved.event()))
-            .limit(rule.patternEvidence() == null ? 1 : MOST_STEP_CANDIDATES)
+            .limit(
+                rule.patternEvidence() == null && !rule.rule().settles() ? 1 : MOST_STEP_CANDIDATES)
             .toList();
-    candidates.stream().limit(1).forEach(saved -> filter.pushes().exhibit(rule, saved));
+    candidates.stream()
+        .limit(rule.rule().settles() ? MOST_STEP_CANDIDATES : 1)
+        .forEach(saved -> filter.pushes().exhibit(rule, saved));
     filter.pushes().exhibitSteps(rule, candidates);
   }
 
