@@ -118,6 +118,21 @@ class AnalystTest {
 
   @Test
   @Order(7)
+  void aCaseGoesFromItsAlertsToAVerdict() throws Exception {
+    try (Browser browser = signedIn()) {
+      CaseTour tour = new CaseTour(cluster, browser);
+      tour.goFromAnAlertToItsCase();
+      tour.keepADraftAndCommentOnceThoughTheAnswerIsLost();
+      tour.learnThatAColleagueWasFaster();
+      tour.barThePhoneWithOneClick();
+      tour.seeEachRulesPrecision();
+      tour.turnPagesAndExport();
+      tour.openACaseOnAPhone();
+    }
+  }
+
+  @Test
+  @Order(8)
   void deadMachinesShowAndTheWorkGoesOn() throws Exception {
     try (Browser browser = signedIn()) {
       // An investigation first asks a site's last member.
@@ -125,6 +140,7 @@ class AnalystTest {
       cluster.processes().kill("s1c");
       new StatusTour(cluster, browser).seeDeadMachines("c0", "s1c");
       new InvestigationTour(cluster, browser).workThroughAFailover();
+      new CaseTour(cluster, browser).workThroughAFailover();
     } finally {
       cluster.processes().start("c0");
       cluster.processes().start("s1c");

@@ -19,6 +19,12 @@ public enum Severity {
     return Stream.of(values()).filter(it -> it.name().equalsIgnoreCase(name)).findAny();
   }
 
+  /** From 1 for the least. It is stored. */
+  @SuppressWarnings("EnumOrdinal")
+  public int rank() {
+    return ordinal() + 1;
+  }
+
   /** As records and settings spell it. */
   public String label() {
     return name().toLowerCase(Locale.ROOT);

@@ -94,6 +94,8 @@ public interface CoordinatorApi extends NodeApi {
 
   ListsApi lists();
 
+  CasesApi cases();
+
   BacktestsApi backtests();
 
   /** Refuses a rule that names a site which the cluster lacks. */

@@ -1,10 +1,7 @@
 package dev.insitu.api.routes;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.http.Reply;
 import dev.insitu.api.http.Request;
@@ -19,7 +16,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Shows and changes lists on a coordinator. */
@@ -35,11 +31,6 @@ final class ListRoutes {
 
   private static final String BODY =
       "the body is empty, or a JSON object with reason, and with expires_at or expires_in";
-
-  private static final ObjectMapper STRICT =
-      new ObjectMapper()
-          .enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION)
-          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
 
   private final CoordinatorApi coordinator;
 
@@ -115,7 +106,7 @@ final class ListRoutes {
   private CompletableFuture<Reply> add(Request request) {
     ListEntry.Builder entry = ListEntry.newBuilder().setText(entryOf(request)).setPresent(true);
     OptionalLong lifeMs = OptionalLong.empty();
-    for (Map.Entry<String, JsonNode> field : fieldsOf(request)) {
+    for (Map.Entry<String, JsonNode> field : JsonBody.fieldsOf(request, BODY)) {
       if (field.getValue().isNull()) {
         continue;
       }
@@ -151,18 +142,6 @@ final class ListRoutes {
               throw Problem.badRequest(reason);
             });
     return text;
-  }
-
-  private static Set<Map.Entry<String, JsonNode>> fieldsOf(Request request) {
-    try {
-      JsonNode body = STRICT.readTree(request.body());
-      if (body.isObject() || body.isMissingNode()) {
-        return body.properties();
-      }
-    } catch (IOException malformed) {
-      throw Problem.badRequest(BODY);
-    }
-    throw Problem.badRequest(BODY);
   }
 
   private static String reason(JsonNode value) {

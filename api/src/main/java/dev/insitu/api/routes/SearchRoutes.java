@@ -1,9 +1,6 @@
 package dev.insitu.api.routes;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.core.JsonGenerator;
-import dev.insitu.api.csv.Csv;
 import dev.insitu.api.csv.RecordCsv;
 import dev.insitu.api.http.Reply;
 import dev.insitu.api.http.Request;
@@ -19,6 +16,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** Searches all retained records, newest first, and counts the alerts for charts. */
 final class SearchRoutes {
@@ -43,10 +41,9 @@ final class SearchRoutes {
 
   private CompletableFuture<Reply> search(Request request) {
     long before = request.number("before", Long.MAX_VALUE);
-    boolean csv = request.header("Accept").orElse("").contains("text/csv");
     return coordinator
         .newestRecords(filterOf(request), before, request.limit(USUAL_PAGE, MAX_PAGE))
-        .thenApply(page -> csv ? csv(page, before == Long.MAX_VALUE) : json(page));
+        .thenApply(page -> CsvPage.isWanted(request) ? csv(request, page) : json(page));
   }
 
   private Reply json(OlderPage page) {
@@ -65,15 +62,11 @@ final class SearchRoutes {
         });
   }
 
-  /** Only the first page has the heading, so that the pages together are one file. */
-  private Reply csv(OlderPage page, boolean isFirst) {
-    StringBuilder text = new StringBuilder(isFirst ? Csv.heading(RecordCsv.COLUMNS) : "");
-    page.items()
-        .forEach(item -> text.append(RecordCsv.row(recordJson.tree(item.offset(), item.record()))));
-    Map<String, String> headers =
-        next(page).isEmpty() ? Map.of() : Map.of("Next", Long.toString(next(page).getAsLong()));
-    return new Reply.Whole(
-        200, "text/csv; charset=utf-8", text.toString().getBytes(UTF_8), headers);
+  private Reply csv(Request request, OlderPage page) {
+    Stream<String> rows =
+        page.items().stream()
+            .map(item -> RecordCsv.row(recordJson.tree(item.offset(), item.record())));
+    return CsvPage.of(request, RecordCsv.COLUMNS, rows, next(page));
   }
 
   private static OptionalLong next(OlderPage page) {

@@ -5,6 +5,7 @@ import { backtest, forgetBacktest, isTried, noteText, startBacktests } from "./b
 import { button, byId, html, remember, show } from "./dom.js";
 import { drafts } from "./drafts.js";
 import { amount, dateTime, duration } from "./format.js";
+import { precisionOf } from "./precision.js";
 import { onRules, pathOf, ruleRow, sentEvents } from "./rules.js";
 import { allShadows, shadowOf, showVersions, startVersions } from "./versions.js";
 
@@ -75,6 +76,7 @@ function showList() {
   showVersions(name, listed(name));
   show(byId("rule-list"), [...rules, ...allShadows().filter((shadow) => !listed(shadow.name))].map((rule) => {
     const row = ruleRow(rule, address("#rules", { name: rule.name }),
+      !rule.shadow && precisionOf(rule.name),
       sentEvents(rule),
       workMs.has(rule.name) && `has taken ${duration(workMs.get(rule.name))} of the coordinators' time`,
       !rule.shadow && shadowOf(rule.name) && "has a shadow",

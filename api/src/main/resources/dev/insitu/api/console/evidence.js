@@ -47,6 +47,7 @@ function heading(alert, window) {
         link("investigate", { ...window, value: alert.key }, "All events of this window"),
       ],
       link("search", { key: alert.key }, "Its other alerts"),
+      !alert.shadow && link("cases", { key: alert.key, status: "all" }, "Its cases"),
       link("alert", { offset: alert.offset, shadow: alert.shadow }, "Link to this alert")),
   ];
 }

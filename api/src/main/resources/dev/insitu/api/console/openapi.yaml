@@ -468,6 +468,143 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/List"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/cases:
+    get:
+      summary: Cases, newest first
+      tags: [coordinator]
+      security: [{token: [read]}]
+      parameters:
+        - {name: status, in: query, schema: {type: string}, description: "open, fraud or false_alarm, or several with commas."}
+        - {name: key, in: query, schema: {type: string}}
+        - {name: rule, in: query, schema: {type: string}, description: Only cases with an alert of this rule.}
+        - {name: assignee, in: query, schema: {type: string}}
+        - {name: unassigned, in: query, schema: {type: boolean}}
+        - {name: min_severity, in: query, schema: {enum: [low, medium, high, critical]}}
+        - {name: before, in: query, schema: {type: integer}}
+        - {$ref: "#/components/parameters/limit"}
+      responses:
+        "200":
+          description: A page, which may be short before the end. As CSV, its next is in the Next header.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [cases]
+                properties:
+                  cases: {type: array, items: {$ref: "#/components/schemas/Case"}}
+                  next: {type: integer, description: "Pass it as before to go on. It is left out at the end."}
+            text/csv: {}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      summary: Open a case for a key, or get its open one
+      tags: [coordinator]
+      security: [{token: [administer]}]
+      parameters:
+        - {$ref: "#/components/parameters/case_call"}
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [key]
+              properties: {key: {type: string}, comment: {type: string, maxLength: 4000}}
+      responses:
+        "200": {$ref: "#/components/responses/Case"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/cases/{case}:
+    parameters:
+      - {name: case, in: path, required: true, schema: {type: integer}}
+    get:
+      summary: One case
+      tags: [coordinator]
+      security: [{token: [read]}]
+      responses:
+        "200": {$ref: "#/components/responses/Case"}
+        default: {$ref: "#/components/responses/Problem"}
+    patch:
+      summary: Assign, comment on, close or reopen a case
+      tags: [coordinator]
+      security: [{token: [administer]}]
+      parameters:
+        - {$ref: "#/components/parameters/case_call"}
+        - {name: If-Match, in: header, schema: {type: string}, description: "The case's ETag, or *. Without it, a change that would replace a verdict or another's assignment gets 409."}
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                status: {enum: [open, fraud, false_alarm]}
+                assignee: {type: [string, "null"], maxLength: 200}
+                comment: {type: string, maxLength: 4000}
+      responses:
+        "200": {$ref: "#/components/responses/Case"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/cases/{case}/alerts:
+    parameters:
+      - {name: case, in: path, required: true, schema: {type: integer}}
+    get:
+      summary: A case's alerts, by their window ends, newest first
+      tags: [coordinator]
+      security: [{token: [read]}]
+      parameters:
+        - {name: before, in: query, schema: {type: integer}}
+        - {$ref: "#/components/parameters/limit"}
+      responses:
+        "200":
+          description: A page.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [alerts]
+                properties:
+                  alerts: {type: array, items: {$ref: "#/components/schemas/CaseAlert"}}
+                  next: {type: integer, description: "Pass it as before to go on. It is left out at the end."}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/cases/{case}/history:
+    parameters:
+      - {name: case, in: path, required: true, schema: {type: integer}}
+    get:
+      summary: What was done to a case, oldest first
+      tags: [coordinator]
+      security: [{token: [read]}]
+      parameters:
+        - {name: after, in: query, schema: {type: integer}}
+        - {$ref: "#/components/parameters/limit"}
+      responses:
+        "200":
+          description: A page.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [history]
+                properties:
+                  history: {type: array, items: {$ref: "#/components/schemas/CaseEdit"}}
+                  next: {type: integer, description: "Pass it as after to go on. It is left out at the end."}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/cases/{case}/lists/{name}:
+    parameters:
+      - {name: case, in: path, required: true, schema: {type: integer}}
+      - {$ref: "#/components/parameters/name"}
+    put:
+      summary: Put a case's key on a list
+      tags: [coordinator]
+      security: [{token: [administer]}]
+      parameters:
+        - {$ref: "#/components/parameters/case_call"}
+      responses:
+        "200": {$ref: "#/components/responses/Case"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/precision:
+    get:
+      summary: How many cases there are of each status, in all and for each rule
+      tags: [coordinator]
+      security: [{token: [read]}]
+      responses:
+        "200": {description: The counts., content: {application/json: {schema: {$ref: "#/components/schemas/CaseTally"}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/explain:
     post:
       summary: Check a rule and derive its filter, changing nothing
@@ -582,6 +719,7 @@ components:
     until: {name: until, in: query, schema: {type: integer}, description: Only windows that end at or before this epoch millisecond.}
     min_probability: {name: min_probability, in: query, schema: {type: number, minimum: 0, maximum: 1}}
     max_probability: {name: max_probability, in: query, schema: {type: number, minimum: 0, maximum: 1}}
+    case_call: {name: Idempotency-Key, in: header, schema: {type: string}, description: "A repeat by the same user has no effect, and gets 422 if its body differs."}
   requestBodies:
     Rule: {description: One CREATE RULE statement., required: true, content: {text/plain: {}}}
   responses:
@@ -596,6 +734,9 @@ components:
     Backtest:
       description: The backtest as it stands.
       content: {application/json: {schema: {$ref: "#/components/schemas/Backtest"}}}
+    Case:
+      description: The case as it now is.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Case"}}}
     List:
       description: The list as it now is.
       content: {application/json: {schema: {$ref: "#/components/schemas/List"}}}
@@ -628,6 +769,51 @@ components:
               hint: {type: string}
               current: {type: string}
   schemas:
+    Case:
+      type: object
+      required: [id, key, status, assignee, etag, opened_at, alerts, rules]
+      properties:
+        id: {type: integer}
+        key: {type: string}
+        status: {enum: [open, fraud, false_alarm]}
+        assignee: {type: [string, "null"]}
+        etag: {type: string, description: It changes with the status and the assignee.}
+        opened_at: {type: integer}
+        edited_at: {type: integer}
+        alerts: {type: integer}
+        rules: {type: array, items: {type: object, properties: {name: {type: string}, alerts: {type: integer}}}}
+        last_end: {type: integer, description: The latest window end among its alerts.}
+        probability: {type: number, description: The highest among its alerts.}
+        severity: {enum: [low, medium, high, critical], description: The highest among its alerts.}
+    CaseAlert:
+      type: object
+      required: [rule, version, end, probability]
+      properties:
+        rule: {type: string}
+        version: {type: integer}
+        end: {type: integer}
+        probability: {type: number}
+        offset: {type: integer, description: "Of the alert or its last revision, unless the log no longer has that."}
+    CaseEdit:
+      type: object
+      required: [at, by]
+      properties:
+        at: {type: integer}
+        by: {type: string}
+        status: {enum: [open, fraud, false_alarm]}
+        assignee: {type: [string, "null"]}
+        comment: {type: string}
+        list: {type: string, description: The list that the key was put on.}
+    CaseTally:
+      type: object
+      required: [open, fraud, false_alarm, precision]
+      properties:
+        name: {type: string}
+        open: {type: integer}
+        fraud: {type: integer}
+        false_alarm: {type: integer}
+        precision: {type: [number, "null"], description: The share of the closed cases that were fraud.}
+        rules: {type: array, items: {$ref: "#/components/schemas/CaseTally"}}
     Backtest:
       type: object
       required: [id, rule, status, percent, elapsed_ms, since, until, as_of]

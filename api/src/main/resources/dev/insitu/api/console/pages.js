@@ -4,6 +4,8 @@
 // `start(main, { streams })` is called once after the sign-in, with the page's own element.
 // `open(params)` is called whenever the address leads to the page.
 
+import { casePage } from "./case.js";
+import { casesPage } from "./cases.js";
 import { alertPage } from "./evidence.js";
 import { investigatePage } from "./investigate.js";
 import { listsPage } from "./lists.js";
@@ -11,4 +13,4 @@ import { rulesPage } from "./editor.js";
 import { searchPage } from "./search.js";
 import { watchPage } from "./watch.js";
 
-export const pages = [watchPage, searchPage, alertPage, investigatePage, rulesPage, listsPage];
+export const pages = [watchPage, casesPage, casePage, searchPage, alertPage, investigatePage, rulesPage, listsPage];

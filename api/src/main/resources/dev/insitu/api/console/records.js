@@ -14,6 +14,14 @@ export const recordRow = (record, beside, open) =>
 /** Of an alert or a rule. */
 export const severityOf = ({ severity }) => Boolean(severity) && [" ", span(`severity ${severity}`, severity)];
 
+/** For a link's click. Where `beside` is in sight, a plain one opens the link's subject there. */
+export const openBeside = (beside, open) => (event) => {
+  if (beside?.checkVisibility() && !(event.ctrlKey || event.metaKey || event.shiftKey)) {
+    event.preventDefault();
+    open();
+  }
+};
+
 export function markRow(list, offset) {
   for (const row of list.querySelectorAll("a.row")) row.ariaCurrent = row.dataset.offset === String(offset) || null;
 }
@@ -24,12 +32,7 @@ function alertRow(alert, beside, open) {
     alert.type === "revision" && "revises an earlier alert",
     alert.unheard.length > 0 && `without ${some(alert.unheard)}`,
   ].filter(Boolean);
-  const onclick = (event) => {
-    if (beside?.checkVisibility() && !(event.ctrlKey || event.metaKey || event.shiftKey)) {
-      event.preventDefault();
-      open(alert.offset);
-    }
-  };
+  const onclick = openBeside(beside, () => open(alert.offset));
   return html(
     "a",
     { class: "row", href: address("#alert", { offset: alert.offset, shadow: alert.shadow }), "data-offset": alert.offset, onclick },

@@ -1,8 +1,9 @@
 // Searches all retained alerts, charts them by rule, and exports them.
 
-import { address, exchange, get, patiently } from "./api.js";
+import { address, get } from "./api.js";
 import { byId, go, html, link, remember, show, span, svg } from "./dom.js";
 import { showEvidence } from "./evidence.js";
+import { exportAll } from "./export.js";
 import { amount, count, dateTime, duration } from "./format.js";
 import { fillForm, onSubmit, paramsOf } from "./forms.js";
 import { load, unload } from "./loading.js";
@@ -11,9 +12,6 @@ import { onRules } from "./rules.js";
 
 const PAGE = 50;
 const CHARTS_AT_FIRST = 6;
-const EXPORT_PAGE = 1000;
-// A spreadsheet has room for about so many rows.
-const MOST_EXPORT_PAGES = 1000;
 
 const form = byId("search-form");
 const evidence = byId("found-evidence");
@@ -24,7 +22,7 @@ export const searchPage = {
   title: "Search",
   start() {
     onSubmit(form, (given) => go("search", given));
-    byId("export").addEventListener("click", exportAll);
+    byId("export").addEventListener("click", () => exportAll("v1/alerts/search", filters, "alerts.csv", byId("export"), byId("export-state")));
     onRules((rules) => show(byId("rule-names"), rules.map(({ name }) => html("option", { value: name }))));
   },
   open(params) {
@@ -86,29 +84,4 @@ function chart(asked, { since, period_ms: periodMs }, rule) {
     html("p", {}, link("search", { ...asked, rule: rule.name }, rule.name),
       span("note", `${amount(rule.total)}, at most ${amount(most)} a bar`)),
     svg("svg", { viewBox: `0 0 ${rule.counts.length} 1`, preserveAspectRatio: "none", role: "img", "aria-label": `Alerts of ${rule.name}` }, bars));
-}
-
-async function exportAll() {
-  const [asked, state] = [filters, byId("export-state")];
-  // Reading an answer as text drops the mark that tells a spreadsheet of UTF-8.
-  const parts = ["\uFEFF"];
-  let before;
-  byId("export").disabled = true;
-  try {
-    do {
-      const path = address("v1/alerts/search", { ...asked, before, limit: EXPORT_PAGE });
-      const { text, headers } = await patiently(() => exchange("GET", path, undefined, undefined, { Accept: "text/csv" }));
-      parts.push(new Blob([text]));
-      before = headers.get("Next");
-      show(state, `exporting, page ${amount(parts.length - 1)}`);
-    } while (before !== null && parts.length <= MOST_EXPORT_PAGES);
-    const href = URL.createObjectURL(new Blob(parts, { type: "text/csv" }));
-    html("a", { href, download: "alerts.csv" }).click();
-    setTimeout(() => URL.revokeObjectURL(href), 60_000);
-    show(state, before !== null && span("bad", `Only the records from offset ${before} on fit in one file.`));
-  } catch (problem) {
-    show(state, span("bad", `Nothing was exported: ${problem.detail}.`));
-  } finally {
-    byId("export").disabled = false;
-  }
 }

@@ -7,6 +7,8 @@ import dev.insitu.api.console.Explanation;
 import dev.insitu.api.console.OverviewCollector;
 import dev.insitu.api.health.HealthCollector;
 import dev.insitu.api.http.Problem;
+import dev.insitu.api.routes.CoordinatorApi.Asked;
+import dev.insitu.api.routes.CoordinatorApi.Deletion;
 import dev.insitu.coordinator.alerts.AlertCounts;
 import dev.insitu.coordinator.alerts.AlertFilter;
 import dev.insitu.coordinator.alerts.AlertPage;
@@ -81,6 +83,11 @@ public class FakeCoordinator extends FakeNode implements CoordinatorApi {
       }
     }
     return new AlertPage(items, offset);
+  }
+
+  @Override
+  public CasesApi cases() {
+    return new FakeCases();
   }
 
   @Override

@@ -37,7 +37,9 @@ class OpenApiTest {
           "{offset}",
           "0",
           "{id}",
-          "try");
+          "try",
+          "{case}",
+          "1");
 
   private final FakeCoordinator coordinator = new FakeCoordinator();
   private final Map<String, HttpServer> servers;

@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.alerts;
 
+import dev.insitu.coordinator.cases.CaseHandler;
 import dev.insitu.coordinator.catalog.CatalogState;
 import dev.insitu.coordinator.gaps.GapHandler;
 import dev.insitu.coordinator.gaps.SettledBeats;
@@ -41,6 +42,7 @@ public final class AlertHandler implements StateHandler {
   private final HeardHandler heard;
   private final GapHandler gaps;
   private final SentLog sent;
+  private final CaseHandler cases;
   private final AlertedEndsIndex alerted;
   private final UnrevisedAlerts unrevised;
   private final CountedEvents counted;
@@ -54,7 +56,8 @@ public final class AlertHandler implements StateHandler {
       SettledBeats settled,
       HeardHandler heard,
       GapHandler gaps,
-      SentLog sent) {
+      SentLog sent,
+      CaseHandler cases) {
     this.topology = topology;
     this.store = store;
     this.records = records;
@@ -64,6 +67,7 @@ public final class AlertHandler implements StateHandler {
     this.heard = heard;
     this.gaps = gaps;
     this.sent = sent;
+    this.cases = cases;
     alerted = new AlertedEndsIndex(store);
     unrevised = new UnrevisedAlerts(store);
     counted = new CountedEvents(store);
@@ -173,6 +177,7 @@ public final class AlertHandler implements StateHandler {
       unrevised.add(batch, records.written(), alert);
     }
     sent.format8().onPublished(records.written(), alert);
+    cases.file(batch, records.written(), alert);
     catalog.rulebook().noteAlerted(batch, alert);
     records.append(batch, alert);
     // A revision may be as of a beat that only its returning site has closed.

@@ -282,6 +282,11 @@ public final class RecordLog {
     return written.next;
   }
 
+  /** The offset to which the log has last jumped after a loss, or 0. Only for the writer. */
+  public long lastJump() {
+    return written.skipped.end();
+  }
+
   /** Shows readers what has been appended. Call it once the store has the batch. */
   public void publish() {
     visible = written;

@@ -6,6 +6,7 @@ import dev.insitu.coordinator.alerts.AlertHandler;
 import dev.insitu.coordinator.alerts.AlertedEnds;
 import dev.insitu.coordinator.alerts.RecordLog;
 import dev.insitu.coordinator.alerts.WebhookHandler;
+import dev.insitu.coordinator.cases.CaseHandler;
 import dev.insitu.coordinator.catalog.CatalogHandler;
 import dev.insitu.coordinator.catalog.CatalogState;
 import dev.insitu.coordinator.catalog.RuleSet;
@@ -68,6 +69,7 @@ public final class AlertLogStateMachine {
   private final PendingRows pending;
   private final SentLog sent;
   private final AlertHandler alerts;
+  private final CaseHandler cases;
   private final CheckpointHandler checkpoints;
   private final WebhookHandler webhook;
 
@@ -89,8 +91,11 @@ public final class AlertLogStateMachine {
     losses = add(new LossHandler(maps, records, catalog, settled, gaps, this::appliedIndex));
     pending = add(new PendingRows(store));
     sent = new SentLog(store, records, catalog, this::appliedIndex);
+    cases = add(new CaseHandler(store, maps, records, catalog));
     alerts =
-        add(new AlertHandler(topology, store, records, catalog, sites, settled, heard, gaps, sent));
+        add(
+            new AlertHandler(
+                topology, store, records, catalog, sites, settled, heard, gaps, sent, cases));
     rules = add(new CatalogHandler(maps, catalog, sites, heard, gaps));
     // It loads after the catalog, whose level it reads.
     add(sent);
@@ -200,6 +205,10 @@ public final class AlertLogStateMachine {
 
   public Command.Posted postedTo(String name) {
     return webhook.postedTo(name);
+  }
+
+  public CaseHandler cases() {
+    return cases;
   }
 
   // Streams and rules.

@@ -10,7 +10,10 @@ import dev.insitu.api.http.HttpServer;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.routes.Api;
 import dev.insitu.api.routes.BacktestsApi;
+import dev.insitu.api.routes.CasesApi;
 import dev.insitu.api.routes.CoordinatorApi;
+import dev.insitu.api.routes.CoordinatorApi.Asked;
+import dev.insitu.api.routes.CoordinatorApi.Deletion;
 import dev.insitu.api.routes.KeySpelling;
 import dev.insitu.api.routes.ListsApi;
 import dev.insitu.api.routes.Seen;
@@ -55,6 +58,7 @@ import dev.insitu.rules.Schema;
 import dev.insitu.rules.Severity;
 import dev.insitu.rules.Shadow;
 import dev.insitu.server.alertlog.AlertLogService;
+import dev.insitu.server.cases.CaseService;
 import dev.insitu.server.list.ListService;
 import dev.insitu.server.runtime.CoreThread;
 import dev.insitu.server.runtime.NodeMetrics;
@@ -93,6 +97,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   private final AlertLogService logService;
   private final RuleChanges ruleChanges;
   private final ListService lists;
+  private final CaseService cases;
   private final OverviewCollector overviews;
   private final InvestigationService investigations;
   private final BacktestService backtests;
@@ -135,6 +140,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
     backtests = new BacktestService(runtime, () -> Set.copyOf(view().unheard()));
     ruleChanges = new RuleChanges(runtime, this::alertLog);
     lists = new ListService(runtime, this::alertLog);
+    cases = new CaseService(runtime, logService.state());
     CostMonitor costs =
         new CostMonitor(runtime.config().name(), runtime.metrics().registry(), LOG::warn);
     runtime
@@ -470,6 +476,11 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   @Override
   public void requireLevel(FeatureLevel level, String feature) {
     FeatureGate.require(catalog(), level, feature);
+  }
+
+  @Override
+  public CasesApi cases() {
+    return cases;
   }
 
   @Override

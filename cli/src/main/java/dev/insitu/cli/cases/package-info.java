@@ -1,0 +1,2 @@
+/** The commands for cases. */
+package dev.insitu.cli.cases;

@@ -1,0 +1,181 @@
+package dev.insitu.coordinator.cases;
+
+import static dev.insitu.coordinator.log.KeyValueStore.Table.STATE;
+
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import dev.insitu.coordinator.log.KeyValueStore;
+import dev.insitu.coordinator.log.Rows;
+import dev.insitu.protocol.codec.Protos;
+import dev.insitu.protocol.proto.Case;
+import dev.insitu.protocol.proto.CaseAlert;
+import dev.insitu.protocol.proto.CaseEdit;
+import dev.insitu.protocol.proto.CaseStatus;
+import dev.insitu.protocol.proto.EditCase;
+import dev.insitu.rules.KeyedHash;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * The rows of the cases in the store. Any thread may read them. Ids and window ends are inverted in
+ * the keys, so that a scan meets the newest first.
+ */
+public final class CaseRows {
+  private static final byte[] CASES = Rows.of("case/");
+  private static final byte[] ALERTS = Rows.of("case alert/");
+  private static final byte[] EDITS = Rows.of("case edit/");
+  private static final byte[] CALLS = Rows.of("case call/");
+  private static final byte[] INDEX = Rows.of("case index/");
+
+  /** Why an edit would have no effect. */
+  public enum Refusal {
+    NO_SUCH_CASE,
+    OTHER_VERSION,
+    /** It would replace a verdict or another's assignment that its author may not have seen. */
+    OVERRULES,
+    OTHER_OPEN_CASE
+  }
+
+  private final KeyValueStore store;
+
+  public CaseRows(KeyValueStore store) {
+    this.store = store;
+  }
+
+  static byte[] caseKey(long id) {
+    return Rows.of(CASES, id);
+  }
+
+  /** An alert and its revisions have the same. */
+  static byte[] alertKey(long id, CaseAlert alert) {
+    return Rows.of(ALERTS, id, ~alert.getEndMs(), KeyedHash.shared(alert.getRule()));
+  }
+
+  static byte[] firstAlertKey(long id) {
+    return Rows.of(ALERTS, id);
+  }
+
+  static byte[] editKey(long id, long atMs) {
+    return Rows.of(EDITS, id, atMs);
+  }
+
+  static byte[] callKey(long id, long call) {
+    return Rows.of(CALLS, id, call);
+  }
+
+  static byte[] indexKey(long term, long id) {
+    return Rows.of(INDEX, term, ~id);
+  }
+
+  public Optional<Case> find(long id) {
+    return get(Case.parser(), caseKey(id));
+  }
+
+  /** The case that the key's next alert joins. */
+  public Optional<Case> openCaseOf(String key) {
+    return idsUnder(CaseTerms.ofKey(CaseStatus.CASE_OPEN, key), Long.MAX_VALUE, Integer.MAX_VALUE)
+        .stream()
+        .flatMap(id -> find(id).stream())
+        .filter(found -> found.getKey().equals(key))
+        .findFirst();
+  }
+
+  /** The key's last thousand cases, newest first. */
+  public List<Case> casesOf(String key) {
+    return new CaseSearch(CaseSearch.ANY_STATUS, Set.of(key), null, null, 0)
+        .page(this, Long.MAX_VALUE, 1000)
+        .cases();
+  }
+
+  /** The first cases from an id on. */
+  public List<Case> from(long id, int limit) {
+    return first(Case.parser(), caseKey(id), caseKey(Long.MAX_VALUE), limit);
+  }
+
+  /** The highest ids below this one that have a term. */
+  List<Long> idsUnder(long term, long before, int limit) {
+    List<Long> ids = new ArrayList<>();
+    store.scan(
+        STATE,
+        indexKey(term, before - 1),
+        indexKey(term, -1),
+        (key, empty) -> ids.add(~Rows.number(key, 1)) && ids.size() < limit);
+    return ids;
+  }
+
+  Optional<CaseAlert> alertLike(long id, CaseAlert alert) {
+    return get(CaseAlert.parser(), alertKey(id, alert));
+  }
+
+  /**
+   * A case's last alerts that end before an instant, newest first. It goes past the limit for those
+   * that end with the last one.
+   */
+  public List<CaseAlert> alerts(long id, long beforeMs, int limit) {
+    List<CaseAlert> alerts = new ArrayList<>();
+    scan(
+        CaseAlert.parser(),
+        Rows.of(ALERTS, id, ~(beforeMs - 1)),
+        firstAlertKey(id + 1),
+        alert ->
+            (alerts.size() < limit || alerts.get(limit - 1).getEndMs() == alert.getEndMs())
+                && alerts.add(alert));
+    return alerts;
+  }
+
+  /** A case's first edits after an instant. */
+  public List<CaseEdit> edits(long id, long afterMs, int limit) {
+    return first(CaseEdit.parser(), editKey(id, afterMs + 1), Rows.of(EDITS, id + 1), limit);
+  }
+
+  /** The edit that a call has made. */
+  public Optional<CaseEdit> editOf(long id, long call) {
+    return Optional.ofNullable(store.get(STATE, callKey(id, call)))
+        .flatMap(atMs -> get(CaseEdit.parser(), editKey(id, Rows.number(atMs, 1))));
+  }
+
+  public Optional<Refusal> refusalOf(EditCase command) {
+    Case old = find(command.getId()).orElse(null);
+    if (old == null) {
+      return Optional.of(Refusal.NO_SUCH_CASE);
+    }
+    CaseEdit edit = command.getEdit();
+    boolean endsVerdict =
+        edit.hasStatus()
+            && old.getStatus() != CaseStatus.CASE_OPEN
+            && edit.getStatus() != old.getStatus();
+    boolean endsAssignment =
+        edit.hasAssignee()
+            && !old.getAssignee().isEmpty()
+            && !old.getAssignee().equals(edit.getAssignee())
+            && !old.getAssignee().equals(edit.getAuthor());
+    boolean reopens = endsVerdict && edit.getStatus() == CaseStatus.CASE_OPEN;
+    if (command.hasExpectedVersion() && command.getExpectedVersion() != old.getVersion()) {
+      return Optional.of(Refusal.OTHER_VERSION);
+    } else if ((endsAssignment || (endsVerdict && !reopens)) && !command.getOverrules()) {
+      return Optional.of(Refusal.OVERRULES);
+    }
+    return reopens
+        ? openCaseOf(old.getKey()).map(other -> Refusal.OTHER_OPEN_CASE)
+        : Optional.empty();
+  }
+
+  private <M extends MessageLite> Optional<M> get(Parser<M> parser, byte[] key) {
+    return Optional.ofNullable(store.get(STATE, key)).map(row -> Protos.parse(parser, row));
+  }
+
+  private <M extends MessageLite> List<M> first(
+      Parser<M> parser, byte[] from, byte[] until, int limit) {
+    List<M> rows = new ArrayList<>();
+    scan(parser, from, until, row -> rows.add(row) && rows.size() < limit);
+    return rows;
+  }
+
+  private <M extends MessageLite> void scan(
+      Parser<M> parser, byte[] from, byte[] until, Predicate<M> visitor) {
+    store.scan(STATE, from, until, (key, row) -> visitor.test(Protos.parse(parser, row)));
+  }
+}

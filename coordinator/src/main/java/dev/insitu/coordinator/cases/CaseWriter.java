@@ -1,0 +1,145 @@
+package dev.insitu.coordinator.cases;
+
+import static dev.insitu.coordinator.log.KeyValueStore.Table.STATE;
+
+import dev.insitu.coordinator.alerts.RecordLog;
+import dev.insitu.coordinator.log.KeyValueStore;
+import dev.insitu.coordinator.log.KeyValueStore.Batch;
+import dev.insitu.coordinator.log.Rows;
+import dev.insitu.coordinator.log.StateMap;
+import dev.insitu.coordinator.log.StateMaps;
+import dev.insitu.protocol.proto.Case;
+import dev.insitu.protocol.proto.CaseAlert;
+import dev.insitu.protocol.proto.CaseEdit;
+import dev.insitu.protocol.proto.CaseRule;
+import dev.insitu.protocol.proto.CaseStatus;
+import dev.insitu.protocol.proto.CaseTally;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Writes cases, and keeps their index and their tallies in step with them. */
+final class CaseWriter {
+  private static final byte[] NEXT_ID_ROW = Rows.of("next case");
+  private static final byte[] NOTHING = {};
+
+  /** Deleted ranges slow every scan of the store, so fewer alerts are deleted one by one. */
+  private static final int LEAST_ALERTS_OF_A_RANGE = 256;
+
+  private final KeyValueStore store;
+  private final CaseRows rows;
+  private final RecordLog records;
+  private final StateMap<CaseTally> tallies;
+  private long nextId;
+
+  CaseWriter(KeyValueStore store, StateMaps maps, RecordLog records) {
+    this.store = store;
+    this.records = records;
+    rows = new CaseRows(store);
+    tallies = maps.ofRows("case tally", CaseTally.parser());
+  }
+
+  void load() {
+    byte[] row = store.get(STATE, NEXT_ID_ROW);
+    nextId = row == null ? 1 : Rows.number(row, 1);
+  }
+
+  Collection<CaseTally> tallies() {
+    return tallies.values();
+  }
+
+  /** After a loss, ids jump ahead with the offsets, so that no lost case's id is used again. */
+  long newId(Batch batch) {
+    long id = Math.max(nextId, records.lastJump());
+    reserveIds(batch, id);
+    return id;
+  }
+
+  void reserveIds(Batch batch, long through) {
+    nextId = Math.max(nextId, through + 1);
+    batch.put(STATE, NEXT_ID_ROW, Rows.of(nextId));
+  }
+
+  void put(Batch batch, @Nullable Case old, Case next) {
+    batch.put(STATE, CaseRows.caseKey(next.getId()), next.toByteArray());
+    reindex(batch, next.getId(), old == null ? Set.of() : CaseTerms.of(old), CaseTerms.of(next));
+    if (old == null) {
+      count(batch, next, 1);
+    } else if (old.getStatus() != next.getStatus() || old.getRulesCount() != next.getRulesCount()) {
+      count(batch, next, 1);
+      count(batch, old, -1);
+    }
+  }
+
+  /** Only for a case without edits. */
+  void delete(Batch batch, Case old) {
+    long id = old.getId();
+    batch.delete(STATE, CaseRows.caseKey(id));
+    reindex(batch, id, CaseTerms.of(old), Set.of());
+    count(batch, old, -1);
+    List<CaseAlert> alerts = rows.alerts(id, Long.MAX_VALUE, LEAST_ALERTS_OF_A_RANGE);
+    if (alerts.size() < LEAST_ALERTS_OF_A_RANGE) {
+      alerts.forEach(alert -> batch.delete(STATE, CaseRows.alertKey(id, alert)));
+    } else {
+      batch.deleteRange(STATE, CaseRows.firstAlertKey(id), CaseRows.firstAlertKey(id + 1));
+    }
+  }
+
+  /** Writes an alert's row, over any earlier one of its match. */
+  static void putAlert(Batch batch, Case.Builder into, CaseAlert alert) {
+    batch.put(STATE, CaseRows.alertKey(into.getId(), alert), alert.toByteArray());
+    into.setProbability(Math.max(into.getProbability(), alert.getProbability()))
+        .setLastEndMs(Math.max(into.getLastEndMs(), alert.getEndMs()))
+        .setLastOffset(Math.max(into.getLastOffset(), alert.getOffset()));
+  }
+
+  /** The same for a match that the case has not had. */
+  static void addAlert(Batch batch, Case.Builder into, CaseAlert alert) {
+    putAlert(batch, into, alert);
+    for (int i = 0; i < into.getRulesCount(); i++) {
+      CaseRule rule = into.getRules(i);
+      if (rule.getName().equals(alert.getRule())) {
+        into.setRules(i, rule.toBuilder().setAlerts(rule.getAlerts() + 1));
+        return;
+      }
+    }
+    into.addRules(CaseRule.newBuilder().setName(alert.getRule()).setAlerts(1));
+  }
+
+  static void putEdit(Batch batch, long id, CaseEdit edit) {
+    batch.put(STATE, CaseRows.editKey(id, edit.getAtMs()), edit.toByteArray());
+    batch.put(STATE, CaseRows.callKey(id, edit.getCall()), Rows.of(edit.getAtMs()));
+  }
+
+  private static void reindex(Batch batch, long id, Set<Long> before, Set<Long> after) {
+    for (long term : before) {
+      if (!after.contains(term)) {
+        batch.delete(STATE, CaseRows.indexKey(term, id));
+      }
+    }
+    for (long term : after) {
+      if (!before.contains(term)) {
+        batch.put(STATE, CaseRows.indexKey(term, id), NOTHING);
+      }
+    }
+  }
+
+  private void count(Batch batch, Case one, int change) {
+    count(batch, "", one.getStatus(), change);
+    one.getRulesList().forEach(rule -> count(batch, rule.getName(), one.getStatus(), change));
+  }
+
+  private void count(Batch batch, String rule, CaseStatus status, int change) {
+    CaseTally.Builder tally =
+        Objects.requireNonNullElse(tallies.get(rule), CaseTally.getDefaultInstance()).toBuilder()
+            .setRule(rule);
+    switch (status) {
+      case CASE_FRAUD -> tally.setFraud(tally.getFraud() + change);
+      case CASE_FALSE_ALARM -> tally.setFalseAlarm(tally.getFalseAlarm() + change);
+      default -> tally.setOpen(tally.getOpen() + change);
+    }
+    tallies.put(batch, rule, tally.build());
+  }
+}

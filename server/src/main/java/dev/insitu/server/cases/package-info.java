@@ -1,0 +1,2 @@
+/** Serves the cases of a running coordinator. */
+package dev.insitu.server.cases;
