@@ -1,5 +1,7 @@
 package dev.insitu.cli;
 
+import dev.insitu.cli.cases.CasesCommand;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.insitu.cli.alerts.AlertCommand;
@@ -17,6 +19,7 @@ import dev.insitu.cli.lab.RulebooksCommand;
 import dev.insitu.cli.lab.SimulateCommand;
 import dev.insitu.cli.lab.SweepCommand;
 import dev.insitu.cli.lab.TrafficCommand;
+import dev.insitu.cli.operations.AuditCommand;
 import dev.insitu.cli.operations.ClusterCommand;
 import dev.insitu.cli.operations.CoordinatorCommand;
 import dev.insitu.cli.operations.DeployCommand;
@@ -52,6 +55,7 @@ import picocli.CommandLine.ScopeType;
       AlertsCommand.class,
       AlertCommand.class,
       EventsCommand.class,
+      CasesCommand.class,
       SendCommand.class,
       RulesCommand.class,
       StreamsCommand.class,
@@ -63,6 +67,7 @@ import picocli.CommandLine.ScopeType;
       ReplaceCommand.class,
       SiteCommand.class,
       CoordinatorCommand.class,
+      AuditCommand.class,
       UpgradeCommand.class,
       ForceVoteCommand.class,
       ReferenceCommand.class,

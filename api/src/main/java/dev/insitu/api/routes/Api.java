@@ -37,6 +37,8 @@ public final class Api {
     routes.addAll(new ConsoleRoutes(coordinator).routes());
     routes.add(new NodesRoute(coordinator).route());
     routes.add(CostRoutes.of(coordinator));
+routes.add(CallerRoute.route());
+    routes.add(AuditRoutes.of(coordinator.audit()));
     routes.addAll(new UpgradeRoutes(coordinator).routes());
     return serve(settings, coordinator, routes);
   }

@@ -43,10 +43,10 @@ final class CaseEditRoutes {
 
   List<Route> routes() {
     return List.of(
-        new Route("POST", "/v1/cases", Route.Access.ADMINISTER, this::open),
-        new Route("PATCH", CaseRoutes.PATH, Route.Access.ADMINISTER, this::edit),
+        new Route("POST", "/v1/cases", Route.Access.CASES, this::open),
+        new Route("PATCH", CaseRoutes.PATH, Route.Access.CASES, this::edit),
         new Route(
-            "PUT", CaseRoutes.PATH + "/lists/{name}", Route.Access.ADMINISTER, this::putOnList));
+            "PUT", CaseRoutes.PATH + "/lists/{name}", Route.Access.RULES, this::putOnList));
   }
 
   private CompletableFuture<Reply> open(Request request) {
@@ -64,7 +64,7 @@ final class CaseEditRoutes {
     }
     return coordinator
         .cases()
-        .open(OpenCase.newBuilder().setKey(key).setEdit(edit).build())
+        .open(OpenCase.newBuilder().setKey(key).setEdit(edit).build(), request.caller())
         .thenApply(CaseRoutes::reply);
   }
 
@@ -91,7 +91,7 @@ final class CaseEditRoutes {
         .ifPresent(command::setExpectedVersion);
     return coordinator
         .cases()
-        .edit(command.setOverrules(tag.isPresent()).build())
+        .edit(command.setOverrules(tag.isPresent()).build(), request.caller())
         .thenApply(CaseRoutes::reply);
   }
 
@@ -111,8 +111,8 @@ final class CaseEditRoutes {
     return coordinator
         .cases()
         .find(id)
-        .thenCompose(found -> coordinator.lists().edit(list, entryFor(found), OptionalLong.empty()))
-        .thenCompose(listed -> coordinator.cases().edit(note))
+        .thenCompose(found -> coordinator.lists().edit(list, entryFor(found), OptionalLong.empty(), request.caller()))
+        .thenCompose(listed -> coordinator.cases().edit(note, request.caller()))
         .thenApply(CaseRoutes::reply);
   }
 
@@ -130,7 +130,7 @@ final class CaseEditRoutes {
   }
 
   private static CaseEdit.Builder editBy(Request request) {
-    String author = "administrator";
+    String author = request.caller().user();
     String call =
         request
             .header("Idempotency-Key")

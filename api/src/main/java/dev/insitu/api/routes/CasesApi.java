@@ -1,5 +1,7 @@
 package dev.insitu.api.routes;
 
+import dev.insitu.host.config.Caller;
+
 import dev.insitu.coordinator.cases.CaseRows;
 import dev.insitu.coordinator.cases.CaseSearch;
 import dev.insitu.protocol.proto.Case;
@@ -36,8 +38,8 @@ public interface CasesApi {
   CompletableFuture<List<CaseEdit>> edits(long id, long afterMs, int limit);
 
   /** Gives the key's open case, which may have been there already. */
-  CompletableFuture<Case> open(OpenCase open);
+  CompletableFuture<Case> open(OpenCase open, Caller by);
 
   /** Gives the case as it then is. */
-  CompletableFuture<Case> edit(EditCase edit);
+  CompletableFuture<Case> edit(EditCase edit, Caller by);
 }

@@ -119,22 +119,22 @@ function work(one, path, history, lists, complaint, showAgain) {
   const assignment = html("form", { class: "actions" },
     html("input", { name: "assignee", "aria-label": "Assigned to", placeholder: "nobody", maxlength: 200, autocapitalize: "off", value: one.assignee ?? "" }),
     html("button", {}, "Assign"),
-    one.assignee !== me.name && button("Take it", () => assign(me.name)));
+    one.assignee !== me.user && button("Take it", () => assign(me.user)));
   onSubmit(assignment, ({ assignee }) => assign(assignee.trim()));
 
+  const mayWork = me.rights.includes("cases");
   const area = html("div", {},
-    html("h3", {}, "Assigned to"), assignment,
+    html("h3", {}, "Assigned to"), mayWork ? assignment : html("p", {}, one.assignee ?? "nobody"),
     html("h3", {}, "History"), html("div", { "data-empty": "Nobody has worked on it yet." }, history.map(deed)),
-    problem, comment,
-    html("p", { class: "actions" },
+    problem,
+    mayWork && [comment, html("p", { class: "actions" },
       button("Comment", () => (comment.value.trim() ? withComment() : comment.focus())),
       one.status === "open" && [decide("Close as fraud", "fraud"), decide("Close as a false alarm", "false_alarm")],
       one.status !== "open" && decide("Reopen", "open"),
       one.status === "fraud" && decide("It was a false alarm", "false_alarm"),
-      one.status === "false_alarm" && decide("It was fraud", "fraud")),
-    html("h3", {}, "Put the key on a list"),
-    html("p", { class: "actions" },
+      one.status === "false_alarm" && decide("It was fraud", "fraud"))],
+    me.rights.includes("rules") && [html("h3", {}, "Put the key on a list"), html("p", { class: "actions" },
       lists.map(({ name }) => button(name, () => act(() => change("PUT", `${path}/lists/${name}`)))),
-      lists.length === 0 && link("lists", {}, "Create a list first")));
+      lists.length === 0 && link("lists", {}, "Create a list first"))]);
   return area;
 }

@@ -24,8 +24,8 @@ export const casesPage = {
     onSubmit(form, (given) => go("cases", given));
     byId("cases-export").addEventListener("click", () =>
       exportAll("v1/cases", queryOf(filters), "cases.csv", byId("cases-export"), byId("cases-export-state")));
-    byId("my-cases").href = address("#cases", { assignee: me.name });
-    show(byId("assignees"), [me.name, NOBODY].map((value) => html("option", { value })));
+    byId("my-cases").href = address("#cases", { assignee: me.user });
+    show(byId("assignees"), [me.user, NOBODY].map((value) => html("option", { value })));
     followPrecision();
   },
   open(params) {

@@ -1,5 +1,7 @@
 package dev.insitu.api.routes;
 
+import dev.insitu.host.config.Caller;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.insitu.coordinator.cases.CaseSearch;
@@ -64,12 +66,12 @@ final class FakeCases implements CasesApi {
   }
 
   @Override
-  public CompletableFuture<Case> open(OpenCase open) {
+  public CompletableFuture<Case> open(OpenCase open, Caller by) {
     return completedFuture(CASE);
   }
 
   @Override
-  public CompletableFuture<Case> edit(EditCase edit) {
+  public CompletableFuture<Case> edit(EditCase edit, Caller by) {
     return completedFuture(CASE);
   }
 }

@@ -1,5 +1,7 @@
 package dev.insitu.coordinator.cases;
 
+import dev.insitu.coordinator.audit.AuditTrail;
+
 import static dev.insitu.coordinator.log.KeyValueStore.Table.STATE;
 
 import dev.insitu.coordinator.alerts.RecordLog;
@@ -142,21 +144,19 @@ public final class CaseHandler implements StateHandler {
     CaseEdit edit = open.getEdit();
     if (rows.casesOf(open.getKey()).stream()
         .allMatch(old -> rows.editOf(old.getId(), edit.getCall()).isEmpty())) {
-      Case old = rows.openCaseOf(open.getKey()).orElse(null);
-      writer.put(
-          batch,
-          old,
-          edited(
-              batch,
-              old != null ? old : newCase(batch, open.getKey(), edit.getAtMs()).build(),
-              edit));
+      
+Case old = rows.openCaseOf(open.getKey()).orElse(null);
+      Case opened = old != null ? old : newCase(batch, open.getKey(), edit.getAtMs()).build();
+AuditTrail.add(batch, open.getAudit().toBuilder().setName(Long.toString(opened.getId())).build());
+writer.put(batch, old, edited(batch, opened, edit));
     }
   }
 
   private void edit(Batch batch, EditCase command) {
     if (rows.editOf(command.getId(), command.getEdit().getCall()).isEmpty()
         && rows.refusalOf(command).isEmpty()) {
-      Case old = rows.find(command.getId()).orElseThrow();
+      AuditTrail.add(batch, command.getAudit());
+Case old = rows.find(command.getId()).orElseThrow();
       writer.put(batch, old, edited(batch, old, command.getEdit()));
     }
   }

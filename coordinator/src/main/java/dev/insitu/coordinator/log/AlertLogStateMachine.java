@@ -7,6 +7,8 @@ import dev.insitu.coordinator.alerts.AlertedEnds;
 import dev.insitu.coordinator.alerts.RecordLog;
 import dev.insitu.coordinator.alerts.WebhookHandler;
 import dev.insitu.coordinator.cases.CaseHandler;
+import dev.insitu.coordinator.audit.AuditTrail;
+import dev.insitu.coordinator.audit.TokenFacts;
 import dev.insitu.coordinator.catalog.CatalogHandler;
 import dev.insitu.coordinator.catalog.CatalogState;
 import dev.insitu.coordinator.catalog.RuleSet;
@@ -72,6 +74,8 @@ public final class AlertLogStateMachine {
   private final CaseHandler cases;
   private final CheckpointHandler checkpoints;
   private final WebhookHandler webhook;
+  private final AuditTrail audit;
+  private final TokenFacts tokens;
 
   private volatile long appliedIndex;
 
@@ -102,6 +106,8 @@ public final class AlertLogStateMachine {
     lists = add(new ListHandler(store, maps, catalog, rules));
     checkpoints = add(new CheckpointHandler(maps, sites));
     webhook = add(new WebhookHandler(maps));
+    audit = add(new AuditTrail(store));
+    tokens = add(new TokenFacts(maps));
     add(new SiteHandler(topology, records, sites, settled, gaps, rules));
     add(new SettleHandler(settled, sent.format8(), gaps, rules, handlers));
     load();
@@ -208,7 +214,14 @@ public final class AlertLogStateMachine {
   }
 
   public CaseHandler cases() {
-    return cases;
+    return cases; }
+
+  public AuditTrail audit() {
+    return audit;
+  }
+
+  public TokenFacts tokens() {
+    return tokens;
   }
 
   // Streams and rules.

@@ -1,5 +1,11 @@
 package dev.insitu.server.cases;
 
+import dev.insitu.host.config.Caller;
+import dev.insitu.server.audit.AuditService;
+import java.util.LinkedHashMap;
+import dev.insitu.api.routes.Act;
+import java.util.Map;
+
 import dev.insitu.api.http.FeatureGate;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.routes.CaseJson;
@@ -34,11 +40,13 @@ public final class CaseService implements CasesApi {
 
   private final NodeRuntime runtime;
   private final AlertLogStateMachine state;
-  private final CaseRows rows;
+  private final AuditService audit;
+private final CaseRows rows;
   private final Executor readers =
       SideThreads.of("case-read", 2, 256, "too many calls for cases are waiting");
 
-  public CaseService(NodeRuntime runtime, AlertLogStateMachine state) {
+  public CaseService(NodeRuntime runtime, AlertLogStateMachine state, AuditService audit) {
+this.audit = audit;
     this.runtime = runtime;
     this.state = state;
     rows = state.cases().rows();
@@ -89,9 +97,9 @@ public final class CaseService implements CasesApi {
   }
 
   @Override
-  public CompletableFuture<Case> open(OpenCase open) {
+  public CompletableFuture<Case> open(OpenCase open, Caller by) {
     return change(
-        () -> CommandBody.newBuilder().setOpenCase(open.toBuilder().setEdit(dated(open.getEdit()))),
+        () -> CommandBody.newBuilder().setOpenCase(open.toBuilder().setEdit(dated(open.getEdit())).setAudit(audit.recordOf(new Act(by, Act.Kind.CASE, "", "open", open.getKey())))),
         () ->
             rows.casesOf(open.getKey()).stream()
                 .filter(one -> hasMade(one.getId(), open.getEdit()))
@@ -100,9 +108,9 @@ public final class CaseService implements CasesApi {
   }
 
   @Override
-  public CompletableFuture<Case> edit(EditCase edit) {
+  public CompletableFuture<Case> edit(EditCase edit, Caller by) {
     return change(
-        () -> CommandBody.newBuilder().setEditCase(edit.toBuilder().setEdit(dated(edit.getEdit()))),
+        () -> CommandBody.newBuilder().setEditCase(edit.toBuilder().setEdit(dated(edit.getEdit())).setAudit(audit.recordOf(actOf(edit, by)))),
         () -> {
           if (!hasMade(edit.getId(), edit.getEdit())) {
             throw refusalOf(edit);
@@ -111,7 +119,16 @@ public final class CaseService implements CasesApi {
         });
   }
 
-  private CaseEdit dated(CaseEdit edit) {
+  private static Act actOf(EditCase command, Caller by) {
+ CaseEdit edit = command.getEdit();
+ Map<String, String> details = new LinkedHashMap<>();
+ if (edit.hasStatus()) { details.put(edit.getStatus() == CaseStatus.CASE_OPEN ? "reopen" : "close", "status: " + CaseJson.word(edit.getStatus())); }
+ if (edit.hasAssignee()) { details.put("assign", "assignee: " + (edit.getAssignee().isEmpty() ? "nobody" : edit.getAssignee())); }
+ if (!edit.getList().isEmpty()) { details.put("list", "list: " + edit.getList()); }
+ return new Act(by, Act.Kind.CASE, Long.toString(command.getId()), details.keySet().stream().findFirst().orElse("comment"), String.join(", ", details.values()));
+}
+
+private CaseEdit dated(CaseEdit edit) {
     if (!runtime.clock().isSet()) {
       throw Problem.unavailable("this node does not know the time yet");
     }
