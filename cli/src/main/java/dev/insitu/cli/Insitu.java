@@ -1,11 +1,10 @@
 package dev.insitu.cli;
 
-import dev.insitu.cli.cases.CasesCommand;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.insitu.cli.alerts.AlertCommand;
 import dev.insitu.cli.alerts.AlertsCommand;
+import dev.insitu.cli.cases.CasesCommand;
 import dev.insitu.cli.events.EventsCommand;
 import dev.insitu.cli.events.SendCommand;
 import dev.insitu.cli.lab.BenchCommand;

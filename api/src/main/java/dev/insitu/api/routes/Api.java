@@ -37,7 +37,7 @@ public final class Api {
     routes.addAll(new ConsoleRoutes(coordinator).routes());
     routes.add(new NodesRoute(coordinator).route());
     routes.add(CostRoutes.of(coordinator));
-routes.add(CallerRoute.route());
+    routes.add(CallerRoute.route());
     routes.add(AuditRoutes.of(coordinator.audit()));
     routes.addAll(new UpgradeRoutes(coordinator).routes());
     return serve(settings, coordinator, routes);

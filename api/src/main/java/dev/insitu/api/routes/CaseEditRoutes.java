@@ -45,8 +45,7 @@ final class CaseEditRoutes {
     return List.of(
         new Route("POST", "/v1/cases", Route.Access.CASES, this::open),
         new Route("PATCH", CaseRoutes.PATH, Route.Access.CASES, this::edit),
-        new Route(
-            "PUT", CaseRoutes.PATH + "/lists/{name}", Route.Access.RULES, this::putOnList));
+        new Route("PUT", CaseRoutes.PATH + "/lists/{name}", Route.Access.RULES, this::putOnList));
   }
 
   private CompletableFuture<Reply> open(Request request) {
@@ -111,7 +110,11 @@ final class CaseEditRoutes {
     return coordinator
         .cases()
         .find(id)
-        .thenCompose(found -> coordinator.lists().edit(list, entryFor(found), OptionalLong.empty(), request.caller()))
+        .thenCompose(
+            found ->
+                coordinator
+                    .lists()
+                    .edit(list, entryFor(found), OptionalLong.empty(), request.caller()))
         .thenCompose(listed -> coordinator.cases().edit(note, request.caller()))
         .thenApply(CaseRoutes::reply);
   }

@@ -1,9 +1,8 @@
 package dev.insitu.api.routes;
 
-import dev.insitu.host.config.Caller;
-
 import dev.insitu.coordinator.cases.CaseRows;
 import dev.insitu.coordinator.cases.CaseSearch;
+import dev.insitu.host.config.Caller;
 import dev.insitu.protocol.proto.Case;
 import dev.insitu.protocol.proto.CaseAlert;
 import dev.insitu.protocol.proto.CaseEdit;

@@ -97,6 +97,7 @@ public interface CoordinatorApi extends NodeApi {
   ListsApi lists();
 
   CasesApi cases();
+
   AuditApi audit();
 
   BacktestsApi backtests();

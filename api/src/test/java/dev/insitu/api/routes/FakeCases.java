@@ -1,10 +1,9 @@
 package dev.insitu.api.routes;
 
-import dev.insitu.host.config.Caller;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.insitu.coordinator.cases.CaseSearch;
+import dev.insitu.host.config.Caller;
 import dev.insitu.protocol.proto.Case;
 import dev.insitu.protocol.proto.CaseAlert;
 import dev.insitu.protocol.proto.CaseEdit;

@@ -1,11 +1,10 @@
 package dev.insitu.coordinator.audit;
 
-import dev.insitu.coordinator.log.KeyValueStore.Batch;
-
 import static dev.insitu.coordinator.log.KeyValueStore.Table.STATE;
 
 import dev.insitu.coordinator.log.CommandRouter;
 import dev.insitu.coordinator.log.KeyValueStore;
+import dev.insitu.coordinator.log.KeyValueStore.Batch;
 import dev.insitu.coordinator.log.Rows;
 import dev.insitu.coordinator.log.StateHandler;
 import dev.insitu.protocol.codec.Protos;
@@ -47,12 +46,11 @@ public final class AuditTrail implements StateHandler {
 
   @Override
   public void register(CommandRouter router) {
-    router.on(
-        CommandBody.KindCase.AUDIT,
-        (batch, body) -> add(batch, body.getAudit())); }
+    router.on(CommandBody.KindCase.AUDIT, (batch, body) -> add(batch, body.getAudit()));
+  }
 
-public static void add(Batch batch, AuditRecord record) {
-          batch.put(STATE, row(record.getAtMs(), record.getSerial()), record.toByteArray());
+  public static void add(Batch batch, AuditRecord record) {
+    batch.put(STATE, row(record.getAtMs(), record.getSerial()), record.toByteArray());
   }
 
   public Page search(Search search) {

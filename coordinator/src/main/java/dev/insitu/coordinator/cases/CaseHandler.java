@@ -1,10 +1,9 @@
 package dev.insitu.coordinator.cases;
 
-import dev.insitu.coordinator.audit.AuditTrail;
-
 import static dev.insitu.coordinator.log.KeyValueStore.Table.STATE;
 
 import dev.insitu.coordinator.alerts.RecordLog;
+import dev.insitu.coordinator.audit.AuditTrail;
 import dev.insitu.coordinator.catalog.CatalogState;
 import dev.insitu.coordinator.log.CommandRouter;
 import dev.insitu.coordinator.log.KeyValueStore;
@@ -144,11 +143,12 @@ public final class CaseHandler implements StateHandler {
     CaseEdit edit = open.getEdit();
     if (rows.casesOf(open.getKey()).stream()
         .allMatch(old -> rows.editOf(old.getId(), edit.getCall()).isEmpty())) {
-      
-Case old = rows.openCaseOf(open.getKey()).orElse(null);
+
+      Case old = rows.openCaseOf(open.getKey()).orElse(null);
       Case opened = old != null ? old : newCase(batch, open.getKey(), edit.getAtMs()).build();
-AuditTrail.add(batch, open.getAudit().toBuilder().setName(Long.toString(opened.getId())).build());
-writer.put(batch, old, edited(batch, opened, edit));
+      AuditTrail.add(
+          batch, open.getAudit().toBuilder().setName(Long.toString(opened.getId())).build());
+      writer.put(batch, old, edited(batch, opened, edit));
     }
   }
 
@@ -156,7 +156,7 @@ writer.put(batch, old, edited(batch, opened, edit));
     if (rows.editOf(command.getId(), command.getEdit().getCall()).isEmpty()
         && rows.refusalOf(command).isEmpty()) {
       AuditTrail.add(batch, command.getAudit());
-Case old = rows.find(command.getId()).orElseThrow();
+      Case old = rows.find(command.getId()).orElseThrow();
       writer.put(batch, old, edited(batch, old, command.getEdit()));
     }
   }

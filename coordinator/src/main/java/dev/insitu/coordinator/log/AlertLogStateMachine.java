@@ -6,9 +6,9 @@ import dev.insitu.coordinator.alerts.AlertHandler;
 import dev.insitu.coordinator.alerts.AlertedEnds;
 import dev.insitu.coordinator.alerts.RecordLog;
 import dev.insitu.coordinator.alerts.WebhookHandler;
-import dev.insitu.coordinator.cases.CaseHandler;
 import dev.insitu.coordinator.audit.AuditTrail;
 import dev.insitu.coordinator.audit.TokenFacts;
+import dev.insitu.coordinator.cases.CaseHandler;
 import dev.insitu.coordinator.catalog.CatalogHandler;
 import dev.insitu.coordinator.catalog.CatalogState;
 import dev.insitu.coordinator.catalog.RuleSet;
@@ -214,7 +214,8 @@ public final class AlertLogStateMachine {
   }
 
   public CaseHandler cases() {
-    return cases; }
+    return cases;
+  }
 
   public AuditTrail audit() {
     return audit;

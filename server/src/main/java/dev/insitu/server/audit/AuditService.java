@@ -54,18 +54,18 @@ public final class AuditService implements AuditApi {
     return entry;
   }
 
-/** For a command that carries its own record. */
-public AuditRecord.Builder recordOf(Act act) {    return
-        AuditRecord.newBuilder()
-            .setAtMs(runtime.nowMs())
-            .setSerial(serial.incrementAndGet())
-            .setUser(act.by().user())
-            .setToken(act.by().token())
-            .setKind(act.kind().word())
-            .setName(act.name())
-            .setAction(act.action())
-            .setDetail(act.detail());
-}
+  /** For a command that carries its own record. */
+  public AuditRecord.Builder recordOf(Act act) {
+    return AuditRecord.newBuilder()
+        .setAtMs(runtime.nowMs())
+        .setSerial(serial.incrementAndGet())
+        .setUser(act.by().user())
+        .setToken(act.by().token())
+        .setKind(act.kind().word())
+        .setName(act.name())
+        .setAction(act.action())
+        .setDetail(act.detail());
+  }
 
   @Override
   public CompletableFuture<?> note(Act act) {

@@ -1,19 +1,15 @@
 package dev.insitu.server.cases;
 
-import dev.insitu.host.config.Caller;
-import dev.insitu.server.audit.AuditService;
-import java.util.LinkedHashMap;
-import dev.insitu.api.routes.Act;
-import java.util.Map;
-
 import dev.insitu.api.http.FeatureGate;
 import dev.insitu.api.http.Problem;
+import dev.insitu.api.routes.Act;
 import dev.insitu.api.routes.CaseJson;
 import dev.insitu.api.routes.CasesApi;
 import dev.insitu.api.routes.SideThreads;
 import dev.insitu.coordinator.cases.CaseRows;
 import dev.insitu.coordinator.cases.CaseSearch;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
+import dev.insitu.host.config.Caller;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
@@ -24,9 +20,12 @@ import dev.insitu.protocol.proto.CaseTally;
 import dev.insitu.protocol.proto.CommandBody;
 import dev.insitu.protocol.proto.EditCase;
 import dev.insitu.protocol.proto.OpenCase;
+import dev.insitu.server.audit.AuditService;
 import dev.insitu.server.runtime.NodeRuntime;
 import java.io.UncheckedIOException;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -41,12 +40,12 @@ public final class CaseService implements CasesApi {
   private final NodeRuntime runtime;
   private final AlertLogStateMachine state;
   private final AuditService audit;
-private final CaseRows rows;
+  private final CaseRows rows;
   private final Executor readers =
       SideThreads.of("case-read", 2, 256, "too many calls for cases are waiting");
 
   public CaseService(NodeRuntime runtime, AlertLogStateMachine state, AuditService audit) {
-this.audit = audit;
+    this.audit = audit;
     this.runtime = runtime;
     this.state = state;
     rows = state.cases().rows();
@@ -99,7 +98,13 @@ this.audit = audit;
   @Override
   public CompletableFuture<Case> open(OpenCase open, Caller by) {
     return change(
-        () -> CommandBody.newBuilder().setOpenCase(open.toBuilder().setEdit(dated(open.getEdit())).setAudit(audit.recordOf(new Act(by, Act.Kind.CASE, "", "open", open.getKey())))),
+        () ->
+            CommandBody.newBuilder()
+                .setOpenCase(
+                    open.toBuilder()
+                        .setEdit(dated(open.getEdit()))
+                        .setAudit(
+                            audit.recordOf(new Act(by, Act.Kind.CASE, "", "open", open.getKey())))),
         () ->
             rows.casesOf(open.getKey()).stream()
                 .filter(one -> hasMade(one.getId(), open.getEdit()))
@@ -110,7 +115,12 @@ this.audit = audit;
   @Override
   public CompletableFuture<Case> edit(EditCase edit, Caller by) {
     return change(
-        () -> CommandBody.newBuilder().setEditCase(edit.toBuilder().setEdit(dated(edit.getEdit())).setAudit(audit.recordOf(actOf(edit, by)))),
+        () ->
+            CommandBody.newBuilder()
+                .setEditCase(
+                    edit.toBuilder()
+                        .setEdit(dated(edit.getEdit()))
+                        .setAudit(audit.recordOf(actOf(edit, by)))),
         () -> {
           if (!hasMade(edit.getId(), edit.getEdit())) {
             throw refusalOf(edit);
@@ -120,15 +130,29 @@ this.audit = audit;
   }
 
   private static Act actOf(EditCase command, Caller by) {
- CaseEdit edit = command.getEdit();
- Map<String, String> details = new LinkedHashMap<>();
- if (edit.hasStatus()) { details.put(edit.getStatus() == CaseStatus.CASE_OPEN ? "reopen" : "close", "status: " + CaseJson.word(edit.getStatus())); }
- if (edit.hasAssignee()) { details.put("assign", "assignee: " + (edit.getAssignee().isEmpty() ? "nobody" : edit.getAssignee())); }
- if (!edit.getList().isEmpty()) { details.put("list", "list: " + edit.getList()); }
- return new Act(by, Act.Kind.CASE, Long.toString(command.getId()), details.keySet().stream().findFirst().orElse("comment"), String.join(", ", details.values()));
-}
+    CaseEdit edit = command.getEdit();
+    Map<String, String> details = new LinkedHashMap<>();
+    if (edit.hasStatus()) {
+      details.put(
+          edit.getStatus() == CaseStatus.CASE_OPEN ? "reopen" : "close",
+          "status: " + CaseJson.word(edit.getStatus()));
+    }
+    if (edit.hasAssignee()) {
+      details.put(
+          "assign", "assignee: " + (edit.getAssignee().isEmpty() ? "nobody" : edit.getAssignee()));
+    }
+    if (!edit.getList().isEmpty()) {
+      details.put("list", "list: " + edit.getList());
+    }
+    return new Act(
+        by,
+        Act.Kind.CASE,
+        Long.toString(command.getId()),
+        details.keySet().stream().findFirst().orElse("comment"),
+        String.join(", ", details.values()));
+  }
 
-private CaseEdit dated(CaseEdit edit) {
+  private CaseEdit dated(CaseEdit edit) {
     if (!runtime.clock().isSet()) {
       throw Problem.unavailable("this node does not know the time yet");
     }

@@ -60,8 +60,8 @@ import dev.insitu.rules.Schema;
 import dev.insitu.rules.Severity;
 import dev.insitu.rules.Shadow;
 import dev.insitu.server.alertlog.AlertLogService;
-import dev.insitu.server.cases.CaseService;
 import dev.insitu.server.audit.AuditService;
+import dev.insitu.server.cases.CaseService;
 import dev.insitu.server.list.ListService;
 import dev.insitu.server.runtime.CoreThread;
 import dev.insitu.server.runtime.NodeMetrics;
@@ -142,7 +142,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
     sites = coordinator.siteList();
     investigations = new InvestigationService(runtime, () -> Set.copyOf(view().unheard()));
     backtests = new BacktestService(runtime, () -> Set.copyOf(view().unheard()));
-    
+
     audit = new AuditService(runtime, logService.state());
     ruleChanges = new RuleChanges(runtime, this::alertLog, audit);
     lists = new ListService(runtime, this::alertLog, audit);
@@ -486,9 +486,10 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
 
   @Override
   public CasesApi cases() {
-    return cases; }
+    return cases;
+  }
 
-@Override
+  @Override
   public AuditApi audit() {
     return audit;
   }
