@@ -83,7 +83,7 @@ public final class SimulateCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Script script = rules.parse();
     try (Trace trace = files.open(script, command.commandLine().getErr()::println)) {
-      summarize(play(script, trace));
+      summarize(play(script, trace).chargedTo(plan));
     }
     return 0;
   }

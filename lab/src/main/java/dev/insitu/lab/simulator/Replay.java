@@ -59,11 +59,21 @@ public final class Replay {
   }
 
   /** The slowest alert is timed until the last coordinator serves it. */
-  public record Outcome(List<Usage> minutes, long slowestAlertMs) {}
+  public record Outcome(List<Usage> minutes, long slowestAlertMs) {
+    /**
+     * The outcome as a plan is charged for it. The records of the central baseline are each relevant
+     * event, once. The log's copies of them count as its upkeep, since a centralizer needs none.
+     */
+    public Outcome chargedTo(Plan plan) {
+      return plan == Plan.CENTRAL
+          ? new Outcome(minutes.stream().map(it -> it.withAsUpkeep(Usage.LOGGED_EVENTS)).toList(), slowestAlertMs)
+          : this;
+    }
+  }
 
   private final World world;
   private final Schema stream;
-  private final Settings settings;
+  private final int threads;
   private final List<Runnable> readAhead = new ArrayList<>();
   private final RuleNames ruleNames = new RuleNames();
   private LongSupplier delaysMs = () -> 0;
@@ -90,7 +100,7 @@ public final class Replay {
             false,
             true,
             settings.seed());
-    this.settings = settings;
+    this.threads = settings.threads();
     this.stream = stream;
     world.reader =
         (coordinator, offset, record) -> {
@@ -151,7 +161,7 @@ public final class Replay {
     originMs = originMs(arrivals.firstTimeMs());
     world.exactClockOffsetMs = OptionalLong.of(originMs);
     try (ParallelScheduler scheduler =
-        new ParallelScheduler(world.hub, sites, settings.threads())) {
+        new ParallelScheduler(world.hub, sites, threads)) {
       world.start();
       if (!lists.entries().isEmpty()) {
         ListUploads.fill(world, lists.entries());
@@ -192,11 +202,6 @@ public final class Replay {
           Stream.concat(Stream.of(world.hub), sites.stream()).map(part -> part.meter).toList();
       List<Usage> minutes = TrafficMeter.sum(meters, TrafficMeter.minuteOf(lastMs));
       minutes.forEach(minute -> minute.rules.putAll(ruleNames.apportion(minute.accounts)));
-      if (settings.plan() == Plan.CENTRAL) {
-        // The baseline's records are each relevant event, once. A centralizer need not copy them
-        // on.
-        minutes.forEach(minute -> minute.countAsUpkeep(Usage.LOGGED_EVENTS));
-      }
       return new Outcome(withSkipped(minutes), slowestAlertMs);
     }
   }

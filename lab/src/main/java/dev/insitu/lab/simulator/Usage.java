@@ -38,13 +38,10 @@ public final class Usage {
         (one, other) -> new Part(one.records + other.records, one.bytes + other.bytes));
   }
 
-  void countAsUpkeep(String kind) {
-    Part part = kinds.remove(kind);
-    if (part != null) {
-      records -= part.records;
-      recordBytes -= Math.round(part.bytes);
-      upkeepBytes += Math.round(part.bytes);
-    }
+  Usage withAsUpkeep(String kind) {
+Usage copy = sum(List.of(this));
+Part part = copy.kinds.remove(kind); if (part != null) { copy.records -= part.records; copy.recordBytes -= Math.round(part.bytes); copy.upkeepBytes += Math.round(part.bytes); }
+return copy;
   }
 
   Usage upkeepOnly() {

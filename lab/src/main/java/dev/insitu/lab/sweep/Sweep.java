@@ -91,7 +91,7 @@ public final class Sweep {
   }
 
   static Point measure(double value, Script script, TrafficSpec spec, Plan plan) {
-    List<Usage> minutes = play(script, spec, plan).minutes();
+    List<Usage> minutes = play(script, spec, plan).chargedTo(plan).minutes();
     List<Usage> last = minutes.subList(minutes.size() * 2 / 3, minutes.size());
     Usage usage = Usage.sum(last);
     return new Point(
