@@ -61,12 +61,15 @@ public final class Replay {
   /** The slowest alert is timed until the last coordinator serves it. */
   public record Outcome(List<Usage> minutes, long slowestAlertMs) {
     /**
-     * The outcome as a plan is charged for it. The records of the central baseline are each relevant
-     * event, once. The log's copies of them count as its upkeep, since a centralizer needs none.
+     * The outcome as a plan is charged for it. The records of the central baseline are each
+     * relevant event, once. The log's copies of them count as its upkeep, since a centralizer needs
+     * none.
      */
     public Outcome chargedTo(Plan plan) {
       return plan == Plan.CENTRAL
-          ? new Outcome(minutes.stream().map(it -> it.withAsUpkeep(Usage.LOGGED_EVENTS)).toList(), slowestAlertMs)
+          ? new Outcome(
+              minutes.stream().map(it -> it.withAsUpkeep(Usage.LOGGED_EVENTS)).toList(),
+              slowestAlertMs)
           : this;
     }
   }
@@ -160,8 +163,7 @@ public final class Replay {
     ArrivalOrder arrivals = new ArrivalOrder(events, delaysMs);
     originMs = originMs(arrivals.firstTimeMs());
     world.exactClockOffsetMs = OptionalLong.of(originMs);
-    try (ParallelScheduler scheduler =
-        new ParallelScheduler(world.hub, sites, threads)) {
+    try (ParallelScheduler scheduler = new ParallelScheduler(world.hub, sites, threads)) {
       world.start();
       if (!lists.entries().isEmpty()) {
         ListUploads.fill(world, lists.entries());

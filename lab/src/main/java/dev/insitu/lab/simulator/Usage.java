@@ -39,9 +39,14 @@ public final class Usage {
   }
 
   Usage withAsUpkeep(String kind) {
-Usage copy = sum(List.of(this));
-Part part = copy.kinds.remove(kind); if (part != null) { copy.records -= part.records; copy.recordBytes -= Math.round(part.bytes); copy.upkeepBytes += Math.round(part.bytes); }
-return copy;
+    Usage copy = sum(List.of(this));
+    Part part = copy.kinds.remove(kind);
+    if (part != null) {
+      copy.records -= part.records;
+      copy.recordBytes -= Math.round(part.bytes);
+      copy.upkeepBytes += Math.round(part.bytes);
+    }
+    return copy;
   }
 
   Usage upkeepOnly() {
