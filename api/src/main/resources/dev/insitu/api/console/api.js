@@ -10,6 +10,9 @@ export const token = {
   set: (text) => sessionStorage.setItem("token", text),
 };
 
+/** The `user` who has signed in, and their `rights`. */
+export const me = {};
+
 /** Resolves to the answer's text and headers, or rejects with the fields of a problem document. */
 export async function exchange(method, path, body, limitMs = CALL_LIMIT_MS, headers = {}) {
   const silence = () => Promise.reject({ status: 0, detail: "this coordinator does not answer" });
