@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.ingress;
 
+import java.util.HashMap;
 import dev.insitu.coordinator.evaluation.Allowances;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.SitePosition;
@@ -401,6 +402,7 @@ public final class ShardDispatcher {
     boolean inBulk =
         more.size() * Shards.COUNT >= Message.Reports.BULK * Long.bitCount(owned)
             || isCatchUp(site, more);
+    long withNews = kind == ShardBatch.Kind.ANSWERS ? shardsWithNews(site, more) : Shards.NONE;
     for (Statement statement : more) {
       if (statement instanceof Statement.Allowance allowance) {
         take(
@@ -414,7 +416,8 @@ public final class ShardDispatcher {
           List<ShardBatch.Statements> list = gathered.get(id).statements;
           if (!Shards.contains(begun, id)) {
             begun |= Shards.only(id);
-            list.add(new ShardBatch.Statements(site, kind, inBulk, sinceBeat, new ArrayList<>()));
+            ShardBatch.Kind own = Shards.contains(withNews, id) ? ShardBatch.Kind.NEWS : kind;
+            list.add(new ShardBatch.Statements(site, own, inBulk, sinceBeat, new ArrayList<>()));
           }
           list.get(list.size() - 1).list().add(ofKey);
         }
@@ -432,6 +435,42 @@ public final class ShardDispatcher {
     sites.of(site).worked |=
         begun != Shards.NONE && (kind == ShardBatch.Kind.NEWS || kind == ShardBatch.Kind.ANSWERS);
     behind |= kind == ShardBatch.Kind.RECENT;
+  }
+
+  /**
+   * The shards for which some answers hold an event whose windows may not have been ruled out. Its
+   * beat is not closed yet, or a rule has yet to come to it: at the site, or in a rescan.
+   */
+  private long shardsWithNews(SiteId site, List<Statement> answers) {
+    long found = Shards.NONE;
+    Map<Integer, Long> checkedBeats = new HashMap<>();
+    for (Statement statement : answers) {
+      if (statement instanceof Statement.Push push) {
+        int id = Shards.of(push.key());
+        if (push.savedBeat() > checkedBeats.computeIfAbsent(push.lane(), it -> checkedBeat(it, site))
+            || !gathered.get(id).rescans.isEmpty()
+            || shards.get(id).isRescanning()) {
+          found |= Shards.only(id);
+        }
+      }
+    }
+    return found;
+  }
+
+  /** The last beat whose events the site's ceilings cover, for each live rule of the lane. */
+  private long checkedBeat(int lane, SiteId site) {
+    LaneEntry entry = lanes.get(lane);
+    if (entry == null) {
+      return Long.MAX_VALUE;
+    }
+    return entry.lane.members().stream()
+        .filter(rule -> !rule.isPreparing())
+        .mapToLong(
+            rule ->
+                entry.allowances.of(rule, site) == null
+                    ? Long.MIN_VALUE
+                    : entry.allowances.watermarkOf(rule, site).beat())
+        .reduce(sites.of(site).closedBeat, Math::min);
   }
 
   /** A report for lagging rules ends with their watermarks. */

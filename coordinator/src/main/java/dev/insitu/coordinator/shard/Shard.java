@@ -131,7 +131,12 @@ public final class Shard {
         });
   }
 
-  /** Whether a {@link #rescan} that covers the rule was asked for before, and is unfinished. */
+  /** Whether a {@link #rescan} was asked for before, and is unfinished. */
+  public boolean isRescanning() {
+    return !postedRescans.isEmpty() || !rescanning.isEmpty();
+  }
+
+  /** The same for one that covers this rule. */
   public boolean isRescanning(int lane, int rule) {
     Predicate<RescanRequest.Scope> covers = scope -> scope.covers(lane, rule);
     return postedRescans.stream().anyMatch(covers) || rescanning.stream().anyMatch(covers);

@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 
 /** Promises 3 and 4: every record in the log is true, is there once, and is revised if need be. */
 final class TruthCheck {
@@ -43,6 +44,7 @@ final class TruthCheck {
           checkExhibits(seen.alert());
           checkUnheard(seen);
           checkPlace(seen.alert(), latestByEnd);
+          checkEarliest(seen.alert(), latestByEnd);
         }
         latestByEnd.put(seen.alert().endMs(), seen);
       }
@@ -160,6 +162,30 @@ final class TruthCheck {
     Long near = earlier.higherKey(alert.endMs() - rule.quietMs());
     if (near != null && near < alert.endMs() + rule.quietMs()) {
       report(Kind.REPEATED, alert, "is covered by the alert that ends at " + near);
+    }
+  }
+
+  /**
+   * The events that an alert has counted were known. So they must make no earlier hit that the
+   * alert is the first to stand for.
+   */
+  private void checkEarliest(Alert alert, TreeMap<Long, Seen> earlier) {
+    AlertSummary summary = alert.summary();
+    if (alert.revision() || !alert.unheard().isEmpty() || summary == null || !summary.complete()) {
+      return;
+    }
+    Long beforeMs = earlier.lowerKey(alert.endMs());
+    long fromMs =
+        LongStream.of(
+                alert.endMs() - rule.quietMs() + 1,
+                alert.raisedAtMs() - Time.LATEST_MS,
+                beforeMs == null ? Time.MIN_TIME : beforeMs + rule.quietMs())
+            .reduce(evidence.term.fromMs(), Math::max);
+    List<Event> known =
+        Evidence.select(window(alert), it -> isAsOf(alert, it) && it.timeMs() < alert.endMs());
+    long endMs = known.isEmpty() ? Time.MIN_TIME : known.get(known.size() - 1).time();
+    if (endMs >= fromMs && evidence.reference.probability(known) > rule.threshold() + ACCURACY) {
+      report(Kind.MISSED, alert, "was raised in place of the known hit that ends at " + endMs);
     }
   }
 
