@@ -33,6 +33,7 @@ final class Scoreboard {
   private final Map<Integer, List<byte[]>> sampled = new HashMap<>();
   private final List<KeySample.Sighting> sightings = new ArrayList<>();
   private final Map<LocalNode, Metrics> readings = new HashMap<>();
+  private final Map<LocalNode, Map<String, Long>> payloadBytes = new HashMap<>();
   private final Set<String> namedSites = new TreeSet<>();
   private final List<RigSpec.Span> loads = new ArrayList<>();
   private SiteNews news = SiteNews.none();
@@ -90,6 +91,13 @@ final class Scoreboard {
   }
 
   synchronized void read(LocalNode coordinator, Optional<Metrics> metrics) {
+    metrics
+        .map(Metrics::payloadBytesByKind)
+        .ifPresent(
+            later -> {
+              news.countPayloads(payloadBytes.getOrDefault(coordinator, Map.of()), later);
+              payloadBytes.put(coordinator, later);
+            });
     readings.compute(
         coordinator, (node, earlier) -> metrics.filter(Metrics::isActiveCoordinator).orElse(null));
   }
