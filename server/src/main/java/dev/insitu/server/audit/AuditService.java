@@ -49,19 +49,22 @@ public final class AuditService implements AuditApi {
     if (!state.catalog().level().allows(FeatureLevel.V10)) {
       return change;
     }
-    AuditRecord.Builder record =
-        AuditRecord.newBuilder()
-            .setAtMs(runtime.nowMs())
-            .setSerial(serial.incrementAndGet())
-            .setUser(act.by().user())
-            .setToken(act.by().token())
-            .setKind(act.kind().word())
-            .setName(act.name())
-            .setAction(act.action())
-            .setDetail(act.detail());
     List<Command> entry = new ArrayList<>(change);
-    entry.add(new Command.Envelope(CommandBody.newBuilder().setAudit(record).build()));
+    entry.add(new Command.Envelope(CommandBody.newBuilder().setAudit(recordOf(act)).build()));
     return entry;
+  }
+
+  /** For a command that carries its own record. */
+  public AuditRecord.Builder recordOf(Act act) {
+    return AuditRecord.newBuilder()
+        .setAtMs(runtime.nowMs())
+        .setSerial(serial.incrementAndGet())
+        .setUser(act.by().user())
+        .setToken(act.by().token())
+        .setKind(act.kind().word())
+        .setName(act.name())
+        .setAction(act.action())
+        .setDetail(act.detail());
   }
 
   @Override

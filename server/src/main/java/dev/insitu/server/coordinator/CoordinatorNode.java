@@ -11,7 +11,10 @@ import dev.insitu.api.http.Problem;
 import dev.insitu.api.routes.Api;
 import dev.insitu.api.routes.AuditApi;
 import dev.insitu.api.routes.BacktestsApi;
+import dev.insitu.api.routes.CasesApi;
 import dev.insitu.api.routes.CoordinatorApi;
+import dev.insitu.api.routes.CoordinatorApi.Asked;
+import dev.insitu.api.routes.CoordinatorApi.Deletion;
 import dev.insitu.api.routes.KeySpelling;
 import dev.insitu.api.routes.ListsApi;
 import dev.insitu.api.routes.Seen;
@@ -58,6 +61,7 @@ import dev.insitu.rules.Severity;
 import dev.insitu.rules.Shadow;
 import dev.insitu.server.alertlog.AlertLogService;
 import dev.insitu.server.audit.AuditService;
+import dev.insitu.server.cases.CaseService;
 import dev.insitu.server.list.ListService;
 import dev.insitu.server.runtime.CoreThread;
 import dev.insitu.server.runtime.NodeMetrics;
@@ -96,6 +100,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   private final AlertLogService logService;
   private final RuleChanges ruleChanges;
   private final ListService lists;
+  private final CaseService cases;
   private final AuditService audit;
   private final OverviewCollector overviews;
   private final InvestigationService investigations;
@@ -137,9 +142,11 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
     sites = coordinator.siteList();
     investigations = new InvestigationService(runtime, () -> Set.copyOf(view().unheard()));
     backtests = new BacktestService(runtime, () -> Set.copyOf(view().unheard()));
+
     audit = new AuditService(runtime, logService.state());
     ruleChanges = new RuleChanges(runtime, this::alertLog, audit);
     lists = new ListService(runtime, this::alertLog, audit);
+    cases = new CaseService(runtime, logService.state(), audit);
     CostMonitor costs =
         new CostMonitor(runtime.config().name(), runtime.metrics().registry(), LOG::warn);
     runtime
@@ -475,6 +482,11 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   @Override
   public void requireLevel(FeatureLevel level, String feature) {
     FeatureGate.require(catalog(), level, feature);
+  }
+
+  @Override
+  public CasesApi cases() {
+    return cases;
   }
 
   @Override
