@@ -1,6 +1,5 @@
 package dev.insitu.coordinator.ingress;
 
-import java.util.HashMap;
 import dev.insitu.coordinator.evaluation.Allowances;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.SitePosition;
@@ -32,6 +31,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -447,7 +447,8 @@ public final class ShardDispatcher {
     for (Statement statement : answers) {
       if (statement instanceof Statement.Push push) {
         int id = Shards.of(push.key());
-        if (push.savedBeat() > checkedBeats.computeIfAbsent(push.lane(), it -> checkedBeat(it, site))
+        if (push.savedBeat()
+                > checkedBeats.computeIfAbsent(push.lane(), it -> checkedBeat(it, site))
             || !gathered.get(id).rescans.isEmpty()
             || shards.get(id).isRescanning()) {
           found |= Shards.only(id);
