@@ -20,7 +20,16 @@ class OfflineCommandsTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"rules", "wangiri", "sim_box", "cards", "roaming", "hot_ranges", "takeovers", "habits"})
+      strings = {
+        "rules",
+        "wangiri",
+        "sim_box",
+        "cards",
+        "roaming",
+        "hot_ranges",
+        "takeovers",
+        "habits"
+      })
   void theExamplesPassTheirTests(String name) {
     Run run = insitu("rules", "test", EXAMPLES.resolve(name + ".test.yaml"));
 
