@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.insitu.cli.alerts.AlertCommand;
 import dev.insitu.cli.alerts.AlertsCommand;
+import dev.insitu.cli.cases.CasesCommand;
 import dev.insitu.cli.events.EventsCommand;
 import dev.insitu.cli.events.SendCommand;
 import dev.insitu.cli.lab.BenchCommand;
@@ -17,6 +18,7 @@ import dev.insitu.cli.lab.RulebooksCommand;
 import dev.insitu.cli.lab.SimulateCommand;
 import dev.insitu.cli.lab.SweepCommand;
 import dev.insitu.cli.lab.TrafficCommand;
+import dev.insitu.cli.operations.AuditCommand;
 import dev.insitu.cli.operations.ClusterCommand;
 import dev.insitu.cli.operations.CoordinatorCommand;
 import dev.insitu.cli.operations.DeployCommand;
@@ -52,6 +54,7 @@ import picocli.CommandLine.ScopeType;
       AlertsCommand.class,
       AlertCommand.class,
       EventsCommand.class,
+      CasesCommand.class,
       SendCommand.class,
       RulesCommand.class,
       StreamsCommand.class,
@@ -63,6 +66,7 @@ import picocli.CommandLine.ScopeType;
       ReplaceCommand.class,
       SiteCommand.class,
       CoordinatorCommand.class,
+      AuditCommand.class,
       UpgradeCommand.class,
       ForceVoteCommand.class,
       ReferenceCommand.class,

@@ -30,11 +30,15 @@ public final class Api {
     routes.addAll(new BacktestRoutes(coordinator).routes());
     routes.add(StreamRoutes.forChanging(coordinator));
     routes.addAll(new ListRoutes(coordinator).routes());
+    routes.addAll(new CaseRoutes(coordinator).routes());
+    routes.addAll(new CaseEditRoutes(coordinator).routes());
     routes.addAll(new PendingRoutes(coordinator, pacer).routes());
     routes.addAll(new InvestigationRoutes(coordinator, pacer).routes());
     routes.addAll(new ConsoleRoutes(coordinator).routes());
     routes.add(new NodesRoute(coordinator).route());
     routes.add(CostRoutes.of(coordinator));
+    routes.add(CallerRoute.route());
+    routes.add(AuditRoutes.of(coordinator.audit()));
     routes.addAll(new UpgradeRoutes(coordinator).routes());
     return serve(settings, coordinator, routes);
   }

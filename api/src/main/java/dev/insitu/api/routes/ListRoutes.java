@@ -1,10 +1,7 @@
 package dev.insitu.api.routes;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.http.Reply;
 import dev.insitu.api.http.Request;
@@ -19,7 +16,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Shows and changes lists on a coordinator. */
@@ -36,11 +32,6 @@ final class ListRoutes {
   private static final String BODY =
       "the body is empty, or a JSON object with reason, and with expires_at or expires_in";
 
-  private static final ObjectMapper STRICT =
-      new ObjectMapper()
-          .enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION)
-          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
-
   private final CoordinatorApi coordinator;
 
   ListRoutes(CoordinatorApi coordinator) {
@@ -51,10 +42,10 @@ final class ListRoutes {
     return List.of(
         new Route("GET", "/v1/lists", Route.Access.READ, this::all),
         new Route("GET", PATH, Route.Access.READ, this::show).withQuery("after", "limit"),
-        new Route("PUT", PATH, Route.Access.ADMINISTER, new Upload()),
+        new Route("PUT", PATH, Route.Access.RULES, new Upload()),
         new Route("GET", PATH + "/{entry}", Route.Access.READ, this::showEntry),
-        new Route("PUT", PATH + "/{entry}", Route.Access.ADMINISTER, this::add),
-        new Route("DELETE", PATH + "/{entry}", Route.Access.ADMINISTER, this::remove));
+        new Route("PUT", PATH + "/{entry}", Route.Access.RULES, this::add),
+        new Route("DELETE", PATH + "/{entry}", Route.Access.RULES, this::remove));
   }
 
   /** How many entries a request for one list wants shown. */
@@ -115,7 +106,7 @@ final class ListRoutes {
   private CompletableFuture<Reply> add(Request request) {
     ListEntry.Builder entry = ListEntry.newBuilder().setText(entryOf(request)).setPresent(true);
     OptionalLong lifeMs = OptionalLong.empty();
-    for (Map.Entry<String, JsonNode> field : fieldsOf(request)) {
+    for (Map.Entry<String, JsonNode> field : JsonBody.fieldsOf(request, BODY)) {
       if (field.getValue().isNull()) {
         continue;
       }
@@ -131,7 +122,7 @@ final class ListRoutes {
     }
     return coordinator
         .lists()
-        .edit(request.arguments().get(0), entry.build(), lifeMs)
+        .edit(request.arguments().get(0), entry.build(), lifeMs, request.caller())
         .thenApply(ListRoutes::reply);
   }
 
@@ -139,7 +130,7 @@ final class ListRoutes {
     ListEntry removal = ListEntry.newBuilder().setText(entryOf(request)).build();
     return coordinator
         .lists()
-        .edit(request.arguments().get(0), removal, OptionalLong.empty())
+        .edit(request.arguments().get(0), removal, OptionalLong.empty(), request.caller())
         .thenApply(ListRoutes::reply);
   }
 
@@ -151,18 +142,6 @@ final class ListRoutes {
               throw Problem.badRequest(reason);
             });
     return text;
-  }
-
-  private static Set<Map.Entry<String, JsonNode>> fieldsOf(Request request) {
-    try {
-      JsonNode body = STRICT.readTree(request.body());
-      if (body.isObject() || body.isMissingNode()) {
-        return body.properties();
-      }
-    } catch (IOException malformed) {
-      throw Problem.badRequest(BODY);
-    }
-    throw Problem.badRequest(BODY);
   }
 
   private static String reason(JsonNode value) {
@@ -239,11 +218,14 @@ final class ListRoutes {
           || request.mediaType().startsWith("multipart/")) {
         throw new Problem(415, "send the list as text/plain, with one entry a line");
       } else if (request.header("If-None-Match").isEmpty()) {
-        return coordinator.lists().replace(name, body).thenApply(ListRoutes::reply);
+        return coordinator
+            .lists()
+            .replace(name, body, request.caller())
+            .thenApply(ListRoutes::reply);
       } else if (!request.header("If-None-Match").get().equals("*") || body.toFile().length() > 0) {
         throw Problem.badRequest("'If-None-Match: *' only creates a list, and takes no entries");
       }
-      return coordinator.lists().create(name).thenApply(ListRoutes::reply);
+      return coordinator.lists().create(name, request.caller()).thenApply(ListRoutes::reply);
     }
   }
 }

@@ -55,9 +55,8 @@ final class RuleRoutes {
         new Route("GET", "/v1/rules", Route.Access.READ, this::list).withQuery("shadow"),
         new Route("POST", "/v1/explain", Route.Access.READ, this::explain),
         new Route("GET", "/v1/rules/{name}", Route.Access.READ, this::get).withQuery("shadow"),
-        new Route("PUT", "/v1/rules/{name}", Route.Access.ADMINISTER, this::put)
-            .withQuery("shadow"),
-        new Route("DELETE", "/v1/rules/{name}", Route.Access.ADMINISTER, this::delete)
+        new Route("PUT", "/v1/rules/{name}", Route.Access.RULES, this::put).withQuery("shadow"),
+        new Route("DELETE", "/v1/rules/{name}", Route.Access.RULES, this::delete)
             .withQuery("shadow"),
         new Route("GET", "/v1/rules/{name}/keys/{key}", Route.Access.READ, this::keyStatus)
             .withQuery("shadow"));
@@ -205,6 +204,7 @@ final class RuleRoutes {
 
   static CoordinatorApi.Asked asked(Request request) {
     return new CoordinatorApi.Asked(
+        request.caller(),
         request.arrival(),
         request.header("Asked-At").stream()
             .mapToLong(text -> Request.number("Asked-At", text))
@@ -245,7 +245,9 @@ final class RuleRoutes {
             statement ->
                 Script.parseRule(
                     statement, StreamRoutes.known(coordinator), coordinator.listNames()));
-    if (Script.needsLevel9(rule)) {
+    if (rule.body() instanceof Rule.Judged) {
+      coordinator.requireLevel(FeatureLevel.V10, "SETTLE and arithmetic on aggregates");
+    } else if (Script.needsLevel9(rule)) {
       coordinator.requireLevel(
           FeatureLevel.V9,
           "lists, several streams, compared uncertain steps, windows over a day, FROM NOW, SEVERITY, CASE, COALESCE and LENGTH");

@@ -26,7 +26,7 @@ paths:
     get:
       summary: Prometheus metrics
       tags: [site, coordinator]
-      security: [{token: [read]}]
+      security: [{token: [metrics]}]
       responses:
         "200": {description: No label holds a key., content: {text/plain: {}}}
         default: {$ref: "#/components/responses/Problem"}
@@ -270,7 +270,7 @@ paths:
     put:
       summary: Begin to prepare a new rule, or a new version of one
       tags: [coordinator]
-      security: [{token: [administer]}]
+      security: [{token: [rules]}]
       parameters:
         - $ref: "#/components/parameters/shadow"
       requestBody: {$ref: "#/components/requestBodies/Rule"}
@@ -280,7 +280,7 @@ paths:
     delete:
       summary: Delete a rule
       tags: [coordinator]
-      security: [{token: [administer]}]
+      security: [{token: [rules]}]
       parameters:
         - $ref: "#/components/parameters/shadow"
       responses:
@@ -340,7 +340,7 @@ paths:
       summary: Put the text of an earlier version as a new one
       description: It takes the headers of a put.
       tags: [coordinator]
-      security: [{token: [administer]}]
+      security: [{token: [rules]}]
       parameters:
         - $ref: "#/components/parameters/name"
         - {name: version, in: query, required: true, schema: {type: integer}, description: The one to go back to.}
@@ -352,7 +352,7 @@ paths:
       summary: Put the text of a rule's shadow, which ends when that is live
       description: It takes the headers of a put.
       tags: [coordinator]
-      security: [{token: [administer]}]
+      security: [{token: [rules]}]
       parameters:
         - $ref: "#/components/parameters/name"
         - {name: version, in: query, required: true, schema: {type: integer}, description: The shadow's.}
@@ -429,7 +429,7 @@ paths:
     put:
       summary: Replace a list or create it. With the header If-None-Match set to * and no body, only create it.
       tags: [coordinator]
-      security: [{token: [administer]}]
+      security: [{token: [rules]}]
       requestBody: {description: "One entry a line, up to 1 GiB.", content: {text/plain: {}}}
       responses:
         "200": {$ref: "#/components/responses/List"}
@@ -448,7 +448,7 @@ paths:
     put:
       summary: Add an entry, or replace its reason and its expiry
       tags: [coordinator]
-      security: [{token: [administer]}]
+      security: [{token: [rules]}]
       requestBody:
         content:
           application/json:
@@ -464,9 +464,161 @@ paths:
     delete:
       summary: Remove an entry, or get 404 if the list lacks it
       tags: [coordinator]
-      security: [{token: [administer]}]
+      security: [{token: [rules]}]
       responses:
         "200": {$ref: "#/components/responses/List"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/me:
+    get:
+      summary: The caller's name and rights
+      tags: [coordinator]
+      security: [{token: []}]
+      responses:
+        "200":
+          description: The caller.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [user, rights]
+                properties: {user: {type: string}, rights: {type: array, items: {type: string}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/cases:
+    get:
+      summary: Cases, newest first
+      tags: [coordinator]
+      security: [{token: [read]}]
+      parameters:
+        - {name: status, in: query, schema: {type: string}, description: "open, fraud or false_alarm, or several with commas."}
+        - {name: key, in: query, schema: {type: string}}
+        - {name: rule, in: query, schema: {type: string}, description: Only cases with an alert of this rule.}
+        - {name: assignee, in: query, schema: {type: string}}
+        - {name: unassigned, in: query, schema: {type: boolean}}
+        - {name: min_severity, in: query, schema: {enum: [low, medium, high, critical]}}
+        - {name: before, in: query, schema: {type: integer}}
+        - {$ref: "#/components/parameters/limit"}
+      responses:
+        "200":
+          description: A page, which may be short before the end. As CSV, its next is in the Next header.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [cases]
+                properties:
+                  cases: {type: array, items: {$ref: "#/components/schemas/Case"}}
+                  next: {type: integer, description: "Pass it as before to go on. It is left out at the end."}
+            text/csv: {}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      summary: Open a case for a key, or get its open one
+      tags: [coordinator]
+      security: [{token: [cases]}]
+      parameters:
+        - {$ref: "#/components/parameters/case_call"}
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [key]
+              properties: {key: {type: string}, comment: {type: string, maxLength: 4000}}
+      responses:
+        "200": {$ref: "#/components/responses/Case"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/cases/{case}:
+    parameters:
+      - {name: case, in: path, required: true, schema: {type: integer}}
+    get:
+      summary: One case
+      tags: [coordinator]
+      security: [{token: [read]}]
+      responses:
+        "200": {$ref: "#/components/responses/Case"}
+        default: {$ref: "#/components/responses/Problem"}
+    patch:
+      summary: Assign, comment on, close or reopen a case
+      tags: [coordinator]
+      security: [{token: [cases]}]
+      parameters:
+        - {$ref: "#/components/parameters/case_call"}
+        - {name: If-Match, in: header, schema: {type: string}, description: "The case's ETag, or *. Without it, a change that would replace a verdict or another's assignment gets 409."}
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                status: {enum: [open, fraud, false_alarm]}
+                assignee: {type: [string, "null"], maxLength: 200}
+                comment: {type: string, maxLength: 4000}
+      responses:
+        "200": {$ref: "#/components/responses/Case"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/cases/{case}/alerts:
+    parameters:
+      - {name: case, in: path, required: true, schema: {type: integer}}
+    get:
+      summary: A case's alerts, by their window ends, newest first
+      tags: [coordinator]
+      security: [{token: [read]}]
+      parameters:
+        - {name: before, in: query, schema: {type: integer}}
+        - {$ref: "#/components/parameters/limit"}
+      responses:
+        "200":
+          description: A page.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [alerts]
+                properties:
+                  alerts: {type: array, items: {$ref: "#/components/schemas/CaseAlert"}}
+                  next: {type: integer, description: "Pass it as before to go on. It is left out at the end."}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/cases/{case}/history:
+    parameters:
+      - {name: case, in: path, required: true, schema: {type: integer}}
+    get:
+      summary: What was done to a case, oldest first
+      tags: [coordinator]
+      security: [{token: [read]}]
+      parameters:
+        - {name: after, in: query, schema: {type: integer}}
+        - {$ref: "#/components/parameters/limit"}
+      responses:
+        "200":
+          description: A page.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [history]
+                properties:
+                  history: {type: array, items: {$ref: "#/components/schemas/CaseEdit"}}
+                  next: {type: integer, description: "Pass it as after to go on. It is left out at the end."}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/cases/{case}/lists/{name}:
+    parameters:
+      - {name: case, in: path, required: true, schema: {type: integer}}
+      - {$ref: "#/components/parameters/name"}
+    put:
+      summary: Put a case's key on a list
+      tags: [coordinator]
+      security: [{token: [rules]}]
+      parameters:
+        - {$ref: "#/components/parameters/case_call"}
+      responses:
+        "200": {$ref: "#/components/responses/Case"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/precision:
+    get:
+      summary: How many cases there are of each status, in all and for each rule
+      tags: [coordinator]
+      security: [{token: [read]}]
+      responses:
+        "200": {description: The counts., content: {application/json: {schema: {$ref: "#/components/schemas/CaseTally"}}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/explain:
     post:
@@ -526,6 +678,43 @@ paths:
           description: What this coordinator heard within two seconds. It need not be ready itself.
           content: {application/json: {schema: {$ref: "#/components/schemas/Nodes"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/audit:
+    get:
+      summary: Who changed what, and who investigated which key, newest first
+      tags: [coordinator]
+      security: [{token: [administer]}]
+      parameters:
+        - {name: user, in: query, schema: {type: string}}
+        - {name: kind, in: query, schema: {enum: [rule, list, stream, token, case, key, cluster]}}
+        - {name: name, in: query, schema: {type: string}, description: "That of the rule, list, stream or case, the token's user, or the key."}
+        - {name: since, in: query, schema: {type: integer}}
+        - {name: until, in: query, schema: {type: integer}}
+        - {name: after, in: query, schema: {type: string}, description: The last page's next.}
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: A page. It may be short or empty, and only the last has no next.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [records]
+                properties:
+                  next: {type: string}
+                  records:
+                    type: array
+                    items:
+                      type: object
+                      required: [at, user, kind, name, action, detail]
+                      properties:
+                        at: {type: integer}
+                        user: {type: string}
+                        token: {type: string, description: The id of the user's token. A user of OpenID Connect has none.}
+                        kind: {type: string}
+                        name: {type: string}
+                        action: {type: string}
+                        detail: {type: string}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/upgrade:
     get:
       summary: Each node's build, and the cluster's feature level
@@ -582,6 +771,7 @@ components:
     until: {name: until, in: query, schema: {type: integer}, description: Only windows that end at or before this epoch millisecond.}
     min_probability: {name: min_probability, in: query, schema: {type: number, minimum: 0, maximum: 1}}
     max_probability: {name: max_probability, in: query, schema: {type: number, minimum: 0, maximum: 1}}
+    case_call: {name: Idempotency-Key, in: header, schema: {type: string}, description: "A repeat by the same user has no effect, and gets 422 if its body differs."}
   requestBodies:
     Rule: {description: One CREATE RULE statement., required: true, content: {text/plain: {}}}
   responses:
@@ -596,6 +786,9 @@ components:
     Backtest:
       description: The backtest as it stands.
       content: {application/json: {schema: {$ref: "#/components/schemas/Backtest"}}}
+    Case:
+      description: The case as it now is.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Case"}}}
     List:
       description: The list as it now is.
       content: {application/json: {schema: {$ref: "#/components/schemas/List"}}}
@@ -628,6 +821,51 @@ components:
               hint: {type: string}
               current: {type: string}
   schemas:
+    Case:
+      type: object
+      required: [id, key, status, assignee, etag, opened_at, alerts, rules]
+      properties:
+        id: {type: integer}
+        key: {type: string}
+        status: {enum: [open, fraud, false_alarm]}
+        assignee: {type: [string, "null"]}
+        etag: {type: string, description: It changes with the status and the assignee.}
+        opened_at: {type: integer}
+        edited_at: {type: integer}
+        alerts: {type: integer}
+        rules: {type: array, items: {type: object, properties: {name: {type: string}, alerts: {type: integer}}}}
+        last_end: {type: integer, description: The latest window end among its alerts.}
+        probability: {type: number, description: The highest among its alerts.}
+        severity: {enum: [low, medium, high, critical], description: The highest among its alerts.}
+    CaseAlert:
+      type: object
+      required: [rule, version, end, probability]
+      properties:
+        rule: {type: string}
+        version: {type: integer}
+        end: {type: integer}
+        probability: {type: number}
+        offset: {type: integer, description: "Of the alert or its last revision, unless the log no longer has that."}
+    CaseEdit:
+      type: object
+      required: [at, by]
+      properties:
+        at: {type: integer}
+        by: {type: string}
+        status: {enum: [open, fraud, false_alarm]}
+        assignee: {type: [string, "null"]}
+        comment: {type: string}
+        list: {type: string, description: The list that the key was put on.}
+    CaseTally:
+      type: object
+      required: [open, fraud, false_alarm, precision]
+      properties:
+        name: {type: string}
+        open: {type: integer}
+        fraud: {type: integer}
+        false_alarm: {type: integer}
+        precision: {type: [number, "null"], description: The share of the closed cases that were fraud.}
+        rules: {type: array, items: {$ref: "#/components/schemas/CaseTally"}}
     Backtest:
       type: object
       required: [id, rule, status, percent, elapsed_ms, since, until, as_of]

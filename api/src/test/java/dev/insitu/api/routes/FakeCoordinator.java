@@ -7,6 +7,8 @@ import dev.insitu.api.console.Explanation;
 import dev.insitu.api.console.OverviewCollector;
 import dev.insitu.api.health.HealthCollector;
 import dev.insitu.api.http.Problem;
+import dev.insitu.api.routes.CoordinatorApi.Asked;
+import dev.insitu.api.routes.CoordinatorApi.Deletion;
 import dev.insitu.coordinator.alerts.AlertCounts;
 import dev.insitu.coordinator.alerts.AlertFilter;
 import dev.insitu.coordinator.alerts.AlertPage;
@@ -16,6 +18,7 @@ import dev.insitu.coordinator.catalog.RuleStatus;
 import dev.insitu.coordinator.investigation.EventCursor;
 import dev.insitu.coordinator.investigation.EventSearch;
 import dev.insitu.coordinator.investigation.Findings;
+import dev.insitu.host.config.Caller;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.catalog.Plan;
@@ -81,6 +84,11 @@ public class FakeCoordinator extends FakeNode implements CoordinatorApi {
       }
     }
     return new AlertPage(items, offset);
+  }
+
+  @Override
+  public CasesApi cases() {
+    return new FakeCases();
   }
 
   @Override
@@ -171,7 +179,7 @@ public class FakeCoordinator extends FakeNode implements CoordinatorApi {
   }
 
   @Override
-  public CompletableFuture<Schema> putStream(Schema stream) {
+  public CompletableFuture<Schema> putStream(Schema stream, Caller by) {
     return completedFuture(stream);
   }
 
@@ -186,7 +194,12 @@ public class FakeCoordinator extends FakeNode implements CoordinatorApi {
   }
 
   @Override
-  public CompletableFuture<?> raiseFeatureLevel(FeatureLevel level) {
+  public AuditApi audit() {
+    return new FakeAudit();
+  }
+
+  @Override
+  public CompletableFuture<?> raiseFeatureLevel(FeatureLevel level, Caller by) {
     throw new AssertionError("it is at the newest level");
   }
 

@@ -6,6 +6,9 @@ import dev.insitu.coordinator.alerts.AlertHandler;
 import dev.insitu.coordinator.alerts.AlertedEnds;
 import dev.insitu.coordinator.alerts.RecordLog;
 import dev.insitu.coordinator.alerts.WebhookHandler;
+import dev.insitu.coordinator.audit.AuditTrail;
+import dev.insitu.coordinator.audit.TokenFacts;
+import dev.insitu.coordinator.cases.CaseHandler;
 import dev.insitu.coordinator.catalog.CatalogHandler;
 import dev.insitu.coordinator.catalog.CatalogState;
 import dev.insitu.coordinator.catalog.RuleSet;
@@ -68,8 +71,11 @@ public final class AlertLogStateMachine {
   private final PendingRows pending;
   private final SentLog sent;
   private final AlertHandler alerts;
+  private final CaseHandler cases;
   private final CheckpointHandler checkpoints;
   private final WebhookHandler webhook;
+  private final AuditTrail audit;
+  private final TokenFacts tokens;
 
   private volatile long appliedIndex;
 
@@ -89,14 +95,19 @@ public final class AlertLogStateMachine {
     losses = add(new LossHandler(maps, records, catalog, settled, gaps, this::appliedIndex));
     pending = add(new PendingRows(store));
     sent = new SentLog(store, records, catalog, this::appliedIndex);
+    cases = add(new CaseHandler(store, maps, records, catalog));
     alerts =
-        add(new AlertHandler(topology, store, records, catalog, sites, settled, heard, gaps, sent));
+        add(
+            new AlertHandler(
+                topology, store, records, catalog, sites, settled, heard, gaps, sent, cases));
     rules = add(new CatalogHandler(maps, catalog, sites, heard, gaps));
     // It loads after the catalog, whose level it reads.
     add(sent);
     lists = add(new ListHandler(store, maps, catalog, rules));
     checkpoints = add(new CheckpointHandler(maps, sites));
     webhook = add(new WebhookHandler(maps));
+    audit = add(new AuditTrail(store));
+    tokens = add(new TokenFacts(maps));
     add(new SiteHandler(topology, records, sites, settled, gaps, rules));
     add(new SettleHandler(settled, sent.format8(), gaps, rules, handlers));
     load();
@@ -200,6 +211,18 @@ public final class AlertLogStateMachine {
 
   public Command.Posted postedTo(String name) {
     return webhook.postedTo(name);
+  }
+
+  public CaseHandler cases() {
+    return cases;
+  }
+
+  public AuditTrail audit() {
+    return audit;
+  }
+
+  public TokenFacts tokens() {
+    return tokens;
   }
 
   // Streams and rules.

@@ -170,11 +170,13 @@ public final class QueryExecutor {
     boolean match =
         window.reachesThreshold(finding)
             && !finding.missesKnownEvent()
-            && (allHeard || !window.isMarked())
-            && (allHeard || !window.member.rule().waitsForAllSites());
+            && (allHeard || !window.isHeld());
     return new KeyStatus(
+        // A window that ends in an absence is still running.
         match
-            ? KeyStatus.Verdict.MATCH
+            ? (window.member.rule().endsInAbsence()
+                ? KeyStatus.Verdict.PENDING
+                : KeyStatus.Verdict.MATCH)
             : allHeard && removed.isEmpty() && window.isWhole(finding)
                 ? KeyStatus.Verdict.CLEAR
                 : KeyStatus.Verdict.PENDING,

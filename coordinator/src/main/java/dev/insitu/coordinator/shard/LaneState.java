@@ -8,6 +8,7 @@ import dev.insitu.coordinator.memory.MemoryBudget;
 import dev.insitu.coordinator.pull.ClaimRebalancer;
 import dev.insitu.coordinator.sent.SentRecorder;
 import dev.insitu.coordinator.sent.UnheardEvents;
+import dev.insitu.coordinator.settle.DueWindows;
 import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.coordinator.state.KeyStateStore;
 import dev.insitu.coordinator.state.KeyWeigher;
@@ -44,6 +45,7 @@ public final class LaneState {
   private final KeyCoverage coverage;
   private final OpenKeys open;
   private final ParkedKeys parked = new ParkedKeys(this);
+  private final DueWindows due = new DueWindows(this);
   private final LeftoverEvictor leftovers;
 
   private EvaluationContext context;
@@ -123,6 +125,10 @@ public final class LaneState {
     return open;
   }
 
+  public DueWindows due() {
+    return due;
+  }
+
   public ParkedKeys parked() {
     return parked;
   }
@@ -141,7 +147,7 @@ public final class LaneState {
 
   /** About the heap that its keys take, with the work that is open on them. */
   public long heapBytes() {
-    return store.heldBytes() + (long) HeapUse.OPEN_KEY_BYTES * open.size();
+    return store.heldBytes() + (long) HeapUse.OPEN_KEY_BYTES * open.size() + due.heapBytes();
   }
 
   public void addHeldBytes(long[] bySeat) {
@@ -362,11 +368,16 @@ public final class LaneState {
   public boolean mayWaitForASite(String key, LaneRule rule, Span ends) {
     return !ends.isEmpty()
         && !context.unheard().isEmpty()
-        && (rule.rule().waitsForAllSites() || isMarked(key, rule, ends.events(rule.withinMs())));
+        && isHeld(key, rule, ends.events(rule.withinMs()));
+  }
+
+  /** Whether the key's events in this span get no alert that leaves out the unheard sites. */
+  public boolean isHeld(String key, LaneRule rule, Span span) {
+    return unheardEvents.waitsForAllSites(rule, span, context) || isMarked(key, rule, span);
   }
 
   /** Whether an unheard site has sent an event of the key in this span that the rule reads. */
-  public boolean isMarked(String key, LaneRule rule, Span span) {
+  private boolean isMarked(String key, LaneRule rule, Span span) {
     return unheardEvents.isMarked(key, rule, span, context);
   }
 

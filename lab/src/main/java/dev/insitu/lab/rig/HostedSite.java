@@ -20,6 +20,7 @@ import dev.insitu.site.lookup.LookupServer;
 import dev.insitu.transport.Links;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -46,6 +47,7 @@ final class HostedSite implements Network {
   private final Site site;
   private final LookupServer lookups = new LookupServer(System::nanoTime);
   private final BacktestWorker backtests;
+  private Map<String, Long> payloadBytes = Map.of();
   private long index;
   private boolean leading = true;
   private boolean ready;
@@ -86,6 +88,12 @@ final class HostedSite implements Network {
       ready = true;
       news.get().count(SiteNews.Count.READY_SITES, 1);
     }
+  }
+
+  void tellPayloads() {
+    Map<String, Long> earlier = payloadBytes;
+    payloadBytes = links.distant().byKind().totals("");
+    news.get().countPayloads(earlier, payloadBytes);
   }
 
   /** A site without a leader stands for one that holds an election. */

@@ -4,6 +4,7 @@ import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.codec.coding.RangeDecoder;
 import dev.insitu.protocol.codec.coding.RangeEncoder;
 import dev.insitu.protocol.codec.link.EntryModel;
+import dev.insitu.protocol.codec.link.LinkEncoder;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.replication.LogSettings;
 import java.util.ArrayList;
@@ -23,9 +24,9 @@ final class LogTrafficModel {
 
   /** One direction of the connection from a leader to a follower. */
   private final class Direction {
-    private final RangeEncoder coder = new RangeEncoder();
+    private final RangeEncoder coder = new RangeEncoder(LinkEncoder.VERSION);
     private final EntryModel entries = new EntryModel(coder);
-    private final RangeDecoder decoder = new RangeDecoder();
+    private final RangeDecoder decoder = new RangeDecoder(LinkEncoder.VERSION);
     private final EntryModel decoded = new EntryModel(decoder);
     private final WireCostModel wireCost = new WireCostModel(timeline);
 
@@ -90,7 +91,7 @@ final class LogTrafficModel {
           commands,
           command -> command instanceof Command.Counted counted ? counted.events().size() : 0);
       add(
-          "Mark",
+          Usage.LOGGED_EVENTS,
           commands,
           command ->
               command instanceof Command.Block block

@@ -59,7 +59,20 @@ public final class Replay {
   }
 
   /** The slowest alert is timed until the last coordinator serves it. */
-  public record Outcome(List<Usage> minutes, long slowestAlertMs) {}
+  public record Outcome(List<Usage> minutes, long slowestAlertMs) {
+    /**
+     * The outcome as a plan is charged for it. The records of the central baseline are each
+     * relevant event, once. The log's copies of them count as its upkeep, since a centralizer needs
+     * none.
+     */
+    public Outcome chargedTo(Plan plan) {
+      return plan == Plan.CENTRAL
+          ? new Outcome(
+              minutes.stream().map(it -> it.withAsUpkeep(Usage.LOGGED_EVENTS)).toList(),
+              slowestAlertMs)
+          : this;
+    }
+  }
 
   private final World world;
   private final Schema stream;
