@@ -1,6 +1,5 @@
 package dev.insitu.coordinator;
 
-import dev.insitu.coordinator.ingress.Frontiers;
 import dev.insitu.coordinator.catalog.CatalogBootstrap;
 import dev.insitu.coordinator.catalog.CatalogSigner;
 import dev.insitu.coordinator.catalog.FilterPlanner;
@@ -11,6 +10,7 @@ import dev.insitu.coordinator.gateway.IncarnationCheck;
 import dev.insitu.coordinator.gateway.SiteGateway;
 import dev.insitu.coordinator.gateway.SiteListing;
 import dev.insitu.coordinator.gateway.SiteRouter;
+import dev.insitu.coordinator.ingress.Frontiers;
 import dev.insitu.coordinator.ingress.Progress;
 import dev.insitu.coordinator.ingress.ReportReceiver;
 import dev.insitu.coordinator.ingress.ShardDispatcher;
@@ -172,7 +172,7 @@ public final class Coordinator {
     receiver =
         new ReportReceiver(
             topology, alertLog, streams, dispatcher, recovery, gaps, planner, overload);
- frontiers = receiver.frontiers();
+    frontiers = receiver.frontiers();
     gateway =
         new SiteGateway(
             node,
@@ -521,7 +521,7 @@ public final class Coordinator {
     OverloadDetector.Overload load =
         overload.endRound(dispatcher.stats(), alertsWait, nowMs, router::send);
     pauseRules(load, nowMs);
-    }
+  }
 
   /** All owners are told, so that none takes a site that is paused for stalled. */
   private void pauseRules(OverloadDetector.Overload load, long nowMs) {
@@ -554,8 +554,8 @@ public final class Coordinator {
       }
     } else if (output instanceof ShardOutput.Unanswered owed) {
       frontiers.onUnanswered(owed.site(), owed.sinceMs());
-} else if (output instanceof ShardOutput.HitWaits hit) {
- frontiers.onHitWaits(hit);
+    } else if (output instanceof ShardOutput.HitWaits hit) {
+      frontiers.onHitWaits(hit);
     } else if (output instanceof ShardOutput.Alerted alerted) {
       alertLatencies.accept(alerted.latencyMs());
       supervisor.onAlert(alerted, nowMs);

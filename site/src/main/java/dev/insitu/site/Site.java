@@ -542,8 +542,12 @@ public final class Site {
     } else if (isReady() && nowMs != Time.MIN_TIME) {
       handover.receiveAsFollower(from, content, admission.hasRoomToLead(), topology);
     }
-    if (Topology.indexOf(topology.teams(), from) < 0) { return; }
- if (content instanceof Message.ProbeAck) { feeds.onProbeAnswered(from); } else if (content instanceof Message.Backpressure pressure) {
+    if (Topology.indexOf(topology.teams(), from) < 0) {
+      return;
+    }
+    if (content instanceof Message.ProbeAck) {
+      feeds.onProbeAnswered(from);
+    } else if (content instanceof Message.Backpressure pressure) {
       admission.receive(pressure);
     } else if (content instanceof Message.Probe) {
       network.send(from, probeAck(nowMs));
@@ -630,7 +634,9 @@ public final class Site {
    * Whether it has work that goes on only as it is polled: for a rule that lags, or for its line.
    */
   public boolean awaitsPoll() {
-    return lagging().findAny().isPresent() || (leading && !feeds.areUpToDate()) || (reporter != null && reporter.hasWaitingPulls());
+    return lagging().findAny().isPresent()
+        || (leading && !feeds.areUpToDate())
+        || (reporter != null && reporter.hasWaitingPulls());
   }
 
   /** Lets cluster time pass. Call it at least once just after each beat. */

@@ -307,8 +307,8 @@ public final class SiteGateway {
     } else if (message instanceof Message.OutOfCredit) {
       subscription.credit.withhold(clock.awakeMs());
     } else if (message instanceof Message.Probe) {
- subscription.neededBeat = subscription.closedBeat() + 1;
-} else if (message instanceof Message.Backpressure) {
+      subscription.neededBeat = subscription.closedBeat() + 1;
+    } else if (message instanceof Message.Backpressure) {
       subscription.sendToAll(message);
     } else {
       subscription.send(
@@ -330,7 +330,8 @@ public final class SiteGateway {
       String site = subscription.site.name();
       long muteMs = awakeMs - subscription.sharedMs;
       // That is longer than any announced message may take.
- if (muteMs > 2 * Timeouts.PATIENCE_MS + slackMs || holdsUpHit(subscription, slackMs + queueMs, nowMs)) {
+      if (muteMs > 2 * Timeouts.PATIENCE_MS + slackMs
+          || holdsUpHit(subscription, slackMs + queueMs, nowMs)) {
         unreachable.add(site);
       }
       if (subscription.isOverdue(Math.max(slackMs / 2, queueMs), awakeMs)) {
@@ -363,8 +364,8 @@ public final class SiteGateway {
   }
 
   /**
-   * Whether an alert is about to be late for want of the site's report, and the fault is the site's:
-   * it can be reached, its line is idle, and the other sites are on time.
+   * Whether an alert is about to be late for want of the site's report, and the fault is the
+   * site's: it can be reached, its line is idle, and the other sites are on time.
    */
   private boolean holdsUpHit(SiteSubscription site, long slackMs, long nowMs) {
     if (site.closedBeat() >= site.neededBeat

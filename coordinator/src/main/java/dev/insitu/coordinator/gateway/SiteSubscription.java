@@ -48,9 +48,9 @@ public final class SiteSubscription implements ListSender.Line {
   long sharedMs;
 
   /** An owner has said that a likely hit waits for this beat. */
- long neededBeat = Long.MIN_VALUE;
+  long neededBeat = Long.MIN_VALUE;
 
- /** The last beat that any gateway is known to have had from the site. */
+  /** The last beat that any gateway is known to have had from the site. */
   LongSupplier witnessedBeat = () -> Subscribe.NEVER;
 
   private final String node;
@@ -95,9 +95,9 @@ public final class SiteSubscription implements ListSender.Line {
   private long busyUntilMs = Time.MIN_TIME;
 
   /** Until when its reports may be late because they have filled its line, or lacked credit. */
- private long fullUntilMs = Time.MIN_TIME;
+  private long fullUntilMs = Time.MIN_TIME;
 
- private List<Request> requests = new ArrayList<>();
+  private List<Request> requests = new ArrayList<>();
   private long gatheringSinceMs;
   private long catalogSentMs = Time.MIN_TIME;
   private long catalogConfirmedMs = Time.MIN_TIME;
@@ -302,8 +302,8 @@ public final class SiteSubscription implements ListSender.Line {
   boolean onOutOfCredit(String from, String via, long beat, long nowMs) {
     if (credit.isWithheld(nowMs)) {
       sharedMs = nowMs;
- fullUntilMs = Math.max(fullUntilMs, nowMs + Timeouts.ALERT_DEADLINE_MS);
- heardBeat = Math.max(heardBeat, beat);
+      fullUntilMs = Math.max(fullUntilMs, nowMs + Timeouts.ALERT_DEADLINE_MS);
+      heardBeat = Math.max(heardBeat, beat);
       reportDueMs = Math.max(reportDueMs, nowMs + Message.OutOfCredit.EVERY_MS);
       askedMs = Math.max(askedMs, reportDueMs);
       return true;
@@ -319,8 +319,7 @@ public final class SiteSubscription implements ListSender.Line {
   /** Allows the time that the slowest line which is planned for needs for a large message. */
   void onAnnouncement(int bytes, long nowMs) {
     busyUntilMs = nowMs + busyMs(bytes);
-    fullUntilMs =
-        Math.min(Math.max(fullUntilMs, nowMs) + 4 * lineMs(bytes), nowMs + MOST_BUSY_MS);
+    fullUntilMs = Math.min(Math.max(fullUntilMs, nowMs) + 4 * lineMs(bytes), nowMs + MOST_BUSY_MS);
     reportDueMs = Math.max(reportDueMs, busyUntilMs);
     askedMs = askedMs == Time.MAX_TIME ? askedMs : Math.max(askedMs, busyUntilMs);
   }

@@ -1,6 +1,7 @@
 package dev.insitu.coordinator.ingress;
 
 import static dev.insitu.coordinator.liveness.Timeouts.PATIENCE_MS;
+
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.liveness.Assignment;
 import dev.insitu.coordinator.liveness.Timeouts;
@@ -175,7 +176,8 @@ public final class Frontiers {
     SiteStream stream = streams.of(site);
     int lane = context.lane().id();
     boolean unopened = context.allowances().of(rule, site) == null;
-    boolean idle = owesWork && !stream.worked && context.allowances().watermarkOf(rule, site).lags();
+    boolean idle =
+        owesWork && !stream.worked && context.allowances().watermarkOf(rule, site).lags();
     if ((unopened || idle)
         && stream.heard
         && isUpToDate(stream)
@@ -190,7 +192,8 @@ public final class Frontiers {
     SiteStream stream = streams.of(site);
     long ageMs = polledMs - Math.max(askedMs, Math.max(stream.changedMs, stream.excusedMs));
     long patienceMs = IF_ASKED * PATIENCE_MS;
-    if (stream.heard && ageMs > (polledMs - stream.busyMs < patienceMs ? IF_BUSY : 1) * patienceMs) {
+    if (stream.heard
+        && ageMs > (polledMs - stream.busyMs < patienceMs ? IF_BUSY : 1) * patienceMs) {
       stream.barredMs = polledMs;
       setHeard(stream, false, polledMs);
     }
@@ -215,7 +218,9 @@ public final class Frontiers {
 
   public void onHitWaits(ShardOutput.HitWaits hit) {
     // A lie about the future would hold up all that follow.
- if (hit.beat() <= beat) { hits.add(hit); }
+    if (hit.beat() <= beat) {
+      hits.add(hit);
+    }
   }
 
   private Set<SiteId> sitesThatHoldUpHits(long nowMs) {
@@ -248,7 +253,9 @@ public final class Frontiers {
       String site = stream.site.name();
       boolean heard =
           !unreachable.contains(site)
-              && (owner ? stream.heard || mayReturn(stream, nowMs) : !unheardByOwners.contains(site));
+              && (owner
+                  ? stream.heard || mayReturn(stream, nowMs)
+                  : !unheardByOwners.contains(site));
       if (heard && !stream.heard) {
         dispatcher.onReturned(stream.site, stream.leftBeat);
       }

@@ -4,7 +4,6 @@ import dev.insitu.coordinator.catalog.FilterPlanner;
 import dev.insitu.coordinator.gaps.GapTracker;
 import dev.insitu.coordinator.gateway.SiteGateway;
 import dev.insitu.coordinator.gateway.SiteSubscription;
-import dev.insitu.coordinator.liveness.Assignment;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.coordinator.overload.OverloadDetector;
 import dev.insitu.coordinator.recovery.RecoveryScheduler;
@@ -30,7 +29,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import java.util.function.IntFunction;
 
 /**
  * Takes in this coordinator's share of each site's reports, in order and once each.
@@ -77,10 +75,12 @@ public final class ReportReceiver implements SiteGateway.Owner {
     this.gaps = gaps;
     this.planner = planner;
     this.overload = overload;
- this.frontiers = new Frontiers(topology, alertLog, streams, dispatcher, recovery);
-}
+    this.frontiers = new Frontiers(topology, alertLog, streams, dispatcher, recovery);
+  }
 
- public Frontiers frontiers() { return frontiers; }
+  public Frontiers frontiers() {
+    return frontiers;
+  }
 
   public void setTime(long clusterMs) {
     nowMs = clusterMs;

@@ -1,7 +1,7 @@
 package dev.insitu.coordinator.ingress;
 
-import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.evaluation.SitePosition;
+import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.recovery.LinePace;
 import dev.insitu.coordinator.recovery.ScanCursor;
 import dev.insitu.coordinator.state.SiteId;

@@ -1,9 +1,5 @@
 package dev.insitu.coordinator.pull;
 
-import dev.insitu.protocol.bounds.WeightLevel;
-import dev.insitu.coordinator.state.SiteId;
-import java.util.stream.Collectors;
-import java.util.Set;
 import dev.insitu.coordinator.evaluation.Decision;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeyEvaluation;
@@ -14,12 +10,16 @@ import dev.insitu.coordinator.shard.OpenKey;
 import dev.insitu.coordinator.shard.ShardOutput;
 import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.coordinator.state.PushedEvent;
+import dev.insitu.coordinator.state.SiteId;
+import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.message.Request;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** Sends the sites what the decisions of one lane in one shard call for. */
 public final class SiteRequests {
@@ -111,7 +111,7 @@ public final class SiteRequests {
   private void tellOfLikelyHit(KeyState key, KeyEvaluation.Input input, EvaluationContext context) {
     LaneRule rule = input.key().rule();
     List<PushedEvent> known = input.key().events();
-    if (key.isPaged() || known.isEmpty() || rule.isPreparing() || rule.rule().waitsForAllSites()) {
+    if (key.isPaged() || known.isEmpty() || rule.isPreparing() || input.key().waitsForAllSites()) {
       return;
     }
     long beat = known.get(known.size() - 1).savedBeat();

@@ -199,8 +199,6 @@ public final class ScanCursor {
     return owedSinceMs;
   }
 
-  
-
   /** Whether the scan has had to start again before it was finished. */
   public boolean wasSetBack() {
     return setBack;

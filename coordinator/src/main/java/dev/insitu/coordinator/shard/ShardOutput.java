@@ -1,10 +1,10 @@
 package dev.insitu.coordinator.shard;
 
-import java.util.Set;
-import java.util.List;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Request;
+import java.util.List;
+import java.util.Set;
 
 /** What a shard has for the thread that talks to other nodes. */
 public sealed interface ShardOutput {

@@ -40,7 +40,7 @@ final class Feed {
 
   final long epoch;
   final Restater restater;
- final LineWindow window;
+  final LineWindow window;
 
   private final SiteState state;
   private final Consumer<Message> send;
@@ -65,9 +65,14 @@ final class Feed {
   /** Whether large reports have been sent since the last restatement. */
   private boolean restatersTurn;
 
-  Feed(SiteState state, long epoch, Consumer<Message> send, BooleanSupplier congested, LineWindow window) {
- this.window = window;
- this.state = state;
+  Feed(
+      SiteState state,
+      long epoch,
+      Consumer<Message> send,
+      BooleanSupplier congested,
+      LineWindow window) {
+    this.window = window;
+    this.state = state;
     this.epoch = epoch;
     this.send = send;
     this.congested = congested;
@@ -113,7 +118,7 @@ final class Feed {
 
   /** Sends what is due, for as long as the link takes it and the credit lasts. */
   void pump(long nowMs) {
- window.poll(nowMs);
+    window.poll(nowMs);
     long beat = state.topology().beatOf(nowMs);
     while ((hasDueReports() || restater.isDue(beat)) && !congested.getAsBoolean()) {
       if (!canAfford(0)) {
@@ -127,8 +132,8 @@ final class Feed {
       if (isBehind()) {
         Message.Reports reports = nextStretch();
         int bytes = send(reports, reports.statements());
- window.onSent(bytes);
- restatersTurn |= bytes >= LineBytes.LARGE;
+        window.onSent(bytes);
+        restatersTurn |= bytes >= LineBytes.LARGE;
       } else {
         Message.Restatements restated = restater.next(beat);
         send(restated, restated.statements());

@@ -71,7 +71,7 @@ public final class Feeds {
                       subscription.epoch(),
                       message -> send(path, message),
                       () -> network.isCongested(path.via()),
- new LineWindow(() -> network.send(path.via(), new Message.Probe()))))
+                      new LineWindow(() -> network.send(path.via(), new Message.Probe()))))
           .onTry(subscription.next(), nowMs);
       helloBeat = topology.get().beatOf(nowMs);
     } else if (action == Message.Subscribe.Action.KEEP) {

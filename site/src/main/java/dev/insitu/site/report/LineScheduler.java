@@ -1,5 +1,6 @@
 package dev.insitu.site.report;
 
+import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.Request;
 import dev.insitu.rules.KeyedHash;
 import dev.insitu.site.lane.LaneCache;
@@ -8,12 +9,10 @@ import dev.insitu.site.log.SiteState;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
-import dev.insitu.protocol.clock.Time;
-import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.TreeSet;
 

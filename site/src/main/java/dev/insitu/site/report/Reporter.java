@@ -65,7 +65,7 @@ public final class Reporter {
   private final AdmissionControl admission;
   private final PacedAnswers paced;
   private final Feeds feeds;
- private final LineScheduler pulls;
+  private final LineScheduler pulls;
   private final RuleThrottle throttle;
   private final Map<LaneCache, LaneFilter> filters = new LinkedHashMap<>();
   private final Map<LaneCache, Iterator<String>> uncarried = new HashMap<>();
@@ -78,16 +78,16 @@ public final class Reporter {
   private long lastBeat = Long.MIN_VALUE;
   private boolean urgent;
   private boolean reportDue;
-  
+
   private boolean pullsTurn;
- private boolean slicesPutOff;
+  private boolean slicesPutOff;
   private long slicedBeat;
 
   /** Of the report that is being planned. */
   private int carriedBytes;
 
   public Reporter(SiteState state, AdmissionControl admission, Feeds feeds) {
- this.feeds = feeds;
+    this.feeds = feeds;
     this.admission = admission;
     this.throttle = new RuleThrottle(admission);
     this.state = state;
@@ -112,9 +112,11 @@ public final class Reporter {
     confirmation = latest;
   }
 
-  public boolean hasWaitingPulls() { return pulls.hasWaiting(); }
+  public boolean hasWaitingPulls() {
+    return pulls.hasWaiting();
+  }
 
- /** Whether moves are numbered already, so that no other may come between. */
+  /** Whether moves are numbered already, so that no other may come between. */
   public boolean hasPlan() {
     return !planned.isEmpty();
   }
@@ -287,7 +289,8 @@ public final class Reporter {
 
   private List<PacedAnswers.Slice> nextSlices() {
     slicesPutOff =
-        feeds.holdUpRestatement() && paced.hasWaiting()
+        feeds.holdUpRestatement()
+            && paced.hasWaiting()
             && state.closedBeat() - slicedBeat < MOST_BEATS_WITHOUT_SLICES;
     if (slicesPutOff) {
       return List.of();

@@ -6,6 +6,10 @@ import dev.insitu.lab.promises.Stage;
 import dev.insitu.lab.simulator.Hardware;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.message.Command;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Value;
+import dev.insitu.site.log.Batch;
+import dev.insitu.site.log.BatchCodec;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +17,6 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import dev.insitu.rules.Event;import dev.insitu.rules.Value;import dev.insitu.site.log.Batch;import dev.insitu.site.log.BatchCodec;
 
 /**
  * Thousands of keys need the light events of s1 at once, which take its line over ten seconds. See
