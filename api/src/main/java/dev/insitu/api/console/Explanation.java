@@ -82,6 +82,14 @@ public record Explanation(
       text.add(new Paragraph("In reserve", otherFilters()));
     }
     text.add(new Paragraph("Lane", sharing()));
+    if (parsed.settles()) {
+      text.add(
+          new Paragraph(
+              "Settling",
+              ("A late event can undo this rule, so its filter rests only on what none can undo. A window that the filter leaves in doubt is pulled whole,"
+                      + " and is judged once, %s after its end. It gets no verdict while any of the rule's sites is unreachable.")
+                  .formatted(span(parsed.settleMs()))));
+    }
     if (!lane.lists().isEmpty()) {
       text.add(
           new Paragraph(

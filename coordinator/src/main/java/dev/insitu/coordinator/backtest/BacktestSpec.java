@@ -20,7 +20,7 @@ public record BacktestSpec(
     Rule rule, List<Schema> streams, long sinceMs, long untilMs, long asOfMs) {
   /** The time of the earliest event that any of its windows can hold. */
   long firstMs() {
-    return sinceMs - rule.withinMs() + 1;
+    return rule.firstMs(sinceMs);
   }
 
   /**

@@ -29,7 +29,7 @@ final class BacklogSplitter {
     Span rest = whole.ends();
     Span pending = null;
     for (Span part; (part = firstPart(whole, rest)) != null; ) {
-      Decision decision = evaluate.apply(withEnds(whole, part)).afterPending(pending);
+      Decision decision = evaluate.apply(whole.withEnds(part)).afterPending(pending);
       Span later = new Span(part.lastMs() + 1, rest.lastMs());
       if (!decision.alerts().isEmpty()) {
         return decision.cutShortBefore(later);
@@ -39,7 +39,7 @@ final class BacklogSplitter {
       pending = decision.pending() == null ? null : later.hull(decision.pending());
       rest = later;
     }
-    return evaluate.apply(withEnds(whole, rest)).afterPending(pending);
+    return evaluate.apply(whole.withEnds(rest)).afterPending(pending);
   }
 
   /** Null if the ends are to be evaluated together. */
@@ -63,17 +63,5 @@ final class BacklogSplitter {
 
   private static long count(List<PushedEvent> events, Span span) {
     return PushedEvent.between(events, span.firstMs(), span.lastMs()).size();
-  }
-
-  static KeyEvaluation.Input withEnds(KeyEvaluation.Input input, Span ends) {
-    return new KeyEvaluation.Input(
-        input.key(),
-        ends,
-        input.alerted(),
-        input.proposed(),
-        input.lastPull(),
-        input.answeredRounds(),
-        input.mayRaise(),
-        input.mayAwaitSteps());
   }
 }

@@ -40,7 +40,7 @@ public record Decision(
    */
   public record Raised(Command.Alert alert, long savedAfterMs, List<Command.Counted> counted) {}
 
-  /** Some ends, of which none falls due before this beat. */
+  /** Some ends, of which none needs a look before this beat. */
   public record Due(Span ends, long beat) {
     /** Null stands for no ends. */
     public Due and(@Nullable Due other) {
@@ -61,6 +61,21 @@ public record Decision(
   /** The same, with the pending ends left to the key's next turn. */
   public Decision withoutPending() {
     return leaving(Span.hull(waiting, pending), null);
+  }
+
+  /** The same, with further ends that wait for their time. */
+  public Decision with(Due more) {
+    return new Decision(
+        alerts,
+        waiting,
+        pending,
+        suspended,
+        more.and(due),
+        pull,
+        exhibits,
+        needsBeat,
+        cutShort,
+        quietUntilMs);
   }
 
   /** The same, with other ends left open. */

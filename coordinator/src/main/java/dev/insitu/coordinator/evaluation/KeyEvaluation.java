@@ -3,6 +3,7 @@ package dev.insitu.coordinator.evaluation;
 import dev.insitu.coordinator.alerts.AlertedEnds;
 import dev.insitu.coordinator.pull.PullPlan;
 import dev.insitu.coordinator.pull.PullPlanner;
+import dev.insitu.coordinator.settle.AbsenceScreen;
 import dev.insitu.coordinator.settle.SettledEvaluation;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
@@ -51,7 +52,12 @@ public final class KeyEvaluation {
       @Nullable PullPlan lastPull,
       int answeredRounds,
       boolean mayRaise,
-      boolean mayAwaitSteps) {}
+      boolean mayAwaitSteps) {
+    public Input withEnds(Span other) {
+      return new Input(
+          key, other, alerted, proposed, lastPull, answeredRounds, mayRaise, mayAwaitSteps);
+    }
+  }
 
   private final Input input;
   private final LaneRule member;
@@ -100,6 +106,12 @@ public final class KeyEvaluation {
    *     first
    */
   public static Decision decide(Input input, WorkBudget work) {
+    return input.key().rule().rule().endsInAbsence()
+        ? AbsenceScreen.decide(input, work, open -> decideAll(open, work))
+        : decideAll(input, work);
+  }
+
+  private static Decision decideAll(Input input, WorkBudget work) {
     return SettledEvaluation.appliesTo(input)
         ? SettledEvaluation.decide(input, work)
         : BacklogSplitter.decide(input, part -> new KeyEvaluation(part, work).decide());

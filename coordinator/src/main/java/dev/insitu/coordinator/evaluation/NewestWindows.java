@@ -18,7 +18,7 @@ public final class NewestWindows {
 
   /** The newest ends, and those whose alerts could stand for them. */
   public static Span ends(LaneRule rule, long nowMs) {
-    return Span.from(nowMs - NEWEST_MS - rule.rule().quietMs())
+    return Span.from(nowMs - NEWEST_MS - rule.rule().settleMs() - rule.rule().quietMs())
         .within(rule.fromMs(), rule.untilMs() - 1);
   }
 

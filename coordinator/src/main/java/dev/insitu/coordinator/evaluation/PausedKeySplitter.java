@@ -25,8 +25,7 @@ public final class PausedKeySplitter {
     }
     Span paused = ends.within(ends.firstMs(), resumedMs - 1);
     Span later = new Span(resumedMs, ends.lastMs());
-    Decision first =
-        KeyEvaluation.decide(BacklogSplitter.withEnds(input, paused), work).sparingUnlimited();
+    Decision first = KeyEvaluation.decide(input.withEnds(paused), work).sparingUnlimited();
     if (later.isEmpty()) {
       return first;
     } else if (!first.alerts().isEmpty()) {
@@ -35,7 +34,7 @@ public final class PausedKeySplitter {
       // A hit is about to be raised, and its alert may stand for later ones.
       return first.leaving(later.hull(first.waiting()), first.pending());
     }
-    return both(first, KeyEvaluation.decide(BacklogSplitter.withEnds(input, later), work));
+    return both(first, KeyEvaluation.decide(input.withEnds(later), work));
   }
 
   /**

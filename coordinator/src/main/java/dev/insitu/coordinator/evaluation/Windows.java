@@ -250,6 +250,15 @@ public final class Windows {
         .reduce(Time.MAX_TIME, Math::min);
   }
 
+  /**
+   * The most steps of a pattern that the unseen events of these windows are expected to satisfy.
+   */
+  public double unseenSteps(Span ends) {
+    return ceilings.stream()
+        .mapToDouble(it -> it.sites() * member.stepsUnder(it.highest(ends.events(withinMs))))
+        .sum();
+  }
+
   /** Whether some site is free of all limits at some time. */
   public boolean hasUnlimited() {
     return ceilings.stream()

@@ -14,6 +14,7 @@ import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.Request;
 import dev.insitu.rules.WorkBudget;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -160,6 +161,15 @@ public final class PullRound {
             .filter(KeyState.Party::contributes)
             .map(party -> party.site)
             .collect(Collectors.toSet());
+    if (rule.rule().endsInAbsence()
+        && plan.urgent()
+        && round == 0
+        && events.lastMs() + rule.rule().settleMs() > context.nowMs() + Timeouts.ALERT_DEADLINE_MS
+        && !Collections.disjoint(spoke, weights.keySet())) {
+      // What undoes the match is most often where its steps are, and there is time to look there
+      // first.
+      weights.keySet().retainAll(spoke);
+    }
     Map<SiteId, Request.Pull> pulls = new LinkedHashMap<>();
     weights.forEach(
         (site, weight) -> {

@@ -111,6 +111,9 @@ public final class DueWindows {
 
   /** Opens the keys whose beat has come. Call it when a watermark may have moved. */
   public void openDue() {
+    if (isEmpty()) {
+      return;
+    }
     byRule
         .entrySet()
         .removeIf(

@@ -13,7 +13,7 @@ import java.util.Objects;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** One key's windows under a rule with SETTLE, where all of their events are known. */
+/** One key's windows under a rule with SETTLE, judged as if all of their events were known. */
 final class WholeWindows {
   private static final long UNITS_AN_EVENT = 20;
 

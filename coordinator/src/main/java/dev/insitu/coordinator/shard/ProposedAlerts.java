@@ -40,8 +40,7 @@ final class ProposedAlerts {
 
   void propose(OpenKey key, Rule rule, Decision.Raised raised, long readPosition) {
     Command.Alert alert = raised.alert();
-    state.beforeShowing(
-        alert.key(), new Span(alert.endMs(), alert.endMs()).events(rule.withinMs()));
+    state.beforeShowing(alert.key(), new Span(alert.endMs(), alert.endMs()).events(rule.reachMs()));
     raised.counted().forEach(environment.proposer()::propose);
     AlertProposer.Ticket ticket = environment.propose(alert, rule, readPosition);
     key.proposed.add(new OpenKey.Proposed(alert.rule(), alert.endMs(), ticket));

@@ -305,9 +305,7 @@ final class DeadlineCheck {
   /** With SETTLE a window has one verdict, whenever its events were acknowledged. */
   private boolean isHitBy(List<Saved> window, long ackedByMs) {
     if (rule.settles()) {
-      long asOfMs = evidence.asOfMs(window, endOf(window));
-      return evidence.reference.isHit(
-          Evidence.select(window, it -> it.saved().savedAtMs() <= asOfMs));
+      return evidence.settlesAsHit(window, endOf(window));
     }
     return evidence.reference.isHit(Evidence.select(window, it -> it.ackedAtMs() <= ackedByMs));
   }

@@ -155,6 +155,12 @@ final class Evidence {
         .filter(it -> reference.makesWindow(it.saved().event()));
   }
 
+  /** The one verdict on a window with SETTLE. */
+  boolean settlesAsHit(List<Saved> window, long windowEndMs) {
+    long asOfMs = asOfMs(window, windowEndMs);
+    return reference.isHit(select(window, it -> it.saved().savedAtMs() <= asOfMs));
+  }
+
   /** When a window with SETTLE is judged, or {@code Time.MAX_TIME} if no event makes it. */
   long asOfMs(List<Saved> window, long windowEndMs) {
     return makers(window, windowEndMs)

@@ -89,7 +89,11 @@ final class ListingCheck {
     for (long endMs :
         events.stream().mapToLong(it -> it.timeMs() + rule.leadMs()).distinct().toArray()) {
       List<Saved> window = evidence.window(events, endMs);
-      if (!isOwn(endMs) || window.size() > MOST_EVENTS) {
+      // Under SETTLE, a window that is no hit may have been ruled out by events that are not sure
+      // to be known.
+      if (!isOwn(endMs)
+          || window.size() > MOST_EVENTS
+          || (rule.settles() && !evidence.settlesAsHit(window, endMs))) {
         continue;
       }
       long alertedMs = alertedMs(key, endMs);

@@ -188,6 +188,25 @@ final class TruthCheck {
                 alert.raisedAtMs() - Time.LATEST_MS,
                 beforeMs == null ? Time.MIN_TIME : beforeMs + rule.quietMs())
             .reduce(evidence.term.fromMs(), Math::max);
+    if (rule.settles()) {
+      // Each window has a verdict of its own, so the one before is held to that.
+      evidence.window(alert.key(), alert.endMs() - 1 - rule.leadMs() / 2).stream()
+          .mapToLong(it -> it.timeMs() + rule.leadMs())
+          .filter(endMs -> fromMs <= endMs && endMs < alert.endMs())
+          .max()
+          .stream()
+          .filter(
+              endMs ->
+                  evidence.asOfMs(evidence.window(alert.key(), endMs), endMs) <= alert.asOfMs())
+          .filter(endMs -> evidence.settlesAsHit(evidence.window(alert.key(), endMs), endMs))
+          .forEach(
+              endMs ->
+                  report(
+                      Kind.MISSED,
+                      alert,
+                      "was raised in place of the due hit that ends at " + endMs));
+      return;
+    }
     List<Event> known =
         Evidence.select(window(alert), it -> isAsOf(alert, it) && it.timeMs() < alert.endMs());
     long endMs = known.isEmpty() ? Time.MIN_TIME : known.get(known.size() - 1).time();

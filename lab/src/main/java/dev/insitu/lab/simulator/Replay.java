@@ -7,6 +7,7 @@ import dev.insitu.protocol.message.Command;
 import dev.insitu.reference.Lists;
 import dev.insitu.reference.trace.StreamEvent;
 import dev.insitu.rules.Event;
+import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
 import dev.insitu.site.log.Batch;
@@ -24,6 +25,7 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -58,7 +60,7 @@ public final class Replay {
     }
   }
 
-  /** The slowest alert is timed until the last coordinator serves it. */
+  /** The slowest alert is timed from when it fell due until the last coordinator serves it. */
   public record Outcome(List<Usage> minutes, long slowestAlertMs) {
     /**
      * The outcome as a plan is charged for it. The records of the central baseline are each
@@ -77,6 +79,14 @@ public final class Replay {
   private final World world;
   private final Schema stream;
   private final int threads;
+  private final List<Rule> settling;
+
+  /**
+   * For each minute of cluster time in which a window with SETTLE may fall due, the last such
+   * instant.
+   */
+  private final NavigableMap<Long, Long> dueByMinute = new TreeMap<>();
+
   private final List<Runnable> readAhead = new ArrayList<>();
   private final RuleNames ruleNames = new RuleNames();
   private LongSupplier delaysMs = () -> 0;
@@ -105,6 +115,9 @@ public final class Replay {
             settings.seed());
     this.threads = settings.threads();
     this.stream = stream;
+    this.settling = script.rules().stream().filter(Rule::settles).toList();
+    Map<String, Long> settleMs =
+        settling.stream().collect(Collectors.toMap(Rule::name, Rule::settleMs));
     world.reader =
         (coordinator, offset, record) -> {
           if (offset == published) {
@@ -113,7 +126,11 @@ public final class Replay {
           }
           if (record instanceof Command.Alert alert) {
             slowestAlertMs =
-                Math.max(slowestAlertMs, world.machine(coordinator).nowMs() - alert.endMs());
+                Math.max(
+                    slowestAlertMs,
+                    world.machine(coordinator).nowMs()
+                        - alert.endMs()
+                        - settleMs.getOrDefault(alert.rule(), 0L));
           }
         };
   }
@@ -181,15 +198,21 @@ public final class Replay {
         }
         if (atMs > lastMs) {
           offer(instant, lastMs);
-          lastMs = atMs - skipIdleTime(scheduler, lastMs, atMs);
+          skipBetweenVerdicts(scheduler, lastMs, arrival.atMs());
+          lastMs = arrival.atMs() - originMs;
         }
+        noteDue(arrival.event());
         if (read % EVENTS_READ_AHEAD == 0) {
           advance(scheduler, lastMs);
         }
         instant.computeIfAbsent(event.site(), site -> new ArrayList<>()).add(arrival.event());
       }
       offer(instant, lastMs);
-      long endMs = lastMs;
+      int lastMinute = TrafficMeter.minuteOf(lastMs);
+      long dueMs = dueByMinute.values().stream().reduce(lastMs + originMs, Math::max);
+      skipBetweenVerdicts(scheduler, lastMs, dueMs);
+      skippedBefore.tailMap(lastMinute, false).clear();
+      long endMs = dueMs - originMs;
       advance(scheduler, endMs);
       // A long list may take its line longer than a short trace lasts.
       for (scheduler.await(); sitesLackLists(); scheduler.await()) {
@@ -202,33 +225,55 @@ public final class Replay {
       scheduler.await();
       List<TrafficMeter> meters =
           Stream.concat(Stream.of(world.hub), sites.stream()).map(part -> part.meter).toList();
-      List<Usage> minutes = TrafficMeter.sum(meters, TrafficMeter.minuteOf(lastMs));
+      List<Usage> minutes = TrafficMeter.sum(meters, lastMinute);
       minutes.forEach(minute -> minute.rules.putAll(ruleNames.apportion(minute.accounts)));
       return new Outcome(withSkipped(minutes), slowestAlertMs);
     }
   }
 
+  private void noteDue(StreamEvent next) {
+    for (Rule rule : settling) {
+      if (rule.stream().reads(next.stream().name())) {
+        long dueMs = next.event().time() + rule.leadMs() + rule.settleMs();
+        dueByMinute.merge(TimeUnit.MILLISECONDS.toMinutes(dueMs), dueMs, Math::max);
+      }
+    }
+  }
+
+  /**
+   * Skips what it can of a silence that ends at a cluster time, but no minute in which a window
+   * falls due.
+   */
+  private void skipBetweenVerdicts(ParallelScheduler scheduler, long lastMs, long untilMs) {
+    long fromMs = lastMs;
+    while (!dueByMinute.isEmpty() && dueByMinute.firstEntry().getValue() < untilMs) {
+      long dueMs = dueByMinute.pollFirstEntry().getValue();
+      skipIdleTime(scheduler, fromMs, Math.max(fromMs, dueMs - originMs));
+      fromMs = Math.max(fromMs, dueMs - originMs);
+    }
+    skipIdleTime(scheduler, fromMs, untilMs - originMs);
+  }
+
   /**
    * Plays the first minutes of a long silence, and then lets cluster time leap at all nodes at
    * once, to a few minutes before the next event. Their monotonic clocks don't, so nobody seems to
-   * have paused. Returns how far it has leapt.
+   * have paused.
    */
-  private long skipIdleTime(ParallelScheduler scheduler, long lastMs, long nextMs) {
+  private void skipIdleTime(ParallelScheduler scheduler, long lastMs, long nextMs) {
     int fromMinute = TrafficMeter.minuteOf(lastMs) + MINUTES_AROUND_A_LEAP;
     int minutes = TrafficMeter.minuteOf(nextMs) - MINUTES_AROUND_A_LEAP - fromMinute;
     if (minutes < LEAST_SKIPPED_MINUTES) {
-      return 0;
+      return;
     }
     advance(scheduler, TimeUnit.MINUTES.toMillis(fromMinute));
     scheduler.await();
     if (!isIdle()) {
-      return 0;
+      return;
     }
     long leapMs = TimeUnit.MINUTES.toMillis(minutes);
     originMs += leapMs;
     world.exactClockOffsetMs = OptionalLong.of(originMs);
     skippedBefore.put(fromMinute, minutes);
-    return leapMs;
   }
 
   private boolean isIdle() {

@@ -282,6 +282,20 @@ public final class LaneRule {
         : Math.min(weight / shares[spec.filter()], inUse().mostAtOneSite());
   }
 
+  /**
+   * The most steps of a pattern that a site's events under this ceiling are expected to satisfy.
+   * Each step has a filter that counts it.
+   */
+  public double stepsUnder(int level) {
+    double steps = 0;
+    for (int filter = 0; filter < shares.length; filter++) {
+      double own =
+          WeightLevel.weight(level) / shares[filter] / filters.get(filter).heaviest() / JUST_UNDER;
+      steps += certain ? Math.floor(own) : own;
+    }
+    return steps;
+  }
+
   /** The most that a relevant event gives toward a hit, which needs 1. */
   public double partOfHit(Event event) {
     return inUse().weight(event);
