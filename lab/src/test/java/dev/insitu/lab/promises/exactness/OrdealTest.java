@@ -55,7 +55,13 @@ class OrdealTest {
     assertThat(new Ordeal(seed, false, null).run().verdict().violations()).isEmpty();
   }
 
-  static LongStream extendedSeeds() {
+  @ParameterizedTest
+@ValueSource(longs = {3, 10, 18, 20})
+void everyPromiseHoldsForRulesThatSettle(long number) {
+  assertThat(new Ordeal(Ordeal.FIRST_SETTLE_SEED + number, false, null).run().verdict().violations()).isEmpty();
+}
+
+static LongStream extendedSeeds() {
     return LongStream.range(0, 10).map(seed -> Ordeal.FIRST_EXTENDED_SEED + seed);
   }
 
