@@ -1,5 +1,8 @@
 package dev.insitu.cli;
 
+import dev.insitu.cli.backup.RestoreCommand;
+import dev.insitu.cli.backup.BackupCommand;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.insitu.cli.alerts.AlertCommand;
@@ -68,6 +71,8 @@ import picocli.CommandLine.ScopeType;
       CoordinatorCommand.class,
       AuditCommand.class,
       UpgradeCommand.class,
+      BackupCommand.class,
+      RestoreCommand.class,
       ForceVoteCommand.class,
       ReferenceCommand.class,
       SimulateCommand.class,

@@ -192,7 +192,7 @@ public final class KafkaSink implements Connector {
     for (AlertPage.Item item : page.items()) {
       keptOffset = item.offset() + 1;
       newestCopiedMs = Math.max(newestCopiedMs, item.record().raisedAtMs());
-      if (AlertTail.isChosen(item.record(), choice, coordinator)) {
+      if (AlertTail.isChosen(item, choice, coordinator)) {
         producer.send(recordOf(topic, item, json));
         sent++;
       }

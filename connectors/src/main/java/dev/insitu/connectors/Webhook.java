@@ -113,7 +113,7 @@ public final class Webhook implements Connector {
         if (!assignment.lasts()) {
           return;
         }
-        if (!AlertTail.isChosen(item.record(), settings.choice(), coordinator)) {
+        if (!AlertTail.isChosen(item, settings.choice(), coordinator)) {
           continue;
         }
         offset = item.offset();
@@ -203,7 +203,7 @@ public final class Webhook implements Connector {
       oldestAsideMs = found.get(0).record().raisedAtMs();
     }
     return !found.isEmpty()
-        && (!AlertTail.isChosen(found.get(0).record(), settings.choice(), coordinator)
+        && (!AlertTail.isChosen(found.get(0), settings.choice(), coordinator)
             || post(found.get(0)) / 100 == 2)
         && setAside.remove(refused);
   }

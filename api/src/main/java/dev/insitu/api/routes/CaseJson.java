@@ -1,5 +1,7 @@
 package dev.insitu.api.routes;
 
+import dev.insitu.coordinator.cases.CaseRows;
+
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.insitu.protocol.proto.Case;
 import dev.insitu.protocol.proto.CaseEdit;
@@ -34,7 +36,7 @@ public final class CaseJson {
       json.writeNumberField("edited_at", one.getEditedMs());
     }
     json.writeNumberField(
-        "alerts", one.getRulesList().stream().mapToLong(CaseRule::getAlerts).sum());
+        "alerts", CaseRows.alertCount(one));
     json.writeArrayFieldStart("rules");
     for (CaseRule rule : one.getRulesList()) {
       json.writeStartObject();

@@ -98,6 +98,11 @@ public interface CoordinatorApi extends NodeApi {
 
   CasesApi cases();
 
+BackupsApi backups();
+
+/** Whether the record at this offset has come from a backup. Any thread may ask. */
+default boolean isRestored(long offset) { return false; }
+
   AuditApi audit();
 
   BacktestsApi backtests();
@@ -138,7 +143,7 @@ public interface CoordinatorApi extends NodeApi {
   /** How the rule would be watched if it were put now. It may take seconds, on any thread. */
   Explanation explain(Rule rule);
 
-  CompletableFuture<Rule> ruleOf(Command.Alert alert);
+  CompletableFuture<Rule> ruleOf(long offset, Command.Alert alert);
 
   /** That of the version which raised the alert. Any thread may ask. */
   default Optional<Severity> severityOf(Command.Alert alert) {

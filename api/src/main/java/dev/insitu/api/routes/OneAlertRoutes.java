@@ -82,7 +82,7 @@ final class OneAlertRoutes {
     return coordinator
         .newestRecords(AlertQuery.inLogOf(request, sameWindow), Long.MAX_VALUE, MOST_REVISIONS)
         .thenCombine(
-            coordinator.ruleOf(alert).handle((rule, forgotten) -> Optional.ofNullable(rule)),
+            coordinator.ruleOf(found.offset(), alert).handle((rule, forgotten) -> Optional.ofNullable(rule)),
             (same, rule) -> Reply.json(json -> write(json, found, same, rule)));
   }
 
@@ -120,7 +120,7 @@ final class OneAlertRoutes {
         .thenCompose(
             found ->
                 coordinator
-                    .ruleOf(found.alert())
+                    .ruleOf(found.offset(), found.alert())
                     .thenApplyAsync(
                         rule -> reply(ProbabilityTimeline.of(rule, found.alert())), calculator));
   }

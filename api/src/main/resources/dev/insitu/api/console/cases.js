@@ -73,9 +73,9 @@ async function results(asked, before, chosen, isWanted) {
 const cells = (one) => [
   span("key", one.key),
   span("", severityOf(one), span(`pill ${one.status}`, statusOf(one))),
-  span("note whole", count(one.alerts, "alert"), one.alerts > 0 && ` of ${some(one.rules.map(({ name }) => name))}`),
   span("note", one.assignee ?? "unassigned"),
   span("note", dateTime(one.opened_at)),
+  span("note whole", count(one.alerts, "alert"), one.alerts > 0 && ` of ${some(one.rules.map(({ name }) => name))}`),
 ];
 
 /** A changed case keeps its place, so that the next one stays under the pointer. */

@@ -620,6 +620,30 @@ paths:
       responses:
         "200": {description: The counts., content: {application/json: {schema: {$ref: "#/components/schemas/CaseTally"}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/backup:
+    get:
+      summary: A backup of streams, rules, lists, alerts, cases and the audit trail, as of one instant
+      tags: [coordinator]
+      security: [{token: [administer]}]
+      responses:
+        "200": {description: "The file. A failure cuts it short, so check it with 'insitu backup verify'.", content: {application/octet-stream: {}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/restore:
+    post:
+      summary: One step of 'insitu restore', which is safe to repeat
+      tags: [coordinator]
+      security: [{token: [administer]}]
+      requestBody: {description: A RestoreStep of backups.proto., required: true, content: {application/x-protobuf: {}}}
+      responses:
+        "200":
+          description: How many of the piece's items have had each outcome, or how a list stands to that of the backup.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties: {standing: {enum: [same, older, changed, unknown]}}
+                additionalProperties: {type: integer}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/explain:
     post:
       summary: Check a rule and derive its filter, changing nothing

@@ -92,6 +92,9 @@ public class FakeCoordinator extends FakeNode implements CoordinatorApi {
   }
 
   @Override
+public BackupsApi backups() { throw Problem.unavailable("it has no store"); }
+
+@Override
   public ListsApi lists() {
     return new FakeLists();
   }
@@ -219,7 +222,7 @@ public class FakeCoordinator extends FakeNode implements CoordinatorApi {
   }
 
   @Override
-  public CompletableFuture<Rule> ruleOf(Command.Alert alert) {
+  public CompletableFuture<Rule> ruleOf(long offset, Command.Alert alert) {
     return completedFuture(Script.parseRule(TWO_PREMIUM_CALLS, streams()));
   }
 

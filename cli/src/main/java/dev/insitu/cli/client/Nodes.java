@@ -1,5 +1,9 @@
 package dev.insitu.cli.client;
 
+import java.io.UncheckedIOException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.io.OutputStream;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -94,7 +98,7 @@ public final class Nodes {
   /** Puts a file, of which a large one may take minutes to be confirmed. */
   public JsonNode upload(String path, Path file) throws IOException, InterruptedException {
     Duration limit =
-        GIVE_UP.multipliedBy(3).plusSeconds(Files.size(file) / SLOWEST_UPLOAD_BYTES_PER_SECOND);
+        uploadLimit(Files.size(file));
     return call(
         "PUT", path, HttpRequest.BodyPublishers.ofFile(file), limit, "Content-Type", "text/plain");
   }
@@ -102,12 +106,32 @@ public final class Nodes {
   private JsonNode call(
       String method, String path, HttpRequest.BodyPublisher body, Duration limit, String... headers)
       throws IOException, InterruptedException {
-    long startNanos = System.nanoTime();
-    for (int attempt = 1; ; attempt++) {
-      String url = urls.get(preferred);
-      HttpRequest.Builder request = request(url, path).timeout(limit).method(method, body);
-      try {
-        return send((headers.length == 0 ? request : request.headers(headers)).build());
+    return inTurn(url -> {
+ HttpRequest.Builder request = request(url, path).timeout(limit).method(method, body);
+ return send((headers.length == 0 ? request : request.headers(headers)).build());
+ });
+}
+
+/** Posts a protobuf, whose answer may wait out a failover. */
+public JsonNode post(String path, byte[] body) throws IOException, InterruptedException {
+ return call("POST", path, HttpRequest.BodyPublishers.ofByteArray(body), uploadLimit(body.length), "Content-Type", "application/x-protobuf");
+}
+
+private static Duration uploadLimit(long bytes) {
+ return GIVE_UP.multipliedBy(3).plusSeconds(bytes / SLOWEST_UPLOAD_BYTES_PER_SECOND);
+}
+
+/** Copies an answer of any size from one node. */
+public void download(String url, String path, OutputStream to) throws IOException, InterruptedException {
+ HttpResponse<byte[]> response = exchange(request(url, path).build(), to);
+ if (response.statusCode() != 200) { answerOf(response); }
+}
+
+/** What is tried at one node. */
+public interface Attempt<T> { T at(String url) throws IOException, InterruptedException; }
+
+public <T> T inTurn(Attempt<T> call) throws IOException, InterruptedException {
+long startNanos = System.nanoTime(); for (int attempt = 1; ; attempt++) { String url = urls.get(preferred); try { return call.at(url);
       } catch (IOException failure) {
         if (failure instanceof Overloaded overloaded && overloaded.maxEvents > 0) {
           throw overloaded;
@@ -155,7 +179,9 @@ public final class Nodes {
   }
 
   private JsonNode send(HttpRequest request) throws IOException, InterruptedException {
-    HttpResponse<byte[]> response = exchange(request);
+    return answerOf(exchange(request, null)); }
+
+private static JsonNode answerOf(HttpResponse<byte[]> response) throws IOException {
     JsonNode answer = EXACT_JSON.readTree(response.body());
     if (response.statusCode() == 200) {
       // A page of alerts has this as a field, and a receipt as a header.
@@ -175,24 +201,25 @@ public final class Nodes {
     throw new Refused(answer);
   }
 
-  /** A request's own timeout ends with the answer's head, so this also watches the body arrive. */
-  private HttpResponse<byte[]> exchange(HttpRequest request)
+  /** A request's own timeout ends with the answer's head, so this also watches the body arrive. The body of a success goes to the sink, if there is one. */
+  private HttpResponse<byte[]> exchange(HttpRequest request, @Nullable OutputStream sink)
       throws IOException, InterruptedException {
     ByteArrayOutputStream body = new ByteArrayOutputStream();
+AtomicLong arrived = new AtomicLong();
     CompletableFuture<HttpResponse<byte[]>> answer =
         http.sendAsync(
             request,
             head ->
                 HttpResponse.BodySubscribers.mapping(
                     HttpResponse.BodySubscribers.ofByteArrayConsumer(
-                        part -> part.ifPresent(body::writeBytes)),
+                        part -> part.ifPresent(bytes -> arrived.addAndGet(write(sink != null && head.statusCode() == 200 ? sink : body, bytes)))),
                     whole -> body.toByteArray()));
     try {
-      for (int seen = 0; ; seen = body.size()) {
+      for (long seen = 0; ; seen = arrived.get()) {
         try {
           return answer.get(request.timeout().orElse(CALL_LIMIT).toMillis(), MILLISECONDS);
         } catch (TimeoutException slow) {
-          if (body.size() == seen) {
+          if (arrived.get() == seen) {
             throw new HttpTimeoutException("request timed out");
           }
         }
@@ -206,7 +233,9 @@ public final class Nodes {
     }
   }
 
-  private static SSLContext trusting(Path authority) throws IOException {
+  private static int write(OutputStream to, byte[] bytes) { try { to.write(bytes); return bytes.length; } catch (IOException failure) { throw new UncheckedIOException(failure); } }
+
+private static SSLContext trusting(Path authority) throws IOException {
     try (InputStream pem = Files.newInputStream(authority)) {
       KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
       store.load(null, null);

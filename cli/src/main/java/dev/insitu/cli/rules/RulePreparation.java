@@ -1,5 +1,7 @@
 package dev.insitu.cli.rules;
 
+import java.util.function.BiConsumer;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.insitu.cli.Output;
@@ -32,14 +34,18 @@ final class RulePreparation {
 
   /** Returns whether the version has become live. */
   boolean await() throws IOException, InterruptedException {
+return await((rule, words) -> output.result(rule, () -> output.line(words))); }
+
+/** The same, but hands the outcome over as the listed rule and in words. */
+boolean await(BiConsumer<JsonNode, String> outcome) throws IOException, InterruptedException {
     int shownPercent = -1;
     for (int unlisted = 0; unlisted < MOST_POLLS_UNLISTED; Thread.sleep(POLL_MS)) {
       JsonNode rule = fetch();
       if (rule.hasNonNull("live_from") && isOwn(rule)) {
-        output.result(rule, () -> output.line(title() + describeLive(rule)));
+        outcome.accept(rule, title() + describeLive(rule));
         return true;
       } else if (isOwn(rule.path("refused"))) {
-        output.result(rule, () -> output.line(title() + describeRefusal(rule)));
+        outcome.accept(rule, title() + describeRefusal(rule));
         return false;
       } else if (isOwn(rule.path("preparing"))) {
         unlisted = 0;

@@ -69,7 +69,9 @@ final class RecordColumns {
     store.write(batch);
   }
 
-  /** The places of the records that may match. Only a gap, or a key of the same hash, may not. */
+  static void delete(KeyValueStore.Batch batch, long block) { batch.delete(TERM_INDEX, rowOf(block)); }
+
+/** The places of the records that may match. Only a gap, or a key of the same hash, may not. */
   BitSet select(AlertFilter filter) {
     int rule = filter.rule() == null ? -1 : rules.indexOf(filter.rule());
     long[] keys =

@@ -1,5 +1,7 @@
 package dev.insitu.coordinator.alerts;
 
+import dev.insitu.protocol.message.Command;
+
 import dev.insitu.coordinator.log.CommandRouter;
 import dev.insitu.coordinator.log.KeyValueStore;
 import dev.insitu.coordinator.log.Rows;
@@ -65,7 +67,12 @@ public final class ShadowLog implements StateHandler {
     copy(own, batch);
   }
 
-  @Override
+  /** Goes on with a gap at a later offset. */
+public void jump(KeyValueStore.Batch batch, long offset, Command.Gap gap) {
+ change(batch, (log, own) -> { log.skipTo(own, offset); log.append(own, gap); });
+}
+
+@Override
   public void register(CommandRouter router) {}
 
   @Override
@@ -89,7 +96,8 @@ public final class ShadowLog implements StateHandler {
     for (KeyValueStore.Write write : own.writes()) {
       if (write instanceof KeyValueStore.Put put) {
         batch.put(KeyValueStore.Table.STATE, prefixed(put.table(), put.key()), put.value());
-      } else {
+      } else if (write instanceof KeyValueStore.Delete delete) { batch.delete(KeyValueStore.Table.STATE, prefixed(delete.table(), delete.key()));
+} else {
         KeyValueStore.DeleteRange range = (KeyValueStore.DeleteRange) write;
         batch.deleteRange(
             KeyValueStore.Table.STATE,

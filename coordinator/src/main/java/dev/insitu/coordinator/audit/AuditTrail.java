@@ -53,7 +53,9 @@ public final class AuditTrail implements StateHandler {
     batch.put(STATE, row(record.getAtMs(), record.getSerial()), record.toByteArray());
   }
 
-  public Page search(Search search) {
+  public boolean holds(AuditRecord record) { return store.get(STATE, row(record.getAtMs(), record.getSerial())) != null; }
+
+public Page search(Search search) {
     Scan scan = new Scan(search);
     if (search.sinceMs() <= search.after().atMs()) {
       store.scan(

@@ -1,5 +1,7 @@
 package dev.insitu.coordinator.cases;
 
+import dev.insitu.protocol.proto.SavedCase;
+
 import static dev.insitu.coordinator.log.KeyValueStore.Table.STATE;
 
 import dev.insitu.coordinator.alerts.RecordLog;
@@ -119,7 +121,12 @@ public final class CaseHandler implements StateHandler {
     }
   }
 
-  private boolean isOn() {
+  /** Keeps the ids of a backup's cases free for them. */
+public void reserveIdsBefore(Batch batch, long id) { writer.reserveIds(batch, id - 1); }
+
+public void restore(Batch batch, SavedCase saved) { new CaseMerge(rows, writer, batch, saved).write(); }
+
+private boolean isOn() {
     return catalog.ruleSet().catalog().level().allows(FeatureLevel.V10);
   }
 

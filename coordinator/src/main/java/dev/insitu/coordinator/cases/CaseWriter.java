@@ -1,5 +1,8 @@
 package dev.insitu.coordinator.cases;
 
+import java.util.Map;
+import java.util.TreeMap;
+
 import static dev.insitu.coordinator.log.KeyValueStore.Table.STATE;
 
 import dev.insitu.coordinator.alerts.RecordLog;
@@ -22,28 +25,27 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes cases, and keeps their index and their tallies in step with them. */
 final class CaseWriter {
-  private static final byte[] NEXT_ID_ROW = Rows.of("next case");
+  
   private static final byte[] NOTHING = {};
 
   /** Deleted ranges slow every scan of the store, so fewer alerts are deleted one by one. */
   private static final int LEAST_ALERTS_OF_A_RANGE = 256;
 
-  private final KeyValueStore store;
+  
   private final CaseRows rows;
   private final RecordLog records;
   private final StateMap<CaseTally> tallies;
   private long nextId;
 
   CaseWriter(KeyValueStore store, StateMaps maps, RecordLog records) {
-    this.store = store;
+    
     this.records = records;
     rows = new CaseRows(store);
     tallies = maps.ofRows("case tally", CaseTally.parser());
   }
 
   void load() {
-    byte[] row = store.get(STATE, NEXT_ID_ROW);
-    nextId = row == null ? 1 : Rows.number(row, 1);
+    nextId = rows.nextId();
   }
 
   Collection<CaseTally> tallies() {
@@ -59,7 +61,7 @@ final class CaseWriter {
 
   void reserveIds(Batch batch, long through) {
     nextId = Math.max(nextId, through + 1);
-    batch.put(STATE, NEXT_ID_ROW, Rows.of(nextId));
+    batch.put(STATE, CaseRows.NEXT_ID, Rows.of(nextId));
   }
 
   void put(Batch batch, @Nullable Case old, Case next) {
@@ -98,15 +100,20 @@ final class CaseWriter {
   /** The same for a match that the case has not had. */
   static void addAlert(Batch batch, Case.Builder into, CaseAlert alert) {
     putAlert(batch, into, alert);
-    for (int i = 0; i < into.getRulesCount(); i++) {
-      CaseRule rule = into.getRules(i);
-      if (rule.getName().equals(alert.getRule())) {
-        into.setRules(i, rule.toBuilder().setAlerts(rule.getAlerts() + 1));
-        return;
-      }
-    }
-    into.addRules(CaseRule.newBuilder().setName(alert.getRule()).setAlerts(1));
-  }
+countAlerts(into, alert.getRule(), 1); }
+
+static void removeAlert(Batch batch, Case.Builder from, CaseAlert alert) {
+ batch.delete(STATE, CaseRows.alertKey(from.getId(), alert));
+ countAlerts(from, alert.getRule(), -1);
+}
+
+private static void countAlerts(Case.Builder of, String rule, long change) {
+ Map<String, Long> counts = new TreeMap<>(Map.of(rule, change));
+ of.getRulesList().forEach(it -> counts.merge(it.getName(), it.getAlerts(), Long::sum));
+ counts.remove(rule, 0L);
+ of.clearRules();
+ counts.forEach((name, alerts) -> of.addRules(CaseRule.newBuilder().setName(name).setAlerts(alerts)));
+}
 
   static void putEdit(Batch batch, long id, CaseEdit edit) {
     batch.put(STATE, CaseRows.editKey(id, edit.getAtMs()), edit.toByteArray());

@@ -1,5 +1,7 @@
 package dev.insitu.coordinator.catalog;
 
+import dev.insitu.protocol.proto.SavedRule;
+
 import dev.insitu.coordinator.log.KeyValueStore;
 import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.catalog.Plan;
@@ -297,7 +299,10 @@ public final class Rulebook {
     }
   }
 
-  public void refuse(Command.RefuseRule refuse) {
+  /** Adds a backup's version to the history. */
+public void remember(SavedRule saved) { history.remember(saved, isRunning(saved.getName(), saved.getVersion())); }
+
+public void refuse(Command.RefuseRule refuse) {
     if (rules.refuse(refuse.name(), refuse.version(), refuse.reason())) {
       publish(refuse.atMs());
     }

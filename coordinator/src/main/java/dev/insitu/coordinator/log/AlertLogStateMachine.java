@@ -1,5 +1,9 @@
 package dev.insitu.coordinator.log;
 
+import dev.insitu.coordinator.backup.RestoreHandler;
+
+import dev.insitu.rules.Shadow;
+
 import static dev.insitu.coordinator.log.KeyValueStore.Table.STATE;
 
 import dev.insitu.coordinator.alerts.AlertHandler;
@@ -108,7 +112,8 @@ public final class AlertLogStateMachine {
     webhook = add(new WebhookHandler(maps));
     audit = add(new AuditTrail(store));
     tokens = add(new TokenFacts(maps));
-    add(new SiteHandler(topology, records, sites, settled, gaps, rules));
+    add(new RestoreHandler(records, alerts, cases, rules, gaps));
+add(new SiteHandler(topology, records, sites, settled, gaps, rules));
     add(new SettleHandler(settled, sent.format8(), gaps, rules, handlers));
     load();
   }
@@ -193,7 +198,13 @@ public final class AlertLogStateMachine {
     return alerts.ruleOf(alert);
   }
 
-  public AlertedEnds alertedEnds(String rule, String key) {
+  /** The same for a record, which may have come from another cluster's backup. */
+public Optional<Rule> ruleOf(long offset, Command.Alert alert) {
+ return ruleSet().history().foreignRule(alert.rule(), alert.version())
+   .filter(foreign -> records.of(Shadow.isShadow(alert.rule())).isRestored(offset)).or(() -> ruleOf(alert));
+}
+
+public AlertedEnds alertedEnds(String rule, String key) {
     return alerts.alertedEnds(rule, key);
   }
 

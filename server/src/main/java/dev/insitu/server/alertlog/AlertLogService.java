@@ -50,7 +50,8 @@ public final class AlertLogService {
   private final Path folder;
   private final CoreThread applyThread;
   private final CoreThread scrubThread;
-  private final AlertLogStateMachine state;
+  private final RocksDbStore store;
+private final AlertLogStateMachine state;
   private final AlertLogReplica replica;
   private final AlertProposer proposer;
   private final AlertReader reader;
@@ -78,7 +79,7 @@ public final class AlertLogService {
     this.runtime = runtime;
     votes = config.topology().voters().contains(config.name());
     folder = config.data().resolve("alerts");
-    RocksDbStore store = openStore();
+    store = openStore();
     state = new AlertLogStateMachine(config.topology(), store);
     replica = new AlertLogReplica(store, state, new Changes(), runtime::nowMs);
     proposer =
@@ -131,7 +132,10 @@ public final class AlertLogService {
     return state.records().shadows().records();
   }
 
-  public AlertProposer proposer() {
+  /** The state between two entries, which the caller closes. */
+public CompletableFuture<RocksDbStore.Frozen> freeze() { return applyThread.ask(store::freeze); }
+
+public AlertProposer proposer() {
     return proposer;
   }
 

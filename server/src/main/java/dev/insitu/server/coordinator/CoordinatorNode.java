@@ -1,5 +1,8 @@
 package dev.insitu.server.coordinator;
 
+import dev.insitu.server.backup.BackupService;
+import dev.insitu.api.routes.BackupsApi;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.insitu.api.console.Explanation;
@@ -100,6 +103,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   private final AlertLogService logService;
   private final RuleChanges ruleChanges;
   private final ListService lists;
+private final BackupService backups;
   private final CaseService cases;
   private final AuditService audit;
   private final OverviewCollector overviews;
@@ -146,6 +150,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
     audit = new AuditService(runtime, logService.state());
     ruleChanges = new RuleChanges(runtime, this::alertLog, audit);
     lists = new ListService(runtime, this::alertLog, audit);
+backups = new BackupService(runtime, logService, audit);
     cases = new CaseService(runtime, logService.state(), audit);
     CostMonitor costs =
         new CostMonitor(runtime.config().name(), runtime.metrics().registry(), LOG::warn);
@@ -495,6 +500,12 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   }
 
   @Override
+public BackupsApi backups() { return backups; }
+
+@Override
+public boolean isRestored(long offset) { return logService.state().records().isRestored(offset); }
+
+@Override
   public ListsApi lists() {
     return lists;
   }
@@ -679,8 +690,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   }
 
   @Override
-  public CompletableFuture<Rule> ruleOf(Command.Alert alert) {
-    return completedFuture(logService.state().ruleOf(alert))
+  public CompletableFuture<Rule> ruleOf(long offset, Command.Alert alert) { return completedFuture(logService.state().ruleOf(offset, alert))
         .thenApply(
             rule ->
                 rule.orElseThrow(() -> Problem.notFound("the alert's rule is no longer known")));

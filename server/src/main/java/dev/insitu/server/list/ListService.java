@@ -1,5 +1,8 @@
 package dev.insitu.server.list;
 
+import dev.insitu.server.alertlog.BulkAppender;
+
+
 import dev.insitu.api.http.FeatureGate;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.routes.Act;
@@ -43,9 +46,6 @@ import java.util.function.Supplier;
  * up the core.
  */
 public final class ListService implements ListsApi, AutoCloseable {
-  static final String UNCONFIRMED =
-      "the coordinators' log did not confirm the change, which may yet take effect";
-
   /** Each takes a thread, 8 MB of the heap, and up to twice its size on the disk. */
   private static final int MOST_UPLOADS = 4;
 
@@ -199,7 +199,7 @@ public final class ListService implements ListsApi, AutoCloseable {
 
   private CompletableFuture<Status> change(String list, Command command, Act act) {
     return runtime
-        .forClient(audit.append(List.of(command), act), UNCONFIRMED)
+        .forClient(audit.append(List.of(command), act), BulkAppender.UNCONFIRMED)
         .thenCompose(appended -> read(() -> status(rowsOf(list).head())));
   }
 

@@ -1,5 +1,7 @@
 package dev.insitu.server.list;
 
+import dev.insitu.server.alertlog.BulkAppender;
+
 import com.google.protobuf.ByteString;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.routes.Act;
@@ -37,29 +39,18 @@ import org.jspecify.annotations.Nullable;
 final class ListUpload {
   private static final int PIECES_AN_ENTRY = 4;
 
-  /** With entries of 32 kB. That is what an alert can find ahead of it in the log. */
-  private static final int MOST_ENTRIES_IN_FLIGHT = 16;
-
-  /** An entry is tried again for so long, which outlasts a failover. */
-  private static final long GIVE_UP_MS = 20_000;
-
-  private static final long RETRY_PAUSE_MS = 200;
-
-  /** {@code doneMs} is when the log confirmed it. */
-  private record Sent(List<Command> commands, long sinceMs, CompletableFuture<Long> doneMs) {}
-
   private final NodeRuntime runtime;
   private final ListHandler lists;
   private final Path folder;
   private final String list;
   private final AuditService audit;
   private final long id = ThreadLocalRandom.current().nextLong(1, 1L << 61) * 2;
-  private final PieceWindow window = new PieceWindow(MOST_ENTRIES_IN_FLIGHT);
-  private final ArrayDeque<Sent> inFlight = new ArrayDeque<>();
+  private final BulkAppender appender;
 
   ListUpload(NodeRuntime runtime, ListHandler lists, Path folder, String list, AuditService audit) {
     this.audit = audit;
     this.runtime = runtime;
+appender = new BulkAppender(runtime);
     this.lists = lists;
     this.folder = folder;
     this.list = list;
@@ -104,9 +95,9 @@ final class ListUpload {
       entry.add(ListCommands.stage(list, run, number++, ByteString.copyFrom(piece)));
       piece = pieces.get();
       if (entry.size() == PIECES_AN_ENTRY || piece == null) {
-        awaitFewerThan(window::size);
+        
         requireOwn(lists.head(list));
-        inFlight.add(send(List.copyOf(entry)));
+        appender.add(entry);
         entry.clear();
       }
     }
@@ -114,50 +105,10 @@ final class ListUpload {
 
   /** Logs an entry after all earlier ones, and gives the list as it then is. */
   private ListHead confirm(List<Command> entry) throws InterruptedException {
-    awaitFewerThan(() -> 1);
-    await(send(entry));
-    long sinceMs = runtime.monotonicMs();
-    while (true) {
-      try {
-        return runtime.askUpToDate(() -> lists.rows(list).head()).get();
-      } catch (ExecutionException failure) {
-        pauseOrGiveUp(sinceMs, failure);
-      }
-    }
-  }
-
-  private Sent send(List<Command> commands) {
-    return new Sent(
-        commands,
-        runtime.monotonicMs(),
-        runtime
-            .forClient(runtime.log().append(CommandCodec.encode(commands)), ListService.UNCONFIRMED)
-            .thenApply(result -> runtime.monotonicMs()));
-  }
-
-  private void awaitFewerThan(IntSupplier limit) throws InterruptedException {
-    while (inFlight.size() >= limit.getAsInt()) {
-      window.onAcknowledged(await(inFlight.remove()));
-    }
-  }
-
-  /** Returns how long the log took. */
-  private long await(Sent first) throws InterruptedException {
-    for (Sent sent = first; ; sent = send(first.commands())) {
-      try {
-        return sent.doneMs().get() - first.sinceMs();
-      } catch (ExecutionException failure) {
-        pauseOrGiveUp(first.sinceMs(), failure);
-      }
-    }
-  }
-
-  private void pauseOrGiveUp(long sinceMs, ExecutionException failure) throws InterruptedException {
-    if (runtime.monotonicMs() - sinceMs > GIVE_UP_MS) {
-      throw new CompletionException(failure.getCause());
-    }
-    Thread.sleep(RETRY_PAUSE_MS);
-  }
+appender.drain();
+appender.add(entry);
+return appender.askAfterwards(() -> lists.rows(list).head());
+}
 
   private void requireOwn(ListHead head) {
     if (head.getUpload() != id) {

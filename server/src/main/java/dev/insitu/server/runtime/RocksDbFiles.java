@@ -1,5 +1,7 @@
 package dev.insitu.server.runtime;
 
+import org.jspecify.annotations.Nullable;
+
 import dev.insitu.host.Folders;
 import dev.insitu.replication.disk.DamagedFileException;
 import java.io.IOException;
@@ -14,6 +16,7 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
+import org.rocksdb.Snapshot;
 import org.rocksdb.SstFileReader;
 
 /** What a node's RocksDB stores have in common. */
@@ -35,9 +38,11 @@ public final class RocksDbFiles {
       byte[] from,
       byte[] until,
       BiPredicate<byte[], byte[]> visitor)
-      throws RocksDBException {
-    try (Slice bound = new Slice(until);
-        ReadOptions bounded = new ReadOptions().setIterateUpperBound(bound);
+      throws RocksDBException { return scan(db, null, table, from, until, visitor); }
+
+/** The same as of a snapshot, or without one of now. */
+public static boolean scan(RocksDB db, @Nullable Snapshot snapshot, ColumnFamilyHandle table, byte[] from, byte[] until, BiPredicate<byte[], byte[]> visitor) throws RocksDBException {
+ try (Slice bound = new Slice(until); ReadOptions bounded = new ReadOptions().setSnapshot(snapshot).setIterateUpperBound(bound);
         RocksIterator rows = db.newIterator(table, bounded)) {
       rows.seek(from);
       while (rows.isValid() && visitor.test(rows.key(), rows.value())) {

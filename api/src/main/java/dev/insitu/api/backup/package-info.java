@@ -1,0 +1,2 @@
+/** The file of a backup. */
+package dev.insitu.api.backup;

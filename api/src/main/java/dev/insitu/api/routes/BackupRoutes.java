@@ -1,0 +1,63 @@
+package dev.insitu.api.routes;
+
+import dev.insitu.coordinator.backup.RestorePlanner;
+
+import java.util.List;
+import dev.insitu.protocol.proto.RestoreStep;
+import java.util.Map;
+import java.util.Optional;
+import dev.insitu.api.http.Problem;
+import dev.insitu.api.http.Reply;
+import java.util.concurrent.CompletableFuture;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.Locale;
+import dev.insitu.api.http.Route;
+
+import dev.insitu.api.http.Request;
+
+/** Serves a backup, and takes the steps of a restore. */
+final class BackupRoutes {
+  private static final String STEP = "the body is a RestoreStep in protobuf; 'insitu restore' sends those";
+
+  private final CoordinatorApi coordinator;
+
+  BackupRoutes(CoordinatorApi coordinator) {
+    this.coordinator = coordinator;
+  }
+
+  List<Route> routes() {
+    return List.of(
+        new Route("GET", "/v1/backup", Route.Access.ADMINISTER, this::backUp),
+        new Route("POST", "/v1/restore", Route.Access.ADMINISTER, this::restore));
+  }
+
+  private CompletableFuture<Reply> backUp(Request request) {
+    return coordinator.backups().backUp(request.caller()).thenApply(parts -> new Reply.Endless("application/octet-stream", parts));
+  }
+
+  private CompletableFuture<Reply> restore(Request request) {
+    RestoreStep step = stepOf(request);
+    if (step.hasComparison()) {
+      return coordinator.backups().compare(step.getHead(), step.getComparison())
+          .thenApply(standing -> Reply.json(json -> json.writeStringField("standing", word(standing))));
+    }
+    return coordinator.backups().restore(step.getHead(), step.getPiece(), request.caller())
+        .thenApply(outcomes -> Reply.json(json -> {
+          for (Map.Entry<RestorePlanner.Outcome, Long> outcome : outcomes.entrySet()) {
+            json.writeNumberField(word(outcome.getKey()), outcome.getValue());
+          }
+        }));
+  }
+
+  private static RestoreStep stepOf(Request request) {
+    try {
+      return Optional.of(RestoreStep.parseFrom(request.body())).filter(RestoreStep::hasHead).orElseThrow(() -> Problem.badRequest(STEP));
+    } catch (InvalidProtocolBufferException malformed) {
+      throw Problem.badRequest(STEP);
+    }
+  }
+
+  private static String word(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT);
+  }
+}

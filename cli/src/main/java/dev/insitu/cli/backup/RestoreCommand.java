@@ -1,0 +1,123 @@
+package dev.insitu.cli.backup;
+
+import dev.insitu.coordinator.backup.EventLayouts;
+import dev.insitu.api.backup.BackupReader;
+import dev.insitu.cli.rules.RuleRestore;
+
+import dev.insitu.cli.Failures;
+import java.nio.file.Path;
+import dev.insitu.protocol.proto.BackupPiece;
+import dev.insitu.cli.client.Target;
+import java.util.concurrent.Callable;
+import java.util.Map;
+import dev.insitu.cli.client.Nodes;
+import dev.insitu.cli.Progress;
+import java.util.Optional;
+import dev.insitu.rules.Schema;
+import picocli.CommandLine.Parameters;
+import com.fasterxml.jackson.databind.JsonNode;
+import picocli.CommandLine.Option;
+import java.util.ArrayList;
+import java.util.List;
+import dev.insitu.cli.Output;
+import dev.insitu.rules.SchemaEvolution;
+import picocli.CommandLine.Mixin;
+import java.io.IOException;
+import dev.insitu.cli.rules.StreamsCommand;
+import java.nio.file.Files;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+
+import picocli.CommandLine.Command;
+
+@Command(name = "restore", description = "Brings back whatever a backup has and a running cluster lacks. It is safe to repeat. Exits with 3 if a rule is refused.")
+public final class RestoreCommand implements Callable<Integer> {
+  @Mixin Target target;
+  @Mixin Output output;
+
+  // Undoes a wrong change of a rule or a list. It is off because it undoes all right ones since the
+  // backup too, so turn it on once a restore has named what differs. See journal/backups.md.
+  @Option(names = "--overwrite", description = "Also puts back the rules and lists that were changed since the backup.")
+  boolean overwrite;
+
+  @Parameters(paramLabel = "FILE", description = "From 'insitu backup'.")
+  Path file;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Nodes coordinators = target.coordinators();
+    RestoreSteps steps = new RestoreSteps(coordinators, Contents.of(file).head());
+    List<Schema> lacking = lackingStreams(steps);
+    ObjectNode report = Output.JSON.createObjectNode();
+    RuleRestore rules = new RuleRestore(coordinators, output, overwrite, report.putObject("rules"));
+    try (BackupReader reader = new BackupReader(file);
+        Progress progress = new Progress("restoring", Files.size(file) >> 20, " MB")) {
+      BackupPiece piece = reader.next();
+      if (!piece.getHead().equals(steps.head())) {
+        throw new IllegalArgumentException(file + " was replaced while it was being checked");
+      }
+      steps.send(piece);
+      for (Schema stream : lacking) {
+        coordinators.call("PUT", "/v1/streams/" + Nodes.segment(stream.name()), stream.text());
+      }
+      for (piece = reader.next(); piece.hasRule(); piece = reader.next()) {
+        restore(steps, piece, report);
+        rules.add(piece.getRule());
+      }
+      ObjectNode lists = report.putObject("lists");
+      for (; piece.hasList(); piece = reader.next()) {
+        lists.put(piece.getList().getName(), ListRestore.run(steps, piece.getList(), reader, overwrite));
+      }
+      // Detection comes back before the history does.
+      rules.put();
+      for (; !piece.hasEnd(); piece = reader.next()) {
+        restore(steps, piece, report);
+        progress.reach(reader.position() >> 20);
+      }
+    }
+    boolean allLive = rules.await();
+    output.result(report, () -> print(report));
+    return allLive ? 0 : Failures.FOUND_WANTING;
+  }
+
+  /** The streams to put. It refuses a cluster whose own can't be reconciled with them. */
+  private static List<Schema> lackingStreams(RestoreSteps steps) throws IOException, InterruptedException {
+    List<Schema> present = StreamsCommand.fetch(steps.coordinators());
+    List<Schema> lacking = new ArrayList<>();
+    for (Schema stored : EventLayouts.streamsOf(steps.head())) {
+      Schema saved = stored.declared();
+      Schema own = Schema.named(saved.name(), present).orElse(null);
+      Schema both = own == null ? saved : SchemaEvolution.widen(own, saved);
+      Optional<String> refusal = SchemaEvolution.refusal(saved, both);
+      if (refusal.isPresent()) {
+        throw new IllegalArgumentException("the backup's stream %s does not fit the cluster's, so nothing was restored: %s".formatted(saved.name(), refusal.get()));
+      } else if (!both.equals(own)) {
+        lacking.add(both);
+      }
+    }
+    return lacking;
+  }
+
+  private void restore(RestoreSteps steps, BackupPiece piece, ObjectNode report) throws IOException, InterruptedException {
+    JsonNode outcomes = steps.send(piece);
+    ObjectNode sums = report.withObjectProperty(Contents.kindOf(piece));
+    outcomes.properties().forEach(it -> sums.put(it.getKey(), sums.path(it.getKey()).asLong() + it.getValue().asLong()));
+    if (outcomes.has("clashing")) {
+      output.note("version %d of %s has another text in this cluster, so the backup's shows only with its alerts"
+          .formatted(piece.getRule().getVersion(), piece.getRule().getName()));
+    }
+  }
+
+  private void print(JsonNode report) {
+    List<List<String>> rows = new ArrayList<>(List.of(List.of("WHAT", "OUTCOME")));
+    for (Map.Entry<String, JsonNode> kind : report.properties()) {
+      for (Map.Entry<String, JsonNode> it : kind.getValue().properties()) {
+        rows.add(List.of(kind.getKey().replace('_', ' '),
+            it.getValue().isNumber() ? "%,d %s".formatted(it.getValue().asLong(), it.getKey()) : it.getKey() + ": " + it.getValue().asText()));
+      }
+    }
+    output.table(rows);
+    if (report.valueStream().flatMap(JsonNode::valueStream).anyMatch(it -> it.asText().equals("kept"))) {
+      output.note("what was kept has been changed since the backup; --overwrite puts the backup's in its place");
+    }
+  }
+}

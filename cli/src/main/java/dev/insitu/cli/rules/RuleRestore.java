@@ -1,0 +1,84 @@
+package dev.insitu.cli.rules;
+
+import java.util.List;
+import java.util.Map;
+import dev.insitu.cli.client.Nodes;
+import dev.insitu.protocol.proto.SavedRule;
+import dev.insitu.cli.Output;
+import dev.insitu.rules.Script;
+import dev.insitu.rules.Shadow;
+import dev.insitu.rules.Schema;
+import dev.insitu.rules.Rule;
+import java.util.LinkedHashMap;
+import java.util.TreeMap;
+import java.io.IOException;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+
+import dev.insitu.cli.client.Query;
+
+/**
+ * Puts a backup's rules and shadows back, as any other change. They are put one by one, so that a
+ * rule which is refused keeps no other from running.
+ */
+public final class RuleRestore {
+  private final Nodes coordinators;
+  private final Output output;
+  private final boolean overwrite;
+  private final ObjectNode outcomes;
+  private final Map<String, String> wanted = new TreeMap<>();
+  private final Map<String, RulePreparation> preparing = new LinkedHashMap<>();
+
+  /** It says in a word what becomes of each rule, under that rule's name in {@code outcomes}. */
+  public RuleRestore(Nodes coordinators, Output output, boolean overwrite, ObjectNode outcomes) {
+    this.coordinators = coordinators;
+    this.output = output;
+    this.overwrite = overwrite;
+    this.outcomes = outcomes;
+  }
+
+  public void add(SavedRule version) {
+    if (version.getWanted()) {
+      wanted.put(version.getName(), Shadow.plainText(version.getText()));
+    }
+  }
+
+  public void put() throws IOException, InterruptedException {
+    List<Schema> streams = StreamsCommand.fetch(coordinators);
+    RulesUpdate rules = new RulesUpdate(coordinators, output, Query.NONE);
+    RulesUpdate shadows = new RulesUpdate(coordinators, output, Query.NONE.with("shadow", true));
+    for (Map.Entry<String, String> saved : wanted.entrySet()) {
+      String name = saved.getKey();
+      Rule rule = Script.parseRule(saved.getValue(), streams);
+      RulesUpdate update = Shadow.isShadow(name) ? shadows : rules;
+      // A shadow may have been promoted since.
+      if (update.has(rule) || rules.has(rule)) {
+        outcomes.put(name, "present");
+      } else if (update.hasPutAnother(rule) && !overwrite) {
+        outcomes.put(name, "kept");
+      } else {
+        put(name, rule, update);
+      }
+    }
+    rules.names().stream().filter(name -> !wanted.containsKey(name)).sorted().forEach(name -> outcomes.put(name, "not in the backup"));
+  }
+
+  private void put(String name, Rule rule, RulesUpdate update) throws IOException, InterruptedException {
+    try {
+      for (String list : rule.lists()) {
+        ListsCommand.create(coordinators, list);
+      }
+      preparing.put(name, new RulePreparation(coordinators, output, update.put(List.of(rule)).get(0), rule.text()));
+    } catch (Nodes.Refused refused) {
+      output.note(name + " was refused: " + refused.getMessage());
+      outcomes.put(name, "refused");
+    }
+  }
+
+  /** Returns whether all that were put have become live. */
+  public boolean await() throws IOException, InterruptedException {
+    for (Map.Entry<String, RulePreparation> put : preparing.entrySet()) {
+      outcomes.put(put.getKey(), put.getValue().await((rule, words) -> output.note(words)) ? "restored" : "refused");
+    }
+    return outcomes.valueStream().noneMatch(outcome -> outcome.asText().equals("refused"));
+  }
+}

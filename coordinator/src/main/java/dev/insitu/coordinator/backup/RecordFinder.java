@@ -1,0 +1,41 @@
+package dev.insitu.coordinator.backup;
+
+import java.util.List;
+import java.util.Map;
+import dev.insitu.protocol.message.Command;
+import java.util.HashMap;
+import dev.insitu.coordinator.alerts.RecordLog;
+import dev.insitu.coordinator.alerts.AlertPage;
+import java.util.NavigableMap;
+import java.util.ArrayList;
+import dev.insitu.protocol.clock.Time;
+
+/**
+ * Finds a key's records by their window ends, in one log. That takes a walk through the key's whole
+ * index, so each walk remembers the hours around the end that was wanted.
+ */
+final class RecordFinder {
+  private record Walk(long fromMs, long untilMs, NavigableMap<Long, List<Long>> offsets) {}
+
+  private final Map<String, Walk> walks = new HashMap<>();
+
+  /** The records of a rule and a key that end less than so long from an instant. */
+  List<AlertPage.Item> near(RecordLog log, String rule, String key, long endMs, long reachMs) {
+    Walk walk = walks.get(key);
+    if (walk == null || endMs - reachMs < walk.fromMs || endMs + reachMs > walk.untilMs) {
+      long fromMs = endMs - reachMs - Time.KEPT_MS;
+      long untilMs = endMs + reachMs + Time.KEPT_MS;
+      walk = new Walk(fromMs, untilMs, log.offsetsByEnd(key, fromMs, untilMs));
+      walks.put(key, walk);
+    }
+    List<AlertPage.Item> items = new ArrayList<>();
+    for (List<Long> offsets : walk.offsets.subMap(endMs - reachMs, false, endMs + reachMs, false).values()) {
+      for (long offset : offsets) {
+        if (log.find(offset).orElse(null) instanceof Command.Alert alert && alert.rule().equals(rule) && alert.key().equals(key)) {
+          items.add(new AlertPage.Item(offset, alert));
+        }
+      }
+    }
+    return items;
+  }
+}
