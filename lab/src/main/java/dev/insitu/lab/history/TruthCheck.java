@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 
 /** Promises 3 and 4: every record in the log is true, is there once, and is revised if need be. */
 final class TruthCheck {
@@ -43,6 +44,7 @@ final class TruthCheck {
           checkExhibits(seen.alert());
           checkUnheard(seen);
           checkPlace(seen.alert(), latestByEnd);
+          checkEarliest(seen.alert(), latestByEnd);
         }
         latestByEnd.put(seen.alert().endMs(), seen);
       }
@@ -59,8 +61,14 @@ final class TruthCheck {
         Evidence.select(
             window(alert), it -> isAsOf(alert, it) && !alert.unheard().contains(it.site()));
     double exact = evidence.reference.probability(basis);
-    if (basis.stream().noneMatch(event -> event.time() == alert.endMs())) {
+    if (basis.stream().noneMatch(event -> event.time() == alert.endMs() - rule.leadMs())) {
       report(Kind.FALSE_ALERT, alert, "ends at no relevant event that it can have known");
+    } else if (rule.settles() && alert.asOfMs() != evidence.asOfMs(window(alert), alert.endMs())) {
+      report(
+          Kind.FALSE_ALERT,
+          alert,
+          "is as of %d, but fell due at %d"
+              .formatted(alert.asOfMs(), evidence.asOfMs(window(alert), alert.endMs())));
     } else if (!(Math.abs(exact - alert.probability()) <= ACCURACY)) {
       String detail = "says %s, but its %d events as of %d without %s give %s";
       report(
@@ -85,7 +93,8 @@ final class TruthCheck {
     if (alert.evidence().isEmpty()) {
       report(Kind.FALSE_ALERT, alert, "shows no event");
     }
-    boolean pattern = rule.body() instanceof Rule.Pattern || rule.body() instanceof Rule.Sequence;
+    Rule.Body body = rule.envelope().body();
+    boolean pattern = body instanceof Rule.Pattern || body instanceof Rule.Sequence;
     List<Event> events = alert.evidence().stream().map(Exhibit::event).toList();
     if (pattern && !(evidence.reference.probability(events) > 0)) {
       report(Kind.FALSE_ALERT, alert, "does not show each step, but only " + events);
@@ -160,6 +169,30 @@ final class TruthCheck {
     Long near = earlier.higherKey(alert.endMs() - rule.quietMs());
     if (near != null && near < alert.endMs() + rule.quietMs()) {
       report(Kind.REPEATED, alert, "is covered by the alert that ends at " + near);
+    }
+  }
+
+  /**
+   * The events that an alert has counted were known. So they must make no earlier hit that the
+   * alert is the first to stand for.
+   */
+  private void checkEarliest(Alert alert, TreeMap<Long, Seen> earlier) {
+    AlertSummary summary = alert.summary();
+    if (alert.revision() || !alert.unheard().isEmpty() || summary == null || !summary.complete()) {
+      return;
+    }
+    Long beforeMs = earlier.lowerKey(alert.endMs());
+    long fromMs =
+        LongStream.of(
+                alert.endMs() - rule.quietMs() + 1,
+                alert.raisedAtMs() - Time.LATEST_MS,
+                beforeMs == null ? Time.MIN_TIME : beforeMs + rule.quietMs())
+            .reduce(evidence.term.fromMs(), Math::max);
+    List<Event> known =
+        Evidence.select(window(alert), it -> isAsOf(alert, it) && it.timeMs() < alert.endMs());
+    long endMs = known.isEmpty() ? Time.MIN_TIME : known.get(known.size() - 1).time();
+    if (endMs >= fromMs && evidence.reference.probability(known) > rule.threshold() + ACCURACY) {
+      report(Kind.MISSED, alert, "was raised in place of the known hit that ends at " + endMs);
     }
   }
 

@@ -69,6 +69,8 @@ public record Relevance(long digest, int gapMs) {
       return Stream.of(having.where());
     } else if (body instanceof Rule.Compound compound) {
       return Stream.of(compound.where());
+    } else if (body instanceof Rule.Judged judged) {
+      return judged.exact().relevance().stream();
     }
     List<Rule.Step> steps =
         body instanceof Rule.Pattern pattern ? pattern.steps() : ((Rule.Sequence) body).steps();
