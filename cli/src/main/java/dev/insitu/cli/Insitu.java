@@ -1,12 +1,11 @@
 package dev.insitu.cli;
 
-import dev.insitu.cli.backup.RestoreCommand;
-import dev.insitu.cli.backup.BackupCommand;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.insitu.cli.alerts.AlertCommand;
 import dev.insitu.cli.alerts.AlertsCommand;
+import dev.insitu.cli.backup.BackupCommand;
+import dev.insitu.cli.backup.RestoreCommand;
 import dev.insitu.cli.cases.CasesCommand;
 import dev.insitu.cli.events.EventsCommand;
 import dev.insitu.cli.events.SendCommand;

@@ -1,34 +1,35 @@
 package dev.insitu.cli;
 
-import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.io.CleanupMode;
-import java.nio.file.Path;
-import dev.insitu.protocol.catalog.Plan;
-import java.util.Arrays;
-import dev.insitu.lab.cluster.LocalCluster;
-import java.util.concurrent.Callable;
-import java.util.Map;
-import com.fasterxml.jackson.databind.JsonNode;
-import dev.insitu.lab.cluster.ClusterSpec;
-import java.util.ArrayList;
-import java.util.List;
-import org.junit.jupiter.api.Timeout;
-import java.util.stream.IntStream;
-import dev.insitu.lab.cluster.LocalNode;
-import dev.insitu.host.Folders;
-import java.io.IOException;
-import org.junit.jupiter.api.Tag;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Files;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import org.junit.jupiter.api.Test;
-import java.util.concurrent.FutureTask;
-import dev.insitu.reference.Match;
-import static org.assertj.core.api.Assertions.assertThat;
 import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.insitu.host.Folders;
+import dev.insitu.lab.cluster.ClusterSpec;
+import dev.insitu.lab.cluster.LocalCluster;
+import dev.insitu.lab.cluster.LocalNode;
+import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.reference.Match;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
 
 /**
  * While calls come in, an operator takes a backup, undoes some slips with it, loses all the
@@ -36,10 +37,12 @@ import static java.util.stream.Collectors.joining;
  */
 @Tag("slow")
 class BackupTest {
-  private static final String BARRED = "CREATE RULE barred_call ON calls PARTITION BY caller WITHIN 5 SECONDS WHERE caller IN LIST barred HAVING COUNT(*) >= %d";
+  private static final String BARRED =
+      "CREATE RULE barred_call ON calls PARTITION BY caller WITHIN 5 SECONDS WHERE caller IN LIST barred HAVING COUNT(*) >= %d";
   private static final int OLD_ALERTS = 300;
 
-  @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path root;
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path root;
 
   private final Calls calls = new Calls();
   private final AtomicBoolean calling = new AtomicBoolean(true);
@@ -50,8 +53,11 @@ class BackupTest {
   @Timeout(600)
   void nothingThatABackupHoldsIsLostAndNoAlertIsMissedOrRepeated() throws Exception {
     backup = root.resolve("insitu.backup");
-    ClusterSpec shape = new ClusterSpec(1, Files.writeString(root.resolve("rules.sql"), Calls.RULES), Plan.ADAPTIVE);
-    try (LocalCluster processes = LocalCluster.up(root.resolve("cluster"), shape, System.err::println)) {
+    ClusterSpec shape =
+        new ClusterSpec(
+            1, Files.writeString(root.resolve("rules.sql"), Calls.RULES), Plan.ADAPTIVE);
+    try (LocalCluster processes =
+        LocalCluster.up(root.resolve("cluster"), shape, System.err::println)) {
       cluster = new TestCluster(root.resolve("cluster"), processes);
       FutureTask<Void> load = new FutureTask<>(this::call);
       new Thread(load).start();
@@ -71,7 +77,8 @@ class BackupTest {
         assertThat(configuration()).isEqualTo(configuration);
         assertThat(cluster.run("audit", "--json").lines()).containsAll(audit);
         assertThat(cluster.run("rules", "history", "barred_call", "--json").out()).contains(">= 7");
-        assertThat(cluster.run("cases", "show", 1).out()).contains("closed as fraud", "a cloned SIM");
+        assertThat(cluster.run("cases", "show", 1).out())
+            .contains("closed as fraud", "a cloned SIM");
         assertNoOffsetIsReused(read);
         restoreTheBackupOfAnotherClusterAndBuild();
       } finally {
@@ -90,12 +97,26 @@ class BackupTest {
   }
 
   private void work() throws Exception {
-    cluster.run("lists", "put", "barred", cluster.file("barred.txt", IntStream.range(0, 25_000).mapToObj(i -> "+1" + i).collect(joining("\n"))));
-    cluster.run("lists", "add", "barred", "\"a,b\";=1+1 č", "+2", "--reason", "by hand", "--for", "7d");
+    cluster.run(
+        "lists",
+        "put",
+        "barred",
+        cluster.file(
+            "barred.txt",
+            IntStream.range(0, 25_000).mapToObj(i -> "+1" + i).collect(joining("\n"))));
+    cluster.run(
+        "lists", "add", "barred", "\"a,b\";=1+1 č", "+2", "--reason", "by hand", "--for", "7d");
     cluster.run("rules", "put", cluster.file("barred.sql", BARRED.formatted(7)));
     cluster.run("rules", "put", cluster.file("barred.sql", BARRED.formatted(1)));
-    cluster.run("rules", "put", "--shadow", cluster.file("shadow.sql", Calls.RULES.replace(">= 4", ">= 3")));
-    TestCluster.await(() -> !cluster.alerts("often").isEmpty() && !cluster.run("alerts", "--shadow", "--json").lines().isEmpty());
+    cluster.run(
+        "rules",
+        "put",
+        "--shadow",
+        cluster.file("shadow.sql", Calls.RULES.replace(">= 4", ">= 3")));
+    TestCluster.await(
+        () ->
+            !cluster.alerts("often").isEmpty()
+                && !cluster.run("alerts", "--shadow", "--json").lines().isEmpty());
     cluster.run("cases", "close", 1, "fraud", "-m", "a cloned SIM");
   }
 
@@ -104,7 +125,11 @@ class BackupTest {
     cluster.run("lists", "put", "barred", cluster.file("wrong.txt", "+9\n"));
     List<String> wrong = configuration();
     byte[] whole = Files.readAllBytes(backup);
-    Run cut = cluster.attempt("restore", "--overwrite", Files.write(root.resolve("cut"), Arrays.copyOf(whole, whole.length - 1)));
+    Run cut =
+        cluster.attempt(
+            "restore",
+            "--overwrite",
+            Files.write(root.resolve("cut"), Arrays.copyOf(whole, whole.length - 1)));
     assertThat(cut.exitCode()).isEqualTo(2);
     assertThat(cut.err()).contains("cut short");
     assertThat(configuration()).isEqualTo(wrong);
@@ -133,7 +158,8 @@ class BackupTest {
   }
 
   private void restoreThroughAFailover() throws Exception {
-    CompletableFuture<Run> restore = CompletableFuture.supplyAsync(() -> cluster.run("restore", backup));
+    CompletableFuture<Run> restore =
+        CompletableFuture.supplyAsync(() -> cluster.run("restore", backup));
     TestCluster.await(() -> restore.isDone() || cluster.run("audit").out().contains("restore"));
     cluster.processes().kill("c0");
     restore.get();
@@ -142,7 +168,9 @@ class BackupTest {
   private void assertNoOffsetIsReused(List<JsonNode> read) throws IOException {
     for (JsonNode record : cluster.run("alerts", "--json").lines()) {
       long offset = record.get("offset").asLong();
-      assertThat(offset >= read.size() || record.equals(read.get((int) offset))).as("%s", record).isTrue();
+      assertThat(offset >= read.size() || record.equals(read.get((int) offset)))
+          .as("%s", record)
+          .isTrue();
     }
     assertThat(cluster.run("alerts", "--from", read.size(), "--json").out()).contains("\"gap\"");
   }
@@ -150,25 +178,35 @@ class BackupTest {
   /** The golden file never changes. */
   private void restoreTheBackupOfAnotherClusterAndBuild() throws IOException {
     cluster.run("restore", "src/test/golden/level-10.backup");
-    assertThat(cluster.alerts("large_payment")).filteredOn(record -> record.has("id")).hasSize(OLD_ALERTS)
+    assertThat(cluster.alerts("large_payment"))
+        .filteredOn(record -> record.has("id"))
+        .hasSize(OLD_ALERTS)
         .allMatch(alert -> alert.at("/events/0/account").equals(alert.get("key")));
-    assertThat(cluster.run("cases", "precision").out()).containsPattern("large_payment +98 +1 +1 +50.0%");
+    assertThat(cluster.run("cases", "precision").out())
+        .containsPattern("large_payment +98 +1 +1 +50.0%");
     assertThat(cluster.run("lists", "show", "trusted", "a-bank").out()).contains("our own");
     assertThat(cluster.run("rules", "list", "--shadow").out()).contains("large_payment");
   }
 
   private void assertEachMatchHasOneAlertInOneCase() throws Exception {
     List<Match> matches = Calls.matches(Map.of("s0", site().events()));
-    Callable<List<JsonNode>> alerts = () -> cluster.alerts("often").stream().filter(record -> record.has("id")).toList();
+    Callable<List<JsonNode>> alerts =
+        () -> cluster.alerts("often").stream().filter(record -> record.has("id")).toList();
     TestCluster.await(() -> alerts.call().size() >= matches.size());
     Calls.assertAlertedOnce(matches, alerts.call());
-    assertThat(cluster.run("cases", "--rule", "often", "--status", "all", "--json").lines().stream().mapToInt(one -> one.get("alerts").asInt()).sum()).isEqualTo(matches.size());
+    assertThat(
+            cluster.run("cases", "--rule", "often", "--status", "all", "--json").lines().stream()
+                .mapToInt(one -> one.get("alerts").asInt())
+                .sum())
+        .isEqualTo(matches.size());
   }
 
   /** The texts of the rules and the shadows, and the list's entries. */
   private List<String> configuration() throws IOException {
-    List<String> parts = new ArrayList<>(cluster.run("rules", "list", "--json").json().findValuesAsText("text"));
-    parts.addAll(cluster.run("rules", "list", "--shadow", "--json").json().findValuesAsText("text"));
+    List<String> parts =
+        new ArrayList<>(cluster.run("rules", "list", "--json").json().findValuesAsText("text"));
+    parts.addAll(
+        cluster.run("rules", "list", "--shadow", "--json").json().findValuesAsText("text"));
     for (JsonNode entry : cluster.run("lists", "show", "barred", "--entries", "--json").lines()) {
       parts.add(((ObjectNode) entry).retain("entry", "reason", "expires_at").toString());
     }
@@ -176,6 +214,11 @@ class BackupTest {
   }
 
   private Caller site() throws IOException {
-    return new Caller(cluster.processes().token(), cluster.processes().nodes().stream().filter(node -> node.role().equals("site")).map(LocalNode::url).toList());
+    return new Caller(
+        cluster.processes().token(),
+        cluster.processes().nodes().stream()
+            .filter(node -> node.role().equals("site"))
+            .map(LocalNode::url)
+            .toList());
   }
 }

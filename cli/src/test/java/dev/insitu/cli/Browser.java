@@ -102,7 +102,7 @@ final class Browser implements AutoCloseable {
 
   /** Leaves a picture in target/screenshots, and checks that nothing sticks out at the side. */
   void photograph(String name) {
-assertThat(page.locator("[aria-busy]:visible")).hasCount(0);
+    assertThat(page.locator("[aria-busy]:visible")).hasCount(0);
     page.screenshot(
         new Page.ScreenshotOptions()
             .setFullPage(true)

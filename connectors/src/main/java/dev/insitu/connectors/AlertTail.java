@@ -21,10 +21,11 @@ public final class AlertTail {
    * A gap is chosen unless it names a rule that is not, since it may hide an alert of any severity.
    * No record of a backup is, since it has had its effect once.
    */
-  static boolean isChosen(
-      AlertPage.Item item, AlertChoice choice, CoordinatorApi coordinator) {
-if (coordinator.isRestored(item.offset())) { return false; }
-Command.Published record = item.record();
+  static boolean isChosen(AlertPage.Item item, AlertChoice choice, CoordinatorApi coordinator) {
+    if (coordinator.isRestored(item.offset())) {
+      return false;
+    }
+    Command.Published record = item.record();
     return record instanceof Command.Alert alert
         ? choice.admitsRule(alert.rule()) && choice.admitsSeverity(coordinator.severityOf(alert))
         : record.rule().isEmpty() || choice.admitsRule(record.rule());

@@ -1,19 +1,19 @@
 package dev.insitu.api.backup;
 
-import dev.insitu.protocol.cluster.FeatureLevel;
-import java.io.ByteArrayInputStream;
-import java.util.zip.CRC32C;
-import java.nio.file.Path;
-import dev.insitu.protocol.proto.BackupPiece;
-import java.io.InputStream;
-import java.util.Locale;
-import java.nio.file.Files;
-import java.io.IOException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.insitu.protocol.cluster.FeatureLevel;
+import dev.insitu.protocol.proto.BackupPiece;
 import java.io.BufferedInputStream;
+import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.zip.CRC32C;
 import java.util.zip.InflaterInputStream;
 
 /** Reads and checks what a {@link BackupWriter} has made, one piece at a time. */
@@ -41,16 +41,18 @@ public final class BackupReader implements AutoCloseable {
   }
 
   /** Whether nothing else would be lost if a backup replaced this file. */
-public static boolean isBackupOrEmpty(Path file) throws IOException {
- try (BackupReader reader = new BackupReader(file)) { return BackupWriter.FIRST_LINE.startsWith(reader.readFirstLine()); }
-}
+  public static boolean isBackupOrEmpty(Path file) throws IOException {
+    try (BackupReader reader = new BackupReader(file)) {
+      return BackupWriter.FIRST_LINE.startsWith(reader.readFirstLine());
+    }
+  }
 
-private String readFirstLine() throws IOException {
- position = BackupWriter.FIRST_LINE.length();
- return new String(in.readNBytes((int) position), UTF_8);
-}
+  private String readFirstLine() throws IOException {
+    position = BackupWriter.FIRST_LINE.length();
+    return new String(in.readNBytes((int) position), UTF_8);
+  }
 
-/** How many bytes have been read. */
+  /** How many bytes have been read. */
   public long position() {
     return position;
   }
@@ -59,11 +61,17 @@ private String readFirstLine() throws IOException {
   public BackupPiece next() throws IOException {
     boolean isFirst = position == 0;
     if (isFirst && !readFirstLine().equals(BackupWriter.FIRST_LINE)) {
-        throw new Damaged(file + " is not a backup that 'insitu backup' has made; if it is packed, unpack it"); }
+      throw new Damaged(
+          file + " is not a backup that 'insitu backup' has made; if it is packed, unpack it");
+    }
     BackupPiece piece = readFrame();
     if (piece.getHead().getLevel() > FeatureLevel.NEWEST.number()) {
-      throw new IllegalArgumentException("%s was made by insitu %s, and needs that build or a later one".formatted(file, piece.getHead().getBuild()));
-    } else if (piece.hasHead() != isFirst || piece.getKindCase() == BackupPiece.KindCase.KIND_NOT_SET || (piece.hasEnd() && in.read() >= 0)) {
+      throw new IllegalArgumentException(
+          "%s was made by insitu %s, and needs that build or a later one"
+              .formatted(file, piece.getHead().getBuild()));
+    } else if (piece.hasHead() != isFirst
+        || piece.getKindCase() == BackupPiece.KindCase.KIND_NOT_SET
+        || (piece.hasEnd() && in.read() >= 0)) {
       throw damaged();
     }
     return piece;
@@ -85,7 +93,9 @@ private String readFirstLine() throws IOException {
         return BackupPiece.parseFrom(piece.readNBytes(MOST_PIECE_BYTES));
       }
     } catch (EOFException cut) {
-      throw new Damaged(String.format(Locale.ROOT, "%s is cut short: it is whole only up to byte %,d", file, position));
+      throw new Damaged(
+          String.format(
+              Locale.ROOT, "%s is cut short: it is whole only up to byte %,d", file, position));
     }
   }
 

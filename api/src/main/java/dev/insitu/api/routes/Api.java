@@ -32,7 +32,7 @@ public final class Api {
     routes.addAll(new ListRoutes(coordinator).routes());
     routes.addAll(new CaseRoutes(coordinator).routes());
     routes.addAll(new CaseEditRoutes(coordinator).routes());
-routes.addAll(new BackupRoutes(coordinator).routes());
+    routes.addAll(new BackupRoutes(coordinator).routes());
     routes.addAll(new PendingRoutes(coordinator, pacer).routes());
     routes.addAll(new InvestigationRoutes(coordinator, pacer).routes());
     routes.addAll(new ConsoleRoutes(coordinator).routes());

@@ -1,23 +1,22 @@
 package dev.insitu.api.routes;
 
-import dev.insitu.coordinator.backup.RestorePlanner;
-
-import java.util.List;
-import dev.insitu.protocol.proto.RestoreStep;
-import java.util.Map;
-import java.util.Optional;
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.http.Reply;
-import java.util.concurrent.CompletableFuture;
-import com.google.protobuf.InvalidProtocolBufferException;
-import java.util.Locale;
-import dev.insitu.api.http.Route;
-
 import dev.insitu.api.http.Request;
+import dev.insitu.api.http.Route;
+import dev.insitu.coordinator.backup.RestorePlanner;
+import dev.insitu.protocol.proto.RestoreStep;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /** Serves a backup, and takes the steps of a restore. */
 final class BackupRoutes {
-  private static final String STEP = "the body is a RestoreStep in protobuf; 'insitu restore' sends those";
+  private static final String STEP =
+      "the body is a RestoreStep in protobuf; 'insitu restore' sends those";
 
   private final CoordinatorApi coordinator;
 
@@ -32,26 +31,39 @@ final class BackupRoutes {
   }
 
   private CompletableFuture<Reply> backUp(Request request) {
-    return coordinator.backups().backUp(request.caller()).thenApply(parts -> new Reply.Endless("application/octet-stream", parts));
+    return coordinator
+        .backups()
+        .backUp(request.caller())
+        .thenApply(parts -> new Reply.Endless("application/octet-stream", parts));
   }
 
   private CompletableFuture<Reply> restore(Request request) {
     RestoreStep step = stepOf(request);
     if (step.hasComparison()) {
-      return coordinator.backups().compare(step.getHead(), step.getComparison())
-          .thenApply(standing -> Reply.json(json -> json.writeStringField("standing", word(standing))));
+      return coordinator
+          .backups()
+          .compare(step.getHead(), step.getComparison())
+          .thenApply(
+              standing -> Reply.json(json -> json.writeStringField("standing", word(standing))));
     }
-    return coordinator.backups().restore(step.getHead(), step.getPiece(), request.caller())
-        .thenApply(outcomes -> Reply.json(json -> {
-          for (Map.Entry<RestorePlanner.Outcome, Long> outcome : outcomes.entrySet()) {
-            json.writeNumberField(word(outcome.getKey()), outcome.getValue());
-          }
-        }));
+    return coordinator
+        .backups()
+        .restore(step.getHead(), step.getPiece(), request.caller())
+        .thenApply(
+            outcomes ->
+                Reply.json(
+                    json -> {
+                      for (Map.Entry<RestorePlanner.Outcome, Long> outcome : outcomes.entrySet()) {
+                        json.writeNumberField(word(outcome.getKey()), outcome.getValue());
+                      }
+                    }));
   }
 
   private static RestoreStep stepOf(Request request) {
     try {
-      return Optional.of(RestoreStep.parseFrom(request.body())).filter(RestoreStep::hasHead).orElseThrow(() -> Problem.badRequest(STEP));
+      return Optional.of(RestoreStep.parseFrom(request.body()))
+          .filter(RestoreStep::hasHead)
+          .orElseThrow(() -> Problem.badRequest(STEP));
     } catch (InvalidProtocolBufferException malformed) {
       throw Problem.badRequest(STEP);
     }

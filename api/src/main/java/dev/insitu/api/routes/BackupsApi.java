@@ -1,14 +1,13 @@
 package dev.insitu.api.routes;
 
 import dev.insitu.coordinator.backup.RestorePlanner;
-
-import java.util.Map;
 import dev.insitu.host.config.Caller;
-import dev.insitu.protocol.proto.BackupPiece;
 import dev.insitu.protocol.proto.BackupHead;
+import dev.insitu.protocol.proto.BackupPiece;
+import dev.insitu.protocol.proto.ListComparison;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import dev.insitu.protocol.proto.ListComparison;
 
 /** What the HTTP API needs of a coordinator for backups. */
 public interface BackupsApi {
@@ -19,7 +18,8 @@ public interface BackupsApi {
   CompletableFuture<Supplier<CompletableFuture<byte[]>>> backUp(Caller by);
 
   /** Merges one piece into the log. It is safe to repeat. */
-  CompletableFuture<Map<RestorePlanner.Outcome, Long>> restore(BackupHead head, BackupPiece piece, Caller by);
+  CompletableFuture<Map<RestorePlanner.Outcome, Long>> restore(
+      BackupHead head, BackupPiece piece, Caller by);
 
   CompletableFuture<RestorePlanner.ListStanding> compare(BackupHead head, ListComparison list);
 }

@@ -1,8 +1,7 @@
 package dev.insitu.api.routes;
 
-import dev.insitu.coordinator.cases.CaseRows;
-
 import com.fasterxml.jackson.core.JsonGenerator;
+import dev.insitu.coordinator.cases.CaseRows;
 import dev.insitu.protocol.proto.Case;
 import dev.insitu.protocol.proto.CaseEdit;
 import dev.insitu.protocol.proto.CaseRule;
@@ -35,8 +34,7 @@ public final class CaseJson {
     if (one.getEditedMs() != 0) {
       json.writeNumberField("edited_at", one.getEditedMs());
     }
-    json.writeNumberField(
-        "alerts", CaseRows.alertCount(one));
+    json.writeNumberField("alerts", CaseRows.alertCount(one));
     json.writeArrayFieldStart("rules");
     for (CaseRule rule : one.getRulesList()) {
       json.writeStartObject();

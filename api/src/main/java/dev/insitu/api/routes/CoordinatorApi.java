@@ -98,10 +98,12 @@ public interface CoordinatorApi extends NodeApi {
 
   CasesApi cases();
 
-BackupsApi backups();
+  BackupsApi backups();
 
-/** Whether the record at this offset has come from a backup. Any thread may ask. */
-default boolean isRestored(long offset) { return false; }
+  /** Whether the record at this offset has come from a backup. Any thread may ask. */
+  default boolean isRestored(long offset) {
+    return false;
+  }
 
   AuditApi audit();
 

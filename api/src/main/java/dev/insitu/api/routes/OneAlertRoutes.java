@@ -82,7 +82,9 @@ final class OneAlertRoutes {
     return coordinator
         .newestRecords(AlertQuery.inLogOf(request, sameWindow), Long.MAX_VALUE, MOST_REVISIONS)
         .thenCombine(
-            coordinator.ruleOf(found.offset(), alert).handle((rule, forgotten) -> Optional.ofNullable(rule)),
+            coordinator
+                .ruleOf(found.offset(), alert)
+                .handle((rule, forgotten) -> Optional.ofNullable(rule)),
             (same, rule) -> Reply.json(json -> write(json, found, same, rule)));
   }
 

@@ -1,24 +1,27 @@
 package dev.insitu.api.backup;
 
-import java.util.List;
-import dev.insitu.protocol.proto.SavedRule;
-import java.nio.file.Path;
-import dev.insitu.protocol.proto.BackupPiece;
-import dev.insitu.protocol.proto.BackupHead;
-import dev.insitu.protocol.proto.BackupEnd;
-import org.junit.jupiter.api.io.TempDir;
-import java.io.ByteArrayOutputStream;
-import java.nio.file.Files;
-import java.util.Arrays;
-import org.junit.jupiter.api.Test;
-import java.util.ArrayList;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.insitu.protocol.proto.BackupEnd;
+import dev.insitu.protocol.proto.BackupHead;
+import dev.insitu.protocol.proto.BackupPiece;
+import dev.insitu.protocol.proto.SavedRule;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 class BackupReaderTest {
-  private static final BackupPiece END = BackupPiece.newBuilder().setEnd(BackupEnd.getDefaultInstance()).build();
-  private static final List<BackupPiece> PIECES = List.of(head(10), rule("first"), rule("second"), END);
+  private static final BackupPiece END =
+      BackupPiece.newBuilder().setEnd(BackupEnd.getDefaultInstance()).build();
+  private static final List<BackupPiece> PIECES =
+      List.of(head(10), rule("first"), rule("second"), END);
 
   @TempDir Path folder;
 
@@ -44,11 +47,14 @@ class BackupReaderTest {
 
   @Test
   void aLaterBuildsBackupNamesThatBuild() {
-    assertThatThrownBy(() -> read(file(List.of(head(99), END), 0, 1))).hasMessageContaining("insitu 9.0.0");
+    assertThatThrownBy(() -> read(file(List.of(head(99), END), 0, 1)))
+        .hasMessageContaining("insitu 9.0.0");
   }
 
   private static BackupPiece head(int level) {
-    return BackupPiece.newBuilder().setHead(BackupHead.newBuilder().setLevel(level).setBuild("9.0.0")).build();
+    return BackupPiece.newBuilder()
+        .setHead(BackupHead.newBuilder().setLevel(level).setBuild("9.0.0"))
+        .build();
   }
 
   private static BackupPiece rule(String name) {

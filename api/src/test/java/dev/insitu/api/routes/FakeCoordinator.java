@@ -92,9 +92,11 @@ public class FakeCoordinator extends FakeNode implements CoordinatorApi {
   }
 
   @Override
-public BackupsApi backups() { throw Problem.unavailable("it has no store"); }
+  public BackupsApi backups() {
+    throw Problem.unavailable("it has no store");
+  }
 
-@Override
+  @Override
   public ListsApi lists() {
     return new FakeLists();
   }

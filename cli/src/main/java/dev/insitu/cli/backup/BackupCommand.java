@@ -1,30 +1,34 @@
 package dev.insitu.cli.backup;
 
 import dev.insitu.api.backup.BackupReader;
-
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.Callable;
-import dev.insitu.cli.client.Nodes;
 import dev.insitu.cli.Output;
-import java.nio.file.Path;
-import java.nio.channels.FileChannel;
-import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Mixin;
-import java.nio.file.Files;
+import dev.insitu.cli.client.Nodes;
 import dev.insitu.cli.client.Target;
 import java.io.IOException;
-
-import picocli.CommandLine.Command;
 import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
 
-@Command(name = "backup", description = "Saves a running cluster's streams, rules, lists, alerts, cases and audit trail, as of one instant.")
+@Command(
+    name = "backup",
+    description =
+        "Saves a running cluster's streams, rules, lists, alerts, cases and audit trail, as of one instant.")
 public final class BackupCommand implements Callable<Integer> {
   @Mixin Target target;
   @Mixin Output output;
 
-  @Parameters(paramLabel = "FILE", arity = "0..1", description = "An earlier backup of this name is replaced once the new one is whole.")
+  @Parameters(
+      paramLabel = "FILE",
+      arity = "0..1",
+      description = "An earlier backup of this name is replaced once the new one is whole.")
   @Nullable Path file;
 
   @Override
@@ -54,8 +58,10 @@ public final class BackupCommand implements Callable<Integer> {
     }
   }
 
-  private static Contents download(Nodes coordinators, String url, Path partial) throws IOException, InterruptedException {
-    try (FileChannel channel = FileChannel.open(partial, StandardOpenOption.WRITE, StandardOpenOption.TRUNCATE_EXISTING)) {
+  private static Contents download(Nodes coordinators, String url, Path partial)
+      throws IOException, InterruptedException {
+    try (FileChannel channel =
+        FileChannel.open(partial, StandardOpenOption.WRITE, StandardOpenOption.TRUNCATE_EXISTING)) {
       coordinators.download(url, "/v1/backup", Channels.newOutputStream(channel));
       channel.force(true);
       return Contents.of(partial);
@@ -64,7 +70,8 @@ public final class BackupCommand implements Callable<Integer> {
     }
   }
 
-  @Command(description = "Checks every byte of a backup, and says what it holds. It needs no cluster.")
+  @Command(
+      description = "Checks every byte of a backup, and says what it holds. It needs no cluster.")
   void verify(@Mixin Output to, @Parameters(paramLabel = "FILE") Path backup) throws IOException {
     Contents.of(backup).print(to, backup);
   }

@@ -1,29 +1,26 @@
 package dev.insitu.cli.backup;
 
-import java.util.List;
-
 import dev.insitu.api.backup.BackupReader;
-
-import java.nio.file.Path;
+import dev.insitu.cli.client.Nodes;
+import dev.insitu.host.Folders;
+import dev.insitu.ingest.ListFile;
+import dev.insitu.protocol.list.ChangeReader;
 import dev.insitu.protocol.proto.BackupPiece;
+import dev.insitu.protocol.proto.ListComparison;
+import dev.insitu.protocol.proto.ListEntry;
+import dev.insitu.protocol.proto.RestoreStep;
 import dev.insitu.protocol.proto.SavedList;
 import dev.insitu.rules.KeyedHash;
-import dev.insitu.cli.client.Nodes;
-import dev.insitu.protocol.proto.ListEntry;
-import java.util.Set;
-import java.io.OutputStream;
-import java.util.HashSet;
-import dev.insitu.protocol.list.ChangeReader;
-import dev.insitu.host.Folders;
-import dev.insitu.protocol.proto.ListComparison;
-import java.io.IOException;
-import java.io.Writer;
-import dev.insitu.protocol.proto.RestoreStep;
-import dev.insitu.ingest.ListFile;
-import java.io.InputStream;
-import java.nio.file.Files;
-
 import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 
 /**
  * Puts one list back as an ordinary upload, and then gives its entries their reasons and expiries.
@@ -31,10 +28,12 @@ import java.io.BufferedInputStream;
  */
 record ListRestore(RestoreSteps steps, Path entries, Path annotations) {
   /** Reads on to the list's last piece, and says in a word what has become of it. */
-  static String run(RestoreSteps steps, SavedList first, BackupReader reader, boolean overwrite) throws IOException, InterruptedException {
+  static String run(RestoreSteps steps, SavedList first, BackupReader reader, boolean overwrite)
+      throws IOException, InterruptedException {
     Path folder = Files.createTempDirectory("insitu-list");
     try {
-      ListRestore restore = new ListRestore(steps, folder.resolve("entries"), folder.resolve("annotations"));
+      ListRestore restore =
+          new ListRestore(steps, folder.resolve("entries"), folder.resolve("annotations"));
       return restore.put(restore.unpack(first, reader), overwrite);
     } finally {
       Folders.delete(folder);
@@ -42,10 +41,13 @@ record ListRestore(RestoreSteps steps, Path entries, Path annotations) {
   }
 
   /** It leaves out the entries that have expired since the backup. */
-  private ListComparison unpack(SavedList first, BackupReader reader) throws IOException, InterruptedException {
+  private ListComparison unpack(SavedList first, BackupReader reader)
+      throws IOException, InterruptedException {
     long nowMs = steps.coordinators().get("/v1/streams").path("now").asLong();
-    ListComparison.Builder list = ListComparison.newBuilder().setName(first.getName()).setVersion(first.getVersion());
-    try (Writer lines = Files.newBufferedWriter(entries); OutputStream notes = Files.newOutputStream(annotations)) {
+    ListComparison.Builder list =
+        ListComparison.newBuilder().setName(first.getName()).setVersion(first.getVersion());
+    try (Writer lines = Files.newBufferedWriter(entries);
+        OutputStream notes = Files.newOutputStream(annotations)) {
       for (SavedList part = first; ; part = reader.next().getList()) {
         Set<String> expired = new HashSet<>();
         SavedList.Builder lasting = SavedList.newBuilder().setName(part.getName());
@@ -59,7 +61,8 @@ record ListRestore(RestoreSteps steps, Path entries, Path annotations) {
         if (lasting.getAnnotatedCount() > 0) {
           BackupPiece.newBuilder().setList(lasting).build().writeDelimitedTo(notes);
         }
-        for (ChangeReader changes = new ChangeReader(part.getChanges().toByteArray()); changes.advance(); ) {
+        for (ChangeReader changes = new ChangeReader(part.getChanges().toByteArray());
+            changes.advance(); ) {
           String entry = changes.change().text();
           if (!expired.contains(entry)) {
             lines.append(ListFile.format(entry)).append('\n');
@@ -74,23 +77,29 @@ record ListRestore(RestoreSteps steps, Path entries, Path annotations) {
   }
 
   /** Sites tell of their lists a moment after the coordinators have started. */
-private String standingOf(ListComparison list) throws IOException, InterruptedException {
- for (int seconds = 0; ; seconds++) {
-   String standing = steps.send(RestoreStep.newBuilder().setComparison(list)).get("standing").asText();
-   if (!standing.equals("unknown") || seconds == 20) { return standing; }
-   Thread.sleep(1000);
- }
-}
+  private String standingOf(ListComparison list) throws IOException, InterruptedException {
+    for (int seconds = 0; ; seconds++) {
+      String standing =
+          steps.send(RestoreStep.newBuilder().setComparison(list)).get("standing").asText();
+      if (!standing.equals("unknown") || seconds == 20) {
+        return standing;
+      }
+      Thread.sleep(1000);
+    }
+  }
 
-private String put(ListComparison list, boolean overwrite) throws IOException, InterruptedException {
+  private String put(ListComparison list, boolean overwrite)
+      throws IOException, InterruptedException {
     String standing = standingOf(list);
-if (List.of("changed", "unknown").contains(standing) && !overwrite) {
+    if (List.of("changed", "unknown").contains(standing) && !overwrite) {
       return "kept";
     } else if (!standing.equals("same")) {
       steps.coordinators().upload("/v1/lists/" + Nodes.segment(list.getName()), entries);
     }
     try (InputStream notes = new BufferedInputStream(Files.newInputStream(annotations))) {
-      for (BackupPiece piece = BackupPiece.parseDelimitedFrom(notes); piece != null; piece = BackupPiece.parseDelimitedFrom(notes)) {
+      for (BackupPiece piece = BackupPiece.parseDelimitedFrom(notes);
+          piece != null;
+          piece = BackupPiece.parseDelimitedFrom(notes)) {
         steps.send(piece);
       }
     }

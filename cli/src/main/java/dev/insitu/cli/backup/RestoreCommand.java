@@ -1,42 +1,45 @@
 package dev.insitu.cli.backup;
 
-import dev.insitu.coordinator.backup.EventLayouts;
-import dev.insitu.api.backup.BackupReader;
-import dev.insitu.cli.rules.RuleRestore;
-
-import dev.insitu.cli.Failures;
-import java.nio.file.Path;
-import dev.insitu.protocol.proto.BackupPiece;
-import dev.insitu.cli.client.Target;
-import java.util.concurrent.Callable;
-import java.util.Map;
-import dev.insitu.cli.client.Nodes;
-import dev.insitu.cli.Progress;
-import java.util.Optional;
-import dev.insitu.rules.Schema;
-import picocli.CommandLine.Parameters;
 import com.fasterxml.jackson.databind.JsonNode;
-import picocli.CommandLine.Option;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.insitu.api.backup.BackupReader;
+import dev.insitu.cli.Failures;
+import dev.insitu.cli.Output;
+import dev.insitu.cli.Progress;
+import dev.insitu.cli.client.Nodes;
+import dev.insitu.cli.client.Target;
+import dev.insitu.cli.rules.RuleRestore;
+import dev.insitu.cli.rules.StreamsCommand;
+import dev.insitu.coordinator.backup.EventLayouts;
+import dev.insitu.protocol.proto.BackupPiece;
+import dev.insitu.rules.Schema;
+import dev.insitu.rules.SchemaEvolution;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import dev.insitu.cli.Output;
-import dev.insitu.rules.SchemaEvolution;
-import picocli.CommandLine.Mixin;
-import java.io.IOException;
-import dev.insitu.cli.rules.StreamsCommand;
-import java.nio.file.Files;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
-@Command(name = "restore", description = "Brings back whatever a backup has and a running cluster lacks. It is safe to repeat. Exits with 3 if a rule is refused.")
+@Command(
+    name = "restore",
+    description =
+        "Brings back whatever a backup has and a running cluster lacks. It is safe to repeat. Exits with 3 if a rule is refused.")
 public final class RestoreCommand implements Callable<Integer> {
   @Mixin Target target;
   @Mixin Output output;
 
   // Undoes a wrong change of a rule or a list. It is off because it undoes all right ones since the
   // backup too, so turn it on once a restore has named what differs. See journal/backups.md.
-  @Option(names = "--overwrite", description = "Also puts back the rules and lists that were changed since the backup.")
+  @Option(
+      names = "--overwrite",
+      description = "Also puts back the rules and lists that were changed since the backup.")
   boolean overwrite;
 
   @Parameters(paramLabel = "FILE", description = "From 'insitu backup'.")
@@ -65,7 +68,8 @@ public final class RestoreCommand implements Callable<Integer> {
       }
       ObjectNode lists = report.putObject("lists");
       for (; piece.hasList(); piece = reader.next()) {
-        lists.put(piece.getList().getName(), ListRestore.run(steps, piece.getList(), reader, overwrite));
+        lists.put(
+            piece.getList().getName(), ListRestore.run(steps, piece.getList(), reader, overwrite));
       }
       // Detection comes back before the history does.
       rules.put();
@@ -80,7 +84,8 @@ public final class RestoreCommand implements Callable<Integer> {
   }
 
   /** The streams to put. It refuses a cluster whose own can't be reconciled with them. */
-  private static List<Schema> lackingStreams(RestoreSteps steps) throws IOException, InterruptedException {
+  private static List<Schema> lackingStreams(RestoreSteps steps)
+      throws IOException, InterruptedException {
     List<Schema> present = StreamsCommand.fetch(steps.coordinators());
     List<Schema> lacking = new ArrayList<>();
     for (Schema stored : EventLayouts.streamsOf(steps.head())) {
@@ -89,7 +94,9 @@ public final class RestoreCommand implements Callable<Integer> {
       Schema both = own == null ? saved : SchemaEvolution.widen(own, saved);
       Optional<String> refusal = SchemaEvolution.refusal(saved, both);
       if (refusal.isPresent()) {
-        throw new IllegalArgumentException("the backup's stream %s does not fit the cluster's, so nothing was restored: %s".formatted(saved.name(), refusal.get()));
+        throw new IllegalArgumentException(
+            "the backup's stream %s does not fit the cluster's, so nothing was restored: %s"
+                .formatted(saved.name(), refusal.get()));
       } else if (!both.equals(own)) {
         lacking.add(both);
       }
@@ -97,13 +104,18 @@ public final class RestoreCommand implements Callable<Integer> {
     return lacking;
   }
 
-  private void restore(RestoreSteps steps, BackupPiece piece, ObjectNode report) throws IOException, InterruptedException {
+  private void restore(RestoreSteps steps, BackupPiece piece, ObjectNode report)
+      throws IOException, InterruptedException {
     JsonNode outcomes = steps.send(piece);
     ObjectNode sums = report.withObjectProperty(Contents.kindOf(piece));
-    outcomes.properties().forEach(it -> sums.put(it.getKey(), sums.path(it.getKey()).asLong() + it.getValue().asLong()));
+    outcomes
+        .properties()
+        .forEach(
+            it -> sums.put(it.getKey(), sums.path(it.getKey()).asLong() + it.getValue().asLong()));
     if (outcomes.has("clashing")) {
-      output.note("version %d of %s has another text in this cluster, so the backup's shows only with its alerts"
-          .formatted(piece.getRule().getVersion(), piece.getRule().getName()));
+      output.note(
+          "version %d of %s has another text in this cluster, so the backup's shows only with its alerts"
+              .formatted(piece.getRule().getVersion(), piece.getRule().getName()));
     }
   }
 
@@ -111,13 +123,21 @@ public final class RestoreCommand implements Callable<Integer> {
     List<List<String>> rows = new ArrayList<>(List.of(List.of("WHAT", "OUTCOME")));
     for (Map.Entry<String, JsonNode> kind : report.properties()) {
       for (Map.Entry<String, JsonNode> it : kind.getValue().properties()) {
-        rows.add(List.of(kind.getKey().replace('_', ' '),
-            it.getValue().isNumber() ? "%,d %s".formatted(it.getValue().asLong(), it.getKey()) : it.getKey() + ": " + it.getValue().asText()));
+        rows.add(
+            List.of(
+                kind.getKey().replace('_', ' '),
+                it.getValue().isNumber()
+                    ? "%,d %s".formatted(it.getValue().asLong(), it.getKey())
+                    : it.getKey() + ": " + it.getValue().asText()));
       }
     }
     output.table(rows);
-    if (report.valueStream().flatMap(JsonNode::valueStream).anyMatch(it -> it.asText().equals("kept"))) {
-      output.note("what was kept has been changed since the backup; --overwrite puts the backup's in its place");
+    if (report
+        .valueStream()
+        .flatMap(JsonNode::valueStream)
+        .anyMatch(it -> it.asText().equals("kept"))) {
+      output.note(
+          "what was kept has been changed since the backup; --overwrite puts the backup's in its place");
     }
   }
 }

@@ -1,10 +1,10 @@
 package dev.insitu.cli.backup;
 
-import dev.insitu.protocol.proto.RestoreStep;
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.insitu.cli.client.Nodes;
 import dev.insitu.protocol.proto.BackupHead;
 import dev.insitu.protocol.proto.BackupPiece;
-import com.fasterxml.jackson.databind.JsonNode;
+import dev.insitu.protocol.proto.RestoreStep;
 import java.io.IOException;
 
 /** Sends the steps of one restore. Each is safe to repeat, at any coordinator. */

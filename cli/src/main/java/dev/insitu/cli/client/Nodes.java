@@ -1,9 +1,5 @@
 package dev.insitu.cli.client;
 
-import java.io.UncheckedIOException;
-import java.util.concurrent.atomic.AtomicLong;
-import java.io.OutputStream;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -15,6 +11,8 @@ import dev.insitu.cli.Output;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
@@ -31,6 +29,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
@@ -97,8 +96,7 @@ public final class Nodes {
 
   /** Puts a file, of which a large one may take minutes to be confirmed. */
   public JsonNode upload(String path, Path file) throws IOException, InterruptedException {
-    Duration limit =
-        uploadLimit(Files.size(file));
+    Duration limit = uploadLimit(Files.size(file));
     return call(
         "PUT", path, HttpRequest.BodyPublishers.ofFile(file), limit, "Content-Type", "text/plain");
   }
@@ -106,32 +104,48 @@ public final class Nodes {
   private JsonNode call(
       String method, String path, HttpRequest.BodyPublisher body, Duration limit, String... headers)
       throws IOException, InterruptedException {
-    return inTurn(url -> {
- HttpRequest.Builder request = request(url, path).timeout(limit).method(method, body);
- return send((headers.length == 0 ? request : request.headers(headers)).build());
- });
-}
+    return inTurn(
+        url -> {
+          HttpRequest.Builder request = request(url, path).timeout(limit).method(method, body);
+          return send((headers.length == 0 ? request : request.headers(headers)).build());
+        });
+  }
 
-/** Posts a protobuf, whose answer may wait out a failover. */
-public JsonNode post(String path, byte[] body) throws IOException, InterruptedException {
- return call("POST", path, HttpRequest.BodyPublishers.ofByteArray(body), uploadLimit(body.length), "Content-Type", "application/x-protobuf");
-}
+  /** Posts a protobuf, whose answer may wait out a failover. */
+  public JsonNode post(String path, byte[] body) throws IOException, InterruptedException {
+    return call(
+        "POST",
+        path,
+        HttpRequest.BodyPublishers.ofByteArray(body),
+        uploadLimit(body.length),
+        "Content-Type",
+        "application/x-protobuf");
+  }
 
-private static Duration uploadLimit(long bytes) {
- return GIVE_UP.multipliedBy(3).plusSeconds(bytes / SLOWEST_UPLOAD_BYTES_PER_SECOND);
-}
+  private static Duration uploadLimit(long bytes) {
+    return GIVE_UP.multipliedBy(3).plusSeconds(bytes / SLOWEST_UPLOAD_BYTES_PER_SECOND);
+  }
 
-/** Copies an answer of any size from one node. */
-public void download(String url, String path, OutputStream to) throws IOException, InterruptedException {
- HttpResponse<byte[]> response = exchange(request(url, path).build(), to);
- if (response.statusCode() != 200) { answerOf(response); }
-}
+  /** Copies an answer of any size from one node. */
+  public void download(String url, String path, OutputStream to)
+      throws IOException, InterruptedException {
+    HttpResponse<byte[]> response = exchange(request(url, path).build(), to);
+    if (response.statusCode() != 200) {
+      answerOf(response);
+    }
+  }
 
-/** What is tried at one node. */
-public interface Attempt<T> { T at(String url) throws IOException, InterruptedException; }
+  /** What is tried at one node. */
+  public interface Attempt<T> {
+    T at(String url) throws IOException, InterruptedException;
+  }
 
-public <T> T inTurn(Attempt<T> call) throws IOException, InterruptedException {
-long startNanos = System.nanoTime(); for (int attempt = 1; ; attempt++) { String url = urls.get(preferred); try { return call.at(url);
+  public <T> T inTurn(Attempt<T> call) throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
+    for (int attempt = 1; ; attempt++) {
+      String url = urls.get(preferred);
+      try {
+        return call.at(url);
       } catch (IOException failure) {
         if (failure instanceof Overloaded overloaded && overloaded.maxEvents > 0) {
           throw overloaded;
@@ -179,9 +193,10 @@ long startNanos = System.nanoTime(); for (int attempt = 1; ; attempt++) { String
   }
 
   private JsonNode send(HttpRequest request) throws IOException, InterruptedException {
-    return answerOf(exchange(request, null)); }
+    return answerOf(exchange(request, null));
+  }
 
-private static JsonNode answerOf(HttpResponse<byte[]> response) throws IOException {
+  private static JsonNode answerOf(HttpResponse<byte[]> response) throws IOException {
     JsonNode answer = EXACT_JSON.readTree(response.body());
     if (response.statusCode() == 200) {
       // A page of alerts has this as a field, and a receipt as a header.
@@ -201,18 +216,27 @@ private static JsonNode answerOf(HttpResponse<byte[]> response) throws IOExcepti
     throw new Refused(answer);
   }
 
-  /** A request's own timeout ends with the answer's head, so this also watches the body arrive. The body of a success goes to the sink, if there is one. */
+  /**
+   * A request's own timeout ends with the answer's head, so this also watches the body arrive. The
+   * body of a success goes to the sink, if there is one.
+   */
   private HttpResponse<byte[]> exchange(HttpRequest request, @Nullable OutputStream sink)
       throws IOException, InterruptedException {
     ByteArrayOutputStream body = new ByteArrayOutputStream();
-AtomicLong arrived = new AtomicLong();
+    AtomicLong arrived = new AtomicLong();
     CompletableFuture<HttpResponse<byte[]>> answer =
         http.sendAsync(
             request,
             head ->
                 HttpResponse.BodySubscribers.mapping(
                     HttpResponse.BodySubscribers.ofByteArrayConsumer(
-                        part -> part.ifPresent(bytes -> arrived.addAndGet(write(sink != null && head.statusCode() == 200 ? sink : body, bytes)))),
+                        part ->
+                            part.ifPresent(
+                                bytes ->
+                                    arrived.addAndGet(
+                                        write(
+                                            sink != null && head.statusCode() == 200 ? sink : body,
+                                            bytes)))),
                     whole -> body.toByteArray()));
     try {
       for (long seen = 0; ; seen = arrived.get()) {
@@ -233,9 +257,16 @@ AtomicLong arrived = new AtomicLong();
     }
   }
 
-  private static int write(OutputStream to, byte[] bytes) { try { to.write(bytes); return bytes.length; } catch (IOException failure) { throw new UncheckedIOException(failure); } }
+  private static int write(OutputStream to, byte[] bytes) {
+    try {
+      to.write(bytes);
+      return bytes.length;
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
 
-private static SSLContext trusting(Path authority) throws IOException {
+  private static SSLContext trusting(Path authority) throws IOException {
     try (InputStream pem = Files.newInputStream(authority)) {
       KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
       store.load(null, null);

@@ -1,13 +1,12 @@
 package dev.insitu.cli.rules;
 
-import java.util.function.BiConsumer;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.insitu.cli.Output;
 import dev.insitu.cli.client.Nodes;
 import java.io.IOException;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 
 /** Follows a version that was put until it is live or will never be, and tells the user. */
 final class RulePreparation {
@@ -34,10 +33,11 @@ final class RulePreparation {
 
   /** Returns whether the version has become live. */
   boolean await() throws IOException, InterruptedException {
-return await((rule, words) -> output.result(rule, () -> output.line(words))); }
+    return await((rule, words) -> output.result(rule, () -> output.line(words)));
+  }
 
-/** The same, but hands the outcome over as the listed rule and in words. */
-boolean await(BiConsumer<JsonNode, String> outcome) throws IOException, InterruptedException {
+  /** The same, but hands the outcome over as the listed rule and in words. */
+  boolean await(BiConsumer<JsonNode, String> outcome) throws IOException, InterruptedException {
     int shownPercent = -1;
     for (int unlisted = 0; unlisted < MOST_POLLS_UNLISTED; Thread.sleep(POLL_MS)) {
       JsonNode rule = fetch();

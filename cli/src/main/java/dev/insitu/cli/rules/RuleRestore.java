@@ -1,20 +1,19 @@
 package dev.insitu.cli.rules;
 
-import java.util.List;
-import java.util.Map;
-import dev.insitu.cli.client.Nodes;
-import dev.insitu.protocol.proto.SavedRule;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.insitu.cli.Output;
+import dev.insitu.cli.client.Nodes;
+import dev.insitu.cli.client.Query;
+import dev.insitu.protocol.proto.SavedRule;
+import dev.insitu.rules.Rule;
+import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Shadow;
-import dev.insitu.rules.Schema;
-import dev.insitu.rules.Rule;
-import java.util.LinkedHashMap;
-import java.util.TreeMap;
 import java.io.IOException;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-
-import dev.insitu.cli.client.Query;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * Puts a backup's rules and shadows back, as any other change. They are put one by one, so that a
@@ -59,15 +58,21 @@ public final class RuleRestore {
         put(name, rule, update);
       }
     }
-    rules.names().stream().filter(name -> !wanted.containsKey(name)).sorted().forEach(name -> outcomes.put(name, "not in the backup"));
+    rules.names().stream()
+        .filter(name -> !wanted.containsKey(name))
+        .sorted()
+        .forEach(name -> outcomes.put(name, "not in the backup"));
   }
 
-  private void put(String name, Rule rule, RulesUpdate update) throws IOException, InterruptedException {
+  private void put(String name, Rule rule, RulesUpdate update)
+      throws IOException, InterruptedException {
     try {
       for (String list : rule.lists()) {
         ListsCommand.create(coordinators, list);
       }
-      preparing.put(name, new RulePreparation(coordinators, output, update.put(List.of(rule)).get(0), rule.text()));
+      preparing.put(
+          name,
+          new RulePreparation(coordinators, output, update.put(List.of(rule)).get(0), rule.text()));
     } catch (Nodes.Refused refused) {
       output.note(name + " was refused: " + refused.getMessage());
       outcomes.put(name, "refused");
@@ -77,7 +82,9 @@ public final class RuleRestore {
   /** Returns whether all that were put have become live. */
   public boolean await() throws IOException, InterruptedException {
     for (Map.Entry<String, RulePreparation> put : preparing.entrySet()) {
-      outcomes.put(put.getKey(), put.getValue().await((rule, words) -> output.note(words)) ? "restored" : "refused");
+      outcomes.put(
+          put.getKey(),
+          put.getValue().await((rule, words) -> output.note(words)) ? "restored" : "refused");
     }
     return outcomes.valueStream().noneMatch(outcome -> outcome.asText().equals("refused"));
   }

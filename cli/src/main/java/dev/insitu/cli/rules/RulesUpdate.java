@@ -1,7 +1,5 @@
 package dev.insitu.cli.rules;
 
-import java.util.Set;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.insitu.cli.Output;
@@ -14,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 
 /**
@@ -52,15 +51,23 @@ final class RulesUpdate {
         : listed.hasNonNull("live_from") ? listed.get("text").asText() : "";
   }
 
-  Set<String> names() { return before.keySet(); }
+  Set<String> names() {
+    return before.keySet();
+  }
 
-/** Whether this very text is in force or preparing. */
-boolean has(Rule rule) { return wantedText(listed(rule)).equals(rule.text()); }
+  /** Whether this very text is in force or preparing. */
+  boolean has(Rule rule) {
+    return wantedText(listed(rule)).equals(rule.text());
+  }
 
-/** Whether a rule of this name was put, as against read from the file that the cluster began with. */
-boolean hasPutAnother(Rule rule) { return listed(rule).has("preparing") || listed(rule).path("live_from").asLong() > 0; }
+  /**
+   * Whether a rule of this name was put, as against read from the file that the cluster began with.
+   */
+  boolean hasPutAnother(Rule rule) {
+    return listed(rule).has("preparing") || listed(rule).path("live_from").asLong() > 0;
+  }
 
-/** Refuses to replace a rule that has changed since the file's copy of it had this tag. */
+  /** Refuses to replace a rule that has changed since the file's copy of it had this tag. */
   void requireUnchanged(Rule rule, String tag) {
     JsonNode listed = listed(rule);
     if (!listed.path("etag").asText().equals(tag) && !wantedText(listed).equals(rule.text())) {

@@ -1,11 +1,5 @@
 package dev.insitu.coordinator.alerts;
 
-import java.util.List;
-import dev.insitu.protocol.proto.SavedRecord;
-import java.util.Comparator;
-import dev.insitu.protocol.proto.SavedRecords;
-import java.util.ArrayList;
-
 import dev.insitu.coordinator.cases.CaseHandler;
 import dev.insitu.coordinator.catalog.CatalogState;
 import dev.insitu.coordinator.gaps.GapHandler;
@@ -22,9 +16,14 @@ import dev.insitu.coordinator.sites.SiteTable;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.proto.SavedRecord;
+import dev.insitu.protocol.proto.SavedRecords;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Shadow;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -194,32 +193,41 @@ public final class AlertHandler implements StateHandler {
     }
   }
 
-  /** Takes those of a backup's records whose offsets are vacant, and whose matches have no alert. */
-public void restore(Batch batch, SavedRecords saved) {
- RecordLog log = records.of(saved.getShadow());
- Map<List<String>, AlertedEnds> changed = new HashMap<>();
- List<AlertPage.Item> items = new ArrayList<>();
- long last = -1;
- for (SavedRecord one : saved.getRecordsList().stream().sorted(Comparator.comparingLong(SavedRecord::getOffset)).toList()) {
-   if (one.getOffset() == last || !log.isVacant(one.getOffset())) { continue; }
-   last = one.getOffset();
-   Command.Published record = RecordLog.decode(one);
-   if (record instanceof Command.Alert alert && !alert.revision()) {
-     AlertedEnds stored = alertedEnds(alert.rule(), alert.key());
-     if (stored.contains(alert.endMs())) { continue; }
-     List<String> name = List.of(alert.rule(), alert.key());
-     changed.put(name, alerted.add(batch, changed.getOrDefault(name, stored), alert.endMs()));
-   }
-   items.add(new AlertPage.Item(last, record));
- }
- if (saved.getShadow()) {
-   records.shadows().change(batch, (shadows, own) -> shadows.restore(own, items));
- } else {
-   records.restore(batch, items);
- }
-}
+  /**
+   * Takes those of a backup's records whose offsets are vacant, and whose matches have no alert.
+   */
+  public void restore(Batch batch, SavedRecords saved) {
+    RecordLog log = records.of(saved.getShadow());
+    Map<List<String>, AlertedEnds> changed = new HashMap<>();
+    List<AlertPage.Item> items = new ArrayList<>();
+    long last = -1;
+    for (SavedRecord one :
+        saved.getRecordsList().stream()
+            .sorted(Comparator.comparingLong(SavedRecord::getOffset))
+            .toList()) {
+      if (one.getOffset() == last || !log.isVacant(one.getOffset())) {
+        continue;
+      }
+      last = one.getOffset();
+      Command.Published record = RecordLog.decode(one);
+      if (record instanceof Command.Alert alert && !alert.revision()) {
+        AlertedEnds stored = alertedEnds(alert.rule(), alert.key());
+        if (stored.contains(alert.endMs())) {
+          continue;
+        }
+        List<String> name = List.of(alert.rule(), alert.key());
+        changed.put(name, alerted.add(batch, changed.getOrDefault(name, stored), alert.endMs()));
+      }
+      items.add(new AlertPage.Item(last, record));
+    }
+    if (saved.getShadow()) {
+      records.shadows().change(batch, (shadows, own) -> shadows.restore(own, items));
+    } else {
+      records.restore(batch, items);
+    }
+  }
 
-private void sweep(Batch batch, int rows) {
+  private void sweep(Batch batch, int rows) {
     Map<String, Long> reachMs = new HashMap<>();
     alerted.sweep(
         batch,

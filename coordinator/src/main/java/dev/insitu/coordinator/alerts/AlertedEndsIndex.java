@@ -62,7 +62,7 @@ public final class AlertedEndsIndex {
   }
 
   /** Returns what to add the next end to, while the store lacks this batch. */
-public AlertedEnds add(Batch batch, AlertedEnds ends, long endMs) {
+  public AlertedEnds add(Batch batch, AlertedEnds ends, long endMs) {
     if (!ends.isEmpty()) {
       batch.put(ALERTED_ENDS, Rows.of(ends.prefix, Math.min(endMs, ends.latestMs)), new byte[0]);
     }
@@ -70,7 +70,7 @@ public AlertedEnds add(Batch batch, AlertedEnds ends, long endMs) {
         ALERTED_ENDS,
         Rows.of(ends.prefix, HEAD),
         Rows.of(ends.count + 1, Math.max(endMs, ends.latestMs)));
-return new AlertedEnds(store, ends.prefix, ends.count + 1, Math.max(endMs, ends.latestMs));
+    return new AlertedEnds(store, ends.prefix, ends.count + 1, Math.max(endMs, ends.latestMs));
   }
 
   /**

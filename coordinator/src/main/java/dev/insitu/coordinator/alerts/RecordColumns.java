@@ -69,9 +69,11 @@ final class RecordColumns {
     store.write(batch);
   }
 
-  static void delete(KeyValueStore.Batch batch, long block) { batch.delete(TERM_INDEX, rowOf(block)); }
+  static void delete(KeyValueStore.Batch batch, long block) {
+    batch.delete(TERM_INDEX, rowOf(block));
+  }
 
-/** The places of the records that may match. Only a gap, or a key of the same hash, may not. */
+  /** The places of the records that may match. Only a gap, or a key of the same hash, may not. */
   BitSet select(AlertFilter filter) {
     int rule = filter.rule() == null ? -1 : rules.indexOf(filter.rule());
     long[] keys =

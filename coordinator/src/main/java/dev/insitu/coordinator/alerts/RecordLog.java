@@ -1,30 +1,29 @@
 package dev.insitu.coordinator.alerts;
 
-import java.util.Optional;
-import com.google.protobuf.ByteString;
-import dev.insitu.protocol.proto.SavedRecord;
-import java.util.TreeMap;
-import java.util.NavigableMap;
-import java.util.ArrayList;
-import java.util.stream.Collectors;
-
 import static dev.insitu.coordinator.log.KeyValueStore.Table.RECORDS;
 import static dev.insitu.coordinator.log.KeyValueStore.Table.STATE;
 import static dev.insitu.coordinator.log.KeyValueStore.Table.TERM_INDEX;
 import static dev.insitu.coordinator.log.KeyValueStore.Table.TIME_INDEX;
 
+import com.google.protobuf.ByteString;
 import dev.insitu.coordinator.log.KeyValueStore;
 import dev.insitu.coordinator.log.KeyValueStore.Batch;
 import dev.insitu.coordinator.log.Rows;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.proto.SavedRecord;
 import dev.insitu.rules.KeyedHash;
 import dev.insitu.rules.Shadow;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -36,8 +35,8 @@ import org.jspecify.annotations.Nullable;
  * once in each. The time index has only the range of window ends in each block of records. Each
  * full block also gets its {@link RecordColumns}.
  *
- * <p>Offsets are consecutive, except for a jump wherever the log may have lost records. A
- * restore can later fill the offsets that a jump has left out.
+ * <p>Offsets are consecutive, except for a jump wherever the log may have lost records. A restore
+ * can later fill the offsets that a jump has left out.
  */
 public final class RecordLog {
   private static final int READ_BYTES = 1 << 20;
@@ -70,7 +69,7 @@ public final class RecordLog {
 
   private volatile Bounds written = Bounds.EMPTY;
   private volatile Bounds visible = written;
-private volatile RestoredRuns restored = RestoredRuns.NONE;
+  private volatile RestoredRuns restored = RestoredRuns.NONE;
 
   /** The blocks before this offset are known to have their columns. */
   private long columnsUntil;
@@ -90,9 +89,11 @@ private volatile RestoredRuns restored = RestoredRuns.NONE;
   }
 
   /** This log, or that of the shadows. */
-public RecordLog of(boolean shadow) { return shadow ? shadows().records() : this; }
+  public RecordLog of(boolean shadow) {
+    return shadow ? shadows().records() : this;
+  }
 
-/** The oldest offset that retention has left. */
+  /** The oldest offset that retention has left. */
   public long firstOffset() {
     return visible.first;
   }
@@ -126,58 +127,74 @@ public RecordLog of(boolean shadow) { return shadow ? shadows().records() : this
   }
 
   public Optional<Command.Published> find(long offset) {
- return Optional.ofNullable(store.get(RECORDS, Rows.of(offset))).map(RecordLog::decode);
-}
+    return Optional.ofNullable(store.get(RECORDS, Rows.of(offset))).map(RecordLog::decode);
+  }
 
-/** The offsets of a key's records that end in a span, and of any key with the same hash. */
-public NavigableMap<Long, List<Long>> offsetsByEnd(String key, long fromMs, long untilMs) {
- Bounds bounds = visible;
- NavigableMap<Long, List<Long>> offsets = new TreeMap<>();
- for (long from = bounds.skipped.firstUsedFrom(bounds.first); from < bounds.next; ) {
-   long until = (from / SEGMENT_RECORDS + 1) * SEGMENT_RECORDS;
-   store.scan(TERM_INDEX, termRow(keyTerm(key), from, from), termRow(keyTerm(key), from, until), (row, end) -> {
-     long endMs = Rows.number(end, 1);
-     if (fromMs <= endMs && endMs <= untilMs) {
-       offsets.computeIfAbsent(endMs, unseen -> new ArrayList<>()).add(Rows.number(row, 1));
-     }
-     return true;
-   });
-   from = bounds.skipped.firstUsedFrom(until);
- }
- return offsets;
-}
+  /** The offsets of a key's records that end in a span, and of any key with the same hash. */
+  public NavigableMap<Long, List<Long>> offsetsByEnd(String key, long fromMs, long untilMs) {
+    Bounds bounds = visible;
+    NavigableMap<Long, List<Long>> offsets = new TreeMap<>();
+    for (long from = bounds.skipped.firstUsedFrom(bounds.first); from < bounds.next; ) {
+      long until = (from / SEGMENT_RECORDS + 1) * SEGMENT_RECORDS;
+      store.scan(
+          TERM_INDEX,
+          termRow(keyTerm(key), from, from),
+          termRow(keyTerm(key), from, until),
+          (row, end) -> {
+            long endMs = Rows.number(end, 1);
+            if (fromMs <= endMs && endMs <= untilMs) {
+              offsets.computeIfAbsent(endMs, unseen -> new ArrayList<>()).add(Rows.number(row, 1));
+            }
+            return true;
+          });
+      from = bounds.skipped.firstUsedFrom(until);
+    }
+    return offsets;
+  }
 
-/** The first records from an offset on, as a backup holds them. It ends with the one that passes a limit. */
-public List<SavedRecord> saved(long from, int limit, int mostBytes) {
- List<SavedRecord> saved = new ArrayList<>();
- int[] bytes = {0};
- store.scan(RECORDS, Rows.of(from), Rows.of(Long.MAX_VALUE), (offset, row) -> {
-   saved.add(saved(Rows.number(offset, 1), row));
-   bytes[0] += row.length;
-   return saved.size() < limit && bytes[0] < mostBytes;
- });
- return saved;
-}
+  /**
+   * The first records from an offset on, as a backup holds them. It ends with the one that passes a
+   * limit.
+   */
+  public List<SavedRecord> saved(long from, int limit, int mostBytes) {
+    List<SavedRecord> saved = new ArrayList<>();
+    int[] bytes = {0};
+    store.scan(
+        RECORDS,
+        Rows.of(from),
+        Rows.of(Long.MAX_VALUE),
+        (offset, row) -> {
+          saved.add(saved(Rows.number(offset, 1), row));
+          bytes[0] += row.length;
+          return saved.size() < limit && bytes[0] < mostBytes;
+        });
+    return saved;
+  }
 
-private static SavedRecord saved(long offset, byte[] row) {
- return SavedRecord.newBuilder().setOffset(offset).setCommand(ByteString.copyFrom(row, 0, row.length - Long.BYTES)).build();
-}
+  private static SavedRecord saved(long offset, byte[] row) {
+    return SavedRecord.newBuilder()
+        .setOffset(offset)
+        .setCommand(ByteString.copyFrom(row, 0, row.length - Long.BYTES))
+        .build();
+  }
 
-public boolean holds(SavedRecord record) {
- byte[] row = store.get(RECORDS, Rows.of(record.getOffset()));
- return row != null && saved(record.getOffset(), row).equals(record);
-}
+  public boolean holds(SavedRecord record) {
+    byte[] row = store.get(RECORDS, Rows.of(record.getOffset()));
+    return row != null && saved(record.getOffset(), row).equals(record);
+  }
 
-/** Whether a jump has left this offset out, so that a backup's record can take it. */
-public boolean isVacant(long offset) {
- Bounds bounds = written;
- return offset >= bounds.first && bounds.skipped.firstUsedFrom(offset) > offset;
-}
+  /** Whether a jump has left this offset out, so that a backup's record can take it. */
+  public boolean isVacant(long offset) {
+    Bounds bounds = written;
+    return offset >= bounds.first && bounds.skipped.firstUsedFrom(offset) > offset;
+  }
 
-/** Whether the record at this offset has come from a backup. */
-public boolean isRestored(long offset) { return restored.contains(offset); }
+  /** Whether the record at this offset has come from a backup. */
+  public boolean isRestored(long offset) {
+    return restored.contains(offset);
+  }
 
-/** The last matching records before an offset. It may go through the whole log. */
+  /** The last matching records before an offset. It may go through the whole log. */
   public OlderPage newest(AlertFilter filter, long before, int limit) {
     Bounds bounds = visible;
     return new ColumnSearch(store, bounds.skipped, bounds.first, filter)
@@ -239,19 +256,22 @@ public boolean isRestored(long offset) { return restored.contains(offset); }
   /** The first offset to keep, if records are kept from this instant on and up to this size. */
   public long firstToKeep(long raisedFromMs, long mostBytes) {
     Bounds bounds = visible;
- // A backup's records may be older than those before them, so each run is searched by itself.
- long low = bounds.first;
- for (long until = low; low == until && low < bounds.next; ) {
-   long from = bounds.skipped.firstUsedFrom(low);
-   until = Math.min(bounds.next, Math.min(bounds.skipped.firstSkippedAfter(from), restored.firstRunAfter(from)));
-   low = firstToKeep(low, until, raisedFromMs, mostBytes);
- }
- return low;
-}
+    // A backup's records may be older than those before them, so each run is searched by itself.
+    long low = bounds.first;
+    for (long until = low; low == until && low < bounds.next; ) {
+      long from = bounds.skipped.firstUsedFrom(low);
+      until =
+          Math.min(
+              bounds.next,
+              Math.min(bounds.skipped.firstSkippedAfter(from), restored.firstRunAfter(from)));
+      low = firstToKeep(low, until, raisedFromMs, mostBytes);
+    }
+    return low;
+  }
 
-private long firstToKeep(long from, long until, long raisedFromMs, long mostBytes) {
- long low = from;
- for (long high = until; low < high; ) {
+  private long firstToKeep(long from, long until, long raisedFromMs, long mostBytes) {
+    long low = from;
+    for (long high = until; low < high; ) {
       long middle = (low + high) >>> 1;
       if (isExpired(middle, raisedFromMs, mostBytes)) {
         low = middle + 1;
@@ -264,26 +284,26 @@ private long firstToKeep(long from, long until, long raisedFromMs, long mostByte
 
   public boolean isExpired(long offset, long raisedFromMs, long mostBytes) {
     long used = visible.skipped.firstUsedFrom(offset);
-byte[] row = store.get(RECORDS, Rows.of(used));
+    byte[] row = store.get(RECORDS, Rows.of(used));
     return row != null
-        && (bytesFrom(used, row) > mostBytes
-            || decode(row).raisedAtMs() < raisedFromMs);
+        && (bytesFrom(used, row) > mostBytes || decode(row).raisedAtMs() < raisedFromMs);
   }
 
   /** The size that retention counts: the encoded records that are left, and their indexes. */
   public long bytes() {
     Bounds bounds = visible;
     long used = bounds.skipped.firstUsedFrom(bounds.first);
-byte[] row = store.get(RECORDS, Rows.of(used));
-return row == null ? 0 : Math.max(0, bytesFrom(used, row)); }
+    byte[] row = store.get(RECORDS, Rows.of(used));
+    return row == null ? 0 : Math.max(0, bytesFrom(used, row));
+  }
 
-private long bytesFrom(long offset, byte[] row) {
- return visible.bytes - Rows.number(row, 1) + restored.bytesOfRunsEndingAfter(offset);
-}
+  private long bytesFrom(long offset, byte[] row) {
+    return visible.bytes - Rows.number(row, 1) + restored.bytesOfRunsEndingAfter(offset);
+  }
 
   public void load() {
     columnsUntil = 0;
-restored = RestoredRuns.load(store);
+    restored = RestoredRuns.load(store);
     byte[] row = store.get(STATE, BOUNDS_ROW);
     written =
         row == null
@@ -313,9 +333,9 @@ restored = RestoredRuns.load(store);
     long offset = written.next;
     byte[] encoded = CommandCodec.encode(List.of(record));
     batch.put(RECORDS, Rows.of(offset), Rows.of(encoded, written.bytes));
-index(batch, offset, record);
-long leastMs = Math.min(written.leastMs, leastMs(record));
-long mostMs = Math.max(written.mostMs, mostMs(record));
+    index(batch, offset, record);
+    long leastMs = Math.min(written.leastMs, leastMs(record));
+    long mostMs = Math.max(written.mostMs, mostMs(record));
     if ((offset + 1) % BLOCK_RECORDS == 0) {
       batch.put(TIME_INDEX, Rows.of(offset / BLOCK_RECORDS), Rows.of(leastMs, mostMs));
       leastMs = Time.MAX_TIME;
@@ -326,74 +346,91 @@ long mostMs = Math.max(written.mostMs, mostMs(record));
   }
 
   private static void index(Batch batch, long offset, Command.Published record) {
- if (record instanceof Command.Alert alert) {
-   byte[] end = Rows.of(alert.endMs());
-   batch.put(TERM_INDEX, termRow(ruleTerm(alert.rule()), offset, offset), end);
-   batch.put(TERM_INDEX, termRow(keyTerm(alert.key()), offset, offset), end);
- } else {
-   batch.put(TERM_INDEX, termRow(GAP_TERM, offset, offset), new byte[0]);
- }
-}
+    if (record instanceof Command.Alert alert) {
+      byte[] end = Rows.of(alert.endMs());
+      batch.put(TERM_INDEX, termRow(ruleTerm(alert.rule()), offset, offset), end);
+      batch.put(TERM_INDEX, termRow(keyTerm(alert.key()), offset, offset), end);
+    } else {
+      batch.put(TERM_INDEX, termRow(GAP_TERM, offset, offset), new byte[0]);
+    }
+  }
 
-private static long leastMs(Command.Published record) {
- return record instanceof Command.Gap gap ? gap.fromMs() : ((Command.Alert) record).endMs();
-}
+  private static long leastMs(Command.Published record) {
+    return record instanceof Command.Gap gap ? gap.fromMs() : ((Command.Alert) record).endMs();
+  }
 
-private static long mostMs(Command.Published record) {
- return record instanceof Command.Gap gap ? gap.untilMs() : ((Command.Alert) record).endMs();
-}
+  private static long mostMs(Command.Published record) {
+    return record instanceof Command.Gap gap ? gap.untilMs() : ((Command.Alert) record).endMs();
+  }
 
-/** Puts a backup's records at their offsets, which must be vacant and rising. */
-void restore(Batch batch, List<AlertPage.Item> items) {
- SkippedOffsets before = written.skipped;
- for (int from = 0, until = 1; from < items.size(); until++) {
-   if (until == items.size() || items.get(until).offset() != items.get(until - 1).offset() + 1) {
-     long following = before.firstUsedFrom(items.get(from).offset());
-     restoreRun(batch, items.subList(from, until), Rows.number(Objects.requireNonNull(store.get(RECORDS, Rows.of(following))), 1));
-     from = until;
-   }
- }
- items.stream().collect(Collectors.groupingBy(item -> item.offset() / BLOCK_RECORDS)).forEach((block, added) -> reindexBlock(batch, block, added));
-}
+  /** Puts a backup's records at their offsets, which must be vacant and rising. */
+  void restore(Batch batch, List<AlertPage.Item> items) {
+    SkippedOffsets before = written.skipped;
+    for (int from = 0, until = 1; from < items.size(); until++) {
+      if (until == items.size() || items.get(until).offset() != items.get(until - 1).offset() + 1) {
+        long following = before.firstUsedFrom(items.get(from).offset());
+        restoreRun(
+            batch,
+            items.subList(from, until),
+            Rows.number(Objects.requireNonNull(store.get(RECORDS, Rows.of(following))), 1));
+        from = until;
+      }
+    }
+    items.stream()
+        .collect(Collectors.groupingBy(item -> item.offset() / BLOCK_RECORDS))
+        .forEach((block, added) -> reindexBlock(batch, block, added));
+  }
 
-private void restoreRun(Batch batch, List<AlertPage.Item> items, long bytesBefore) {
- long from = items.get(0).offset();
- long until = from + items.size();
- RestoredRuns.Run run = restored.endingAt(from);
- long bytes = run.bytes();
- for (AlertPage.Item item : items) {
-   byte[] encoded = CommandCodec.encode(List.of(item.record()));
-   batch.put(RECORDS, Rows.of(item.offset()), Rows.of(encoded, bytesBefore + bytes));
-   index(batch, item.offset(), item.record());
-   bytes += encoded.length + INDEX_BYTES;
- }
- restored = restored.with(batch, new RestoredRuns.Run(run.from(), until, bytes));
- Bounds old = written;
- write(batch, new Bounds(old.first, old.next, old.bytes, old.leastMs, old.mostMs, old.skipped.without(batch, from, until)));
-}
+  private void restoreRun(Batch batch, List<AlertPage.Item> items, long bytesBefore) {
+    long from = items.get(0).offset();
+    long until = from + items.size();
+    RestoredRuns.Run run = restored.endingAt(from);
+    long bytes = run.bytes();
+    for (AlertPage.Item item : items) {
+      byte[] encoded = CommandCodec.encode(List.of(item.record()));
+      batch.put(RECORDS, Rows.of(item.offset()), Rows.of(encoded, bytesBefore + bytes));
+      index(batch, item.offset(), item.record());
+      bytes += encoded.length + INDEX_BYTES;
+    }
+    restored = restored.with(batch, new RestoredRuns.Run(run.from(), until, bytes));
+    Bounds old = written;
+    write(
+        batch,
+        new Bounds(
+            old.first,
+            old.next,
+            old.bytes,
+            old.leastMs,
+            old.mostMs,
+            old.skipped.without(batch, from, until)));
+  }
 
-/** A block with other records and no row in the time index may hold any time. */
-private void reindexBlock(Batch batch, long block, List<AlertPage.Item> added) {
- long start = block * BLOCK_RECORDS;
- RecordColumns.delete(batch, block);
- columnsUntil = Math.min(columnsUntil, start);
- Bounds old = written;
- if (block == old.next / BLOCK_RECORDS) {
-   write(batch, new Bounds(old.first, old.next, old.bytes, Time.MIN_TIME, Time.MAX_TIME, old.skipped));
-   return;
- }
- byte[] row = store.get(TIME_INDEX, Rows.of(block));
- boolean wasEmpty = row == null && saved(start, 1, 0).stream().allMatch(it -> it.getOffset() >= start + BLOCK_RECORDS);
- long leastMs = row != null ? Rows.number(row, 2) : wasEmpty ? Time.MAX_TIME : Time.MIN_TIME;
- long mostMs = row != null ? Rows.number(row, 1) : wasEmpty ? Time.MIN_TIME : Time.MAX_TIME;
- for (AlertPage.Item item : added) {
-   leastMs = Math.min(leastMs, leastMs(item.record()));
-   mostMs = Math.max(mostMs, mostMs(item.record()));
- }
- batch.put(TIME_INDEX, Rows.of(block), Rows.of(leastMs, mostMs));
-}
+  /** A block with other records and no row in the time index may hold any time. */
+  private void reindexBlock(Batch batch, long block, List<AlertPage.Item> added) {
+    long start = block * BLOCK_RECORDS;
+    RecordColumns.delete(batch, block);
+    columnsUntil = Math.min(columnsUntil, start);
+    Bounds old = written;
+    if (block == old.next / BLOCK_RECORDS) {
+      write(
+          batch,
+          new Bounds(old.first, old.next, old.bytes, Time.MIN_TIME, Time.MAX_TIME, old.skipped));
+      return;
+    }
+    byte[] row = store.get(TIME_INDEX, Rows.of(block));
+    boolean wasEmpty =
+        row == null
+            && saved(start, 1, 0).stream().allMatch(it -> it.getOffset() >= start + BLOCK_RECORDS);
+    long leastMs = row != null ? Rows.number(row, 2) : wasEmpty ? Time.MAX_TIME : Time.MIN_TIME;
+    long mostMs = row != null ? Rows.number(row, 1) : wasEmpty ? Time.MIN_TIME : Time.MAX_TIME;
+    for (AlertPage.Item item : added) {
+      leastMs = Math.min(leastMs, leastMs(item.record()));
+      mostMs = Math.max(mostMs, mostMs(item.record()));
+    }
+    batch.put(TIME_INDEX, Rows.of(block), Rows.of(leastMs, mostMs));
+  }
 
-/** Gives the next record this offset, unless the log is already further on. */
+  /** Gives the next record this offset, unless the log is already further on. */
   public void skipTo(Batch batch, long offset) {
     if (shadows != null && shadows.hasBegun()) {
       shadows.change(batch, (log, own) -> log.skipTo(own, offset));
@@ -450,10 +487,10 @@ private void reindexBlock(Batch batch, long block, List<AlertPage.Item> added) {
   }
 
   public static Command.Published decode(SavedRecord record) {
- return (Command.Published) CommandCodec.decode(record.getCommand().toByteArray()).get(0);
-}
+    return (Command.Published) CommandCodec.decode(record.getCommand().toByteArray()).get(0);
+  }
 
-// A term is a hash, so that long keys cost no more than short ones. A search checks each record.
+  // A term is a hash, so that long keys cost no more than short ones. A search checks each record.
 
   static long ruleTerm(String rule) {
     return 2 * KeyedHash.shared(rule);

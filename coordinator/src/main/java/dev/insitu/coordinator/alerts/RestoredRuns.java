@@ -1,13 +1,14 @@
 package dev.insitu.coordinator.alerts;
 
-import java.util.Objects;
-import java.util.Map;
-import dev.insitu.coordinator.log.KeyValueStore.Batch;
-import dev.insitu.coordinator.log.KeyValueStore;
-import java.util.TreeMap;
-import java.util.NavigableMap;
-import dev.insitu.coordinator.log.Rows;
 import static dev.insitu.coordinator.log.KeyValueStore.Table.STATE;
+
+import dev.insitu.coordinator.log.KeyValueStore;
+import dev.insitu.coordinator.log.KeyValueStore.Batch;
+import dev.insitu.coordinator.log.Rows;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
 
 /**
  * The runs of consecutive records that have come from a backup. Immutable.
@@ -29,18 +30,24 @@ final class RestoredRuns {
 
   static RestoredRuns load(KeyValueStore store) {
     NavigableMap<Long, Run> runs = new TreeMap<>();
-    store.scan(STATE, Rows.of(PREFIX, 0), Rows.of(PREFIX, Long.MAX_VALUE), (key, row) -> {
-      long from = Rows.number(key, 1);
-      runs.put(from, new Run(from, Rows.number(row, 2), Rows.number(row, 1)));
-      return true;
-    });
+    store.scan(
+        STATE,
+        Rows.of(PREFIX, 0),
+        Rows.of(PREFIX, Long.MAX_VALUE),
+        (key, row) -> {
+          long from = Rows.number(key, 1);
+          runs.put(from, new Run(from, Rows.number(row, 2), Rows.number(row, 1)));
+          return true;
+        });
     return new RestoredRuns(runs);
   }
 
   /** The run that a record at this offset continues, which may be empty. */
   Run endingAt(long offset) {
     Map.Entry<Long, Run> before = runs.lowerEntry(offset);
-    return before != null && before.getValue().until == offset ? before.getValue() : new Run(offset, offset, 0);
+    return before != null && before.getValue().until == offset
+        ? before.getValue()
+        : new Run(offset, offset, 0);
   }
 
   RestoredRuns with(Batch batch, Run run) {
@@ -56,9 +63,11 @@ final class RestoredRuns {
   }
 
   /** Where the next run after this offset begins, or {@link Long#MAX_VALUE}. */
-long firstRunAfter(long offset) { return Objects.requireNonNullElse(runs.higherKey(offset), Long.MAX_VALUE); }
+  long firstRunAfter(long offset) {
+    return Objects.requireNonNullElse(runs.higherKey(offset), Long.MAX_VALUE);
+  }
 
-long bytesOfRunsEndingAfter(long offset) {
+  long bytesOfRunsEndingAfter(long offset) {
     return runs.values().stream().filter(run -> run.until > offset).mapToLong(Run::bytes).sum();
   }
 }

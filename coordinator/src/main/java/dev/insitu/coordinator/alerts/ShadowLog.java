@@ -1,11 +1,10 @@
 package dev.insitu.coordinator.alerts;
 
-import dev.insitu.protocol.message.Command;
-
 import dev.insitu.coordinator.log.CommandRouter;
 import dev.insitu.coordinator.log.KeyValueStore;
 import dev.insitu.coordinator.log.Rows;
 import dev.insitu.coordinator.log.StateHandler;
+import dev.insitu.protocol.message.Command;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
@@ -68,11 +67,16 @@ public final class ShadowLog implements StateHandler {
   }
 
   /** Goes on with a gap at a later offset. */
-public void jump(KeyValueStore.Batch batch, long offset, Command.Gap gap) {
- change(batch, (log, own) -> { log.skipTo(own, offset); log.append(own, gap); });
-}
+  public void jump(KeyValueStore.Batch batch, long offset, Command.Gap gap) {
+    change(
+        batch,
+        (log, own) -> {
+          log.skipTo(own, offset);
+          log.append(own, gap);
+        });
+  }
 
-@Override
+  @Override
   public void register(CommandRouter router) {}
 
   @Override
@@ -96,8 +100,9 @@ public void jump(KeyValueStore.Batch batch, long offset, Command.Gap gap) {
     for (KeyValueStore.Write write : own.writes()) {
       if (write instanceof KeyValueStore.Put put) {
         batch.put(KeyValueStore.Table.STATE, prefixed(put.table(), put.key()), put.value());
-      } else if (write instanceof KeyValueStore.Delete delete) { batch.delete(KeyValueStore.Table.STATE, prefixed(delete.table(), delete.key()));
-} else {
+      } else if (write instanceof KeyValueStore.Delete delete) {
+        batch.delete(KeyValueStore.Table.STATE, prefixed(delete.table(), delete.key()));
+      } else {
         KeyValueStore.DeleteRange range = (KeyValueStore.DeleteRange) write;
         batch.deleteRange(
             KeyValueStore.Table.STATE,

@@ -44,18 +44,20 @@ final class SkippedOffsets {
   }
 
   /** Takes some offsets out of the range that holds them all. */
-SkippedOffsets without(Batch batch, long from, long until) {
- Map.Entry<Long, Long> range = Objects.requireNonNull(ranges.floorEntry(from));
- batch.delete(STATE, Rows.of(PREFIX, range.getKey()));
- NavigableMap<Long, Long> others = new TreeMap<>(ranges);
- others.remove(range.getKey());
- SkippedOffsets rest = new SkippedOffsets(others);
- rest = range.getKey() < from ? rest.with(batch, range.getKey(), from) : rest;
- // The last range stays even if it is empty, since it tells where the log last jumped to.
- return until < range.getValue() || until == end() ? rest.with(batch, until, range.getValue()) : rest;
-}
+  SkippedOffsets without(Batch batch, long from, long until) {
+    Map.Entry<Long, Long> range = Objects.requireNonNull(ranges.floorEntry(from));
+    batch.delete(STATE, Rows.of(PREFIX, range.getKey()));
+    NavigableMap<Long, Long> others = new TreeMap<>(ranges);
+    others.remove(range.getKey());
+    SkippedOffsets rest = new SkippedOffsets(others);
+    rest = range.getKey() < from ? rest.with(batch, range.getKey(), from) : rest;
+    // The last range stays even if it is empty, since it tells where the log last jumped to.
+    return until < range.getValue() || until == end()
+        ? rest.with(batch, until, range.getValue())
+        : rest;
+  }
 
-/** The first offset from this one on that is not left out. */
+  /** The first offset from this one on that is not left out. */
   long firstUsedFrom(long offset) {
     Map.Entry<Long, Long> range = ranges.floorEntry(offset);
     return range == null ? offset : Math.max(offset, range.getValue());

@@ -53,9 +53,11 @@ public final class AuditTrail implements StateHandler {
     batch.put(STATE, row(record.getAtMs(), record.getSerial()), record.toByteArray());
   }
 
-  public boolean holds(AuditRecord record) { return store.get(STATE, row(record.getAtMs(), record.getSerial())) != null; }
+  public boolean holds(AuditRecord record) {
+    return store.get(STATE, row(record.getAtMs(), record.getSerial())) != null;
+  }
 
-public Page search(Search search) {
+  public Page search(Search search) {
     Scan scan = new Scan(search);
     if (search.sinceMs() <= search.after().atMs()) {
       store.scan(

@@ -1,43 +1,42 @@
 package dev.insitu.coordinator.backup;
 
-import java.util.Optional;
-import dev.insitu.protocol.proto.AuditRecord;
-
-import dev.insitu.coordinator.list.ListRows;
-import dev.insitu.protocol.proto.CaseEdit;
-import dev.insitu.protocol.proto.SavedRule;
-import dev.insitu.protocol.proto.BackupPiece;
-import dev.insitu.coordinator.catalog.Rulebook;
-import dev.insitu.protocol.proto.Case;
-import dev.insitu.protocol.proto.SavedCases;
-import dev.insitu.protocol.proto.SavedList;
+import dev.insitu.coordinator.alerts.RecordLog;
+import dev.insitu.coordinator.audit.AuditTrail;
+import dev.insitu.coordinator.cases.CaseRows;
+import dev.insitu.coordinator.catalog.NamedRule;
 import dev.insitu.coordinator.catalog.RuleSet;
 import dev.insitu.coordinator.catalog.RuleVersion;
-import dev.insitu.protocol.proto.SavedCase;
-import java.util.ArrayDeque;
-import dev.insitu.protocol.proto.LogExtent;
-import dev.insitu.protocol.list.Change;
-import dev.insitu.protocol.proto.ListEntry;
-import dev.insitu.protocol.proto.BackupHead;
-import dev.insitu.rules.Schema;
-import java.util.function.Supplier;
-import java.util.List;
-import dev.insitu.coordinator.cases.CaseRows;
-import dev.insitu.protocol.cluster.FeatureLevel;
-import dev.insitu.protocol.proto.CaseAlert;
-import dev.insitu.protocol.list.ChangeWriter;
-import dev.insitu.protocol.proto.SavedRecord;
-import dev.insitu.coordinator.alerts.RecordLog;
-import java.util.Deque;
+import dev.insitu.coordinator.catalog.Rulebook;
+import dev.insitu.coordinator.list.ListRows;
 import dev.insitu.coordinator.log.KeyValueStore;
-import dev.insitu.coordinator.catalog.NamedRule;
-import dev.insitu.protocol.proto.ListHead;
 import dev.insitu.protocol.clock.Time;
-import dev.insitu.protocol.proto.SavedAudit;
+import dev.insitu.protocol.cluster.FeatureLevel;
+import dev.insitu.protocol.list.Change;
+import dev.insitu.protocol.list.ChangeWriter;
+import dev.insitu.protocol.proto.AuditRecord;
 import dev.insitu.protocol.proto.BackupEnd;
-import dev.insitu.coordinator.audit.AuditTrail;
+import dev.insitu.protocol.proto.BackupHead;
+import dev.insitu.protocol.proto.BackupPiece;
+import dev.insitu.protocol.proto.Case;
+import dev.insitu.protocol.proto.CaseAlert;
+import dev.insitu.protocol.proto.CaseEdit;
+import dev.insitu.protocol.proto.ListEntry;
+import dev.insitu.protocol.proto.ListHead;
+import dev.insitu.protocol.proto.LogExtent;
+import dev.insitu.protocol.proto.SavedAudit;
+import dev.insitu.protocol.proto.SavedCase;
+import dev.insitu.protocol.proto.SavedCases;
+import dev.insitu.protocol.proto.SavedList;
+import dev.insitu.protocol.proto.SavedRecord;
 import dev.insitu.protocol.proto.SavedRecords;
+import dev.insitu.protocol.proto.SavedRule;
+import dev.insitu.rules.Schema;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
 
 /** Reads a backup from a store that does not change, one piece of bounded size at a time. */
 public final class BackupPieces {
@@ -50,7 +49,6 @@ public final class BackupPieces {
   private static final int ALERTS_A_CASE_PART = 500;
   private static final int EDITS_A_CASE_PART = 8;
 
-  
   private final RuleSet rules;
   private final RecordLog records;
   private final CaseRows cases;
@@ -82,15 +80,21 @@ public final class BackupPieces {
   }
 
   private BackupPiece.Builder head(String build, long takenMs) {
-    return BackupPiece.newBuilder().setHead(BackupHead.newBuilder()
-        .setLevel(rules.catalog().level().max(FeatureLevel.V10).number())
-        .setBuild(build).setTakenMs(takenMs)
-        .addAllStreams(rules.catalog().streams().stream().map(Schema::storedText).toList())
-        .setAlerts(extentOf(records)).setShadows(extentOf(records.of(true))).setNextCase(cases.nextId()));
+    return BackupPiece.newBuilder()
+        .setHead(
+            BackupHead.newBuilder()
+                .setLevel(rules.catalog().level().max(FeatureLevel.V10).number())
+                .setBuild(build)
+                .setTakenMs(takenMs)
+                .addAllStreams(rules.catalog().streams().stream().map(Schema::storedText).toList())
+                .setAlerts(extentOf(records))
+                .setShadows(extentOf(records.of(true)))
+                .setNextCase(cases.nextId()));
   }
 
   private static LogExtent.Builder extentOf(RecordLog log) {
-    LogExtent.Builder extent = LogExtent.newBuilder().setNextOffset(log.nextOffset()).setCount(log.count());
+    LogExtent.Builder extent =
+        LogExtent.newBuilder().setNextOffset(log.nextOffset()).setCount(log.count());
     log.saved(log.nextOffset() - 1, 1, 0).forEach(extent::setLast);
     return extent;
   }
@@ -101,25 +105,33 @@ public final class BackupPieces {
     if (refused != null && refused.version() == version) {
       return;
     }
-    steps.add(() -> {
-      SavedRule.Builder saved = rules.history().saved(name, version);
-      RuleVersion current = named.current();
-      if (current != null && current.version() == version) {
-        saved.setFromMs(current.fromMs()).setUntilMs(takenMs);
-      }
-      named.running().forEach(running -> saved.setWanted(running.version() == version));
-      return BackupPiece.newBuilder().setRule(saved);
-    });
+    steps.add(
+        () -> {
+          SavedRule.Builder saved = rules.history().saved(name, version);
+          RuleVersion current = named.current();
+          if (current != null && current.version() == version) {
+            saved.setFromMs(current.fromMs()).setUntilMs(takenMs);
+          }
+          named.running().forEach(running -> saved.setWanted(running.version() == version));
+          return BackupPiece.newBuilder().setRule(saved);
+        });
   }
 
   private BackupPiece.Builder entries(ListRows list, byte[] after) {
     ListHead head = list.head();
-    SavedList.Builder saved = SavedList.newBuilder().setName(head.getName()).setVersion(head.getVersion());
-    Deque<ListEntry> annotated = new ArrayDeque<>(list.annotatedAfter(head, after, ANNOTATED_A_PIECE));
+    SavedList.Builder saved =
+        SavedList.newBuilder().setName(head.getName()).setVersion(head.getVersion());
+    Deque<ListEntry> annotated =
+        new ArrayDeque<>(list.annotatedAfter(head, after, ANNOTATED_A_PIECE));
     Iterator<Change> entries = list.entriesAfter(head, after);
     ChangeWriter changes = new ChangeWriter();
     byte[] last = after;
-    for (int count = 0; count < ENTRIES_A_PIECE && changes.size() < PIECE_BYTES && saved.getAnnotatedCount() < ANNOTATED_A_PIECE && entries.hasNext(); count++) {
+    for (int count = 0;
+        count < ENTRIES_A_PIECE
+            && changes.size() < PIECE_BYTES
+            && saved.getAnnotatedCount() < ANNOTATED_A_PIECE
+            && entries.hasNext();
+        count++) {
       Change entry = entries.next();
       changes.add(entry);
       last = entry.entry();
@@ -131,15 +143,19 @@ public final class BackupPieces {
       byte[] reached = last;
       steps.addFirst(() -> entries(list, reached));
     }
-    return BackupPiece.newBuilder().setList(saved.setChanges(changes.toBytes()).setLast(!entries.hasNext()));
+    return BackupPiece.newBuilder()
+        .setList(saved.setChanges(changes.toBytes()).setLast(!entries.hasNext()));
   }
 
   private BackupPiece.Builder records(boolean shadow, long from, long after) {
     List<SavedRecord> saved = records.of(shadow).saved(from, RECORDS_A_PIECE, PIECE_BYTES);
     if (!saved.isEmpty()) {
-      steps.addFirst(() -> records(shadow, saved.get(saved.size() - 1).getOffset() + 1, after + saved.size()));
+      steps.addFirst(
+          () -> records(shadow, saved.get(saved.size() - 1).getOffset() + 1, after + saved.size()));
     }
-    return BackupPiece.newBuilder().setRecords(SavedRecords.newBuilder().setShadow(shadow).setAfter(after).addAllRecords(saved));
+    return BackupPiece.newBuilder()
+        .setRecords(
+            SavedRecords.newBuilder().setShadow(shadow).setAfter(after).addAllRecords(saved));
   }
 
   private BackupPiece.Builder cases(CasePlace from) {
@@ -152,16 +168,27 @@ public final class BackupPieces {
       }
       long id = ahead.element().getId();
       List<CaseAlert> alerts = cases.alerts(id, place.beforeMs, ALERTS_A_CASE_PART);
-      List<CaseEdit> edits = ahead.element().getEditedMs() == 0 ? List.of() : cases.edits(id, place.afterMs, EDITS_A_CASE_PART);
-      SavedCase part = SavedCase.newBuilder().setHead(ahead.element()).addAllAlerts(alerts).addAllEdits(edits).setContinued(!place.equals(CasePlace.startOf(place.id))).build();
+      List<CaseEdit> edits =
+          ahead.element().getEditedMs() == 0
+              ? List.of()
+              : cases.edits(id, place.afterMs, EDITS_A_CASE_PART);
+      SavedCase part =
+          SavedCase.newBuilder()
+              .setHead(ahead.element())
+              .addAllAlerts(alerts)
+              .addAllEdits(edits)
+              .setContinued(!place.equals(CasePlace.startOf(place.id)))
+              .build();
       saved.addCases(part);
       bytes += part.getSerializedSize();
       if (alerts.size() < ALERTS_A_CASE_PART && edits.size() < EDITS_A_CASE_PART) {
         place = CasePlace.startOf(ahead.remove().getId() + 1);
       } else {
-        place = new CasePlace(id,
-            alerts.isEmpty() ? place.beforeMs : alerts.get(alerts.size() - 1).getEndMs(),
-            edits.isEmpty() ? place.afterMs : edits.get(edits.size() - 1).getAtMs());
+        place =
+            new CasePlace(
+                id,
+                alerts.isEmpty() ? place.beforeMs : alerts.get(alerts.size() - 1).getEndMs(),
+                edits.isEmpty() ? place.afterMs : edits.get(edits.size() - 1).getAtMs());
       }
     }
     CasePlace reached = place;
@@ -170,18 +197,27 @@ public final class BackupPieces {
   }
 
   /** A case goes on with its alerts before one instant, and its edits after another. */
-private record CasePlace(long id, long beforeMs, long afterMs) { static CasePlace startOf(long id) { return new CasePlace(id, Long.MAX_VALUE, 0); } }
+  private record CasePlace(long id, long beforeMs, long afterMs) {
+    static CasePlace startOf(long id) {
+      return new CasePlace(id, Long.MAX_VALUE, 0);
+    }
+  }
 
   private BackupPiece.Builder audit(AuditTrail.Cursor after) {
-    AuditTrail.Page page = audit.search(new AuditTrail.Search(after, 0, record -> true, AUDIT_RECORDS_A_PIECE));
-SavedAudit.Builder saved = SavedAudit.newBuilder();
- Optional<AuditTrail.Cursor> next = page.next();
- int bytes = 0;
- for (AuditRecord record : page.records()) {
-   saved.addRecords(record);
-   bytes += record.getSerializedSize();
-   if (bytes >= PIECE_BYTES) { next = Optional.of(new AuditTrail.Cursor(record.getAtMs(), record.getSerial())); break; }
- }
- next.ifPresent(reached -> steps.addFirst(() -> audit(reached)));
- return BackupPiece.newBuilder().setAudit(saved);
-}}
+    AuditTrail.Page page =
+        audit.search(new AuditTrail.Search(after, 0, record -> true, AUDIT_RECORDS_A_PIECE));
+    SavedAudit.Builder saved = SavedAudit.newBuilder();
+    Optional<AuditTrail.Cursor> next = page.next();
+    int bytes = 0;
+    for (AuditRecord record : page.records()) {
+      saved.addRecords(record);
+      bytes += record.getSerializedSize();
+      if (bytes >= PIECE_BYTES) {
+        next = Optional.of(new AuditTrail.Cursor(record.getAtMs(), record.getSerial()));
+        break;
+      }
+    }
+    next.ifPresent(reached -> steps.addFirst(() -> audit(reached)));
+    return BackupPiece.newBuilder().setAudit(saved);
+  }
+}

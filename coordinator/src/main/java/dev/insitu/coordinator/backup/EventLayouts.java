@@ -1,19 +1,19 @@
 package dev.insitu.coordinator.backup;
 
-import java.util.List;
-import java.util.Map;
-import dev.insitu.protocol.codec.Plain;
-import java.util.Optional;
 import com.google.protobuf.ByteString;
+import dev.insitu.protocol.codec.CommandCodec;
+import dev.insitu.protocol.codec.Plain;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.proto.BackupHead;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Join;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Value;
-import dev.insitu.rules.Join;
-import java.util.HashMap;
-import dev.insitu.protocol.codec.CommandCodec;
-import dev.insitu.rules.Event;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 
 /**
@@ -39,9 +39,16 @@ public final class EventLayouts {
     if (!(record instanceof Command.Alert alert)) {
       return asSaved;
     }
-    return movers.computeIfAbsent(alert.stream(), this::moverOf)
-        .map(mover -> alert.evidence().stream().map(it -> new Command.Exhibit(it.seq(), mover.apply(it.event()))).toList())
-        .map(evidence -> ByteString.copyFrom(CommandCodec.encode(List.of(alert.withEvidence(evidence)))))
+    return movers
+        .computeIfAbsent(alert.stream(), this::moverOf)
+        .map(
+            mover ->
+                alert.evidence().stream()
+                    .map(it -> new Command.Exhibit(it.seq(), mover.apply(it.event())))
+                    .toList())
+        .map(
+            evidence ->
+                ByteString.copyFrom(CommandCodec.encode(List.of(alert.withEvidence(evidence)))))
         .orElse(asSaved);
   }
 
@@ -54,11 +61,24 @@ public final class EventLayouts {
       return Optional.empty();
     }
     int[] sources = to.stream().mapToInt(from::indexOf).toArray();
-    return Optional.of(event -> new Event(event.time(), event.site(),
-        Arrays.stream(sources).mapToObj(source -> source < 0 || source >= event.values().size() ? Value.ABSENT : event.values().get(source)).toList()));
+    return Optional.of(
+        event ->
+            new Event(
+                event.time(),
+                event.site(),
+                Arrays.stream(sources)
+                    .mapToObj(
+                        source ->
+                            source < 0 || source >= event.values().size()
+                                ? Value.ABSENT
+                                : event.values().get(source))
+                    .toList()));
   }
 
   private static List<String> columnsOf(String stream, List<Schema> streams) {
-    return Join.rowsNamed(stream, streams).stream().flatMap(rows -> rows.columns().stream()).map(Schema.Column::name).toList();
+    return Join.rowsNamed(stream, streams).stream()
+        .flatMap(rows -> rows.columns().stream())
+        .map(Schema.Column::name)
+        .toList();
   }
 }

@@ -1,14 +1,14 @@
 package dev.insitu.coordinator.backup;
 
+import dev.insitu.coordinator.alerts.AlertPage;
+import dev.insitu.coordinator.alerts.RecordLog;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.message.Command;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import dev.insitu.protocol.message.Command;
-import java.util.HashMap;
-import dev.insitu.coordinator.alerts.RecordLog;
-import dev.insitu.coordinator.alerts.AlertPage;
 import java.util.NavigableMap;
-import java.util.ArrayList;
-import dev.insitu.protocol.clock.Time;
 
 /**
  * Finds a key's records by their window ends, in one log. That takes a walk through the key's whole
@@ -29,9 +29,12 @@ final class RecordFinder {
       walks.put(key, walk);
     }
     List<AlertPage.Item> items = new ArrayList<>();
-    for (List<Long> offsets : walk.offsets.subMap(endMs - reachMs, false, endMs + reachMs, false).values()) {
+    for (List<Long> offsets :
+        walk.offsets.subMap(endMs - reachMs, false, endMs + reachMs, false).values()) {
       for (long offset : offsets) {
-        if (log.find(offset).orElse(null) instanceof Command.Alert alert && alert.rule().equals(rule) && alert.key().equals(key)) {
+        if (log.find(offset).orElse(null) instanceof Command.Alert alert
+            && alert.rule().equals(rule)
+            && alert.key().equals(key)) {
           items.add(new AlertPage.Item(offset, alert));
         }
       }

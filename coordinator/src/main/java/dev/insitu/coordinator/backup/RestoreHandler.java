@@ -1,23 +1,23 @@
 package dev.insitu.coordinator.backup;
 
-import dev.insitu.protocol.proto.LogExtent;
-import dev.insitu.coordinator.log.StateHandler;
-import dev.insitu.protocol.message.Command;
-import dev.insitu.protocol.proto.CommandBody;
-import dev.insitu.coordinator.log.KeyValueStore.Batch;
-import dev.insitu.coordinator.cases.CaseHandler;
-import dev.insitu.protocol.proto.BackupHead;
-import dev.insitu.coordinator.catalog.CatalogHandler;
-import dev.insitu.coordinator.alerts.RecordLog;
-import dev.insitu.protocol.proto.BeginRestore;
-import dev.insitu.coordinator.log.CommandRouter;
-import dev.insitu.coordinator.gaps.GapHandler;
 import dev.insitu.coordinator.alerts.AlertHandler;
+import dev.insitu.coordinator.alerts.RecordLog;
+import dev.insitu.coordinator.cases.CaseHandler;
+import dev.insitu.coordinator.catalog.CatalogHandler;
+import dev.insitu.coordinator.gaps.GapHandler;
+import dev.insitu.coordinator.log.CommandRouter;
+import dev.insitu.coordinator.log.KeyValueStore.Batch;
+import dev.insitu.coordinator.log.StateHandler;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.proto.BackupHead;
+import dev.insitu.protocol.proto.BeginRestore;
+import dev.insitu.protocol.proto.CommandBody;
+import dev.insitu.protocol.proto.LogExtent;
 
 /**
- * Merges a backup into the log. It only ever adds what the log lacks, so each command may come twice
- * and in any order, and nothing that was confirmed since the backup is lost.
+ * Merges a backup into the log. It only ever adds what the log lacks, so each command may come
+ * twice and in any order, and nothing that was confirmed since the backup is lost.
  */
 public final class RestoreHandler implements StateHandler {
   private final RecordLog records;
@@ -26,7 +26,12 @@ public final class RestoreHandler implements StateHandler {
   private final CatalogHandler rules;
   private final GapHandler gaps;
 
-  public RestoreHandler(RecordLog records, AlertHandler alerts, CaseHandler cases, CatalogHandler rules, GapHandler gaps) {
+  public RestoreHandler(
+      RecordLog records,
+      AlertHandler alerts,
+      CaseHandler cases,
+      CatalogHandler rules,
+      GapHandler gaps) {
     this.records = records;
     this.alerts = alerts;
     this.cases = cases;
@@ -36,10 +41,17 @@ public final class RestoreHandler implements StateHandler {
 
   @Override
   public void register(CommandRouter router) {
-    router.on(CommandBody.KindCase.BEGIN_RESTORE, (batch, body) -> begin(batch, body.getBeginRestore()));
-    router.on(CommandBody.KindCase.RESTORE_RULE, (batch, body) -> rules.change(batch, book -> book.remember(body.getRestoreRule())));
-    router.on(CommandBody.KindCase.RESTORE_RECORDS, (batch, body) -> alerts.restore(batch, body.getRestoreRecords()));
-    router.on(CommandBody.KindCase.RESTORE_CASE, (batch, body) -> cases.restore(batch, body.getRestoreCase()));
+    router.on(
+        CommandBody.KindCase.BEGIN_RESTORE, (batch, body) -> begin(batch, body.getBeginRestore()));
+    router.on(
+        CommandBody.KindCase.RESTORE_RULE,
+        (batch, body) -> rules.change(batch, book -> book.remember(body.getRestoreRule())));
+    router.on(
+        CommandBody.KindCase.RESTORE_RECORDS,
+        (batch, body) -> alerts.restore(batch, body.getRestoreRecords()));
+    router.on(
+        CommandBody.KindCase.RESTORE_CASE,
+        (batch, body) -> cases.restore(batch, body.getRestoreCase()));
   }
 
   /**
@@ -49,13 +61,20 @@ public final class RestoreHandler implements StateHandler {
   private void begin(Batch batch, BeginRestore begin) {
     BackupHead head = begin.getHead();
     cases.reserveIdsBefore(batch, head.getNextCase());
-    long atMs = Math.max(begin.getAtMs(), Math.max(leastMs(head.getAlerts()), leastMs(head.getShadows())));
+    long atMs =
+        Math.max(begin.getAtMs(), Math.max(leastMs(head.getAlerts()), leastMs(head.getShadows())));
     long fromMs = Math.max(0, Math.min(head.getTakenMs(), atMs) - Time.EVALUATED_MS);
     if (!hasPlaceFor(records, head.getAlerts())) {
       gaps.publishLoss(batch, fromMs, atMs);
     }
-    if (!hasPlaceFor(records.of(true), head.getShadows()) && records.of(true).lastJump() < atMs * GapHandler.OFFSETS_PER_MS) {
-      records.shadows().jump(batch, atMs * GapHandler.OFFSETS_PER_MS, new Command.Gap(Command.Gap.ALL_SITES, fromMs, atMs, atMs));
+    if (!hasPlaceFor(records.of(true), head.getShadows())
+        && records.of(true).lastJump() < atMs * GapHandler.OFFSETS_PER_MS) {
+      records
+          .shadows()
+          .jump(
+              batch,
+              atMs * GapHandler.OFFSETS_PER_MS,
+              new Command.Gap(Command.Gap.ALL_SITES, fromMs, atMs, atMs));
     }
   }
 

@@ -1,39 +1,38 @@
 package dev.insitu.coordinator.backup;
 
-import dev.insitu.protocol.proto.SavedCases;
-
-import dev.insitu.coordinator.list.ListRows;
-import dev.insitu.protocol.proto.SavedRule;
-import java.util.EnumMap;
-import dev.insitu.protocol.proto.BackupPiece;
-import dev.insitu.protocol.proto.AuditRecord;
-import dev.insitu.rules.Rule;
-import dev.insitu.protocol.proto.SavedList;
-import dev.insitu.rules.KeyedHash;
-import dev.insitu.protocol.proto.SavedCase;
-import dev.insitu.protocol.proto.ListVersion;
-import java.util.Map;
-import dev.insitu.protocol.list.Change;
-import dev.insitu.protocol.proto.ListEntry;
-import dev.insitu.protocol.proto.BackupHead;
-import dev.insitu.protocol.proto.BeginRestore;
-import java.util.ArrayList;
-import java.util.List;
-import dev.insitu.protocol.message.Command;
-import dev.insitu.protocol.proto.CaseAlert;
-import dev.insitu.coordinator.catalog.RuleHistory;
-import dev.insitu.protocol.proto.SavedRecord;
 import dev.insitu.coordinator.alerts.RecordLog;
-import dev.insitu.protocol.proto.ListHead;
+import dev.insitu.coordinator.catalog.RuleHistory;
 import dev.insitu.coordinator.list.ListHandler;
-import dev.insitu.protocol.proto.ListComparison;
-import dev.insitu.protocol.list.ListCommands;
-import dev.insitu.protocol.clock.Time;
-import dev.insitu.protocol.proto.CommandBody;
+import dev.insitu.coordinator.list.ListRows;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
-import java.util.HashMap;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.list.Change;
+import dev.insitu.protocol.list.ListCommands;
+import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.proto.AuditRecord;
+import dev.insitu.protocol.proto.BackupHead;
+import dev.insitu.protocol.proto.BackupPiece;
+import dev.insitu.protocol.proto.BeginRestore;
+import dev.insitu.protocol.proto.CaseAlert;
+import dev.insitu.protocol.proto.CommandBody;
+import dev.insitu.protocol.proto.ListComparison;
+import dev.insitu.protocol.proto.ListEntry;
+import dev.insitu.protocol.proto.ListHead;
+import dev.insitu.protocol.proto.ListVersion;
+import dev.insitu.protocol.proto.SavedCase;
+import dev.insitu.protocol.proto.SavedCases;
+import dev.insitu.protocol.proto.SavedList;
+import dev.insitu.protocol.proto.SavedRecord;
 import dev.insitu.protocol.proto.SavedRecords;
+import dev.insitu.protocol.proto.SavedRule;
+import dev.insitu.rules.KeyedHash;
+import dev.insitu.rules.Rule;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
 
 /**
  * Works out which commands bring one piece of a backup into the log. It does all the searching, so
@@ -57,9 +56,10 @@ public final class RestorePlanner {
   /** How the cluster's list stands to that of the backup. */
   public enum ListStanding {
     SAME,
-    OLDER, CHANGED,
-/** The log has lost it, and no site has told of its version yet. */
-UNKNOWN
+    OLDER,
+    CHANGED,
+    /** The log has lost it, and no site has told of its version yet. */
+    UNKNOWN
   }
 
   private final AlertLogStateMachine state;
@@ -84,7 +84,10 @@ UNKNOWN
 
   public void plan(BackupPiece piece, long nowMs) {
     switch (piece.getKindCase()) {
-      case HEAD -> add(CommandBody.newBuilder().setBeginRestore(BeginRestore.newBuilder().setHead(head).setAtMs(nowMs)));
+      case HEAD ->
+          add(
+              CommandBody.newBuilder()
+                  .setBeginRestore(BeginRestore.newBuilder().setHead(head).setAtMs(nowMs)));
       case RULE -> plan(piece.getRule());
       case LIST -> plan(piece.getList(), nowMs);
       case RECORDS -> plan(piece.getRecords());
@@ -96,8 +99,13 @@ UNKNOWN
 
   private void plan(SavedRule saved) {
     RuleHistory.parse(saved);
-    count(state.ruleSet().history().rule(saved.getName(), saved.getVersion())
-        .map(own -> own.text().equals(saved.getText()) ? Outcome.PRESENT : Outcome.CLASHING).orElse(Outcome.RESTORED));
+    count(
+        state
+            .ruleSet()
+            .history()
+            .rule(saved.getName(), saved.getVersion())
+            .map(own -> own.text().equals(saved.getText()) ? Outcome.PRESENT : Outcome.CLASHING)
+            .orElse(Outcome.RESTORED));
     add(CommandBody.newBuilder().setRestoreRule(saved));
   }
 
@@ -107,7 +115,8 @@ UNKNOWN
     ListHead own = rows.head();
     for (ListEntry entry : saved.getAnnotatedList()) {
       if (rows.find(own, entry.getText()).filter(it -> !ListRows.isAnnotated(it)).isPresent()) {
-        commands.add(ListCommands.edit(saved.getName(), entry.toBuilder().clearVersion().build(), nowMs));
+        commands.add(
+            ListCommands.edit(saved.getName(), entry.toBuilder().clearVersion().build(), nowMs));
       }
     }
   }
@@ -115,7 +124,10 @@ UNKNOWN
   private void plan(SavedRecords saved) {
     RecordLog log = state.records().of(saved.getShadow());
     // Each record has a spare offset just before the last gap, in case its own is taken.
-    long spare = log.lastJump() - (saved.getShadow() ? head.getShadows() : head.getAlerts()).getCount() + saved.getAfter();
+    long spare =
+        log.lastJump()
+            - (saved.getShadow() ? head.getShadows() : head.getAlerts()).getCount()
+            + saved.getAfter();
     EventLayouts layouts = new EventLayouts(head, state.catalog().streams());
     SavedRecords.Builder command = SavedRecords.newBuilder().setShadow(saved.getShadow());
     int bytes = 0;
@@ -124,8 +136,10 @@ UNKNOWN
       Outcome outcome = outcomeOf(log, record, published, spare);
       count(outcome);
       if (outcome == Outcome.RESTORED || outcome == Outcome.MOVED) {
-        command.addRecords(SavedRecord.newBuilder().setOffset(outcome == Outcome.MOVED ? spare : record.getOffset())
-            .setCommand(layouts.encode(published, record.getCommand())));
+        command.addRecords(
+            SavedRecord.newBuilder()
+                .setOffset(outcome == Outcome.MOVED ? spare : record.getOffset())
+                .setCommand(layouts.encode(published, record.getCommand())));
         bytes += record.getSerializedSize();
       }
       if (bytes >= COMMAND_BYTES) {
@@ -140,17 +154,31 @@ UNKNOWN
     }
   }
 
-private void plan(SavedCases saved) {
- for (SavedCase part : saved.getCasesList()) { Outcome outcome = plan(part); if (!part.getContinued()) { count(outcome); } }
-}
+  private void plan(SavedCases saved) {
+    for (SavedCase part : saved.getCasesList()) {
+      Outcome outcome = plan(part);
+      if (!part.getContinued()) {
+        count(outcome);
+      }
+    }
+  }
 
-private Outcome plan(SavedCase saved) {
-    if (state.cases().rows().holds(saved)) { return Outcome.PRESENT; }
-    List<CaseAlert> alerts = saved.getAlertsList().stream().map(alert -> located(saved.getHead().getKey(), alert)).toList();
-    if (saved.getHead().getEditedMs() == 0 && alerts.stream().noneMatch(CaseAlert::hasOffset)) { return Outcome.EXPIRED; }
-    add(CommandBody.newBuilder().setRestoreCase(saved.toBuilder().clearAlerts().addAllAlerts(alerts)));
+  private Outcome plan(SavedCase saved) {
+    if (state.cases().rows().holds(saved)) {
+      return Outcome.PRESENT;
+    }
+    List<CaseAlert> alerts =
+        saved.getAlertsList().stream()
+            .map(alert -> located(saved.getHead().getKey(), alert))
+            .toList();
+    if (saved.getHead().getEditedMs() == 0 && alerts.stream().noneMatch(CaseAlert::hasOffset)) {
+      return Outcome.EXPIRED;
+    }
+    add(
+        CommandBody.newBuilder()
+            .setRestoreCase(saved.toBuilder().clearAlerts().addAllAlerts(alerts)));
     return Outcome.RESTORED;
-}
+  }
 
   private void plan(AuditRecord record) {
     boolean present = state.audit().holds(record);
@@ -165,14 +193,25 @@ private Outcome plan(SavedCase saved) {
     ListHandler lists = state.lists();
     String name = saved.getName();
     ListHead own = lists.rows(name).head();
-    long lostMs = state.siteList().names().stream().map(site -> lists.heldBy(site, name))
-        .filter(held -> lists.isLost(own, held)).mapToLong(ListVersion::getChangedMs).max().orElse(0);
-    if (lostMs == 0 && lists.heads().stream().anyMatch(it -> it.getName().equals(name)) && (own.getVersion().equals(saved.getVersion()) || hasEntries(own, saved))) {
+    long lostMs =
+        state.siteList().names().stream()
+            .map(site -> lists.heldBy(site, name))
+            .filter(held -> lists.isLost(own, held))
+            .mapToLong(ListVersion::getChangedMs)
+            .max()
+            .orElse(0);
+    if (lostMs == 0
+        && lists.heads().stream().anyMatch(it -> it.getName().equals(name))
+        && (own.getVersion().equals(saved.getVersion()) || hasEntries(own, saved))) {
       return ListStanding.SAME;
     }
     long changedMs = Math.max(lostMs, own.getVersion().getChangedMs());
-    if (changedMs == 0 && state.catalog().extras().getFilledListsList().contains(name)) { return ListStanding.UNKNOWN; }
-return changedMs > saved.getVersion().getChangedMs() ? ListStanding.CHANGED : ListStanding.OLDER;
+    if (changedMs == 0 && state.catalog().extras().getFilledListsList().contains(name)) {
+      return ListStanding.UNKNOWN;
+    }
+    return changedMs > saved.getVersion().getChangedMs()
+        ? ListStanding.CHANGED
+        : ListStanding.OLDER;
   }
 
   private boolean hasEntries(ListHead own, ListComparison saved) {
@@ -180,13 +219,16 @@ return changedMs > saved.getVersion().getChangedMs() ? ListStanding.CHANGED : Li
       return false;
     }
     long digest = 0;
-    for (Iterator<Change> entries = state.lists().rows(own.getName()).entriesAfter(own, new byte[0]); entries.hasNext(); ) {
+    for (Iterator<Change> entries =
+            state.lists().rows(own.getName()).entriesAfter(own, new byte[0]);
+        entries.hasNext(); ) {
       digest += KeyedHash.shared(entries.next().text());
     }
     return digest == saved.getDigest();
   }
 
-  private Outcome outcomeOf(RecordLog log, SavedRecord record, Command.Published published, long spare) {
+  private Outcome outcomeOf(
+      RecordLog log, SavedRecord record, Command.Published published, long spare) {
     boolean hasPlace = log.isVacant(record.getOffset());
     if (record.getOffset() < log.firstOffset()) {
       return Outcome.EXPIRED;
@@ -202,7 +244,10 @@ return changedMs > saved.getVersion().getChangedMs() ? ListStanding.CHANGED : Li
 
   /** Whether the log has the match at another offset, as when it was raised again after a loss. */
   private boolean isStoodFor(RecordLog log, Command.Alert alert) {
-    long quiet = quietMs.computeIfAbsent(alert.rule() + "/" + alert.version(), id -> state.ruleOf(alert).map(Rule::quietMs).orElse(1L));
+    long quiet =
+        quietMs.computeIfAbsent(
+            alert.rule() + "/" + alert.version(),
+            id -> state.ruleOf(alert).map(Rule::quietMs).orElse(1L));
     Long near = state.alertedEnds(alert.rule(), alert.key()).higher(alert.endMs() - quiet);
     if (near == null) {
       return false;
@@ -216,13 +261,18 @@ return changedMs > saved.getVersion().getChangedMs() ? ListStanding.CHANGED : Li
 
   private CaseAlert located(String key, CaseAlert alert) {
     RecordLog log = state.records();
-    if (alert.hasOffset() && log.find(alert.getOffset()).orElse(null) instanceof Command.Alert found
-        && found.key().equals(key) && found.rule().equals(alert.getRule()) && found.endMs() == alert.getEndMs()) {
+    if (alert.hasOffset()
+        && log.find(alert.getOffset()).orElse(null) instanceof Command.Alert found
+        && found.key().equals(key)
+        && found.rule().equals(alert.getRule())
+        && found.endMs() == alert.getEndMs()) {
       return alert;
     }
     CaseAlert.Builder moved = alert.toBuilder().clearOffset();
     if (alert.hasOffset() && alert.getOffset() >= log.firstOffset()) {
-      finder.near(log, alert.getRule(), key, alert.getEndMs(), 1).forEach(item -> moved.setOffset(item.offset()));
+      finder
+          .near(log, alert.getRule(), key, alert.getEndMs(), 1)
+          .forEach(item -> moved.setOffset(item.offset()));
     }
     return moved.build();
   }

@@ -1,7 +1,5 @@
 package dev.insitu.coordinator.cases;
 
-import dev.insitu.protocol.proto.SavedCase;
-
 import static dev.insitu.coordinator.log.KeyValueStore.Table.STATE;
 
 import dev.insitu.coordinator.alerts.RecordLog;
@@ -22,6 +20,7 @@ import dev.insitu.protocol.proto.CaseTally;
 import dev.insitu.protocol.proto.CommandBody;
 import dev.insitu.protocol.proto.EditCase;
 import dev.insitu.protocol.proto.OpenCase;
+import dev.insitu.protocol.proto.SavedCase;
 import java.util.List;
 
 /**
@@ -122,11 +121,15 @@ public final class CaseHandler implements StateHandler {
   }
 
   /** Keeps the ids of a backup's cases free for them. */
-public void reserveIdsBefore(Batch batch, long id) { writer.reserveIds(batch, id - 1); }
+  public void reserveIdsBefore(Batch batch, long id) {
+    writer.reserveIds(batch, id - 1);
+  }
 
-public void restore(Batch batch, SavedCase saved) { new CaseMerge(rows, writer, batch, saved).write(); }
+  public void restore(Batch batch, SavedCase saved) {
+    new CaseMerge(rows, writer, batch, saved).write();
+  }
 
-private boolean isOn() {
+  private boolean isOn() {
     return catalog.ruleSet().catalog().level().allows(FeatureLevel.V10);
   }
 

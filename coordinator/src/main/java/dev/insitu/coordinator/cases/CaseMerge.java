@@ -1,17 +1,17 @@
 package dev.insitu.coordinator.cases;
 
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import dev.insitu.protocol.proto.CaseAlert;
-import java.util.Optional;
-import dev.insitu.protocol.proto.CaseStatus;
 import dev.insitu.coordinator.log.KeyValueStore.Batch;
-import java.util.stream.Stream;
 import dev.insitu.protocol.proto.Case;
-import java.util.Set;
-import java.nio.ByteBuffer;
+import dev.insitu.protocol.proto.CaseAlert;
+import dev.insitu.protocol.proto.CaseStatus;
 import dev.insitu.protocol.proto.SavedCase;
+import java.nio.ByteBuffer;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Merges one part of a backup's case into the log. A case is known by its key and the instant at
@@ -41,21 +41,35 @@ final class CaseMerge {
     Case head = saved.getHead();
     ofKey = rows.casesOf(head.getKey());
     Optional<Case> withId = rows.find(head.getId());
-    old = Stream.concat(withId.stream(), ofKey.stream()).filter(one -> CaseRows.isSame(one, head)).findFirst().orElse(null);
-    merged = old != null ? old.toBuilder()
-        : head.toBuilder().clearRules().clearLastOffset().setId(withId.isEmpty() ? head.getId() : writer.newId(batch));
+    old =
+        Stream.concat(withId.stream(), ofKey.stream())
+            .filter(one -> CaseRows.isSame(one, head))
+            .findFirst()
+            .orElse(null);
+    merged =
+        old != null
+            ? old.toBuilder()
+            : head.toBuilder()
+                .clearRules()
+                .clearLastOffset()
+                .setId(withId.isEmpty() ? head.getId() : writer.newId(batch));
   }
 
   void write() {
     Case head = saved.getHead();
     if (head.getEditedMs() > merged.getEditedMs()) {
-      merged.setStatus(head.getStatus()).setAssignee(head.getAssignee()).setEditedMs(head.getEditedMs())
+      merged
+          .setStatus(head.getStatus())
+          .setAssignee(head.getAssignee())
+          .setEditedMs(head.getEditedMs())
           .setVersion(Math.max(merged.getVersion() + 1, head.getVersion()));
     }
     merged.setSeverity(Math.max(merged.getSeverity(), head.getSeverity()));
     saved.getEditsList().forEach(edit -> CaseWriter.putEdit(batch, merged.getId(), edit));
     saved.getAlertsList().forEach(this::add);
-    ofKey.stream().filter(other -> other.getId() != merged.getId() && other.getEditedMs() == 0).forEach(this::takeFrom);
+    ofKey.stream()
+        .filter(other -> other.getId() != merged.getId() && other.getEditedMs() == 0)
+        .forEach(this::takeFrom);
     writer.put(batch, old, merged.build());
   }
 
@@ -71,14 +85,16 @@ final class CaseMerge {
    * those up, and all the rest if they would have joined this case.
    */
   private void takeFrom(Case other) {
-    if (merged.getStatus() == CaseStatus.CASE_OPEN && CaseRows.alertCount(other) <= MOST_MOVED_ALERTS) {
+    if (merged.getStatus() == CaseStatus.CASE_OPEN
+        && CaseRows.alertCount(other) <= MOST_MOVED_ALERTS) {
       rows.alerts(other.getId(), Long.MAX_VALUE, MOST_MOVED_ALERTS).forEach(this::add);
       merged.setSeverity(Math.max(merged.getSeverity(), other.getSeverity()));
       writer.delete(batch, other);
       return;
     }
     Case.Builder rest = other.toBuilder();
-    saved.getAlertsList().stream().filter(alert -> rows.alertLike(other.getId(), alert).isPresent())
+    saved.getAlertsList().stream()
+        .filter(alert -> rows.alertLike(other.getId(), alert).isPresent())
         .forEach(alert -> CaseWriter.removeAlert(batch, rest, alert));
     if (rest.getRulesCount() == 0) {
       writer.delete(batch, other);

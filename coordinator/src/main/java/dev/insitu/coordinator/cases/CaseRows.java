@@ -1,8 +1,5 @@
 package dev.insitu.coordinator.cases;
 
-import dev.insitu.protocol.proto.SavedCase;
-import dev.insitu.protocol.proto.CaseRule;
-
 import static dev.insitu.coordinator.log.KeyValueStore.Table.STATE;
 
 import com.google.protobuf.MessageLite;
@@ -13,8 +10,10 @@ import dev.insitu.protocol.codec.Protos;
 import dev.insitu.protocol.proto.Case;
 import dev.insitu.protocol.proto.CaseAlert;
 import dev.insitu.protocol.proto.CaseEdit;
+import dev.insitu.protocol.proto.CaseRule;
 import dev.insitu.protocol.proto.CaseStatus;
 import dev.insitu.protocol.proto.EditCase;
+import dev.insitu.protocol.proto.SavedCase;
 import dev.insitu.rules.KeyedHash;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,7 +27,7 @@ import java.util.function.Predicate;
  */
 public final class CaseRows {
   static final byte[] NEXT_ID = Rows.of("next case");
-private static final byte[] CASES = Rows.of("case/");
+  private static final byte[] CASES = Rows.of("case/");
   private static final byte[] ALERTS = Rows.of("case alert/");
   private static final byte[] EDITS = Rows.of("case edit/");
   private static final byte[] CALLS = Rows.of("case call/");
@@ -74,26 +73,42 @@ private static final byte[] CASES = Rows.of("case/");
     return Rows.of(INDEX, term, ~id);
   }
 
-  public static long alertCount(Case one) { return one.getRulesList().stream().mapToLong(CaseRule::getAlerts).sum(); }
+  public static long alertCount(Case one) {
+    return one.getRulesList().stream().mapToLong(CaseRule::getAlerts).sum();
+  }
 
-/** This log's form of another log's case, which may have another id here. */
-Optional<Case> findSame(Case other) {
- return find(other.getId()).filter(own -> isSame(own, other)).or(() -> casesOf(other.getKey()).stream().filter(own -> isSame(own, other)).findFirst());
-}
+  /** This log's form of another log's case, which may have another id here. */
+  Optional<Case> findSame(Case other) {
+    return find(other.getId())
+        .filter(own -> isSame(own, other))
+        .or(() -> casesOf(other.getKey()).stream().filter(own -> isSame(own, other)).findFirst());
+  }
 
-static boolean isSame(Case one, Case other) {
- return one.getKey().equals(other.getKey()) && one.getOpenedMs() == other.getOpenedMs();
-}
+  static boolean isSame(Case one, Case other) {
+    return one.getKey().equals(other.getKey()) && one.getOpenedMs() == other.getOpenedMs();
+  }
 
-/** No case has had this id, or a higher one. */
-public long nextId() { byte[] row = store.get(STATE, NEXT_ID); return row == null ? 1 : Rows.number(row, 1); }
+  /** No case has had this id, or a higher one. */
+  public long nextId() {
+    byte[] row = store.get(STATE, NEXT_ID);
+    return row == null ? 1 : Rows.number(row, 1);
+  }
 
-/** Whether the log has all of this part of a backup's case. */
-public boolean holds(SavedCase saved) {
- return findSame(saved.getHead()).map(Case::getId).filter(id -> saved.getAlertsList().stream().allMatch(alert -> alertLike(id, alert).isPresent())).filter(id -> saved.getEditsList().stream().allMatch(edit -> editOf(id, edit.getCall()).isPresent())).isPresent();
-}
+  /** Whether the log has all of this part of a backup's case. */
+  public boolean holds(SavedCase saved) {
+    return findSame(saved.getHead())
+        .map(Case::getId)
+        .filter(
+            id ->
+                saved.getAlertsList().stream().allMatch(alert -> alertLike(id, alert).isPresent()))
+        .filter(
+            id ->
+                saved.getEditsList().stream()
+                    .allMatch(edit -> editOf(id, edit.getCall()).isPresent()))
+        .isPresent();
+  }
 
-public Optional<Case> find(long id) {
+  public Optional<Case> find(long id) {
     return get(Case.parser(), caseKey(id));
   }
 

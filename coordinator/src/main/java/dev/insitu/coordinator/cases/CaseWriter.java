@@ -1,8 +1,5 @@
 package dev.insitu.coordinator.cases;
 
-import java.util.Map;
-import java.util.TreeMap;
-
 import static dev.insitu.coordinator.log.KeyValueStore.Table.STATE;
 
 import dev.insitu.coordinator.alerts.RecordLog;
@@ -19,26 +16,27 @@ import dev.insitu.protocol.proto.CaseStatus;
 import dev.insitu.protocol.proto.CaseTally;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Writes cases, and keeps their index and their tallies in step with them. */
 final class CaseWriter {
-  
+
   private static final byte[] NOTHING = {};
 
   /** Deleted ranges slow every scan of the store, so fewer alerts are deleted one by one. */
   private static final int LEAST_ALERTS_OF_A_RANGE = 256;
 
-  
   private final CaseRows rows;
   private final RecordLog records;
   private final StateMap<CaseTally> tallies;
   private long nextId;
 
   CaseWriter(KeyValueStore store, StateMaps maps, RecordLog records) {
-    
+
     this.records = records;
     rows = new CaseRows(store);
     tallies = maps.ofRows("case tally", CaseTally.parser());
@@ -100,20 +98,22 @@ final class CaseWriter {
   /** The same for a match that the case has not had. */
   static void addAlert(Batch batch, Case.Builder into, CaseAlert alert) {
     putAlert(batch, into, alert);
-countAlerts(into, alert.getRule(), 1); }
+    countAlerts(into, alert.getRule(), 1);
+  }
 
-static void removeAlert(Batch batch, Case.Builder from, CaseAlert alert) {
- batch.delete(STATE, CaseRows.alertKey(from.getId(), alert));
- countAlerts(from, alert.getRule(), -1);
-}
+  static void removeAlert(Batch batch, Case.Builder from, CaseAlert alert) {
+    batch.delete(STATE, CaseRows.alertKey(from.getId(), alert));
+    countAlerts(from, alert.getRule(), -1);
+  }
 
-private static void countAlerts(Case.Builder of, String rule, long change) {
- Map<String, Long> counts = new TreeMap<>(Map.of(rule, change));
- of.getRulesList().forEach(it -> counts.merge(it.getName(), it.getAlerts(), Long::sum));
- counts.remove(rule, 0L);
- of.clearRules();
- counts.forEach((name, alerts) -> of.addRules(CaseRule.newBuilder().setName(name).setAlerts(alerts)));
-}
+  private static void countAlerts(Case.Builder of, String rule, long change) {
+    Map<String, Long> counts = new TreeMap<>(Map.of(rule, change));
+    of.getRulesList().forEach(it -> counts.merge(it.getName(), it.getAlerts(), Long::sum));
+    counts.remove(rule, 0L);
+    of.clearRules();
+    counts.forEach(
+        (name, alerts) -> of.addRules(CaseRule.newBuilder().setName(name).setAlerts(alerts)));
+  }
 
   static void putEdit(Batch batch, long id, CaseEdit edit) {
     batch.put(STATE, CaseRows.editKey(id, edit.getAtMs()), edit.toByteArray());

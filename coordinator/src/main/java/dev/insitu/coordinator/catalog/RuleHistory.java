@@ -1,7 +1,5 @@
 package dev.insitu.coordinator.catalog;
 
-import dev.insitu.protocol.proto.SavedRule;
-
 import static dev.insitu.coordinator.log.KeyValueStore.Table.STATE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -15,6 +13,7 @@ import dev.insitu.protocol.codec.ByteWriter;
 import dev.insitu.protocol.codec.Plain;
 import dev.insitu.protocol.proto.ChangeSetMember;
 import dev.insitu.protocol.proto.RuleStamp;
+import dev.insitu.protocol.proto.SavedRule;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
@@ -48,7 +47,7 @@ public final class RuleHistory {
   private static final String SET = "rule set/";
   private static final String VERSIONS = "rule version/";
   private static final String FOREIGN = "rule of a backup/";
-private static final String TENURES = "rule tenure/";
+  private static final String TENURES = "rule tenure/";
   private static final String SEVERITIES = "rule severity/";
   private static final byte[] FORGOTTEN = {};
 
@@ -109,15 +108,17 @@ private static final String TENURES = "rule tenure/";
         .or(() -> Optional.ofNullable(get(versionRow(name, version))).map(RuleHistory::decode));
   }
 
-  private static byte[] encode(Rule rule) { ByteWriter row = new ByteWriter();
+  private static byte[] encode(Rule rule) {
+    ByteWriter row = new ByteWriter();
     List<Schema> streams = rule.stream().sources();
     row.writeString(streams.get(0).storedText());
     row.writeString(rule.text());
     streams.stream().skip(1).forEach(further -> row.writeString(further.storedText()));
-    return row.toByteArray(); }
+    return row.toByteArray();
+  }
 
-void put(Rule rule, int version) {
-unwritten.put(versionRow(rule.name(), version), encode(rule));
+  void put(Rule rule, int version) {
+    unwritten.put(versionRow(rule.name(), version), encode(rule));
     held.put(new VersionId(rule.name(), version), rule);
     // A restored log may use a number again.
     if (rule.severity().isPresent() || get(severityRow(rule.name(), version)) != null) {
@@ -178,44 +179,58 @@ unwritten.put(versionRow(rule.name(), version), encode(rule));
   }
 
   /** Shows the visitor the name and the number of every version. */
-public void forEachVersion(BiConsumer<String, Integer> visitor) {
- scan(VERSIONS, (key, row) -> { String[] parts = key.split("/", 3); visitor.accept(parts[2], Integer.parseInt(parts[1])); });
-}
+  public void forEachVersion(BiConsumer<String, Integer> visitor) {
+    scan(
+        VERSIONS,
+        (key, row) -> {
+          String[] parts = key.split("/", 3);
+          visitor.accept(parts[2], Integer.parseInt(parts[1]));
+        });
+  }
 
-/** A version as a backup holds it. */
-public SavedRule.Builder saved(String name, int version) {
- Rule rule = rule(name, version).orElseThrow();
- SavedRule.Builder saved = SavedRule.newBuilder().setName(name).setVersion(version).setText(rule.text())
-    .addAllStreams(rule.stream().sources().stream().map(Schema::storedText).toList());
- byte[] tenure = get(TENURES + version + "/" + name);
- return tenure == null ? saved : saved.setFromMs(Rows.number(tenure, 2)).setUntilMs(Rows.number(tenure, 1));
-}
+  /** A version as a backup holds it. */
+  public SavedRule.Builder saved(String name, int version) {
+    Rule rule = rule(name, version).orElseThrow();
+    SavedRule.Builder saved =
+        SavedRule.newBuilder()
+            .setName(name)
+            .setVersion(version)
+            .setText(rule.text())
+            .addAllStreams(rule.stream().sources().stream().map(Schema::storedText).toList());
+    byte[] tenure = get(TENURES + version + "/" + name);
+    return tenure == null
+        ? saved
+        : saved.setFromMs(Rows.number(tenure, 2)).setUntilMs(Rows.number(tenure, 1));
+  }
 
-public static Rule parse(SavedRule saved) {
- return Script.parseRule(saved.getText(), saved.getStreamsList().stream().map(Plain::parseStream).toList());
-}
+  public static Rule parse(SavedRule saved) {
+    return Script.parseRule(
+        saved.getText(), saved.getStreamsList().stream().map(Plain::parseStream).toList());
+  }
 
-/** Takes a backup's version. If its number has another text here, it is kept only for its alerts. */
-void remember(SavedRule saved, boolean isRunning) {
- String id = saved.getVersion() + "/" + saved.getName();
- Optional<Rule> own = rule(saved.getName(), saved.getVersion());
- if (own.isEmpty()) {
-   put(parse(saved), saved.getVersion());
- } else if (!own.get().text().equals(saved.getText())) {
-   unwritten.put(FOREIGN + id, encode(parse(saved)));
-   return;
- }
- if (!isRunning && saved.hasUntilMs() && get(TENURES + id) == null) {
-   unwritten.put(TENURES + id, Rows.of(saved.getFromMs(), saved.getUntilMs()));
- }
-}
+  /**
+   * Takes a backup's version. If its number has another text here, it is kept only for its alerts.
+   */
+  void remember(SavedRule saved, boolean isRunning) {
+    String id = saved.getVersion() + "/" + saved.getName();
+    Optional<Rule> own = rule(saved.getName(), saved.getVersion());
+    if (own.isEmpty()) {
+      put(parse(saved), saved.getVersion());
+    } else if (!own.get().text().equals(saved.getText())) {
+      unwritten.put(FOREIGN + id, encode(parse(saved)));
+      return;
+    }
+    if (!isRunning && saved.hasUntilMs() && get(TENURES + id) == null) {
+      unwritten.put(TENURES + id, Rows.of(saved.getFromMs(), saved.getUntilMs()));
+    }
+  }
 
-/** What a version was in a backup, if that is not what it is here. */
-public Optional<Rule> foreignRule(String name, int version) {
- return Optional.ofNullable(get(FOREIGN + version + "/" + name)).map(RuleHistory::decode);
-}
+  /** What a version was in a backup, if that is not what it is here. */
+  public Optional<Rule> foreignRule(String name, int version) {
+    return Optional.ofNullable(get(FOREIGN + version + "/" + name)).map(RuleHistory::decode);
+  }
 
-private void scan(String prefix, BiConsumer<String, byte[]> reader) {
+  private void scan(String prefix, BiConsumer<String, byte[]> reader) {
     byte[] from = Rows.of(prefix);
     byte[] until = from.clone();
     until[until.length - 1]++;

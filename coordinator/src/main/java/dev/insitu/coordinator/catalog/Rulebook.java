@@ -1,7 +1,5 @@
 package dev.insitu.coordinator.catalog;
 
-import dev.insitu.protocol.proto.SavedRule;
-
 import dev.insitu.coordinator.log.KeyValueStore;
 import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.catalog.Plan;
@@ -14,6 +12,7 @@ import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.proto.CatalogExtras;
 import dev.insitu.protocol.proto.ChangeRule;
 import dev.insitu.protocol.proto.ChangeSetMember;
+import dev.insitu.protocol.proto.SavedRule;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.RuleException;
 import dev.insitu.rules.Schema;
@@ -300,9 +299,11 @@ public final class Rulebook {
   }
 
   /** Adds a backup's version to the history. */
-public void remember(SavedRule saved) { history.remember(saved, isRunning(saved.getName(), saved.getVersion())); }
+  public void remember(SavedRule saved) {
+    history.remember(saved, isRunning(saved.getName(), saved.getVersion()));
+  }
 
-public void refuse(Command.RefuseRule refuse) {
+  public void refuse(Command.RefuseRule refuse) {
     if (rules.refuse(refuse.name(), refuse.version(), refuse.reason())) {
       publish(refuse.atMs());
     }

@@ -46,14 +46,19 @@ public final class ListRows {
   }
 
   /** Those of every list in a store. */
-public static List<ListRows> all(KeyValueStore store) {
- List<ListRows> lists = new ArrayList<>();
- byte[] heads = new ListRows(store, "").headKey();
- store.scan(STATE, heads, join(heads, afterAll()), (key, row) -> lists.add(new ListRows(store, Protos.parse(ListHead.parser(), row).getName())));
- return lists;
-}
+  public static List<ListRows> all(KeyValueStore store) {
+    List<ListRows> lists = new ArrayList<>();
+    byte[] heads = new ListRows(store, "").headKey();
+    store.scan(
+        STATE,
+        heads,
+        join(heads, afterAll()),
+        (key, row) ->
+            lists.add(new ListRows(store, Protos.parse(ListHead.parser(), row).getName())));
+    return lists;
+  }
 
-// The keys. Each kind of row has a prefix of its own.
+  // The keys. Each kind of row has a prefix of its own.
 
   /** A piece, by run and number. */
   byte[] pieceKey(long... runAndNumber) {
@@ -217,20 +222,28 @@ public static List<ListRows> all(KeyValueStore store) {
         });
   }
 
-  public static boolean isAnnotated(ListEntry entry) { return entry.hasExpiresMs() || !entry.getReason().isEmpty(); }
+  public static boolean isAnnotated(ListEntry entry) {
+    return entry.hasExpiresMs() || !entry.getReason().isEmpty();
+  }
 
-/** The first entries after this one that have a reason or an expiry. */
-public List<ListEntry> annotatedAfter(ListHead head, byte[] entry, int limit) {
- List<ListEntry> found = new ArrayList<>();
- store.scan(STATE, editKey(join(entry, new byte[1])), editKey(afterAll()), (key, row) -> {
-   ListEntry edit = Protos.parse(ListEntry.parser(), row);
-   if (edit.getPresent() && counts(head, edit) && isAnnotated(edit)) { found.add(edit); }
-   return found.size() < limit;
- });
- return found;
-}
+  /** The first entries after this one that have a reason or an expiry. */
+  public List<ListEntry> annotatedAfter(ListHead head, byte[] entry, int limit) {
+    List<ListEntry> found = new ArrayList<>();
+    store.scan(
+        STATE,
+        editKey(join(entry, new byte[1])),
+        editKey(afterAll()),
+        (key, row) -> {
+          ListEntry edit = Protos.parse(ListEntry.parser(), row);
+          if (edit.getPresent() && counts(head, edit) && isAnnotated(edit)) {
+            found.add(edit);
+          }
+          return found.size() < limit;
+        });
+    return found;
+  }
 
-/** The first edits that expire at all, by their expiry. */
+  /** The first edits that expire at all, by their expiry. */
   List<ListEntry> expiring(int limit) {
     return edits(expiryKey(Long.MIN_VALUE, NOTHING), expiryKey(Long.MAX_VALUE, NOTHING), limit);
   }

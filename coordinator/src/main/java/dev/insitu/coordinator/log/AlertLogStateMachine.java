@@ -1,9 +1,5 @@
 package dev.insitu.coordinator.log;
 
-import dev.insitu.coordinator.backup.RestoreHandler;
-
-import dev.insitu.rules.Shadow;
-
 import static dev.insitu.coordinator.log.KeyValueStore.Table.STATE;
 
 import dev.insitu.coordinator.alerts.AlertHandler;
@@ -12,6 +8,7 @@ import dev.insitu.coordinator.alerts.RecordLog;
 import dev.insitu.coordinator.alerts.WebhookHandler;
 import dev.insitu.coordinator.audit.AuditTrail;
 import dev.insitu.coordinator.audit.TokenFacts;
+import dev.insitu.coordinator.backup.RestoreHandler;
 import dev.insitu.coordinator.cases.CaseHandler;
 import dev.insitu.coordinator.catalog.CatalogHandler;
 import dev.insitu.coordinator.catalog.CatalogState;
@@ -38,6 +35,7 @@ import dev.insitu.protocol.codec.UnknownFormatException;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.rules.Rule;
+import dev.insitu.rules.Shadow;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -113,7 +111,7 @@ public final class AlertLogStateMachine {
     audit = add(new AuditTrail(store));
     tokens = add(new TokenFacts(maps));
     add(new RestoreHandler(records, alerts, cases, rules, gaps));
-add(new SiteHandler(topology, records, sites, settled, gaps, rules));
+    add(new SiteHandler(topology, records, sites, settled, gaps, rules));
     add(new SettleHandler(settled, sent.format8(), gaps, rules, handlers));
     load();
   }
@@ -199,12 +197,15 @@ add(new SiteHandler(topology, records, sites, settled, gaps, rules));
   }
 
   /** The same for a record, which may have come from another cluster's backup. */
-public Optional<Rule> ruleOf(long offset, Command.Alert alert) {
- return ruleSet().history().foreignRule(alert.rule(), alert.version())
-   .filter(foreign -> records.of(Shadow.isShadow(alert.rule())).isRestored(offset)).or(() -> ruleOf(alert));
-}
+  public Optional<Rule> ruleOf(long offset, Command.Alert alert) {
+    return ruleSet()
+        .history()
+        .foreignRule(alert.rule(), alert.version())
+        .filter(foreign -> records.of(Shadow.isShadow(alert.rule())).isRestored(offset))
+        .or(() -> ruleOf(alert));
+  }
 
-public AlertedEnds alertedEnds(String rule, String key) {
+  public AlertedEnds alertedEnds(String rule, String key) {
     return alerts.alertedEnds(rule, key);
   }
 

@@ -1,39 +1,39 @@
 package dev.insitu.coordinator.backup;
 
-import dev.insitu.protocol.proto.CaseEdit;
-import dev.insitu.protocol.proto.AuditRecord;
-import dev.insitu.rules.Script;
-import dev.insitu.protocol.proto.BackupPiece;
-import dev.insitu.protocol.proto.Case;
-import dev.insitu.coordinator.alerts.AlertFilter;
-import dev.insitu.rules.Event;
-import java.util.Arrays;
-import java.util.Map;
-import dev.insitu.protocol.proto.EditCase;
-import dev.insitu.coordinator.alerts.AlertPage;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.stream.IntStream;
-import dev.insitu.coordinator.cases.CaseRows;
-import dev.insitu.protocol.message.Command;
-import dev.insitu.rules.Value;
-import dev.insitu.coordinator.alerts.RecordLog;
-import dev.insitu.coordinator.log.KeyValueStore;
-import dev.insitu.coordinator.log.InMemoryStore;
-import java.util.Collections;
-import java.util.Random;
-import dev.insitu.protocol.proto.CaseStatus;
-import dev.insitu.rules.Shadow;
-import dev.insitu.protocol.proto.CommandBody;
-import java.util.stream.Stream;
-import dev.insitu.coordinator.log.TestLog;
-import dev.insitu.coordinator.log.AlertLogStateMachine;
-import java.util.HashMap;
-import org.junit.jupiter.api.Test;
+import static dev.insitu.coordinator.log.TestLog.DAY_MS;
+import static dev.insitu.coordinator.log.TestLog.alert;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import static dev.insitu.coordinator.log.TestLog.alert;
-import static dev.insitu.coordinator.log.TestLog.DAY_MS;
+import dev.insitu.coordinator.alerts.AlertFilter;
+import dev.insitu.coordinator.alerts.AlertPage;
+import dev.insitu.coordinator.alerts.RecordLog;
+import dev.insitu.coordinator.cases.CaseRows;
+import dev.insitu.coordinator.log.AlertLogStateMachine;
+import dev.insitu.coordinator.log.InMemoryStore;
+import dev.insitu.coordinator.log.KeyValueStore;
+import dev.insitu.coordinator.log.TestLog;
+import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.proto.AuditRecord;
+import dev.insitu.protocol.proto.BackupPiece;
+import dev.insitu.protocol.proto.Case;
+import dev.insitu.protocol.proto.CaseEdit;
+import dev.insitu.protocol.proto.CaseStatus;
+import dev.insitu.protocol.proto.CommandBody;
+import dev.insitu.protocol.proto.EditCase;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Script;
+import dev.insitu.rules.Shadow;
+import dev.insitu.rules.Value;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 
 /** Takes backups of one log, and merges them into others. */
 class RestorePlannerTest {
@@ -66,7 +66,8 @@ class RestorePlannerTest {
     original.apply(alert("each", "later", TAKEN_MS), new Command.Trim(100));
     List<BackupPiece> before = backUp(store);
 
-    assertThat(restore(original, backup)).containsOnlyKeys(RestorePlanner.Outcome.PRESENT, RestorePlanner.Outcome.EXPIRED);
+    assertThat(restore(original, backup))
+        .containsOnlyKeys(RestorePlanner.Outcome.PRESENT, RestorePlanner.Outcome.EXPIRED);
     assertThat(backUp(store)).isEqualTo(before);
   }
 
@@ -77,8 +78,12 @@ class RestorePlannerTest {
 
     List<AlertPage.Item> all = other.readAll(AlertFilter.ALL, 0, 500);
     assertThat(all.subList(0, ALERTS)).isEqualTo(original.readAll(AlertFilter.ALL, 0, 500));
-    assertThat(all.subList(ALERTS, all.size())).map(AlertPage.Item::offset).containsExactly(NOW_MS * 1000);
-    assertThat(backUp(otherStore)).filteredOn(BackupPiece::hasCases).isEqualTo(backup.stream().filter(BackupPiece::hasCases).toList());
+    assertThat(all.subList(ALERTS, all.size()))
+        .map(AlertPage.Item::offset)
+        .containsExactly(NOW_MS * 1000);
+    assertThat(backUp(otherStore))
+        .filteredOn(BackupPiece::hasCases)
+        .isEqualTo(backup.stream().filter(BackupPiece::hasCases).toList());
     assertThat(other.state.cases().tallies()).isEqualTo(original.state.cases().tallies());
     assertThat(other.apply(numbered(ALERTS - 1))).isFalse();
   }
@@ -86,7 +91,9 @@ class RestorePlannerTest {
   @Test
   void aMatchThatWasRaisedAgainStaysOneAlertInOneCase() {
     other.apply(new Command.Restored(1, NOW_MS));
-    IntStream.range(ALERTS - 2000, ALERTS).filter(i -> i % 7 > 0).forEach(i -> other.apply(numbered(i)));
+    IntStream.range(ALERTS - 2000, ALERTS)
+        .filter(i -> i % 7 > 0)
+        .forEach(i -> other.apply(numbered(i)));
     restore(other, backup);
 
     assertThat(idsIn(other)).isEqualTo(idsIn(original));
@@ -116,13 +123,17 @@ class RestorePlannerTest {
     assertThat(restore(other, backup)).containsEntry(RestorePlanner.Outcome.MOVED, 1500L);
     List<AlertPage.Item> all = other.readAll(AlertFilter.ALL, 0, 500);
     assertThat(all.subList(0, 1500)).isEqualTo(own);
-    assertThat(all).hasSize(1500 + ALERTS + 1).last().matches(it -> it.record() instanceof Command.Gap);
+    assertThat(all)
+        .hasSize(1500 + ALERTS + 1)
+        .last()
+        .matches(it -> it.record() instanceof Command.Gap);
     assertEveryCaseNamesItsRecords(other, 1500 + ALERTS);
     RecordLog reopened = new AlertLogStateMachine(TestLog.TOPOLOGY, otherStore).records();
     for (long sinceMs = 0; sinceMs < NOW_MS; sinceMs += 500_000) {
       for (String key : Arrays.asList(null, "hot")) {
         AlertFilter filter = new AlertFilter(null, key, sinceMs, sinceMs + 600_000);
-        List<AlertPage.Item> expected = all.stream().filter(it -> filter.matches(it.record())).toList();
+        List<AlertPage.Item> expected =
+            all.stream().filter(it -> filter.matches(it.record())).toList();
         assertThat(other.readAll(filter, 0, 500)).isEqualTo(expected);
         assertThat(reopened.newest(filter, Long.MAX_VALUE, 9999).items()).hasSameSizeAs(expected);
       }
@@ -151,25 +162,46 @@ class RestorePlannerTest {
   void historyShadowsAndEvidenceSurviveAClusterWithOtherVersionsAndColumns() {
     String shadow = Shadow.nameOf("each");
     String each = TestLog.SCRIPT.rules().get(0).text();
-    original.apply(new Command.PutStream(Script.parseStream("CREATE STREAM calls (caller TEXT, cell TEXT NULL)"), 1));
-    other.apply(new Command.PutStream(Script.parseStream("CREATE STREAM calls (caller TEXT, plan TEXT NULL, cell TEXT NULL)"), 1));
+    original.apply(
+        new Command.PutStream(
+            Script.parseStream("CREATE STREAM calls (caller TEXT, cell TEXT NULL)"), 1));
+    other.apply(
+        new Command.PutStream(
+            Script.parseStream("CREATE STREAM calls (caller TEXT, plan TEXT NULL, cell TEXT NULL)"),
+            1));
     put(original, "each", each.replace(">= 2", ">= 5"));
     put(original, "each", each.replace(">= 2", ">= 6"));
     put(original, shadow, Shadow.of(TestLog.SCRIPT.rules().get(0)).text());
     put(other, "each", each.replace(">= 2", ">= 5"));
     put(other, "each", each.replace(">= 2", ">= 9"));
-    Event call = new Event(TAKEN_MS + 9, "s0", List.of(new Value.Text("+1"), new Value.Text("tower")));
-    original.apply(alert(shadow, "+1", TAKEN_MS + 9),
-        new Command.Alert(false, "each", 3, "calls", "laid out", TAKEN_MS + 9, 1, 0, 0, List.of(), List.of(new Command.Exhibit(0, call))));
+    Event call =
+        new Event(TAKEN_MS + 9, "s0", List.of(new Value.Text("+1"), new Value.Text("tower")));
+    original.apply(
+        alert(shadow, "+1", TAKEN_MS + 9),
+        new Command.Alert(
+            false,
+            "each",
+            3,
+            "calls",
+            "laid out",
+            TAKEN_MS + 9,
+            1,
+            0,
+            0,
+            List.of(),
+            List.of(new Command.Exhibit(0, call))));
     restore(other, backUp(store));
 
     AlertPage.Item item = other.readAll(new AlertFilter(null, "laid out", 0, NOW_MS), 0, 9).get(0);
     Command.Alert restored = (Command.Alert) item.record();
-    assertThat(restored.evidence().get(0).event().values()).containsExactly(call.value(0), Value.ABSENT, call.value(1));
+    assertThat(restored.evidence().get(0).event().values())
+        .containsExactly(call.value(0), Value.ABSENT, call.value(1));
     assertThat(other.state.ruleOf(item.offset(), restored).orElseThrow().text()).contains(">= 6");
     assertThat(other.state.rules().get(0).rule().text()).contains(">= 9");
     assertThat(other.state.ruleSet().history().versionsOf(shadow)).hasSize(1);
-    assertThat(other.state.records().of(true).read(AlertFilter.ALL, 0, 9).items()).map(it -> it.record().rule()).containsExactly(shadow);
+    assertThat(other.state.records().of(true).read(AlertFilter.ALL, 0, 9).items())
+        .map(it -> it.record().rule())
+        .containsExactly(shadow);
   }
 
   private static void put(TestLog log, String name, String text) {
@@ -179,8 +211,15 @@ class RestorePlannerTest {
 
   private static void edit(TestLog log, long id, CaseEdit.Builder edit) {
     long call = log.state.appliedIndex();
-    log.apply(new Command.Envelope(CommandBody.newBuilder().setEditCase(EditCase.newBuilder().setId(id)
-        .setEdit(edit.setAtMs(TAKEN_MS).setCall(call)).setAudit(AuditRecord.newBuilder().setAtMs(TAKEN_MS).setSerial(call))).build()));
+    log.apply(
+        new Command.Envelope(
+            CommandBody.newBuilder()
+                .setEditCase(
+                    EditCase.newBuilder()
+                        .setId(id)
+                        .setEdit(edit.setAtMs(TAKEN_MS).setCall(call))
+                        .setAudit(AuditRecord.newBuilder().setAtMs(TAKEN_MS).setSerial(call)))
+                .build()));
   }
 
   private static List<BackupPiece> backUp(KeyValueStore store) {
@@ -204,7 +243,10 @@ class RestorePlannerTest {
   }
 
   private static List<String> idsIn(TestLog log) {
-    return log.readAll(new AlertFilter(null, null, 0, NOW_MS), 0, 500).stream().map(it -> ((Command.Alert) it.record()).id()).sorted().toList();
+    return log.readAll(new AlertFilter(null, null, 0, NOW_MS), 0, 500).stream()
+        .map(it -> ((Command.Alert) it.record()).id())
+        .sorted()
+        .toList();
   }
 
   private static void assertEveryCaseNamesItsRecords(TestLog log, int alerts) {
@@ -212,8 +254,15 @@ class RestorePlannerTest {
     List<Case> cases = rows.from(0, Integer.MAX_VALUE);
     assertThat(cases.stream().mapToLong(CaseRows::alertCount).sum()).isEqualTo(alerts);
     for (Case one : cases) {
-      assertThat(rows.alerts(one.getId(), Long.MAX_VALUE, Integer.MAX_VALUE)).hasSize((int) CaseRows.alertCount(one))
-          .allMatch(filed -> log.state.records().find(filed.getOffset()).orElseThrow().equals(alert("each", one.getKey(), filed.getEndMs())));
+      assertThat(rows.alerts(one.getId(), Long.MAX_VALUE, Integer.MAX_VALUE))
+          .hasSize((int) CaseRows.alertCount(one))
+          .allMatch(
+              filed ->
+                  log.state
+                      .records()
+                      .find(filed.getOffset())
+                      .orElseThrow()
+                      .equals(alert("each", one.getKey(), filed.getEndMs())));
     }
   }
 }

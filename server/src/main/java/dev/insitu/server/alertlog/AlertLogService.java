@@ -51,7 +51,7 @@ public final class AlertLogService {
   private final CoreThread applyThread;
   private final CoreThread scrubThread;
   private final RocksDbStore store;
-private final AlertLogStateMachine state;
+  private final AlertLogStateMachine state;
   private final AlertLogReplica replica;
   private final AlertProposer proposer;
   private final AlertReader reader;
@@ -133,9 +133,11 @@ private final AlertLogStateMachine state;
   }
 
   /** The state between two entries, which the caller closes. */
-public CompletableFuture<RocksDbStore.Frozen> freeze() { return applyThread.ask(store::freeze); }
+  public CompletableFuture<RocksDbStore.Frozen> freeze() {
+    return applyThread.ask(store::freeze);
+  }
 
-public AlertProposer proposer() {
+  public AlertProposer proposer() {
     return proposer;
   }
 

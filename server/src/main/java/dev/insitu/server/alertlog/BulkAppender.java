@@ -1,23 +1,24 @@
 package dev.insitu.server.alertlog;
 
-import java.util.List;
-import java.util.concurrent.ExecutionException;
-import dev.insitu.protocol.message.Command;
-import java.util.function.IntSupplier;
-import java.util.concurrent.CompletableFuture;
 import dev.insitu.protocol.codec.CommandCodec;
-import dev.insitu.server.runtime.NodeRuntime;
 import dev.insitu.protocol.list.PieceWindow;
-import java.util.concurrent.CompletionException;
-import java.util.function.Supplier;
+import dev.insitu.protocol.message.Command;
+import dev.insitu.server.runtime.NodeRuntime;
 import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 
 /**
- * Appends many entries to the coordinators' log, only as fast as they cause no queue there. It blocks
- * its thread. An entry may be logged twice, or after a later one.
+ * Appends many entries to the coordinators' log, only as fast as they cause no queue there. It
+ * blocks its thread. An entry may be logged twice, or after a later one.
  */
 public final class BulkAppender {
-  public static final String UNCONFIRMED = "the coordinators' log did not confirm the change, which may yet take effect";
+  public static final String UNCONFIRMED =
+      "the coordinators' log did not confirm the change, which may yet take effect";
 
   private static final int ENTRY_BYTES = 16 << 10;
 
@@ -105,6 +106,4 @@ public final class BulkAppender {
     }
     Thread.sleep(RETRY_PAUSE_MS);
   }
-
-
 }

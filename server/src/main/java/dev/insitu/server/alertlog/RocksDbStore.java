@@ -1,8 +1,5 @@
 package dev.insitu.server.alertlog;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.insitu.coordinator.log.KeyValueStore;
@@ -21,7 +18,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -37,12 +36,12 @@ import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
+import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.RocksObject;
 import org.rocksdb.Snapshot;
-import org.rocksdb.ReadOptions;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 import org.slf4j.Logger;
@@ -80,7 +79,7 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
   private final FileScrubber scrubber = new FileScrubber(this::tableFiles, this::checkLiveFile);
   private final CompletableFuture<IOException> failed = new CompletableFuture<>();
   private final Set<Frozen> frozen = ConcurrentHashMap.newKeySet();
-private @Nullable RocksDB db;
+  private @Nullable RocksDB db;
 
   /** Opens the store in a folder of its own, with what it held before or empty. */
   public RocksDbStore(Path folder, boolean keepContents) throws IOException {
@@ -187,44 +186,64 @@ private @Nullable RocksDB db;
         });
   }
 
-/** The tables as they are now, whatever is written later. */
-public Frozen freeze() {
- return use(db -> { Frozen view = new Frozen(db.getSnapshot()); frozen.add(view); return view; });
-}
+  /** The tables as they are now, whatever is written later. */
+  public Frozen freeze() {
+    return use(
+        db -> {
+          Frozen view = new Frozen(db.getSnapshot());
+          frozen.add(view);
+          return view;
+        });
+  }
 
-/** It can be read until it is closed, or the store's contents are replaced. */
-public final class Frozen implements KeyValueStore, AutoCloseable {
- private final Snapshot snapshot;
+  /** It can be read until it is closed, or the store's contents are replaced. */
+  public final class Frozen implements KeyValueStore, AutoCloseable {
+    private final Snapshot snapshot;
 
- private Frozen(Snapshot snapshot) { this.snapshot = snapshot; }
+    private Frozen(Snapshot snapshot) {
+      this.snapshot = snapshot;
+    }
 
- @Override
- public byte @Nullable [] get(Table table, byte[] key) {
-   return use(db -> { try (ReadOptions then = new ReadOptions()) { return db.get(handle(table), then.setSnapshot(held()), key); } });
- }
+    @Override
+    public byte @Nullable [] get(Table table, byte[] key) {
+      return use(
+          db -> {
+            try (ReadOptions then = new ReadOptions()) {
+              return db.get(handle(table), then.setSnapshot(held()), key);
+            }
+          });
+    }
 
- @Override
- public void scan(Table table, byte[] from, byte[] until, BiPredicate<byte[], byte[]> visitor) {
-   use(db -> RocksDbFiles.scan(db, held(), handle(table), from, until, visitor));
- }
+    @Override
+    public void scan(Table table, byte[] from, byte[] until, BiPredicate<byte[], byte[]> visitor) {
+      use(db -> RocksDbFiles.scan(db, held(), handle(table), from, until, visitor));
+    }
 
- @Override
- public void write(Batch batch) { throw new UnsupportedOperationException(); }
+    @Override
+    public void write(Batch batch) {
+      throw new UnsupportedOperationException();
+    }
 
- private Snapshot held() throws IOException {
-   if (!frozen.contains(this)) { throw new IOException("this view of the alert store is closed"); }
-   return snapshot;
- }
+    private Snapshot held() throws IOException {
+      if (!frozen.contains(this)) {
+        throw new IOException("this view of the alert store is closed");
+      }
+      return snapshot;
+    }
 
- /** No thread may be reading it. */
- @Override
- public void close() {
-   lock.readLock().lock();
-   try {
-     if (frozen.remove(this)) { Objects.requireNonNull(db).releaseSnapshot(snapshot); }
-   } finally { lock.readLock().unlock(); }
- }
-}
+    /** No thread may be reading it. */
+    @Override
+    public void close() {
+      lock.readLock().lock();
+      try {
+        if (frozen.remove(this)) {
+          Objects.requireNonNull(db).releaseSnapshot(snapshot);
+        }
+      } finally {
+        lock.readLock().unlock();
+      }
+    }
+  }
 
   /**
    * Fills an empty folder with a snapshot, mostly of hard links. Writes go on meanwhile, and it has
@@ -375,7 +394,7 @@ public final class Frozen implements KeyValueStore, AutoCloseable {
   }
 
   private void closeDatabase() {
-frozen.forEach(Frozen::close);
+    frozen.forEach(Frozen::close);
     handles.forEach(ColumnFamilyHandle::close);
     handles.clear();
     if (db != null) {

@@ -1,42 +1,40 @@
 package dev.insitu.server.backup;
 
-import dev.insitu.server.alertlog.BulkAppender;
-import dev.insitu.coordinator.backup.RestorePlanner;
-import dev.insitu.coordinator.backup.BackupPieces;
 import dev.insitu.api.backup.BackupWriter;
-import dev.insitu.api.routes.BackupsApi;
-
-import org.jspecify.annotations.Nullable;
-import dev.insitu.protocol.proto.BackupPiece;
-import java.time.Instant;
-import dev.insitu.server.audit.AuditService;
-import java.util.concurrent.TimeUnit;
-import dev.insitu.api.routes.SideThreads;
-import java.util.NoSuchElementException;
-import dev.insitu.rules.RuleException;
-import java.util.Map;
-import dev.insitu.api.http.Problem;
-import dev.insitu.host.config.Caller;
-import dev.insitu.api.http.HttpLimits;
-import dev.insitu.protocol.proto.BackupHead;
-import java.util.concurrent.Executor;
-import dev.insitu.api.routes.Act;
-import java.util.function.Supplier;
-import dev.insitu.protocol.codec.WireException;
-import dev.insitu.protocol.cluster.FeatureLevel;
-import dev.insitu.host.Build;
-import dev.insitu.server.alertlog.AlertLogService;
-import dev.insitu.server.runtime.NodeRuntime;
-import dev.insitu.protocol.proto.ListComparison;
-import dev.insitu.server.alertlog.RocksDbStore;
-import dev.insitu.protocol.clock.Time;
 import dev.insitu.api.http.FeatureGate;
-import dev.insitu.protocol.codec.UnknownFormatException;
+import dev.insitu.api.http.HttpLimits;
+import dev.insitu.api.http.Problem;
+import dev.insitu.api.routes.Act;
+import dev.insitu.api.routes.BackupsApi;
+import dev.insitu.api.routes.SideThreads;
+import dev.insitu.coordinator.backup.BackupPieces;
+import dev.insitu.coordinator.backup.RestorePlanner;
+import dev.insitu.host.Build;
+import dev.insitu.host.config.Caller;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.FeatureLevel;
+import dev.insitu.protocol.codec.WireException;
+import dev.insitu.protocol.proto.BackupHead;
+import dev.insitu.protocol.proto.BackupPiece;
+import dev.insitu.protocol.proto.ListComparison;
+import dev.insitu.rules.RuleException;
+import dev.insitu.server.alertlog.AlertLogService;
+import dev.insitu.server.alertlog.BulkAppender;
+import dev.insitu.server.alertlog.RocksDbStore;
+import dev.insitu.server.audit.AuditService;
+import dev.insitu.server.runtime.NodeRuntime;
+import java.time.Instant;
+import java.util.Map;
+import java.util.NoSuchElementException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
-import java.util.concurrent.Semaphore;
 /** Backups and restores each have one thread, so neither takes more than a core from the alerts. */
 public final class BackupService implements BackupsApi {
   /** Each keeps the store from dropping what has been overwritten since it began. */
@@ -67,24 +65,36 @@ public final class BackupService implements BackupsApi {
   }
 
   @Override
-  public CompletableFuture<Map<RestorePlanner.Outcome, Long>> restore(BackupHead head, BackupPiece piece, Caller by) {
-    return whenReady(FeatureLevel.V10, "restores").thenApplyAsync(nowMs -> {
-      RestorePlanner planner = plan(head, piece, nowMs);
-      Act act = new Act(by, Act.Kind.CLUSTER, "", "restore", "the backup of " + Instant.ofEpochMilli(head.getTakenMs()));
-      try {
-        BulkAppender appender = new BulkAppender(runtime);
-        appender.addAll(piece.hasHead() ? audit.recorded(planner.commands(), act) : planner.commands());
-        appender.drain();
-      } catch (InterruptedException stopped) {
-        throw Problem.unavailable("this node is stopping");
-      }
-      return planner.outcomes();
-    }, restorer);
+  public CompletableFuture<Map<RestorePlanner.Outcome, Long>> restore(
+      BackupHead head, BackupPiece piece, Caller by) {
+    return whenReady(FeatureLevel.V10, "restores")
+        .thenApplyAsync(
+            nowMs -> {
+              RestorePlanner planner = plan(head, piece, nowMs);
+              Act act =
+                  new Act(
+                      by,
+                      Act.Kind.CLUSTER,
+                      "",
+                      "restore",
+                      "the backup of " + Instant.ofEpochMilli(head.getTakenMs()));
+              try {
+                BulkAppender appender = new BulkAppender(runtime);
+                appender.addAll(
+                    piece.hasHead() ? audit.recorded(planner.commands(), act) : planner.commands());
+                appender.drain();
+              } catch (InterruptedException stopped) {
+                throw Problem.unavailable("this node is stopping");
+              }
+              return planner.outcomes();
+            },
+            restorer);
   }
 
   private RestorePlanner plan(BackupHead head, BackupPiece piece, long nowMs) {
     try {
-      FeatureGate.require(log.state().catalog(), FeatureLevel.of(head.getLevel()), "this backup's contents");
+      FeatureGate.require(
+          log.state().catalog(), FeatureLevel.of(head.getLevel()), "this backup's contents");
       RestorePlanner planner = new RestorePlanner(log.state(), head);
       planner.plan(piece, nowMs);
       return planner;
@@ -94,8 +104,10 @@ public final class BackupService implements BackupsApi {
   }
 
   @Override
-  public CompletableFuture<RestorePlanner.ListStanding> compare(BackupHead head, ListComparison list) {
-    return whenReady(FeatureLevel.V10, "restores").thenApplyAsync(nowMs -> new RestorePlanner(log.state(), head).standingOf(list), restorer);
+  public CompletableFuture<RestorePlanner.ListStanding> compare(
+      BackupHead head, ListComparison list) {
+    return whenReady(FeatureLevel.V10, "restores")
+        .thenApplyAsync(nowMs -> new RestorePlanner(log.state(), head).standingOf(list), restorer);
   }
 
   /**
@@ -103,15 +115,18 @@ public final class BackupService implements BackupsApi {
    * log has only the rules of its files, and does not know what it has lost.
    */
   private CompletableFuture<Long> whenReady(FeatureLevel level, String feature) {
-    return runtime.askUpToDate(log.state()::catalog).thenApply(catalog -> {
-      FeatureGate.require(catalog, level, feature);
-      if (!runtime.clock().isSet()) {
-        throw Problem.unavailable("this node does not know the time yet");
-      } else if (log.state().lastHeardMs() == Time.MIN_TIME) {
-        throw Problem.unavailable("the coordinators have yet to hear a site");
-      }
-      return runtime.nowMs();
-    });
+    return runtime
+        .askUpToDate(log.state()::catalog)
+        .thenApply(
+            catalog -> {
+              FeatureGate.require(catalog, level, feature);
+              if (!runtime.clock().isSet()) {
+                throw Problem.unavailable("this node does not know the time yet");
+              } else if (log.state().lastHeardMs() == Time.MIN_TIME) {
+                throw Problem.unavailable("the coordinators have yet to hear a site");
+              }
+              return runtime.nowMs();
+            });
   }
 
   /** One backup, which is read only as fast as its client takes it. */
@@ -127,7 +142,8 @@ public final class BackupService implements BackupsApi {
       this.store = store;
       if (!room.tryAcquire()) {
         store.close();
-        throw Problem.overloaded("this coordinator is serving " + MOST_BACKUPS + " backups already");
+        throw Problem.overloaded(
+            "this coordinator is serving " + MOST_BACKUPS + " backups already");
       }
       endIfAbandoned();
     }
@@ -138,12 +154,15 @@ public final class BackupService implements BackupsApi {
       if (ended.get()) {
         return CompletableFuture.failedFuture(new NoSuchElementException());
       }
-      return CompletableFuture.supplyAsync(this::nextPart, reader).whenComplete((part, failure) -> {
-        if (failure != null) {
-          LoggerFactory.getLogger(BackupService.class).warn("A backup was cut short", failure);
-          end();
-        }
-      });
+      return CompletableFuture.supplyAsync(this::nextPart, reader)
+          .whenComplete(
+              (part, failure) -> {
+                if (failure != null) {
+                  LoggerFactory.getLogger(BackupService.class)
+                      .warn("A backup was cut short", failure);
+                  end();
+                }
+              });
     }
 
     private byte[] nextPart() {
@@ -159,7 +178,8 @@ public final class BackupService implements BackupsApi {
       if (runtime.monotonicMs() - askedMs > ABANDONED_MS) {
         end();
       } else if (!ended.get()) {
-        CompletableFuture.delayedExecutor(5, TimeUnit.SECONDS, reader).execute(this::endIfAbandoned);
+        CompletableFuture.delayedExecutor(5, TimeUnit.SECONDS, reader)
+            .execute(this::endIfAbandoned);
       }
     }
 

@@ -1,8 +1,5 @@
 package dev.insitu.server.coordinator;
 
-import dev.insitu.server.backup.BackupService;
-import dev.insitu.api.routes.BackupsApi;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.insitu.api.console.Explanation;
@@ -14,6 +11,7 @@ import dev.insitu.api.http.Problem;
 import dev.insitu.api.routes.Api;
 import dev.insitu.api.routes.AuditApi;
 import dev.insitu.api.routes.BacktestsApi;
+import dev.insitu.api.routes.BackupsApi;
 import dev.insitu.api.routes.CasesApi;
 import dev.insitu.api.routes.CoordinatorApi;
 import dev.insitu.api.routes.CoordinatorApi.Asked;
@@ -64,6 +62,7 @@ import dev.insitu.rules.Severity;
 import dev.insitu.rules.Shadow;
 import dev.insitu.server.alertlog.AlertLogService;
 import dev.insitu.server.audit.AuditService;
+import dev.insitu.server.backup.BackupService;
 import dev.insitu.server.cases.CaseService;
 import dev.insitu.server.list.ListService;
 import dev.insitu.server.runtime.CoreThread;
@@ -103,7 +102,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   private final AlertLogService logService;
   private final RuleChanges ruleChanges;
   private final ListService lists;
-private final BackupService backups;
+  private final BackupService backups;
   private final CaseService cases;
   private final AuditService audit;
   private final OverviewCollector overviews;
@@ -150,7 +149,7 @@ private final BackupService backups;
     audit = new AuditService(runtime, logService.state());
     ruleChanges = new RuleChanges(runtime, this::alertLog, audit);
     lists = new ListService(runtime, this::alertLog, audit);
-backups = new BackupService(runtime, logService, audit);
+    backups = new BackupService(runtime, logService, audit);
     cases = new CaseService(runtime, logService.state(), audit);
     CostMonitor costs =
         new CostMonitor(runtime.config().name(), runtime.metrics().registry(), LOG::warn);
@@ -500,12 +499,16 @@ backups = new BackupService(runtime, logService, audit);
   }
 
   @Override
-public BackupsApi backups() { return backups; }
+  public BackupsApi backups() {
+    return backups;
+  }
 
-@Override
-public boolean isRestored(long offset) { return logService.state().records().isRestored(offset); }
+  @Override
+  public boolean isRestored(long offset) {
+    return logService.state().records().isRestored(offset);
+  }
 
-@Override
+  @Override
   public ListsApi lists() {
     return lists;
   }
@@ -690,7 +693,8 @@ public boolean isRestored(long offset) { return logService.state().records().isR
   }
 
   @Override
-  public CompletableFuture<Rule> ruleOf(long offset, Command.Alert alert) { return completedFuture(logService.state().ruleOf(offset, alert))
+  public CompletableFuture<Rule> ruleOf(long offset, Command.Alert alert) {
+    return completedFuture(logService.state().ruleOf(offset, alert))
         .thenApply(
             rule ->
                 rule.orElseThrow(() -> Problem.notFound("the alert's rule is no longer known")));

@@ -1,8 +1,5 @@
 package dev.insitu.server.list;
 
-import dev.insitu.server.alertlog.BulkAppender;
-
-
 import dev.insitu.api.http.FeatureGate;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.routes.Act;
@@ -22,6 +19,7 @@ import dev.insitu.protocol.proto.ListEntry;
 import dev.insitu.protocol.proto.ListHead;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
+import dev.insitu.server.alertlog.BulkAppender;
 import dev.insitu.server.audit.AuditService;
 import dev.insitu.server.runtime.NodeRuntime;
 import io.netty.util.concurrent.DefaultThreadFactory;

@@ -1,7 +1,5 @@
 package dev.insitu.server.list;
 
-import dev.insitu.server.alertlog.BulkAppender;
-
 import com.google.protobuf.ByteString;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.routes.Act;
@@ -9,26 +7,20 @@ import dev.insitu.coordinator.list.ListHandler;
 import dev.insitu.coordinator.list.ListRows;
 import dev.insitu.host.config.Caller;
 import dev.insitu.ingest.ListFile;
-import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.list.Change;
 import dev.insitu.protocol.list.Changes;
 import dev.insitu.protocol.list.ListCommands;
-import dev.insitu.protocol.list.PieceWindow;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.proto.ListHead;
+import dev.insitu.server.alertlog.BulkAppender;
 import dev.insitu.server.audit.AuditService;
 import dev.insitu.server.runtime.NodeRuntime;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +42,7 @@ final class ListUpload {
   ListUpload(NodeRuntime runtime, ListHandler lists, Path folder, String list, AuditService audit) {
     this.audit = audit;
     this.runtime = runtime;
-appender = new BulkAppender(runtime);
+    appender = new BulkAppender(runtime);
     this.lists = lists;
     this.folder = folder;
     this.list = list;
@@ -95,7 +87,7 @@ appender = new BulkAppender(runtime);
       entry.add(ListCommands.stage(list, run, number++, ByteString.copyFrom(piece)));
       piece = pieces.get();
       if (entry.size() == PIECES_AN_ENTRY || piece == null) {
-        
+
         requireOwn(lists.head(list));
         appender.add(entry);
         entry.clear();
@@ -105,10 +97,10 @@ appender = new BulkAppender(runtime);
 
   /** Logs an entry after all earlier ones, and gives the list as it then is. */
   private ListHead confirm(List<Command> entry) throws InterruptedException {
-appender.drain();
-appender.add(entry);
-return appender.askAfterwards(() -> lists.rows(list).head());
-}
+    appender.drain();
+    appender.add(entry);
+    return appender.askAfterwards(() -> lists.rows(list).head());
+  }
 
   private void requireOwn(ListHead head) {
     if (head.getUpload() != id) {

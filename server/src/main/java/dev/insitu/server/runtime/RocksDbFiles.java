@@ -1,13 +1,12 @@
 package dev.insitu.server.runtime;
 
-import org.jspecify.annotations.Nullable;
-
 import dev.insitu.host.Folders;
 import dev.insitu.replication.disk.DamagedFileException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
@@ -38,11 +37,21 @@ public final class RocksDbFiles {
       byte[] from,
       byte[] until,
       BiPredicate<byte[], byte[]> visitor)
-      throws RocksDBException { return scan(db, null, table, from, until, visitor); }
+      throws RocksDBException {
+    return scan(db, null, table, from, until, visitor);
+  }
 
-/** The same as of a snapshot, or without one of now. */
-public static boolean scan(RocksDB db, @Nullable Snapshot snapshot, ColumnFamilyHandle table, byte[] from, byte[] until, BiPredicate<byte[], byte[]> visitor) throws RocksDBException {
- try (Slice bound = new Slice(until); ReadOptions bounded = new ReadOptions().setSnapshot(snapshot).setIterateUpperBound(bound);
+  /** The same as of a snapshot, or without one of now. */
+  public static boolean scan(
+      RocksDB db,
+      @Nullable Snapshot snapshot,
+      ColumnFamilyHandle table,
+      byte[] from,
+      byte[] until,
+      BiPredicate<byte[], byte[]> visitor)
+      throws RocksDBException {
+    try (Slice bound = new Slice(until);
+        ReadOptions bounded = new ReadOptions().setSnapshot(snapshot).setIterateUpperBound(bound);
         RocksIterator rows = db.newIterator(table, bounded)) {
       rows.seek(from);
       while (rows.isValid() && visitor.test(rows.key(), rows.value())) {
