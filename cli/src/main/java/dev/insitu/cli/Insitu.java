@@ -1,5 +1,8 @@
 package dev.insitu.cli;
 
+import dev.insitu.cli.operations.CertsCommand;
+import dev.insitu.cli.operations.LoginCommand;
+import dev.insitu.cli.operations.TokenCommand;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.insitu.cli.alerts.AlertCommand;
@@ -64,7 +67,11 @@ import picocli.CommandLine.ScopeType;
       ReplaceCommand.class,
       SiteCommand.class,
       CoordinatorCommand.class,
-      AuditCommand.class,
+      LoginCommand.class,
+LoginCommand.Logout.class,
+TokenCommand.class,
+AuditCommand.class,
+CertsCommand.class,
       UpgradeCommand.class,
       ForceVoteCommand.class,
       ReferenceCommand.class,

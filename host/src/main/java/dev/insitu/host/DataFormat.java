@@ -117,7 +117,8 @@ public final class DataFormat {
     }
   }
 
-  private static void mark(Path folder, String name, String content) throws IOException {
+  /** Replaces a small file in one step, which outlives a power loss. */
+  public static void mark(Path folder, String name, String content) throws IOException {
     Path draft = Files.createDirectories(folder).resolve(name + ".new");
     Files.writeString(draft, content + "\n", CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
     Files.move(draft, folder.resolve(name), ATOMIC_MOVE);

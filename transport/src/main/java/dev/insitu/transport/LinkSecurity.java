@@ -1,5 +1,6 @@
 package dev.insitu.transport;
 
+import dev.insitu.host.Reloaded;
 import dev.insitu.host.config.AddressBook;
 import dev.insitu.host.config.Authority;
 import dev.insitu.host.config.TlsFiles;
@@ -45,8 +46,11 @@ public final class LinkSecurity {
     System.setProperty("jdk.tls.server.enableSessionTicketExtension", "false");
   }
 
-  private final SslContext dialing;
-  private final SslContext accepting;
+  private record Contexts(SslContext dialing, SslContext accepting) {}
+
+  /** A renewed certificate is shown on new connections, and open ones stay. */
+  private final Reloaded<Contexts> contexts;
+
   private final ReplacedCertificates replaced;
 
   public LinkSecurity(TlsFiles files) throws IOException {
@@ -56,12 +60,16 @@ public final class LinkSecurity {
   /** The function is as {@link AddressBook#certifiedFrom}. */
   public LinkSecurity(TlsFiles files, Function<String, Instant> certifiedFrom) throws IOException {
     replaced = new ReplacedCertificates(certifiedFrom);
+    contexts = CertificateCheck.follow(files, () -> load(files));
+  }
+
+  private static Contexts load(TlsFiles files) throws IOException {
     try {
       PrivateKey secret = readKey(files.key());
       X509Certificate[] chain = readCertificates(files.certificate());
-      dialing = build(SslContextBuilder.forClient().keyManager(secret, chain), files);
-      accepting =
-          build(SslContextBuilder.forServer(secret, chain).clientAuth(ClientAuth.REQUIRE), files);
+      return new Contexts(
+          build(SslContextBuilder.forClient().keyManager(secret, chain), files),
+          build(SslContextBuilder.forServer(secret, chain).clientAuth(ClientAuth.REQUIRE), files));
     } catch (IOException | GeneralSecurityException | IllegalArgumentException unusable) {
       throw new IOException(
           "can't use the certificate %s with the key %s: %s"
@@ -70,15 +78,22 @@ public final class LinkSecurity {
     }
   }
 
+  /** Stops following the files. */
+  public void close() {
+    contexts.close();
+  }
+
   public SslHandler newHandler(Channel channel, boolean dialed) {
-    return withTimeout((dialed ? dialing : accepting).newHandler(channel.alloc()));
+    return withTimeout(
+        (dialed ? contexts.get().dialing() : contexts.get().accepting())
+            .newHandler(channel.alloc()));
   }
 
   /** A dialing end that names a server to the other, unless the name is empty. */
   SslHandler newDialer(Channel channel, String serverName) {
     return serverName.isEmpty()
         ? newHandler(channel, true)
-        : withTimeout(dialing.newHandler(channel.alloc(), serverName, -1));
+        : withTimeout(contexts.get().dialing().newHandler(channel.alloc(), serverName, -1));
   }
 
   /** The server that the dialing end has named, or an empty string. */
@@ -103,13 +118,16 @@ public final class LinkSecurity {
     SSLSession session = channel.pipeline().get(SslHandler.class).engine().getSession();
     X509Certificate certificate = (X509Certificate) session.getPeerCertificates()[0];
     String name = nameIn(certificate);
-    Instant date =
-        Authority.dateOf(
-            certificate.getNotBefore().toInstant(), certificate.getNotAfter().toInstant());
-    if (!replaced.admit(name, date, channel)) {
+
+    if (!replaced.admit(name, dateOf(certificate), certificate.getPublicKey(), channel)) {
       throw new SecurityException("it has a certificate of " + name + " that has been replaced");
     }
     return name;
+  }
+
+  static Instant dateOf(X509Certificate certificate) {
+    return Authority.dateOf(
+        certificate.getNotBefore().toInstant(), certificate.getNotAfter().toInstant());
   }
 
   static String nameIn(X509Certificate certificate) throws SSLPeerUnverifiedException {

@@ -177,6 +177,7 @@ public final class Links implements Network, AutoCloseable {
   public void close() {
     thread.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
     resolver.shutdownNow();
+    security.close();
     codecThreads.shutdownNow();
   }
 

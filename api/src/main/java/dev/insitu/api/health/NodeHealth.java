@@ -2,6 +2,7 @@ package dev.insitu.api.health;
 
 import dev.insitu.protocol.message.NodeStatus;
 import java.time.Clock;
+import dev.insitu.transport.CertificateCheck;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -12,7 +13,7 @@ public final class NodeHealth {
   private static final Logger LOG = LoggerFactory.getLogger(NodeHealth.class);
 
   private final String node;
-  private final CertificateCheck certificate;
+  private final Supplier<CertificateCheck> certificate;
   private final Clock wall;
   private final Supplier<Optional<String>> obstacle;
   private final Supplier<Optional<String>> warning;
@@ -26,7 +27,7 @@ public final class NodeHealth {
    */
   public NodeHealth(
       String node,
-      CertificateCheck certificate,
+      Supplier<CertificateCheck> certificate,
       Clock wall,
       Supplier<Optional<String>> obstacle,
       Supplier<Optional<String>> warning) {
@@ -44,7 +45,7 @@ public final class NodeHealth {
    * is not ready, the certificate is the likely cause.
    */
   public Optional<String> whyNotReady() {
-    return obstacle.get().map(reason -> certificate.problem(wall.instant()).orElse(reason));
+    return obstacle.get().map(reason -> certificate.get().problem(wall.instant()).orElse(reason));
   }
 
   /** For the core thread. */
@@ -56,7 +57,7 @@ public final class NodeHealth {
                 new NodeStatus(
                     node,
                     NodeStatus.State.READY,
-                    certificate.problem(wall.instant()).or(warning).orElse("")));
+                    certificate.get().problem(wall.instant()).or(warning).orElse("")));
   }
 
   /** For the core thread, now and then. */

@@ -1,5 +1,6 @@
 package dev.insitu.api.http;
 
+import dev.insitu.host.Reloaded;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.insitu.host.Timers;
@@ -37,7 +38,7 @@ public final class HttpServer implements AutoCloseable {
   private final EventLoopGroup thread;
   private final ServerState state;
   private final InetSocketAddress address;
-  private final @Nullable SslContext tls;
+  private final @Nullable Reloaded<SslContext> tls;
 
   /** Where a server listens, and for whom. Port 0 picks a free one. */
   public record Settings(
@@ -50,7 +51,7 @@ public final class HttpServer implements AutoCloseable {
   public HttpServer(
       Settings settings, List<Route> routes, LongSupplier monotonicMs, PrometheusRegistry metrics)
       throws IOException {
-    tls = settings.https().isPresent() ? Https.load(settings.https().get()) : null;
+    tls = settings.https().isPresent() ? Https.follow(settings.https().get()) : null;
     Router router = new Router(routes, settings.tokens());
     thread =
         new MultiThreadIoEventLoopGroup(
@@ -92,7 +93,7 @@ public final class HttpServer implements AutoCloseable {
   private void accept(Channel channel) {
     state.connections.add(channel);
     if (tls != null) {
-      channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+      channel.pipeline().addLast(tls.get().newHandler(channel.alloc()));
     }
     RequestDecoder decoder = new RequestDecoder();
     channel
@@ -110,6 +111,7 @@ public final class HttpServer implements AutoCloseable {
 
   @Override
   public void close() {
+if (tls != null) { tls.close(); }
     thread.shutdownGracefully(0, 1000, MILLISECONDS).awaitUninterruptibly();
   }
 }

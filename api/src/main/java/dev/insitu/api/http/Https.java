@@ -1,5 +1,8 @@
 package dev.insitu.api.http;
 
+import dev.insitu.transport.CertificateCheck;
+import java.util.List;
+import dev.insitu.host.Reloaded;
 import dev.insitu.host.config.HttpsFiles;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -10,7 +13,12 @@ import javax.net.ssl.SSLException;
 final class Https {
   private Https() {}
 
-  static SslContext load(HttpsFiles files) throws IOException {
+  /** New connections get a renewed certificate. */
+static Reloaded<SslContext> follow(HttpsFiles files) throws IOException {
+ return new Reloaded<>(List.of(files.certificate(), files.key()), () -> load(files), () -> CertificateCheck.requirePair(files.certificate(), files.key()));
+}
+
+private static SslContext load(HttpsFiles files) throws IOException {
     try {
       return SslContextBuilder.forServer(files.certificate().toFile(), files.key().toFile())
           .protocols("TLSv1.3", "TLSv1.2")

@@ -98,6 +98,8 @@ public interface CoordinatorApi extends NodeApi {
 
   AuditApi audit();
 
+TokensApi tokens();
+
   BacktestsApi backtests();
 
   /** Refuses a rule that names a site which the cluster lacks. */

@@ -526,6 +526,79 @@ paths:
           description: What this coordinator heard within two seconds. It need not be ready itself.
           content: {application/json: {schema: {$ref: "#/components/schemas/Nodes"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/me:
+    get:
+      summary: Who the caller is, and what it may do
+      tags: [coordinator]
+      security: [{token: []}]
+      responses:
+        "200":
+          description: The name that the audit trail will show.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [user, rights]
+                properties: {user: {type: string}, rights: {type: array, items: {type: string}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/sign-in:
+    get:
+      summary: Where to sign in by OpenID Connect, or 404 if there is no provider
+      tags: [coordinator]
+      security: []
+      responses:
+        "200":
+          description: What the authorization code flow needs. Its ID token then serves as the bearer token.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [issuer, client_id, scope, authorization_endpoint, token_endpoint]
+                properties:
+                  issuer: {type: string}
+                  client_id: {type: string}
+                  scope: {type: string}
+                  authorization_endpoint: {type: string}
+                  token_endpoint: {type: string}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/tokens:
+    get:
+      summary: All tokens, with those of the deployment file and those that were revoked
+      tags: [coordinator]
+      security: [{token: [administer]}]
+      responses:
+        "200": {$ref: "#/components/responses/Tokens"}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      summary: Adds a token for a user
+      tags: [coordinator]
+      security: [{token: [administer]}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [user, role]
+              properties:
+                user: {type: string}
+                role: {enum: [ingest, metrics, read, cases, rules, administer]}
+                site: {type: string, description: Only this site's members take the token.}
+                sha256: {type: string, description: "The digest of a secret that the client has drawn, which should begin with insitu-. It makes the call safe to repeat."}
+      responses:
+        "200":
+          description: The token. Its secret is shown this once, unless the client has drawn it.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/tokens/{name}:
+    delete:
+      summary: Revokes the token with this id, or all of this user's, for good
+      tags: [coordinator]
+      security: [{token: [administer]}]
+      parameters: [{$ref: "#/components/parameters/name"}]
+      responses:
+        "200": {$ref: "#/components/responses/Tokens"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/audit:
     get:
       summary: Who changed what, and who investigated which key, newest first
@@ -639,6 +712,14 @@ components:
     Stream:
       description: The stream as it now is.
       content: {application/json: {schema: {$ref: "#/components/schemas/Stream"}}}
+    Tokens:
+      description: No secret is among these.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [tokens]
+            properties: {tokens: {type: array, items: {$ref: "#/components/schemas/Token"}}}
     Deletion:
       description: The rule answers for no window that ends from effective_at on.
       content:
@@ -665,6 +746,17 @@ components:
               hint: {type: string}
               current: {type: string}
   schemas:
+    Token:
+      type: object
+      required: [id, user, role]
+      properties:
+        id: {type: string}
+        user: {type: string}
+        role: {type: string}
+        site: {type: string}
+        added_at: {type: integer, description: A token of the deployment file has none.}
+        revoked_at: {type: integer}
+        token: {type: string}
     Backtest:
       type: object
       required: [id, rule, status, percent, elapsed_ms, since, until, as_of]

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.insitu.host.config.Authority;
 import dev.insitu.host.config.TlsFiles;
 import dev.insitu.protocol.message.NodeStatus;
+import dev.insitu.transport.CertificateCheck;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Clock;
@@ -41,11 +42,11 @@ class CertificateCheckTest {
     Clock late = Clock.fixed(check.expiry().plusSeconds(1), ZoneOffset.UTC);
 
     NodeStatus serving =
-        new NodeHealth("a", check, late, Optional::empty, Optional::empty).status();
+        new NodeHealth("a", () -> check, late, Optional::empty, Optional::empty).status();
     assertThat(serving.state()).isEqualTo(NodeStatus.State.READY);
     assertThat(serving.detail()).contains("a.pem expired");
 
-    NodeHealth alone = new NodeHealth("a", check, late, () -> Optional.of("slow"), Optional::empty);
+    NodeHealth alone = new NodeHealth("a", () -> check, late, () -> Optional.of("slow"), Optional::empty);
     assertThat(alone.whyNotReady().orElse("")).contains("a.pem expired");
   }
 }

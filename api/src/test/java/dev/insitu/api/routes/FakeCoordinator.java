@@ -187,7 +187,10 @@ public class FakeCoordinator extends FakeNode implements CoordinatorApi {
   }
 
   @Override
-  public AuditApi audit() {
+  public TokensApi tokens() { return new FakeTokens(); }
+
+@Override
+public AuditApi audit() {
     return new FakeAudit();
   }
 

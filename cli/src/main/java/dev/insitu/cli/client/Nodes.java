@@ -1,5 +1,6 @@
 package dev.insitu.cli.client;
 
+import java.io.UncheckedIOException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -65,12 +66,19 @@ public final class Nodes {
     }
   }
 
-  private final List<String> urls;
-  private final String token;
+  /** Gives the token to show now. */
+interface Bearer { String token() throws IOException; }
+
+private final List<String> urls;
+  private final Bearer token;
   private final HttpClient http;
   private int preferred;
 
   public Nodes(List<String> urls, String token, @Nullable Path authority) throws IOException {
+this(urls, () -> token, authority);
+}
+
+Nodes(List<String> urls, Bearer token, @Nullable Path authority) throws IOException {
     this.urls = urls.stream().map(url -> url.replaceFirst("/$", "")).toList();
     this.token = token;
     HttpClient.Builder client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
@@ -145,9 +153,7 @@ public final class Nodes {
   }
 
   private HttpRequest.Builder request(String url, String path) {
-    return HttpRequest.newBuilder(URI.create(url + path))
-        .timeout(CALL_LIMIT)
-        .header("Authorization", "Bearer " + token);
+    try { return HttpRequest.newBuilder(URI.create(url + path)).timeout(CALL_LIMIT).header("Authorization", "Bearer " + token.token()); } catch (IOException failure) { throw new UncheckedIOException("the sign-in can't be renewed: " + failure.getMessage(), failure); }
   }
 
   public void preferNext() {

@@ -1,8 +1,11 @@
 package dev.insitu.cli.client;
 
+import java.net.URI;
 import dev.insitu.lab.cluster.LocalCluster;
 import dev.insitu.lab.cluster.LocalNode;
 import java.io.IOException;
+import com.nimbusds.oauth2.sdk.AuthorizationGrant;
+
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -130,7 +133,29 @@ public final class Target {
       }
       return new Nodes(members, cluster.token(), authority);
     }
-    if (urls().isEmpty()) {
+    List<String> urls = checkedUrls();
+ String given = tokenFile != null ? Files.readString(tokenFile) : environment.get("INSITU_TOKEN");
+ return given == null ? signedIn() : new Nodes(urls, given.strip(), authority);
+ }
+
+ /** The nodes given, for a call that needs no token. */
+ public Nodes anonymous() throws IOException { return new Nodes(checkedUrls(), "", authority); }
+
+ /** Begins a session with what the provider has granted, and gives the nodes as its user calls them. */
+ public Nodes signIn(URI tokenEndpoint, String clientId, AuthorizationGrant grant) throws IOException {
+   Session.begin(checkedUrls(), environment, tokenEndpoint, clientId, grant);
+   return signedIn();
+ }
+
+ public void signOut() throws IOException { Session.end(checkedUrls(), environment); }
+
+ private Nodes signedIn() throws IOException {
+   Session session = Session.find(checkedUrls(), environment).orElseThrow(() -> new IllegalArgumentException("--url needs a token, in INSITU_TOKEN or --token-file, or else 'insitu login'"));
+   return new Nodes(checkedUrls(), session::token, authority);
+ }
+
+ private List<String> checkedUrls() {
+ if (urls().isEmpty()) {
       throw new IllegalArgumentException("say which cluster is meant, with --dir or --url");
     }
     for (String url : urls()) {
@@ -138,11 +163,6 @@ public final class Target {
         throw new IllegalArgumentException(url + " must begin with http:// or https://");
       }
     }
-    String token =
-        tokenFile != null ? Files.readString(tokenFile) : environment.get("INSITU_TOKEN");
-    if (token == null) {
-      throw new IllegalArgumentException("--url needs a token, in INSITU_TOKEN or --token-file");
-    }
-    return new Nodes(urls(), token.strip(), authority);
+    return urls().stream().map(url -> url.replaceFirst("/$", "")).toList();
   }
 }

@@ -6,16 +6,20 @@ import java.io.StringWriter;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
+import java.security.PublicKey;
 import java.security.SecureRandom;
 import java.security.Signature;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
@@ -24,6 +28,7 @@ import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
+import org.bouncycastle.cert.CertException;
 import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
@@ -33,6 +38,7 @@ import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.bouncycastle.operator.jcajce.JcaContentVerifierProviderBuilder;
 
 /**
  * Issues the certificates of one cluster. They are P-256 and carry nothing optional, because every
@@ -47,6 +53,7 @@ public final class Authority {
 
   private final SecureRandom random = new SecureRandom();
   private final PrivateKey key;
+  private final PublicKey shownKey;
   private final Path certificate;
   private final X500Name issuer;
 
@@ -57,6 +64,7 @@ public final class Authority {
   public Authority(Path certificate) throws IOException {
     KeyPair keys = newKeys();
     this.key = keys.getPrivate();
+    this.shownKey = keys.getPublic();
     this.certificate = certificate;
     this.issuer = ISSUER;
     this.founded = Instant.now().minus(BACKDATING);
@@ -64,7 +72,11 @@ public final class Authority {
     Files.createDirectories(certificate.toAbsolutePath().getParent());
     Files.writeString(
         certificate,
-        sign(ISSUER, keys, Instant.MIN, new Extension(Extension.basicConstraints, true, mayIssue)));
+        sign(
+            ISSUER,
+            keys.getPublic(),
+            Instant.MIN,
+            new Extension(Extension.basicConstraints, true, mayIssue)));
   }
 
   /**
@@ -80,6 +92,7 @@ public final class Authority {
     }
     X509CertificateHolder own = certificateOfKey(keyFile);
     this.issuer = own.getSubject();
+    this.shownKey = keyIn(own);
     this.founded = own.getNotBefore().toInstant();
   }
 
@@ -89,7 +102,7 @@ public final class Authority {
   private X509CertificateHolder certificateOfKey(Path keyFile) throws IOException {
     try (PEMParser parser = new PEMParser(Files.newBufferedReader(certificate))) {
       for (Object next = parser.readObject(); next != null; next = parser.readObject()) {
-        if (next instanceof X509CertificateHolder candidate && isOfKey(candidate)) {
+        if (next instanceof X509CertificateHolder candidate && arePair(key, keyIn(candidate))) {
           return candidate;
         }
       }
@@ -99,21 +112,90 @@ public final class Authority {
             .formatted(keyFile, certificate));
   }
 
-  private boolean isOfKey(X509CertificateHolder candidate) throws IOException {
+  private static PublicKey keyIn(X509CertificateHolder certificate) throws IOException {
+    return new JcaPEMKeyConverter().getPublicKey(certificate.getSubjectPublicKeyInfo());
+  }
+
+  public static boolean arePair(PrivateKey key, PublicKey shown) {
     try {
-      Signature signature = Signature.getInstance(algorithm());
+      Signature signature = Signature.getInstance(algorithmOf(key));
       signature.initSign(key);
       byte[] probe = signature.sign();
-      signature.initVerify(
-          new JcaPEMKeyConverter().getPublicKey(candidate.getSubjectPublicKeyInfo()));
+      signature.initVerify(shown);
       return signature.verify(probe);
     } catch (GeneralSecurityException ofAnotherKind) {
       return false;
     }
   }
 
-  private String algorithm() {
+  private static String algorithmOf(PrivateKey key) {
     return key.getAlgorithm().equals("RSA") ? "SHA256withRSA" : "SHA256withECDSA";
+  }
+
+  /**
+   * Gives each certificate in the file that this authority has signed a new term, with the same key
+   * and names.
+   *
+   * @return when the last of them now ends, unless there is none
+   */
+  Optional<Instant> renew(Path file) throws IOException {
+    StringBuilder renewed = new StringBuilder();
+    Optional<Instant> end = Optional.empty();
+    try (PEMParser parser = new PEMParser(Files.newBufferedReader(file))) {
+      for (Object next = parser.readObject(); next != null; next = parser.readObject()) {
+        if (next instanceof X509CertificateHolder old && hasSigned(old)) {
+          Instant date =
+              dateFrom(
+                  dateOf(old.getNotBefore().toInstant(), old.getNotAfter().toInstant())
+                      .plusSeconds(1));
+          Extension[] extensions =
+              Stream.ofNullable(old.getExtensions())
+                  .flatMap(all -> Stream.of(all.getExtensionOIDs()).map(all::getExtension))
+                  .toArray(Extension[]::new);
+          renewed.append(sign(old.getSubject(), keyIn(old), date, extensions));
+          end = Optional.of(endOf(date));
+        } else {
+          renewed.append(pem(next));
+        }
+      }
+    }
+    if (end.isPresent()) {
+      // The copy has the owner and the permissions of the original.
+      Path draft =
+          Files.copy(
+              file,
+              file.resolveSibling(file.getFileName() + ".new"),
+              StandardCopyOption.COPY_ATTRIBUTES,
+              StandardCopyOption.REPLACE_EXISTING);
+      Files.move(Files.writeString(draft, renewed), file, StandardCopyOption.ATOMIC_MOVE);
+    }
+    return end;
+  }
+
+  /**
+   * Renews its own certificate, unless the operator has brought that. Who trusts the old one needs
+   * no new one until that ends.
+   */
+  void renewItself() throws IOException {
+    if (issuer.equals(ISSUER)) {
+      renew(certificate);
+    }
+  }
+
+  private boolean hasSigned(X509CertificateHolder issued) {
+    try {
+      return issued.isSignatureValid(new JcaContentVerifierProviderBuilder().build(shownKey));
+    } catch (CertException | OperatorCreationException ofAnotherKind) {
+      return false;
+    }
+  }
+
+  private Instant dateFrom(Instant earliest) {
+    return latest(latest(earliest, founded), Instant.now().minus(BACKDATING));
+  }
+
+  private static Instant endOf(Instant date) {
+    return date.plus(BACKDATING).plus(VALIDITY);
   }
 
   void keepKey(Path file) throws IOException {
@@ -138,7 +220,8 @@ public final class Authority {
     Instant earliest = latest(before, replaced).plusSeconds(1);
     write(files.key(), keys.getPrivate());
     Files.writeString(
-        files.certificate(), sign(new X500Name("CN=" + node), keys, earliest, naming(node)));
+        files.certificate(),
+        sign(new X500Name("CN=" + node), keys.getPublic(), earliest, naming(node)));
     return files;
   }
 
@@ -180,7 +263,7 @@ public final class Authority {
     write(files.key(), keys.getPrivate());
     Files.writeString(
         files.certificate(),
-        sign(new X500Name("CN=Insitu node"), keys, Instant.MIN, naming(host), purpose));
+        sign(new X500Name("CN=Insitu node"), keys.getPublic(), Instant.MIN, naming(host), purpose));
   }
 
   private static Extension naming(String name) throws IOException {
@@ -194,24 +277,24 @@ public final class Authority {
   }
 
   private String sign(
-      X500Name subject, KeyPair subjectKeys, Instant earliest, Extension... extensions)
+      X500Name subject, PublicKey subjectKey, Instant earliest, Extension... extensions)
       throws IOException {
-    Instant date = latest(latest(earliest, founded), Instant.now().minus(BACKDATING));
+
     X509v3CertificateBuilder builder =
         new JcaX509v3CertificateBuilder(
             issuer,
             new BigInteger(63, random),
             Date.from(founded),
-            Date.from(date.plus(BACKDATING).plus(VALIDITY)),
+            Date.from(endOf(dateFrom(earliest))),
             subject,
-            subjectKeys.getPublic());
+            subjectKey);
     for (Extension extension : extensions) {
       builder.addExtension(extension);
     }
     try {
-      return pem(builder.build(new JcaContentSignerBuilder(algorithm()).build(key)));
+      return pem(builder.build(new JcaContentSignerBuilder(algorithmOf(key)).build(key)));
     } catch (OperatorCreationException unsupported) {
-      throw new IllegalStateException("this Java can't sign with " + algorithm(), unsupported);
+      throw new IllegalStateException("this Java can't sign with " + algorithmOf(key), unsupported);
     }
   }
 

@@ -5,15 +5,19 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * The other systems that a node takes events from, or gives alerts to.
+ * The other systems that a node takes events from, gives alerts to, or lets people sign in at.
  *
- * <p>Both spare the operator a program that copies events or alerts over HTTP, a gain that was not
- * measured. They are off until a node's file gives their addresses. Turn Kafka on where events are
- * in topics already or alerts must reach one exactly once, and the webhook for a receiver that can
- * drop repeats. See journal/kafka-exactly-once.md.
+ * <p>Kafka and webhooks spare the operator a program that copies events or alerts over HTTP, a gain
+ * that was not measured. They are off until a node's file gives their addresses. Turn Kafka on
+ * where events are in topics already or alerts must reach one exactly once, and the webhook for a
+ * receiver that can drop repeats. See journal/kafka-exactly-once.md.
  */
-public record Connections(Optional<KafkaSettings> kafka, List<WebhookSettings> webhooks) {
-  public static final Connections NONE = new Connections(Optional.empty(), List.of());
+public record Connections(
+    Optional<KafkaSettings> kafka,
+    List<WebhookSettings> webhooks,
+    Optional<OpenIdSettings> openId) {
+  public static final Connections NONE =
+      new Connections(Optional.empty(), List.of(), Optional.empty());
 
   /** The rules that some connector chooses by name. */
   public Stream<String> chosenRules() {
@@ -27,6 +31,7 @@ public record Connections(Optional<KafkaSettings> kafka, List<WebhookSettings> w
   static Connections read(Setting node, boolean coordinator) {
     return new Connections(
         node.find("kafka").map(kafka -> KafkaSettings.read(kafka, coordinator)),
-        WebhookSettings.readAll(node, coordinator));
+        WebhookSettings.readAll(node, coordinator),
+        node.find("oidc").map(oidc -> OpenIdSettings.read(oidc, coordinator)));
   }
 }

@@ -13,9 +13,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 
 /**
  * Writes the files of a whole cluster. A machine needs the three shared ones at the top, and the
@@ -178,6 +182,40 @@ public record DeploymentFolder(Path root) {
     }
     save(after);
     return after;
+  }
+
+  /**
+   * Renews the certificates of these nodes, and of the authorities. No key changes.
+   *
+   * @return for each node's file, when it now ends. One that another authority has signed is left
+   *     alone.
+   */
+  public Map<Path, Optional<Instant>> renew(Collection<String> nodes, Deployment deployment)
+      throws IOException {
+    Map<Path, Authority> issuers = new LinkedHashMap<>();
+    Authority links = vault().authority(deployment.authority());
+    Optional<Authority> hosts =
+        isGuarded() ? Optional.of(vault().authority(httpsAuthority())) : Optional.empty();
+    for (String node : nodes) {
+      if (!deployment.addresses().containsKey(node)) {
+        throw new IllegalArgumentException("this deployment has no node " + node);
+      }
+      Setting settings = Setting.read(nodeFile(node));
+      issuers.put(settings.get("certificate").readableFile(), links);
+      settings
+          .find("https")
+          .ifPresent(https -> issuers.put(https.get("certificate").path(), hosts.orElse(links)));
+    }
+    for (Authority authority : Set.copyOf(issuers.values())) {
+      authority.renewItself();
+    }
+    Map<Path, Optional<Instant>> ends = new LinkedHashMap<>();
+    for (Map.Entry<Path, Authority> file : issuers.entrySet()) {
+      ends.put(
+          file.getKey(),
+          Files.exists(file.getKey()) ? file.getValue().renew(file.getKey()) : Optional.empty());
+    }
+    return ends;
   }
 
   /** Gives a node that serves HTTPS a certificate for the machine that it is now on. */

@@ -10,7 +10,14 @@ import java.util.HexFormat;
 
 /** Tokens, and the files that hold tokens or keys. */
 public final class Secrets {
+  /** Tells a named token from others, even at a node that has yet to hear of it. */
+  public static final String NAMED_PREFIX = "insitu-";
+
   private Secrets() {}
+
+  public static String newNamedToken() {
+    return NAMED_PREFIX + newToken();
+  }
 
   public static String newToken() {
     byte[] bytes = new byte[16];

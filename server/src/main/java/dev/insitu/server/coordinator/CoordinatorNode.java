@@ -1,5 +1,7 @@
 package dev.insitu.server.coordinator;
 
+import dev.insitu.server.identity.TokenService;
+import dev.insitu.api.routes.TokensApi;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.insitu.api.console.Explanation;
@@ -97,6 +99,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   private final RuleChanges ruleChanges;
   private final ListService lists;
   private final AuditService audit;
+private final TokenService tokens;
   private final OverviewCollector overviews;
   private final InvestigationService investigations;
   private final BacktestService backtests;
@@ -138,6 +141,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
     investigations = new InvestigationService(runtime, () -> Set.copyOf(view().unheard()));
     backtests = new BacktestService(runtime, () -> Set.copyOf(view().unheard()));
     audit = new AuditService(runtime, logService.state());
+tokens = new TokenService(runtime, logService.state(), audit);
     ruleChanges = new RuleChanges(runtime, this::alertLog, audit);
     lists = new ListService(runtime, this::alertLog, audit);
     CostMonitor costs =
@@ -478,7 +482,10 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   }
 
   @Override
-  public AuditApi audit() {
+  public TokensApi tokens() { return tokens; }
+
+@Override
+public AuditApi audit() {
     return audit;
   }
 

@@ -1,6 +1,6 @@
 package dev.insitu.server.runtime;
 
-import dev.insitu.api.health.CertificateCheck;
+import dev.insitu.transport.CertificateCheck;
 import dev.insitu.api.health.NodeHealth;
 import dev.insitu.protocol.codec.link.RuleBytes;
 import dev.insitu.protocol.codec.link.RuleNames;
@@ -33,13 +33,13 @@ public final class NodeMetrics {
     return registry;
   }
 
-  void describe(NodeHealth health, CertificateCheck certificate) {
+  void describe(NodeHealth health, Supplier<CertificateCheck> certificate) {
     gauge(
         "insitu_ready", "1 while /ready answers 200", () -> health.whyNotReady().isEmpty() ? 1 : 0);
     gauge(
         "insitu_certificate_expiry_timestamp_seconds",
         "When the certificate of this node's links expires",
-        () -> certificate.expiry().getEpochSecond());
+        () -> certificate.get().expiry().getEpochSecond());
   }
 
   void describe(String self, Links links, ReplicatedLog log) {

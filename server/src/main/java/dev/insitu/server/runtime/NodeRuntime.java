@@ -1,9 +1,11 @@
 package dev.insitu.server.runtime;
 
+import dev.insitu.server.identity.Identities;
+import dev.insitu.host.Reloaded;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.stream.Collectors.toMap;
 
-import dev.insitu.api.health.CertificateCheck;
+import dev.insitu.transport.CertificateCheck;
 import dev.insitu.api.health.HealthCollector;
 import dev.insitu.api.health.NodeHealth;
 import dev.insitu.api.http.HttpLimits;
@@ -57,6 +59,8 @@ public final class NodeRuntime implements AutoCloseable {
   private final WallClockSteps wallSteps;
   private final CoreThread core = new CoreThread();
   private final Links links;
+private final Identities identities;
+private final Reloaded<CertificateCheck> certificate;
 
   private final EventLoopWatchdog watchdog;
   private final ClusterClock clock;
@@ -90,20 +94,21 @@ public final class NodeRuntime implements AutoCloseable {
             later -> core.execute(() -> reconfigure(later)),
             core.end()::completeExceptionally);
     this.links =
-        new Links(config, core, this::receive, (from, message) -> role.intercept(from, message));
+        new Links(config, core, this::receive, this::intercept);
+this.identities = new Identities(this);
     this.watchdog = new EventLoopWatchdog(core);
     ClockFile file = new ClockFile(config.data().resolve("clock"));
     this.clock =
         new ClusterClock(config.name(), config.topology(), links, machine.read(), file.read());
     this.clockCheckpointer = new ClockCheckpointer(machine, clock, file);
-    CertificateCheck certificate = new CertificateCheck(config.name(), config.tls());
+    this.certificate = CertificateCheck.follow(config.tls(), () -> new CertificateCheck(config.name(), config.tls()));
     this.health =
         new NodeHealth(
             config.name(),
             certificate,
             wall,
             () ->
-                diskFailure().or(this::removal).or(() -> log.unavailability()).or(role::hindrance),
+                diskFailure().or(this::removal).or(() -> log.unavailability()).or(role::hindrance).or(identities::hindrance),
             this::warning);
     this.levels = new LevelWatcher(config.data());
     this.healthCollector =
@@ -141,11 +146,13 @@ public final class NodeRuntime implements AutoCloseable {
     InetSocketAddress address = config.listen().http().resolve();
     http =
         role.serve(
-            new HttpServer.Settings(address, config.tokens(), config.https(), HttpLimits.DEFAULT));
+            new HttpServer.Settings(address, identities, config.https(), HttpLimits.DEFAULT));
     if (config.https().isEmpty() && !address.getAddress().isLoopbackAddress()) {
       LOG.warn("HTTP is plain, so tokens and events cross the network in the clear");
     }
     links.open();
+identities.start(() -> role.catalog().level());
+configThread.repeat(METRICS_MS, identities::save);
     core.execute(this::poll);
     core.repeat(METRICS_MS, metrics::copyFromCore);
     core.repeat(METRICS_MS, health::logChange);
@@ -198,7 +205,9 @@ public final class NodeRuntime implements AutoCloseable {
         config.topology().beatMs());
   }
 
-  private void receive(String from, Message message) {
+  private boolean intercept(String from, Message message) { return identities.intercept(from, message) || role.intercept(from, message); }
+
+private void receive(String from, Message message) {
     if (!clock.receive(from, message, monotonicMs()) && !healthCollector.receive(from, message)) {
       role.receive(from, message);
     }
@@ -353,7 +362,9 @@ public final class NodeRuntime implements AutoCloseable {
     return core;
   }
 
-  public Links links() {
+  public Identities identities() { return identities; }
+
+public Links links() {
     return links;
   }
 
@@ -386,6 +397,8 @@ public final class NodeRuntime implements AutoCloseable {
   @Override
   public void close() {
     configThread.close();
+identities.close();
+certificate.close();
     watchdog.close();
     clockCheckpointer.close();
     if (connectorRunner != null) {

@@ -1,5 +1,7 @@
-package dev.insitu.api.health;
+package dev.insitu.transport;
 
+import dev.insitu.host.Reloaded;
+import dev.insitu.host.config.Authority;
 import dev.insitu.host.config.TlsFiles;
 import java.io.IOException;
 import java.io.InputStream;
@@ -22,7 +24,6 @@ public final class CertificateCheck {
   private final X509Certificate own;
   private final Optional<String> mismatch;
 
-  /** Reads the files once, as the links do. */
   public CertificateCheck(String node, TlsFiles files) throws IOException {
     this.files = files;
     List<X509Certificate> chain = read(files.certificate());
@@ -38,18 +39,47 @@ public final class CertificateCheck {
     }
   }
 
+  /** Follows a node's files, but takes up none that its peers would refuse. */
+  public static <T> Reloaded<T> follow(TlsFiles files, Reloaded.Loader<T> loader)
+      throws IOException {
+    X509Certificate first = read(files.certificate()).get(0);
+    return new Reloaded<>(
+        List.of(files.certificate(), files.key(), files.authority()),
+        loader,
+        () -> {
+          CertificateCheck later = new CertificateCheck(LinkSecurity.nameIn(first), files);
+          Optional<String> fault = later.mismatch.or(() -> later.invalidity(Instant.now()));
+          if (fault.isPresent()
+              || LinkSecurity.dateOf(later.own).isBefore(LinkSecurity.dateOf(first))) {
+            throw new IOException("the new one " + fault.orElse("is older"));
+          }
+          requirePair(files.certificate(), files.key());
+        });
+  }
+
+  /** Throws unless the key is that of the certificate. */
+  public static void requirePair(Path certificate, Path key) throws IOException {
+    try {
+      if (!Authority.arePair(LinkSecurity.readKey(key), read(certificate).get(0).getPublicKey())) {
+        throw new IOException(key + " is not the key of " + certificate);
+      }
+    } catch (GeneralSecurityException unreadable) {
+      throw new IOException(key + " holds no key: " + unreadable.getMessage(), unreadable);
+    }
+  }
+
   public Instant expiry() {
     return own.getNotAfter().toInstant();
   }
 
   /** What is wrong with the certificate, by this machine's wall clock, and what to do. */
-  Optional<String> problem(Instant now) {
+  public Optional<String> problem(Instant now) {
     return mismatch
         .or(() -> invalidity(now))
         .map(
             reason ->
                 ("the certificate %s %s, so other nodes refuse new connections;"
-                        + " install a valid one and restart this node")
+                        + " install a valid one, as from 'insitu certs renew'")
                     .formatted(files.certificate(), reason));
   }
 

@@ -1,0 +1,184 @@
+package dev.insitu.server.identity;
+
+import dev.insitu.host.config.Authenticator;
+import dev.insitu.host.config.Caller;
+import java.util.Collections;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.concurrent.Executors;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.Map;
+import dev.insitu.host.config.OpenIdSettings;
+import java.util.Optional;
+import dev.insitu.api.http.Problem;
+import dev.insitu.host.config.Right;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.Set;
+import java.util.stream.Stream;
+import dev.insitu.host.Timers;
+import dev.insitu.host.config.Tokens;
+import dev.insitu.api.routes.TokensApi;
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JOSEObjectType;
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.jwk.source.ImmutableJWKSet;
+import com.nimbusds.jose.proc.BadJOSEException;
+import com.nimbusds.jose.proc.DefaultJOSEObjectTypeVerifier;
+import com.nimbusds.jose.proc.JWSVerificationKeySelector;
+import com.nimbusds.jose.proc.SecurityContext;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.SignedJWT;
+import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
+import com.nimbusds.jwt.proc.DefaultJWTProcessor;
+import com.nimbusds.oauth2.sdk.GeneralException;
+import com.nimbusds.oauth2.sdk.id.Issuer;
+import com.nimbusds.openid.connect.sdk.op.OIDCProviderMetadata;
+import java.text.ParseException;
+
+/**
+ * Takes the tokens that a provider of OpenID Connect has signed. The provider's keys are fetched in
+ * the background, so no request waits for it, and its outage ends no session. Safe for concurrent use.
+ */
+final class OpenIdVerifier implements Authenticator, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(OpenIdVerifier.class);
+
+  private static final int TIMEOUT_MS = 5_000;
+  private static final int MOST_KEY_BYTES = 1 << 20;
+  private static final int MOST_SESSIONS = 1_000;
+  private static final long RETRY_MS = 2_000;
+  private static final Duration KEYS_LIFE = Duration.ofMinutes(5);
+
+  /** Keys that are so young are not fetched again for a token that names another. */
+  private static final Duration KEYS_YOUTH = Duration.ofSeconds(5);
+
+  /** Anyone can send a token, and checking one takes the server's thread up to a millisecond or two. */
+  private static final int MOST_CHECKS_A_ROUND = 200;
+
+  private record Provider(TokensApi.SignIn signIn, JWKSet keys, long fetchedNanos) {
+    boolean isOlderThan(Duration age) { return System.nanoTime() - fetchedNanos > age.toNanos(); }
+  }
+
+  private record Session(Caller caller, Instant expiry) {}
+
+  private final OpenIdSettings settings;
+  private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("openid", true));
+  private final Map<String, Session> sessions = new HashMap<>();
+  private int checks;
+  private volatile Optional<Provider> provider = Optional.empty();
+  private volatile boolean lacksKey;
+  private volatile String trouble = "";
+
+  OpenIdVerifier(OpenIdSettings settings) { this.settings = settings; }
+
+  void start() { Timers.repeat(thread, this::refresh, 0, RETRY_MS); }
+
+  private void refresh() {
+    synchronized (this) {
+      checks = 0;
+    }
+    if (!lacksKey && provider.filter(it -> !it.isOlderThan(KEYS_LIFE)).isPresent()) {
+      return;
+    }
+    try {
+      adopt(fetch());
+    } catch (IOException | GeneralException | ParseException | RuntimeException failure) {
+      if (!trouble.equals(failure.toString())) {
+        trouble = failure.toString();
+        LOG.warn("The keys of {} can't be fetched: {}", settings.issuer(), trouble);
+      }
+    }
+  }
+
+  private Provider fetch() throws IOException, GeneralException, ParseException {
+    OIDCProviderMetadata found = OIDCProviderMetadata.resolve(new Issuer(settings.issuer()), TIMEOUT_MS, TIMEOUT_MS);
+    if (!Stream.of(found.getJWKSetURI(), found.getAuthorizationEndpointURI(), found.getTokenEndpointURI()).map(String::valueOf).allMatch(OpenIdSettings::isGuarded)) {
+      throw new IOException("not all of its endpoints have HTTPS");
+    }
+    return new Provider(
+        new TokensApi.SignIn(settings.issuer(), settings.clientId(), settings.scope(), found.getAuthorizationEndpointURI(), found.getTokenEndpointURI()),
+        JWKSet.load(found.getJWKSetURI().toURL(), TIMEOUT_MS, TIMEOUT_MS, MOST_KEY_BYTES), System.nanoTime());
+  }
+
+  private synchronized void adopt(Provider latest) {
+    provider = Optional.of(latest);
+    sessions.clear();
+    lacksKey = false;
+    trouble = "";
+  }
+
+  TokensApi.SignIn signIn() { return provider.orElseThrow(OpenIdVerifier::awaitingProvider).signIn(); }
+
+  private static Problem awaitingProvider() {
+    return Problem.unavailable("this coordinator waits for the keys of the provider of OpenID Connect; if that lasts, its log says why");
+  }
+
+  @Override
+  public synchronized Optional<Caller> identify(String token) {
+    String digest = Tokens.hexDigestOf(token);
+    Session session = sessions.get(digest);
+    if (session == null || Instant.now().isAfter(session.expiry())) {
+      try {
+        session = verify(SignedJWT.parse(token));
+      } catch (ParseException notOfAnyProvider) {
+        return Optional.empty();
+      }
+      if (sessions.size() >= MOST_SESSIONS) {
+        sessions.clear();
+      }
+      sessions.put(digest, session);
+    }
+    return Optional.of(session.caller());
+  }
+
+  private Session verify(SignedJWT token) {
+    Provider known = provider.orElseThrow(OpenIdVerifier::awaitingProvider);
+    String key = token.getHeader().getKeyID();
+    if (key != null && known.keys().getKeyByKeyId(key) == null && known.isOlderThan(KEYS_YOUTH)) {
+      lacksKey = true;
+      throw awaitingProvider();
+    } else if (checks++ >= MOST_CHECKS_A_ROUND) {
+      throw Problem.overloaded("too many are signing in at once");
+    }
+    DefaultJWTProcessor<SecurityContext> processor = new DefaultJWTProcessor<>();
+    processor.setJWSTypeVerifier(new DefaultJOSEObjectTypeVerifier<>(JOSEObjectType.JWT, new JOSEObjectType("at+jwt"), null));
+    processor.setJWSKeySelector(new JWSVerificationKeySelector<>(JWSAlgorithm.Family.SIGNATURE, new ImmutableJWKSet<>(known.keys())));
+    DefaultJWTClaimsVerifier<SecurityContext> terms = new DefaultJWTClaimsVerifier<>(settings.clientId(), new JWTClaimsSet.Builder().issuer(settings.issuer()).build(), new HashSet<>(List.of("exp", settings.userClaim())));
+    processor.setJWTClaimsSetVerifier(terms);
+    try {
+      JWTClaimsSet claims = processor.process(token, null);
+      return new Session(callerOf(claims), claims.getExpirationTime().toInstant().plusSeconds(terms.getMaxClockSkew()));
+    } catch (BadJOSEException | JOSEException refused) {
+      throw Problem.unauthorized("the sign-in is not valid: " + refused.getMessage());
+    }
+  }
+
+  private Caller callerOf(JWTClaimsSet claims) {
+    if (settings.userClaim().equals("email") && String.valueOf(claims.getClaim("email_verified")).equals("false")) {
+      throw Problem.unauthorized("the provider has not verified this user's e-mail address");
+    }
+    Object claim = claims.getClaim(settings.groupsClaim());
+    List<?> groups = claim instanceof List<?> list ? list : Collections.singletonList(claim);
+    Set<Right> rights = EnumSet.noneOf(Right.class);
+    settings.roles().forEach((role, holders) -> {
+      if (holders.stream().anyMatch(groups::contains)) {
+        rights.addAll(role.withImplied());
+      }
+    });
+    String user = String.valueOf(claims.getClaim(settings.userClaim()));
+    if (rights.isEmpty()) {
+      throw new Problem(403, "%s has signed in, but the claim '%s' names no group that has a role here".formatted(user, settings.groupsClaim()));
+    }
+    return new Caller(user, "", rights);
+  }
+
+  @Override
+  public void close() { thread.shutdownNow(); }
+}

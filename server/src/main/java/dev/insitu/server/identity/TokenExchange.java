@@ -1,0 +1,128 @@
+package dev.insitu.server.identity;
+
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.proto.MessageBody;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import dev.insitu.protocol.proto.SignedTokenFact;
+import dev.insitu.protocol.proto.TokenSync;
+import dev.insitu.protocol.message.Network;
+import java.util.function.Predicate;
+
+/**
+ * Keeps a node's {@link TokenBook} equal to its peers'. A node makes offers to each peer until that
+ * has shown that it holds all of this node's facts, and is silent from then on. Facts flow both ways,
+ * so coordinators that were restored get back from the sites what their log has lost.
+ *
+ * <p>One thread drives it. Any thread may read the book, and ask whether it is current.
+ */
+final class TokenExchange {
+  static final long RETRY_MS = 1_000;
+
+  /** About 10 kB, which is all that a report can find ahead of it on a line. */
+  static final int FACTS_AN_OFFER = 16;
+
+  private static final class Peer {
+    /** The ids that it has last shown, unless it may have changed since. */
+    Optional<Set<Long>> holds = Optional.empty();
+
+    /** The sum of this node's book when the peer was last found to hold it all. */
+    OptionalLong agreed = OptionalLong.empty();
+
+    long dueMs = Long.MIN_VALUE;
+  }
+
+  private final Network network;
+  private final Predicate<SignedTokenFact> isGenuine;
+  private final Predicate<String> isWitness;
+  private final boolean pushes;
+  private final Map<String, Peer> peers = new HashMap<>();
+  private volatile TokenBook book;
+  private volatile boolean current;
+
+  /**
+   * Starts from a node's own copy.
+   *
+   * @param isWitness whether to hold all of a peer's facts makes this node current, even if that peer is not
+   * @param pushes whether a new fact is sent without asking who lacks it, as by those who learn it first
+   */
+  TokenExchange(TokenBook book, Network network, Predicate<SignedTokenFact> isGenuine, Predicate<String> isWitness, boolean pushes) {
+    this.book = book;
+    this.network = network;
+    this.isGenuine = isGenuine;
+    this.isWitness = isWitness;
+    this.pushes = pushes;
+  }
+
+  TokenBook book() { return book; }
+
+  /** Whether this node has caught up since its start. */
+  boolean isCurrent() { return current; }
+
+  void follow(Collection<String> names) {
+    peers.keySet().retainAll(Set.copyOf(names));
+    names.forEach(name -> peers.computeIfAbsent(name, unused -> new Peer()));
+  }
+
+  /** Takes facts that need no check. */
+  void learn(Collection<SignedTokenFact> facts) {
+    long before = book.sum();
+    book = book.with(facts);
+    if (book.sum() != before && !pushes) {
+      peers.values().forEach(peer -> peer.holds = Optional.empty());
+    }
+  }
+
+  void poll(long nowMs) {
+    peers.forEach((name, peer) -> offer(name, peer, nowMs));
+  }
+
+  void receive(String from, TokenSync sync, long nowMs) {
+    learn(sync.getFactsList().stream().limit(FACTS_AN_OFFER).filter(book::lacks).takeWhile(isGenuine).toList());
+    boolean same = sync.getSum() == book.sum();
+    Optional<Set<Long>> holds = same ? Optional.of(book.ids()) : sync.getAnswer() ? Optional.of(new HashSet<>(sync.getIdsList())) : Optional.empty();
+    if (!current && (sync.getCurrent() || isWitness.test(from))) {
+      current = holds.filter(book.ids()::containsAll).isPresent();
+    }
+    if (!sync.getAnswer()) {
+      send(from, TokenSync.newBuilder().setAnswer(true).addAllIds(same ? Set.of() : book.ids()));
+    }
+    Peer peer = peers.get(from);
+    if (peer != null) {
+      // Without progress the next offer keeps its pause, or two books that can't agree would race.
+      if ((same && current) || sizeOf(holds) > sizeOf(peer.holds)) {
+        peer.dueMs = nowMs;
+      }
+      if (holds.isPresent() || peer.agreed.isPresent()) {
+        peer.holds = holds;
+      }
+      peer.agreed = same ? OptionalLong.of(book.sum()) : OptionalLong.empty();
+      offer(from, peer, nowMs);
+    }
+  }
+
+  private static int sizeOf(Optional<Set<Long>> ids) { return ids.map(Set::size).orElse(-1); }
+
+  private void offer(String name, Peer peer, long nowMs) {
+    if (nowMs < peer.dueMs || (current && peer.agreed.equals(OptionalLong.of(book.sum())))) {
+      return;
+    }
+    List<SignedTokenFact> lacking = peer.holds.stream().flatMap(book::factsBut).limit(FACTS_AN_OFFER).toList();
+    if (current && peer.holds.isPresent() && lacking.isEmpty()) {
+      peer.agreed = OptionalLong.of(book.sum());
+    } else {
+      peer.dueMs = nowMs + RETRY_MS;
+      send(name, TokenSync.newBuilder().addAllFacts(lacking));
+    }
+  }
+
+  private void send(String to, TokenSync.Builder sync) {
+    network.send(to, new Message.Envelope(MessageBody.newBuilder().setTokenSync(sync.setSum(book.sum()).setCurrent(current)).build()));
+  }
+}

@@ -1,0 +1,118 @@
+package dev.insitu.transport;
+
+import dev.insitu.host.config.TlsFiles;
+import dev.insitu.protocol.cluster.Topology;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.security.GeneralSecurityException;
+import java.security.PrivateKey;
+import java.security.Signature;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.util.Base64;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.zip.CRC32C;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Signs with the key that a coordinator has for its links. A signature comes with the signer's
+ * certificate, so it can be checked after that machine has been replaced, and whatever the date is
+ * by then.
+ */
+public final class CoordinatorSignatures {
+
+  private static final Logger LOG = LoggerFactory.getLogger(CoordinatorSignatures.class);
+
+  private final long authority;
+  private final PrivateKey key;
+  private final X509Certificate certificate;
+  private final List<X509Certificate> authorities;
+  private final Supplier<Topology> topology;
+
+  public CoordinatorSignatures(TlsFiles files, Supplier<Topology> topology) throws IOException {
+    this.topology = topology;
+    try {
+      key = LinkSecurity.readKey(files.key());
+      certificate = LinkSecurity.readCertificates(files.certificate())[0];
+      authorities = List.of(LinkSecurity.readCertificates(files.authority()));
+    } catch (GeneralSecurityException unusable) {
+      throw new IOException("can't sign with the key " + files.key(), unusable);
+    }
+    CRC32C checksum = new CRC32C();
+    authorities.stream()
+        .filter(candidate -> hasIssued(candidate, certificate))
+        .findFirst()
+        .ifPresent(issuer -> checksum.update(issuer.getPublicKey().getEncoded()));
+    authority = checksum.getValue() + 1;
+  }
+
+  public long authority() {
+    return authority;
+  }
+
+  /** The content must begin with its purpose, so that it passes for nothing else. */
+  public String sign(byte[] content) {
+    try {
+      Signature signature = Signature.getInstance(algorithmFor(certificate));
+      signature.initSign(key);
+      signature.update(content);
+      Base64.Encoder base64 = Base64.getEncoder();
+      return base64.encodeToString(certificate.getEncoded())
+          + " "
+          + base64.encodeToString(signature.sign());
+    } catch (GeneralSecurityException unsupported) {
+      throw new IllegalStateException("this Java can't sign with the node's key", unsupported);
+    }
+  }
+
+  public boolean isGenuine(byte[] content, String signed) {
+    String[] parts = signed.split(" ", 3);
+    if (parts.length != 2) {
+      return false;
+    }
+    try {
+      Base64.Decoder base64 = Base64.getDecoder();
+      X509Certificate signer =
+          (X509Certificate)
+              CertificateFactory.getInstance("X.509")
+                  .generateCertificate(new ByteArrayInputStream(base64.decode(parts[0])));
+      if (authorities.stream().noneMatch(trusted -> hasIssued(trusted, signer))) {
+        LOG.error(
+            "Another node has rules or tokens that this one lacks, but their signature is from an unknown authority. A site with such rules can't be heard."
+                + " If the authority was changed, add the old one's certificate to authority.pem on the coordinators, and restart them.");
+        return false;
+      }
+      if (!isCoordinator(LinkSecurity.nameIn(signer))) {
+        return false;
+      }
+      Signature signature = Signature.getInstance(algorithmFor(signer));
+      signature.initVerify(signer.getPublicKey());
+      signature.update(content);
+      return signature.verify(base64.decode(parts[1]));
+    } catch (GeneralSecurityException | IOException | IllegalArgumentException forged) {
+      return false;
+    }
+  }
+
+  /** The signer may have been removed since. No site's member is ever given such a name. */
+  private boolean isCoordinator(String name) {
+    Topology now = topology.get();
+    return now.coordinators().contains(name)
+        || name.matches("c[0-9]+") && Topology.indexOf(now.sites(), name) < 0;
+  }
+
+  private static boolean hasIssued(X509Certificate authority, X509Certificate issued) {
+    try {
+      issued.verify(authority.getPublicKey());
+      return true;
+    } catch (GeneralSecurityException foreign) {
+      return false;
+    }
+  }
+
+  private static String algorithmFor(X509Certificate signer) {
+    return signer.getPublicKey().getAlgorithm().equals("EC") ? "SHA256withECDSA" : "SHA256withRSA";
+  }
+}
