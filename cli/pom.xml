@@ -106,7 +106,7 @@
         </plugins>
       </build>
     </profile>
-    <!-- Tests run a real broker and a browser, which a build of the program need not download. -->
+    <!-- Tests run a real broker, a browser and a provider of OpenID Connect, which a build of the program need not download. -->
     <profile>
       <id>test-tools</id>
       <activation>
@@ -120,6 +120,39 @@
           <artifactId>playwright</artifactId>
           <version>1.64.0</version>
           <scope>test</scope>
+        </dependency>
+        <dependency>
+          <groupId>no.nav.security</groupId>
+          <artifactId>mock-oauth2-server</artifactId>
+          <version>2.1.10</version>
+          <scope>test</scope>
+          <!-- Being nearer, its older versions would replace ours. -->
+          <exclusions>
+            <exclusion>
+              <groupId>com.fasterxml.jackson.core</groupId>
+              <artifactId>*</artifactId>
+            </exclusion>
+            <exclusion>
+              <groupId>com.nimbusds</groupId>
+              <artifactId>*</artifactId>
+            </exclusion>
+            <exclusion>
+              <groupId>io.netty</groupId>
+              <artifactId>*</artifactId>
+            </exclusion>
+            <exclusion>
+              <groupId>org.bouncycastle</groupId>
+              <artifactId>*</artifactId>
+            </exclusion>
+            <exclusion>
+              <groupId>org.slf4j</groupId>
+              <artifactId>*</artifactId>
+            </exclusion>
+            <exclusion>
+              <groupId>ch.qos.logback</groupId>
+              <artifactId>*</artifactId>
+            </exclusion>
+          </exclusions>
         </dependency>
         <dependency>
           <groupId>org.apache.kafka</groupId>

@@ -3,6 +3,14 @@
 groups:
   - name: insitu
     rules:
+      # It needs proof that detection runs, so it also fires if no coordinator can be scraped.
+      - alert: InsituDetectionStopped
+        expr: (sum(insitu_detection_share) or vector(0)) < 1
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "Only {{ $value | humanizePercentage }} of the keys are being judged. 'insitu status' says why."
+
       - alert: InsituNobodyJudges
         expr: sum(insitu_coordinator_active) == 0 or absent(insitu_coordinator_active)
         for: 30s

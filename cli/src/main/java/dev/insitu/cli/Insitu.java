@@ -1,8 +1,5 @@
 package dev.insitu.cli;
 
-import dev.insitu.cli.operations.CertsCommand;
-import dev.insitu.cli.operations.LoginCommand;
-import dev.insitu.cli.operations.TokenCommand;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.insitu.cli.alerts.AlertCommand;
@@ -21,14 +18,17 @@ import dev.insitu.cli.lab.SimulateCommand;
 import dev.insitu.cli.lab.SweepCommand;
 import dev.insitu.cli.lab.TrafficCommand;
 import dev.insitu.cli.operations.AuditCommand;
+import dev.insitu.cli.operations.CertsCommand;
 import dev.insitu.cli.operations.ClusterCommand;
 import dev.insitu.cli.operations.CoordinatorCommand;
 import dev.insitu.cli.operations.DeployCommand;
 import dev.insitu.cli.operations.ForceVoteCommand;
+import dev.insitu.cli.operations.LoginCommand;
 import dev.insitu.cli.operations.NodeCommand;
 import dev.insitu.cli.operations.ReplaceCommand;
 import dev.insitu.cli.operations.SiteCommand;
 import dev.insitu.cli.operations.StatusCommand;
+import dev.insitu.cli.operations.TokenCommand;
 import dev.insitu.cli.operations.UpgradeCommand;
 import dev.insitu.cli.rules.CostsCommand;
 import dev.insitu.cli.rules.ExplainCommand;
@@ -68,10 +68,10 @@ import picocli.CommandLine.ScopeType;
       SiteCommand.class,
       CoordinatorCommand.class,
       LoginCommand.class,
-LoginCommand.Logout.class,
-TokenCommand.class,
-AuditCommand.class,
-CertsCommand.class,
+      LoginCommand.Logout.class,
+      TokenCommand.class,
+      AuditCommand.class,
+      CertsCommand.class,
       UpgradeCommand.class,
       ForceVoteCommand.class,
       ReferenceCommand.class,

@@ -28,8 +28,8 @@ final class Browser implements AutoCloseable {
   private final Playwright playwright;
   private final List<String> complaints = new ArrayList<>();
 
-  /** Skips the test if there is no Chromium. */
-  Browser(String address) {
+  /** Skips the test if there is no Chromium. The page may also fetch from the other addresses. */
+  Browser(String address, String... others) {
     Optional<Path> chromium = findChromium();
     assumeTrue(chromium.isPresent(), "Put chromium on the PATH, or name it in CHROMIUM.");
     this.address = address;
@@ -64,7 +64,8 @@ final class Browser implements AutoCloseable {
         });
     page.onRequest(
         request -> {
-          if (!request.url().startsWith(address)) {
+          if (!request.url().startsWith(address)
+              && Stream.of(others).noneMatch(request.url()::startsWith)) {
             complaints.add("fetched " + request.url());
           }
         });

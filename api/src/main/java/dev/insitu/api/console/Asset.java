@@ -3,20 +3,30 @@ package dev.insitu.api.console;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.net.URI;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** One of the console's files. They come from the class path, and hold no data of the cluster. */
 public record Asset(String name, String mediaType, byte[] content) {
   public static final String PAGE = "index.html";
 
-  /** Nothing is loaded from elsewhere, and no text can become markup or script. */
-  public static final String POLICY =
+  private static final String POLICY =
       "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self';"
-          + " connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none';"
+          + " connect-src 'self'%s; base-uri 'none'; form-action 'none'; frame-ancestors 'none';"
           + " require-trusted-types-for 'script'; trusted-types 'none'";
 
   private static final String UPLOT = "/META-INF/resources/webjars/uplot/1.6.30/dist/";
+
+  /**
+   * No text can become markup or script, and nothing is fetched from elsewhere but a sign-in's
+   * token.
+   */
+  public static String policy(Optional<URI> tokenEndpoint) {
+    return POLICY.formatted(
+        tokenEndpoint.map(url -> " " + url.getScheme() + "://" + url.getRawAuthority()).orElse(""));
+  }
 
   public static List<Asset> all() {
     Stream<Asset> own =
@@ -39,6 +49,7 @@ public record Asset(String name, String mediaType, byte[] content) {
                 "lists.js",
                 "loading.js",
                 "main.js",
+                "openid.js",
                 "pages.js",
                 "pending.js",
                 "records.js",

@@ -1,8 +1,8 @@
 package dev.insitu.api.health;
 
 import dev.insitu.protocol.message.NodeStatus;
-import java.time.Clock;
 import dev.insitu.transport.CertificateCheck;
+import java.time.Clock;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.slf4j.Logger;

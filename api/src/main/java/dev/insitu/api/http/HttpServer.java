@@ -1,8 +1,8 @@
 package dev.insitu.api.http;
 
-import dev.insitu.host.Reloaded;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.insitu.host.Reloaded;
 import dev.insitu.host.Timers;
 import dev.insitu.host.config.Authenticator;
 import dev.insitu.host.config.HttpsFiles;
@@ -111,7 +111,9 @@ public final class HttpServer implements AutoCloseable {
 
   @Override
   public void close() {
-if (tls != null) { tls.close(); }
+    if (tls != null) {
+      tls.close();
+    }
     thread.shutdownGracefully(0, 1000, MILLISECONDS).awaitUninterruptibly();
   }
 }

@@ -1,12 +1,12 @@
 package dev.insitu.api.http;
 
-import dev.insitu.transport.CertificateCheck;
-import java.util.List;
 import dev.insitu.host.Reloaded;
 import dev.insitu.host.config.HttpsFiles;
+import dev.insitu.transport.CertificateCheck;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
+import java.util.List;
 import javax.net.ssl.SSLException;
 
 /** TLS for clients, who prove themselves with a token and need no certificate. */
@@ -14,11 +14,14 @@ final class Https {
   private Https() {}
 
   /** New connections get a renewed certificate. */
-static Reloaded<SslContext> follow(HttpsFiles files) throws IOException {
- return new Reloaded<>(List.of(files.certificate(), files.key()), () -> load(files), () -> CertificateCheck.requirePair(files.certificate(), files.key()));
-}
+  static Reloaded<SslContext> follow(HttpsFiles files) throws IOException {
+    return new Reloaded<>(
+        List.of(files.certificate(), files.key()),
+        () -> load(files),
+        () -> CertificateCheck.requirePair(files.certificate(), files.key()));
+  }
 
-private static SslContext load(HttpsFiles files) throws IOException {
+  private static SslContext load(HttpsFiles files) throws IOException {
     try {
       return SslContextBuilder.forServer(files.certificate().toFile(), files.key().toFile())
           .protocols("TLSv1.3", "TLSv1.2")

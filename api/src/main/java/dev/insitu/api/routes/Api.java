@@ -36,7 +36,7 @@ public final class Api {
     routes.add(new NodesRoute(coordinator).route());
     routes.add(CostRoutes.of(coordinator));
     routes.add(AuditRoutes.of(coordinator.audit()));
-routes.addAll(new TokenRoutes(coordinator.tokens()).routes());
+    routes.addAll(new TokenRoutes(coordinator.tokens()).routes());
     routes.addAll(new UpgradeRoutes(coordinator).routes());
     return serve(settings, coordinator, routes);
   }

@@ -12,8 +12,10 @@ import dev.insitu.api.http.Route;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Overview;
 import java.io.IOException;
+import java.net.URI;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Serves the web console's files, and what it shows besides alerts and rules. */
@@ -39,8 +41,21 @@ final class ConsoleRoutes {
             .findAny()
             .orElseThrow(() -> Problem.notFound("the console has no such file"));
     Map<String, String> headers =
-        Map.of("Content-Security-Policy", Asset.POLICY, "Referrer-Policy", "no-referrer");
+        Map.of(
+            "Content-Security-Policy",
+            Asset.policy(tokenEndpoint()),
+            "Referrer-Policy",
+            "no-referrer");
     return completedFuture(new Reply.Whole(200, asset.mediaType(), asset.content(), headers));
+  }
+
+  /** Tokens open the console while the provider is down. */
+  private Optional<URI> tokenEndpoint() {
+    try {
+      return coordinator.tokens().signIn().map(TokensApi.SignIn::tokenEndpoint);
+    } catch (Problem unanswered) {
+      return Optional.empty();
+    }
   }
 
   private CompletableFuture<Reply> overview(Request request) {

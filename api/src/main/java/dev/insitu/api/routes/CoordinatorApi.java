@@ -98,7 +98,7 @@ public interface CoordinatorApi extends NodeApi {
 
   AuditApi audit();
 
-TokensApi tokens();
+  TokensApi tokens();
 
   BacktestsApi backtests();
 

@@ -1,11 +1,12 @@
 package dev.insitu.api.routes;
 
 import dev.insitu.host.config.Caller;
-import java.util.concurrent.CompletableFuture;
-import java.util.List;
-import java.util.Optional;
 import dev.insitu.host.config.Right;
 import java.net.URI;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
 /** What the HTTP API needs to manage tokens, and to send people to their provider. */
 public interface TokensApi {
   /**
@@ -14,14 +15,19 @@ public interface TokensApi {
    * @param site empty if every node takes it
    * @param addedMs absent for a token of the deployment file
    */
-  record Listed(String digest, String user, String role, String site, Optional<Long> addedMs, Optional<Long> revokedMs) {}
+  record Listed(
+      String digest,
+      String user,
+      String role,
+      String site,
+      Optional<Long> addedMs,
+      Optional<Long> revokedMs) {}
 
   /** What a client needs for the authorization code flow of OpenID Connect. */
-  record SignIn(String issuer, String clientId, String scope, URI authorizationEndpoint, URI tokenEndpoint) {}
+  record SignIn(
+      String issuer, String clientId, String scope, URI authorizationEndpoint, URI tokenEndpoint) {}
 
   CompletableFuture<List<Listed>> all();
-
-  
 
   /** Adding the same token again changes nothing. */
   CompletableFuture<Listed> add(String digest, String user, Right role, String site, Caller by);

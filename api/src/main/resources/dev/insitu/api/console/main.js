@@ -1,8 +1,9 @@
 // Signs in, and shows the page that the address names.
 
-import { get, token } from "./api.js";
+import { get, patiently, token } from "./api.js";
 import { byId, html, show } from "./dom.js";
 import { zone } from "./format.js";
+import { findProvider, leaveFor, resume, useToken } from "./openid.js";
 import { pages } from "./pages.js";
 
 const viewOf = (page) =>
@@ -36,28 +37,37 @@ async function signIn() {
   const button = byId("sign-in").querySelector("button");
   button.disabled = true;
   try {
-    const { streams } = await get("v1/streams");
+    const { streams } = await patiently(() => get("v1/streams"));
     await get("v1/alerts?limit=1");
     start(streams);
   } catch (problem) {
     if (problem instanceof Error) reportError(problem);
     button.disabled = false;
-    byId("sign-in").hidden = false;
     byId("token").value = problem.status === 401 ? "" : token.get();
-    show(byId("sign-in-problem"), problem.status === 401 ? "That is not a token of this cluster." : problem.detail);
+    const isUnknown = problem.status === 401 && problem.detail.includes("Bearer");
+    askToSignIn(isUnknown ? "That is not a token of this cluster." : problem.detail);
   }
+}
+
+async function askToSignIn(trouble = "") {
+  byId("sign-in").hidden = false;
+  show(byId("sign-in-problem"), trouble);
+  const provider = await findProvider().catch(() => undefined);
+  if (!provider || byId("single-sign-on")) return;
+  const button = html("button", { id: "single-sign-on", type: "button" }, `Sign in at ${new URL(provider.issuer).host}`);
+  button.addEventListener("click", () => leaveFor(provider).catch((problem) => askToSignIn(problem.detail)));
+  byId("sign-in").append(" ", button);
 }
 
 byId("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
-  token.set(byId("token").value.trim());
+  useToken(byId("token").value.trim());
   signIn();
 });
 
 // A fragment never reaches a server or its logs. It is taken out of the address at once.
 if (location.hash.startsWith("#token=")) {
-  token.set(location.hash.slice("#token=".length));
+  useToken(location.hash.slice("#token=".length));
   history.replaceState(null, "", location.pathname);
 }
-if (token.get()) signIn();
-else byId("sign-in").hidden = false;
+resume().then(() => (token.get() ? signIn() : askToSignIn()), (problem) => askToSignIn(problem.detail));

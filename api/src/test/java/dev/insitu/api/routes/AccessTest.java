@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.insitu.api.http.HttpLimits;
 import dev.insitu.api.http.HttpServer;
 import dev.insitu.host.config.Address;
+import dev.insitu.host.config.Deployment;
 import dev.insitu.host.config.DeploymentFolder;
 import dev.insitu.host.config.HostList;
 import dev.insitu.host.config.NodeConfig;
@@ -23,12 +24,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.List;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLHandshakeException;
+import javax.net.ssl.SSLSession;
 import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -81,6 +87,34 @@ class AccessTest {
         assertThat(status).isEqualTo(403);
       }
     }
+  }
+
+  @Test
+  @Timeout(120)
+  void aRenewedCertificateIsServedAtOnceAndTrustedUnderTheOldAuthorityAndTheNew(@TempDir Path kept)
+      throws Exception {
+    Path oldAuthority = Files.copy(folder.httpsAuthority(), kept.resolve("old.pem"));
+    Instant before = servedExpiry(oldAuthority);
+    folder.renew(List.of("c0"), Deployment.read(folder.deploymentFile()));
+    while (servedExpiry(oldAuthority).equals(before)) {
+      Thread.sleep(250);
+    }
+    assertThat(servedExpiry(folder.httpsAuthority())).isAfter(before);
+    assertThat(Files.readString(folder.httpsAuthority()))
+        .isNotEqualTo(Files.readString(oldAuthority));
+  }
+
+  private static Instant servedExpiry(Path authority) throws Exception {
+    HttpRequest request =
+        HttpRequest.newBuilder(
+                URI.create("https://127.0.0.1:" + coordinator.address().getPort() + "/ready"))
+            .build();
+    SSLSession session =
+        trusting(authority)
+            .send(request, HttpResponse.BodyHandlers.discarding())
+            .sslSession()
+            .orElseThrow();
+    return ((X509Certificate) session.getPeerCertificates()[0]).getNotAfter().toInstant();
   }
 
   @Test

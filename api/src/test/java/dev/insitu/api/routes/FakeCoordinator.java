@@ -187,10 +187,12 @@ public class FakeCoordinator extends FakeNode implements CoordinatorApi {
   }
 
   @Override
-  public TokensApi tokens() { return new FakeTokens(); }
+  public TokensApi tokens() {
+    return new FakeTokens();
+  }
 
-@Override
-public AuditApi audit() {
+  @Override
+  public AuditApi audit() {
     return new FakeAudit();
   }
 

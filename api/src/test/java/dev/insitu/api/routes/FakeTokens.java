@@ -1,24 +1,34 @@
 package dev.insitu.api.routes;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.insitu.host.config.Caller;
-import java.util.concurrent.CompletableFuture;
-import java.util.List;
-import java.util.Optional;
 import dev.insitu.host.config.Right;
 import java.net.URI;
-import static java.util.concurrent.CompletableFuture.completedFuture;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
 /** One token and a provider, whose answers have every field. */
 final class FakeTokens implements TokensApi {
-  private static final Listed TOKEN = new Listed("0".repeat(64), "ana", "read", "s0", Optional.of(1L), Optional.of(2L));
+  private static final Listed TOKEN =
+      new Listed("0".repeat(64), "ana", "read", "s0", Optional.of(1L), Optional.of(2L));
 
   @Override
-  public CompletableFuture<List<Listed>> all() { return completedFuture(List.of(TOKEN)); }
+  public CompletableFuture<List<Listed>> all() {
+    return completedFuture(List.of(TOKEN));
+  }
 
   @Override
-  public CompletableFuture<Listed> add(String digest, String user, Right role, String site, Caller by) { return completedFuture(TOKEN); }
+  public CompletableFuture<Listed> add(
+      String digest, String user, Right role, String site, Caller by) {
+    return completedFuture(TOKEN);
+  }
 
   @Override
-  public CompletableFuture<List<Listed>> revoke(String name, Caller by) { return all(); }
+  public CompletableFuture<List<Listed>> revoke(String name, Caller by) {
+    return all();
+  }
 
   @Override
   public Optional<SignIn> signIn() {

@@ -1,6 +1,5 @@
 package dev.insitu.cli.client;
 
-import java.io.UncheckedIOException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -12,6 +11,7 @@ import dev.insitu.cli.Output;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
@@ -67,18 +67,20 @@ public final class Nodes {
   }
 
   /** Gives the token to show now. */
-interface Bearer { String token() throws IOException; }
+  interface Bearer {
+    String token() throws IOException;
+  }
 
-private final List<String> urls;
+  private final List<String> urls;
   private final Bearer token;
   private final HttpClient http;
   private int preferred;
 
   public Nodes(List<String> urls, String token, @Nullable Path authority) throws IOException {
-this(urls, () -> token, authority);
-}
+    this(urls, () -> token, authority);
+  }
 
-Nodes(List<String> urls, Bearer token, @Nullable Path authority) throws IOException {
+  Nodes(List<String> urls, Bearer token, @Nullable Path authority) throws IOException {
     this.urls = urls.stream().map(url -> url.replaceFirst("/$", "")).toList();
     this.token = token;
     HttpClient.Builder client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
@@ -153,7 +155,14 @@ Nodes(List<String> urls, Bearer token, @Nullable Path authority) throws IOExcept
   }
 
   private HttpRequest.Builder request(String url, String path) {
-    try { return HttpRequest.newBuilder(URI.create(url + path)).timeout(CALL_LIMIT).header("Authorization", "Bearer " + token.token()); } catch (IOException failure) { throw new UncheckedIOException("the sign-in can't be renewed: " + failure.getMessage(), failure); }
+    try {
+      return HttpRequest.newBuilder(URI.create(url + path))
+          .timeout(CALL_LIMIT)
+          .header("Authorization", "Bearer " + token.token());
+    } catch (IOException failure) {
+      throw new UncheckedIOException(
+          "the sign-in can't be renewed: " + failure.getMessage(), failure);
+    }
   }
 
   public void preferNext() {

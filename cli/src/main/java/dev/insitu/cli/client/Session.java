@@ -1,50 +1,65 @@
 package dev.insitu.cli.client;
 
-import java.util.Collections;
-import java.nio.file.Files;
-import dev.insitu.host.Folders;
-import java.io.IOException;
 import com.fasterxml.jackson.core.JsonProcessingException;
-import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.nio.file.Path;
-import dev.insitu.host.config.Secrets;
-import java.net.URI;
-import java.util.UUID;
 import com.nimbusds.oauth2.sdk.AuthorizationGrant;
 import com.nimbusds.oauth2.sdk.GeneralException;
 import com.nimbusds.oauth2.sdk.RefreshTokenGrant;
 import com.nimbusds.oauth2.sdk.TokenRequest;
 import com.nimbusds.oauth2.sdk.TokenResponse;
-import com.nimbusds.oauth2.sdk.id.ClientID;
 import com.nimbusds.oauth2.sdk.http.HTTPRequest;
+import com.nimbusds.oauth2.sdk.id.ClientID;
 import com.nimbusds.oauth2.sdk.token.RefreshToken;
 import com.nimbusds.openid.connect.sdk.OIDCTokenResponseParser;
 import com.nimbusds.openid.connect.sdk.token.OIDCTokens;
-import java.text.ParseException;
 import dev.insitu.cli.Output;
+import dev.insitu.host.Folders;
+import dev.insitu.host.config.Secrets;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.text.ParseException;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
 
 /**
- * A sign-in by OpenID Connect. It is kept in a file that only its user can read, is shown only to the
- * addresses that it was made for, and renews itself for as long as the provider allows.
+ * A sign-in by OpenID Connect. It is kept in a file that only its user can read, is shown only to
+ * the addresses that it was made for, and renews itself for as long as the provider allows.
  */
 final class Session {
   private static final int TIMEOUT_MS = 10_000;
 
-  private record Saved(List<String> urls, URI tokenEndpoint, String clientId, String idToken, long expiresMs, String refreshToken) {}
+  private record Saved(
+      List<String> urls,
+      URI tokenEndpoint,
+      String clientId,
+      String idToken,
+      long expiresMs,
+      String refreshToken) {}
 
   private final Path file;
 
-  private Session(Path file) { this.file = file; }
+  private Session(Path file) {
+    this.file = file;
+  }
 
   private static Path folder(Map<String, String> environment) {
     String home = environment.getOrDefault("XDG_CONFIG_HOME", "");
-    return (home.isEmpty() ? Path.of(System.getProperty("user.home"), ".config") : Path.of(home)).resolve("insitu/sessions");
+    return (home.isEmpty() ? Path.of(System.getProperty("user.home"), ".config") : Path.of(home))
+        .resolve("insitu/sessions");
   }
 
   /** Takes the place of any earlier session for one of these addresses. */
-  static void begin(List<String> urls, Map<String, String> environment, URI tokenEndpoint, String clientId, AuthorizationGrant grant) throws IOException {
+  static void begin(
+      List<String> urls,
+      Map<String, String> environment,
+      URI tokenEndpoint,
+      String clientId,
+      AuthorizationGrant grant)
+      throws IOException {
     Saved saved = redeem(new Saved(urls, tokenEndpoint, clientId, "", 0, ""), grant);
     end(urls, environment);
     new Session(folder(environment).resolve(UUID.randomUUID() + ".json")).write(saved);
@@ -58,7 +73,8 @@ final class Session {
     }
   }
 
-  static Optional<Session> find(List<String> urls, Map<String, String> environment) throws IOException {
+  static Optional<Session> find(List<String> urls, Map<String, String> environment)
+      throws IOException {
     for (Session session : all(environment)) {
       if (session.read().urls().containsAll(urls)) {
         return Optional.of(session);
@@ -69,7 +85,12 @@ final class Session {
 
   private static List<Session> all(Map<String, String> environment) throws IOException {
     Path folder = folder(environment);
-    return Files.isDirectory(folder) ? Folders.list(folder).stream().filter(file -> file.toString().endsWith(".json")).map(Session::new).toList() : List.of();
+    return Files.isDirectory(folder)
+        ? Folders.list(folder).stream()
+            .filter(file -> file.toString().endsWith(".json"))
+            .map(Session::new)
+            .toList()
+        : List.of();
   }
 
   /** The file is read each time, since another command may have renewed it. */
@@ -86,23 +107,35 @@ final class Session {
   }
 
   private static Saved redeem(Saved before, AuthorizationGrant grant) throws IOException {
-    HTTPRequest request = new TokenRequest.Builder(before.tokenEndpoint(), new ClientID(before.clientId()), grant).build().toHTTPRequest();
+    HTTPRequest request =
+        new TokenRequest.Builder(before.tokenEndpoint(), new ClientID(before.clientId()), grant)
+            .build()
+            .toHTTPRequest();
     request.setConnectTimeout(TIMEOUT_MS);
     request.setReadTimeout(TIMEOUT_MS);
     try {
       TokenResponse response = OIDCTokenResponseParser.parse(request.send());
       if (!response.indicatesSuccess()) {
-        throw new IllegalArgumentException("the provider answered %s; run 'insitu login' again".formatted(response.toErrorResponse().toJSONObject()));
+        throw new IllegalArgumentException(
+            "the provider answered %s; run 'insitu login' again"
+                .formatted(response.toErrorResponse().toJSONObject()));
       }
       OIDCTokens tokens = response.toSuccessResponse().getTokens().toOIDCTokens();
       if (tokens.getIDToken() == null) {
         throw new IOException("the provider gave no ID token; the scope must include openid");
       }
-      return new Saved(before.urls(), before.tokenEndpoint(), before.clientId(), tokens.getIDTokenString(),
+      return new Saved(
+          before.urls(),
+          before.tokenEndpoint(),
+          before.clientId(),
+          tokens.getIDTokenString(),
           tokens.getIDToken().getJWTClaimsSet().getExpirationTime().toInstant().toEpochMilli(),
-          tokens.getRefreshToken() == null ? before.refreshToken() : tokens.getRefreshToken().getValue());
+          tokens.getRefreshToken() == null
+              ? before.refreshToken()
+              : tokens.getRefreshToken().getValue());
     } catch (GeneralException | ParseException malformed) {
-      throw new IOException("the provider's answer can't be read: " + malformed.getMessage(), malformed);
+      throw new IOException(
+          "the provider's answer can't be read: " + malformed.getMessage(), malformed);
     }
   }
 
@@ -110,9 +143,12 @@ final class Session {
     try {
       return Output.JSON.readValue(file.toFile(), Saved.class);
     } catch (JsonProcessingException damaged) {
-      throw new IllegalArgumentException(file + " is damaged; delete it, and run 'insitu login' again");
+      throw new IllegalArgumentException(
+          file + " is damaged; delete it, and run 'insitu login' again");
     }
   }
 
-  private void write(Saved saved) throws IOException { Secrets.write(file, Output.JSON.writeValueAsString(saved)); }
+  private void write(Saved saved) throws IOException {
+    Secrets.write(file, Output.JSON.writeValueAsString(saved));
+  }
 }

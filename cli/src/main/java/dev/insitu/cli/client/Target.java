@@ -1,11 +1,10 @@
 package dev.insitu.cli.client;
 
-import java.net.URI;
+import com.nimbusds.oauth2.sdk.AuthorizationGrant;
 import dev.insitu.lab.cluster.LocalCluster;
 import dev.insitu.lab.cluster.LocalNode;
 import java.io.IOException;
-import com.nimbusds.oauth2.sdk.AuthorizationGrant;
-
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -134,28 +133,42 @@ public final class Target {
       return new Nodes(members, cluster.token(), authority);
     }
     List<String> urls = checkedUrls();
- String given = tokenFile != null ? Files.readString(tokenFile) : environment.get("INSITU_TOKEN");
- return given == null ? signedIn() : new Nodes(urls, given.strip(), authority);
- }
+    String given =
+        tokenFile != null ? Files.readString(tokenFile) : environment.get("INSITU_TOKEN");
+    return given == null ? signedIn() : new Nodes(urls, given.strip(), authority);
+  }
 
- /** The nodes given, for a call that needs no token. */
- public Nodes anonymous() throws IOException { return new Nodes(checkedUrls(), "", authority); }
+  /** The nodes given, for a call that needs no token. */
+  public Nodes anonymous() throws IOException {
+    return new Nodes(checkedUrls(), "", authority);
+  }
 
- /** Begins a session with what the provider has granted, and gives the nodes as its user calls them. */
- public Nodes signIn(URI tokenEndpoint, String clientId, AuthorizationGrant grant) throws IOException {
-   Session.begin(checkedUrls(), environment, tokenEndpoint, clientId, grant);
-   return signedIn();
- }
+  /**
+   * Begins a session with what the provider has granted, and gives the nodes as its user calls
+   * them.
+   */
+  public Nodes signIn(URI tokenEndpoint, String clientId, AuthorizationGrant grant)
+      throws IOException {
+    Session.begin(checkedUrls(), environment, tokenEndpoint, clientId, grant);
+    return signedIn();
+  }
 
- public void signOut() throws IOException { Session.end(checkedUrls(), environment); }
+  public void signOut() throws IOException {
+    Session.end(checkedUrls(), environment);
+  }
 
- private Nodes signedIn() throws IOException {
-   Session session = Session.find(checkedUrls(), environment).orElseThrow(() -> new IllegalArgumentException("--url needs a token, in INSITU_TOKEN or --token-file, or else 'insitu login'"));
-   return new Nodes(checkedUrls(), session::token, authority);
- }
+  private Nodes signedIn() throws IOException {
+    Session session =
+        Session.find(checkedUrls(), environment)
+            .orElseThrow(
+                () ->
+                    new IllegalArgumentException(
+                        "--url needs a token, in INSITU_TOKEN or --token-file, or else 'insitu login'"));
+    return new Nodes(checkedUrls(), session::token, authority);
+  }
 
- private List<String> checkedUrls() {
- if (urls().isEmpty()) {
+  private List<String> checkedUrls() {
+    if (urls().isEmpty()) {
       throw new IllegalArgumentException("say which cluster is meant, with --dir or --url");
     }
     for (String url : urls()) {

@@ -1,19 +1,8 @@
 package dev.insitu.cli.operations;
 
-import dev.insitu.host.config.Address;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.Callable;
-import java.io.IOException;
-import com.fasterxml.jackson.databind.JsonNode;
-import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
-import java.util.Optional;
-import dev.insitu.cli.client.Target;
-import java.util.concurrent.TimeUnit;
-import java.net.URI;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import picocli.CommandLine.Command;
-import dev.insitu.cli.Output;
+
+import com.fasterxml.jackson.databind.JsonNode;
 import com.nimbusds.oauth2.sdk.AuthorizationCodeGrant;
 import com.nimbusds.oauth2.sdk.AuthorizationRequest;
 import com.nimbusds.oauth2.sdk.AuthorizationResponse;
@@ -26,12 +15,27 @@ import com.nimbusds.oauth2.sdk.pkce.CodeChallengeMethod;
 import com.nimbusds.oauth2.sdk.pkce.CodeVerifier;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import dev.insitu.cli.Output;
+import dev.insitu.cli.client.Target;
+import dev.insitu.host.config.Address;
+import java.io.IOException;
 import java.net.BindException;
+import java.net.URI;
+import java.util.Optional;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
-@Command(name = "login", description = {
-  "Signs in at the cluster's provider of OpenID Connect, through a browser on this machine.",
-  "Later commands with the same --url then need no token."})
+@Command(
+    name = "login",
+    description = {
+      "Signs in at the cluster's provider of OpenID Connect, through a browser on this machine.",
+      "Later commands with the same --url then need no token."
+    })
 public final class LoginCommand implements Callable<Integer> {
   private static final long PATIENCE_MINUTES = 5;
 
@@ -39,11 +43,17 @@ public final class LoginCommand implements Callable<Integer> {
 
   @Mixin Output output;
 
-  @Option(names = "--port", paramLabel = "PORT", description = "The provider sends the browser back to http://127.0.0.1:PORT/. The default is 8740.")
+  @Option(
+      names = "--port",
+      paramLabel = "PORT",
+      description =
+          "The provider sends the browser back to http://127.0.0.1:PORT/. The default is 8740.")
   private int port = 8740;
 
   /** Ends a sign-in. */
-  @Command(name = "logout", description = "Forgets what 'insitu login' has kept for these addresses.")
+  @Command(
+      name = "logout",
+      description = "Forgets what 'insitu login' has kept for these addresses.")
   public static final class Logout implements Callable<Integer> {
     @Mixin Target target;
 
@@ -57,7 +67,8 @@ public final class LoginCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (target.isLocal()) {
-      throw new IllegalArgumentException("--dir needs no sign-in; name the coordinators with --url");
+      throw new IllegalArgumentException(
+          "--dir needs no sign-in; name the coordinators with --url");
     }
     JsonNode provider = target.anonymous().get("/v1/sign-in");
     String client = provider.path("client_id").asText();
@@ -69,17 +80,31 @@ public final class LoginCommand implements Callable<Integer> {
       URI back = URI.create("http://127.0.0.1:" + listener.getAddress().getPort() + "/");
       listener.createContext("/", visit -> answerOf(visit, back, state).ifPresent(answers::offer));
       listener.start();
-      output.note("Open this address in a browser:\n" + new AuthorizationRequest.Builder(ResponseType.CODE, new ClientID(client))
-          .endpointURI(URI.create(provider.path("authorization_endpoint").asText()))
-          .scope(Scope.parse(provider.path("scope").asText())).redirectionURI(back).state(state)
-          .codeChallenge(verifier, CodeChallengeMethod.S256).build().toURI());
+      output.note(
+          "Open this address in a browser:\n"
+              + new AuthorizationRequest.Builder(ResponseType.CODE, new ClientID(client))
+                  .endpointURI(URI.create(provider.path("authorization_endpoint").asText()))
+                  .scope(Scope.parse(provider.path("scope").asText()))
+                  .redirectionURI(back)
+                  .state(state)
+                  .codeChallenge(verifier, CodeChallengeMethod.S256)
+                  .build()
+                  .toURI());
       AuthorizationResponse answer = answers.poll(PATIENCE_MINUTES, TimeUnit.MINUTES);
       if (answer == null) {
         throw new IOException("nobody signed in within " + PATIENCE_MINUTES + " minutes");
       } else if (!answer.indicatesSuccess()) {
-        throw new IOException("the provider answered " + answer.toErrorResponse().getErrorObject().toJSONObject());
+        throw new IOException(
+            "the provider answered " + answer.toErrorResponse().getErrorObject().toJSONObject());
       }
-      JsonNode me = target.signIn(URI.create(provider.path("token_endpoint").asText()), client, new AuthorizationCodeGrant(answer.toSuccessResponse().getAuthorizationCode(), back, verifier)).get("/v1/me");
+      JsonNode me =
+          target
+              .signIn(
+                  URI.create(provider.path("token_endpoint").asText()),
+                  client,
+                  new AuthorizationCodeGrant(
+                      answer.toSuccessResponse().getAuthorizationCode(), back, verifier))
+              .get("/v1/me");
       output.result(me, () -> output.line("Signed in as " + me.path("user").asText() + "."));
       return 0;
     } finally {
@@ -96,15 +121,22 @@ public final class LoginCommand implements Callable<Integer> {
   }
 
   /** Any page can make a browser call this port, but only the provider knows the state. */
-  private static Optional<AuthorizationResponse> answerOf(HttpExchange visit, URI back, State state) throws IOException {
+  private static Optional<AuthorizationResponse> answerOf(HttpExchange visit, URI back, State state)
+      throws IOException {
     Optional<AuthorizationResponse> answer;
     try {
-      answer = Optional.of(AuthorizationResponse.parse(back.resolve(visit.getRequestURI()))).filter(it -> state.equals(it.getState()));
+      answer =
+          Optional.of(AuthorizationResponse.parse(back.resolve(visit.getRequestURI())))
+              .filter(it -> state.equals(it.getState()));
     } catch (ParseException stray) {
       answer = Optional.empty();
     }
     try (visit) {
-      byte[] page = (answer.isPresent() ? "You can close this tab, and go back to the terminal." : "This is not the sign-in that is awaited.").getBytes(UTF_8);
+      byte[] page =
+          (answer.isPresent()
+                  ? "You can close this tab, and go back to the terminal."
+                  : "This is not the sign-in that is awaited.")
+              .getBytes(UTF_8);
       visit.getResponseHeaders().set("Content-Type", "text/plain; charset=utf-8");
       visit.sendResponseHeaders(answer.isPresent() ? 200 : 400, page.length);
       visit.getResponseBody().write(page);

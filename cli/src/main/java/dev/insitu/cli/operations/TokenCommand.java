@@ -1,29 +1,35 @@
 package dev.insitu.cli.operations;
 
-import java.util.ArrayList;
-import java.util.concurrent.Callable;
-import java.io.IOException;
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.List;
-import picocli.CommandLine.Mixin;
-import dev.insitu.cli.client.Nodes;
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.insitu.cli.Output;
+import dev.insitu.cli.client.Nodes;
+import dev.insitu.cli.client.Target;
+import dev.insitu.host.config.Secrets;
+import dev.insitu.host.config.Tokens;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import dev.insitu.host.config.Secrets;
-import dev.insitu.cli.client.Target;
-import dev.insitu.host.config.Tokens;
-import picocli.CommandLine.Command;
-import dev.insitu.cli.Output;
 
-@Command(name = "token", description = "Adds, lists and revokes tokens. Every reachable node follows within 5 s.", subcommands = {TokenCommand.Add.class, TokenCommand.ListAll.class, TokenCommand.Revoke.class})
+@Command(
+    name = "token",
+    description = "Adds, lists and revokes tokens. Every reachable node follows within 5 s.",
+    subcommands = {TokenCommand.Add.class, TokenCommand.ListAll.class, TokenCommand.Revoke.class})
 public final class TokenCommand {
   private static final String PATH = "/v1/tokens";
 
   private TokenCommand() {}
 
-  @Command(name = "add", description = "Makes a token for a user or a program, and prints it. It can't be shown again.")
+  @Command(
+      name = "add",
+      description =
+          "Makes a token for a user or a program, and prints it. It can't be shown again.")
   static final class Add implements Callable<Integer> {
     @Mixin Target target;
 
@@ -32,16 +38,29 @@ public final class TokenCommand {
     @Parameters(paramLabel = "USER", description = "The name that 'insitu audit' will show.")
     private String user;
 
-    @Option(names = "--role", required = true, paramLabel = "ROLE", description = "ingest, or one of metrics, read, cases, rules and administer, of which each includes those before it.")
+    @Option(
+        names = "--role",
+        required = true,
+        paramLabel = "ROLE",
+        description =
+            "ingest, or one of metrics, read, cases, rules and administer, of which each includes those before it.")
     private String role;
 
-    @Option(names = "--site", paramLabel = "SITE", description = "Only the members of this site take it.")
+    @Option(
+        names = "--site",
+        paramLabel = "SITE",
+        description = "Only the members of this site take it.")
     private @Nullable String site;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
       String secret = Secrets.newNamedToken();
-      ObjectNode body = Output.JSON.createObjectNode().put("user", user).put("role", role).put("sha256", Tokens.hexDigestOf(secret));
+      ObjectNode body =
+          Output.JSON
+              .createObjectNode()
+              .put("user", user)
+              .put("role", role)
+              .put("sha256", Tokens.hexDigestOf(secret));
       if (site != null) {
         body.put("site", site);
       }
@@ -58,7 +77,9 @@ public final class TokenCommand {
     @Mixin Output output;
 
     @Override
-    public Integer call() throws IOException, InterruptedException { return show(target.coordinators().get(PATH), output); }
+    public Integer call() throws IOException, InterruptedException {
+      return show(target.coordinators().get(PATH), output);
+    }
   }
 
   @Command(name = "revoke", description = "Ends a token for good, also one of the deployment file.")
@@ -71,7 +92,10 @@ public final class TokenCommand {
     private String name;
 
     @Override
-    public Integer call() throws IOException, InterruptedException { return show(target.coordinators().call("DELETE", PATH + "/" + Nodes.segment(name), ""), output); }
+    public Integer call() throws IOException, InterruptedException {
+      return show(
+          target.coordinators().call("DELETE", PATH + "/" + Nodes.segment(name), ""), output);
+    }
   }
 
   private static int show(JsonNode answer, Output output) {
@@ -82,11 +106,20 @@ public final class TokenCommand {
     List<List<String>> rows = new ArrayList<>();
     rows.add(List.of("ID", "USER", "ROLE", "SITE", "ADDED", "REVOKED"));
     for (JsonNode token : answer.path("tokens")) {
-      rows.add(List.of(token.path("id").asText(), token.path("user").asText(), token.path("role").asText(), token.path("site").asText(), timeOf(token.path("added_at")), timeOf(token.path("revoked_at"))));
+      rows.add(
+          List.of(
+              token.path("id").asText(),
+              token.path("user").asText(),
+              token.path("role").asText(),
+              token.path("site").asText(),
+              timeOf(token.path("added_at")),
+              timeOf(token.path("revoked_at"))));
     }
     output.table(rows);
     return 0;
   }
 
-  private static String timeOf(JsonNode time) { return time.isNumber() ? Output.time(time.asLong()) : ""; }
+  private static String timeOf(JsonNode time) {
+    return time.isNumber() ? Output.time(time.asLong()) : "";
+  }
 }

@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +56,7 @@ public final class RecordLog {
   }
 
   private final KeyValueStore store;
+  private volatile Consumer<Command.Published> listener = record -> {};
 
   /** Null if this is their log. */
   private final @Nullable ShadowLog shadows;
@@ -77,6 +79,11 @@ public final class RecordLog {
   /** Where the records of shadows go instead. */
   public ShadowLog shadows() {
     return Objects.requireNonNull(shadows);
+  }
+
+  /** The listener is shown each record as it is appended, also when the log is replayed. */
+  public void onAppend(Consumer<Command.Published> listener) {
+    this.listener = listener;
   }
 
   /** The oldest offset that retention has left. */
@@ -217,6 +224,7 @@ public final class RecordLog {
 
   /** A gap that concerns all rules goes to the shadows' log too. */
   public void append(Batch batch, Command.Published record) {
+    listener.accept(record);
     String rule = record.rule();
     if (shadows != null && (Shadow.isShadow(rule) || (rule.isEmpty() && shadows.hasBegun()))) {
       shadows.change(batch, (log, own) -> log.appendHere(own, record));

@@ -90,6 +90,7 @@ public record NodeConfig(
                 "kafka",
                 "webhook",
                 "webhooks",
+                "oidc",
                 "retention");
     Path deploymentFile = root.get("deployment").readableFile();
     FileTime version = Files.getLastModifiedTime(deploymentFile);

@@ -274,7 +274,7 @@ public final class Peers implements AutoCloseable {
 
   @Override
   public void close() {
-security.close();
+    security.close();
     listener.ifPresent(channel -> channel.close().awaitUninterruptibly());
     thread.shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly();
   }

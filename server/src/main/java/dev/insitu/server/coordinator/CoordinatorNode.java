@@ -1,7 +1,5 @@
 package dev.insitu.server.coordinator;
 
-import dev.insitu.server.identity.TokenService;
-import dev.insitu.api.routes.TokensApi;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.insitu.api.console.Explanation;
@@ -17,6 +15,7 @@ import dev.insitu.api.routes.CoordinatorApi;
 import dev.insitu.api.routes.KeySpelling;
 import dev.insitu.api.routes.ListsApi;
 import dev.insitu.api.routes.Seen;
+import dev.insitu.api.routes.TokensApi;
 import dev.insitu.connectors.Connector;
 import dev.insitu.connectors.KafkaSink;
 import dev.insitu.connectors.Webhook;
@@ -30,6 +29,7 @@ import dev.insitu.coordinator.catalog.HeldRules;
 import dev.insitu.coordinator.catalog.RuleHistory;
 import dev.insitu.coordinator.catalog.RuleSet;
 import dev.insitu.coordinator.catalog.RuleStatus;
+import dev.insitu.coordinator.ingress.Progress;
 import dev.insitu.coordinator.investigation.EventSearch;
 import dev.insitu.coordinator.investigation.Findings;
 import dev.insitu.coordinator.investigation.Investigator;
@@ -60,6 +60,7 @@ import dev.insitu.rules.Severity;
 import dev.insitu.rules.Shadow;
 import dev.insitu.server.alertlog.AlertLogService;
 import dev.insitu.server.audit.AuditService;
+import dev.insitu.server.identity.TokenService;
 import dev.insitu.server.list.ListService;
 import dev.insitu.server.runtime.CoreThread;
 import dev.insitu.server.runtime.NodeMetrics;
@@ -99,7 +100,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   private final RuleChanges ruleChanges;
   private final ListService lists;
   private final AuditService audit;
-private final TokenService tokens;
+  private final TokenService tokens;
   private final OverviewCollector overviews;
   private final InvestigationService investigations;
   private final BacktestService backtests;
@@ -109,6 +110,7 @@ private final TokenService tokens;
   private final CoreThread livenessThread;
   private final Coordinator coordinator;
   private final LagMonitor lags;
+  private final DetectionMetrics detection;
   private OptionalLong lossFoundMs = OptionalLong.empty();
   private SiteList sites;
   private boolean tracking;
@@ -141,7 +143,7 @@ private final TokenService tokens;
     investigations = new InvestigationService(runtime, () -> Set.copyOf(view().unheard()));
     backtests = new BacktestService(runtime, () -> Set.copyOf(view().unheard()));
     audit = new AuditService(runtime, logService.state());
-tokens = new TokenService(runtime, logService.state(), audit);
+    tokens = new TokenService(runtime, logService.state(), audit);
     ruleChanges = new RuleChanges(runtime, this::alertLog, audit);
     lists = new ListService(runtime, this::alertLog, audit);
     CostMonitor costs =
@@ -168,6 +170,7 @@ tokens = new TokenService(runtime, logService.state(), audit);
         () -> active ? 1 : 0);
     lags = new LagMonitor(runtime.topology().beatMs(), metrics.registry());
     coordinator.onAlert(lags::onAlert);
+    detection = new DetectionMetrics(metrics, runtime::monotonicMs);
     metrics.onCopy(this::sampleLags);
     ShardMetrics.describe(metrics, coordinator, BUDGET_BYTES);
     metrics.coreGauge(
@@ -184,7 +187,13 @@ tokens = new TokenService(runtime, logService.state(), audit);
             .map(it -> it.rule().name())
             .filter(name -> !Shadow.isShadow(name))
             .toList();
-    lags.sample(coordinator.progress(nowMs), coordinator.stats(), rules, nowMs);
+    Progress progress = coordinator.progress(nowMs);
+    lags.sample(progress, coordinator.stats(), rules, nowMs);
+    boolean fit =
+        hindrance().isEmpty()
+            && runtime.log().unavailability().isEmpty()
+            && view().unheard().size() < sites.names().size();
+    detection.sample(fit, coordinator.ownedShards(), progress, rules, nowMs);
   }
 
   private Coordinator newCoordinator() throws IOException {
@@ -315,6 +324,10 @@ tokens = new TokenService(runtime, logService.state(), audit);
     noteChanges(caughtUp && coordinator.isActive(), coordinator.unreachable());
     runtime.clock().followLead(coordinator.liveness().view().assignment().lead(), monotonicMs());
     ready = caughtUp && runtime.clock().isSet() && coordinator.isReady();
+    if (ready && !begun) {
+      // What the log has replayed until now is no news.
+      logService.state().records().onAppend(detection::count);
+    }
     begun |= ready;
     overviews.poll(runtime.nowMs());
   }
@@ -482,10 +495,12 @@ tokens = new TokenService(runtime, logService.state(), audit);
   }
 
   @Override
-  public TokensApi tokens() { return tokens; }
+  public TokensApi tokens() {
+    return tokens;
+  }
 
-@Override
-public AuditApi audit() {
+  @Override
+  public AuditApi audit() {
     return audit;
   }
 

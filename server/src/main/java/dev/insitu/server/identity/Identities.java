@@ -1,49 +1,58 @@
 package dev.insitu.server.identity;
 
+import dev.insitu.api.http.Problem;
+import dev.insitu.api.routes.TokensApi;
 import dev.insitu.host.config.Authenticator;
 import dev.insitu.host.config.Caller;
-import java.util.Collection;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import dev.insitu.transport.CoordinatorSignatures;
-import dev.insitu.server.runtime.CoreThread;
-import dev.insitu.protocol.cluster.FeatureLevel;
-import java.io.IOException;
-import java.util.List;
-import java.util.Map;
-import dev.insitu.protocol.message.Message;
 import dev.insitu.host.config.NodeConfig;
-import dev.insitu.server.runtime.NodeRuntime;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import dev.insitu.api.http.Problem;
 import dev.insitu.host.config.Right;
 import dev.insitu.host.config.Secrets;
-import java.util.concurrent.Semaphore;
-import dev.insitu.protocol.proto.SignedTokenFact;
-import java.util.function.Supplier;
-import dev.insitu.protocol.proto.TokenFact;
 import dev.insitu.host.config.Tokens;
-import dev.insitu.api.routes.TokensApi;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Topology;
+import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.proto.SignedTokenFact;
+import dev.insitu.protocol.proto.TokenFact;
+import dev.insitu.server.runtime.CoreThread;
+import dev.insitu.server.runtime.NodeRuntime;
+import dev.insitu.transport.CoordinatorSignatures;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 /** Tells whose a token is, at any node, and keeps that node's knowledge of the tokens current. */
 public final class Identities implements Authenticator, AutoCloseable {
-  
 
   private static final long POLL_MS = 250;
 
-  /** A member that reaches nobody for so long after its start goes by its own copy, so that it can save events. */
+  /**
+   * A member that reaches nobody for so long after its start goes by its own copy, so that it can
+   * save events.
+   */
   private static final long MEMBERS_PATIENCE_MS = 10_000;
 
   /** Likewise a coordinator, whose log takes longer to open. */
   private static final long COORDINATORS_PATIENCE_MS = 30_000;
 
   private static final int MOST_WAITING_OF_A_PEER = 4;
-  private static final String CATCHING_UP = "this node is asking the others which tokens were added or revoked";
+  private static final String CATCHING_UP =
+      "this node is asking the others which tokens were added or revoked";
 
   private final NodeRuntime runtime;
   private final Tokens deployed;
   private final TokenFile file;
+
+  /** Such a node can't know the level, and must ask before its log lets it serve. */
+  private final boolean startedEmpty;
+
   private final CoordinatorSignatures signatures;
   private final TokenExchange exchange;
   private final Optional<OpenIdVerifier> openId;
@@ -60,21 +69,34 @@ public final class Identities implements Authenticator, AutoCloseable {
     this.runtime = runtime;
     deployed = config.tokens();
     file = new TokenFile(config.data());
+    startedEmpty = Files.notExists(config.data().resolve("log"));
     signatures = new CoordinatorSignatures(config.tls(), runtime::topology);
-    exchange = new TokenExchange(file.read(), runtime.links(), this::isGenuine, this::isWitness, config.isCoordinator());
+    exchange =
+        new TokenExchange(
+            file.read(),
+            runtime.links()::send,
+            this::isGenuine,
+            this::isWitness,
+            config.isCoordinator());
     openId = config.connections().openId().map(OpenIdVerifier::new);
     thread = runtime.newThread("tokens");
   }
 
   /** Call it once the node's log and links are open. */
   public void start(Supplier<FeatureLevel> level) {
-    patientUntilMs = runtime.monotonicMs() + (runtime.config().isCoordinator() ? COORDINATORS_PATIENCE_MS : MEMBERS_PATIENCE_MS);
+    patientUntilMs =
+        runtime.monotonicMs()
+            + (runtime.config().isCoordinator() ? COORDINATORS_PATIENCE_MS : MEMBERS_PATIENCE_MS);
     openId.ifPresent(OpenIdVerifier::start);
-    thread.repeat(POLL_MS, () -> {
-      if (!book().isEmpty() || level.get().allows(FeatureLevel.V10)) {
-        poll();
-      }
-    });
+    thread.repeat(
+        POLL_MS,
+        () -> {
+          if (!book().isEmpty()
+              || level.get().allows(FeatureLevel.V10)
+              || (startedEmpty && isCatchingUp())) {
+            poll();
+          }
+        });
   }
 
   private void poll() {
@@ -96,18 +118,21 @@ public final class Identities implements Authenticator, AutoCloseable {
     return book();
   }
 
-  /** Takes a message that concerns tokens, on the links' thread. What is dropped will be repeated. */
+  /**
+   * Takes a message that concerns tokens, on the links' thread. What is dropped will be repeated.
+   */
   public boolean intercept(String from, Message message) {
     if (!(message instanceof Message.Envelope envelope) || !envelope.body().hasTokenSync()) {
       return false;
     }
     Semaphore places = room.computeIfAbsent(from, unused -> new Semaphore(MOST_WAITING_OF_A_PEER));
     if (places.tryAcquire()) {
-      thread.execute(() -> {
-        places.release();
-        learnFromLog();
-        exchange.receive(from, envelope.body().getTokenSync(), runtime.monotonicMs());
-      });
+      thread.execute(
+          () -> {
+            places.release();
+            learnFromLog();
+            exchange.receive(from, envelope.body().getTokenSync(), runtime.monotonicMs());
+          });
     }
     return true;
   }
@@ -118,18 +143,24 @@ public final class Identities implements Authenticator, AutoCloseable {
 
   /** The log has every fact unless it was restored, and then the sites' members have the rest. */
   private boolean isWitness(String peer) {
-    return runtime.config().isCoordinator() && runtime.log().isCaughtUp() && !runtime.topology().coordinators().contains(peer);
+    return runtime.config().isCoordinator()
+        && runtime.log().isCaughtUp()
+        && !runtime.topology().coordinators().contains(peer);
   }
 
   /** Call it often, on one thread that can wait for a disk. */
-  public void save() { file.save(book()); }
+  public void save() {
+    file.save(book());
+  }
 
   /** Why this node takes no token yet. A cluster that has never changed one does not wait. */
   public Optional<String> hindrance() {
     return isCatchingUp() && !book().isEmpty() ? Optional.of(CATCHING_UP) : Optional.empty();
   }
 
-  private boolean isCatchingUp() { return !exchange.isCurrent() && runtime.monotonicMs() < patientUntilMs; }
+  private boolean isCatchingUp() {
+    return !exchange.isCurrent() && runtime.monotonicMs() < patientUntilMs;
+  }
 
   @Override
   public Optional<Caller> identify(String token) {
@@ -143,23 +174,39 @@ public final class Identities implements Authenticator, AutoCloseable {
     }
     return book.additionOf(digest)
         .filter(fact -> deployed.takesThoseOf(fact.getSite()))
-        .flatMap(fact -> Right.named(fact.getRole()).map(role -> new Caller(fact.getUser(), Tokens.idOf(digest), role.withImplied())))
+        .flatMap(
+            fact ->
+                Right.named(fact.getRole())
+                    .map(
+                        role ->
+                            new Caller(fact.getUser(), Tokens.idOf(digest), role.withImplied())))
         .or(() -> deployed.identify(token))
         .or(() -> openId.flatMap(verifier -> verifier.identify(token)));
   }
 
-  TokenBook book() { return exchange.book(); }
-
-  void follow(Supplier<Collection<SignedTokenFact>> log) { logged = log; }
-
-  /** The book, with all that this coordinator's log has applied. */
-  CompletableFuture<TokenBook> latest() { return thread.ask(this::learnFromLog); }
-
-  SignedTokenFact sign(TokenFact fact) {
-    return SignedTokenFact.newBuilder().setFact(fact.toByteString()).setSignature(signatures.sign(TokenBook.contentOf(fact.toByteString()))).build();
+  TokenBook book() {
+    return exchange.book();
   }
 
-  Optional<TokensApi.SignIn> signIn() { return openId.map(OpenIdVerifier::signIn); }
+  void follow(Supplier<Collection<SignedTokenFact>> log) {
+    logged = log;
+  }
+
+  /** The book, with all that this coordinator's log has applied. */
+  CompletableFuture<TokenBook> latest() {
+    return thread.ask(this::learnFromLog);
+  }
+
+  SignedTokenFact sign(TokenFact fact) {
+    return SignedTokenFact.newBuilder()
+        .setFact(fact.toByteString())
+        .setSignature(signatures.sign(TokenBook.contentOf(fact.toByteString())))
+        .build();
+  }
+
+  Optional<TokensApi.SignIn> signIn() {
+    return openId.map(OpenIdVerifier::signIn);
+  }
 
   @Override
   public void close() {

@@ -1,30 +1,5 @@
 package dev.insitu.server.identity;
 
-import dev.insitu.host.config.Authenticator;
-import dev.insitu.host.config.Caller;
-import java.util.Collections;
-import io.netty.util.concurrent.DefaultThreadFactory;
-import java.time.Duration;
-import java.util.EnumSet;
-import java.util.concurrent.Executors;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.io.IOException;
-import java.time.Instant;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Map;
-import dev.insitu.host.config.OpenIdSettings;
-import java.util.Optional;
-import dev.insitu.api.http.Problem;
-import dev.insitu.host.config.Right;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.Set;
-import java.util.stream.Stream;
-import dev.insitu.host.Timers;
-import dev.insitu.host.config.Tokens;
-import dev.insitu.api.routes.TokensApi;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JOSEObjectType;
 import com.nimbusds.jose.JWSAlgorithm;
@@ -41,11 +16,37 @@ import com.nimbusds.jwt.proc.DefaultJWTProcessor;
 import com.nimbusds.oauth2.sdk.GeneralException;
 import com.nimbusds.oauth2.sdk.id.Issuer;
 import com.nimbusds.openid.connect.sdk.op.OIDCProviderMetadata;
+import dev.insitu.api.http.Problem;
+import dev.insitu.api.routes.TokensApi;
+import dev.insitu.host.Timers;
+import dev.insitu.host.config.Authenticator;
+import dev.insitu.host.config.Caller;
+import dev.insitu.host.config.OpenIdSettings;
+import dev.insitu.host.config.Right;
+import dev.insitu.host.config.Tokens;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
 import java.text.ParseException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Takes the tokens that a provider of OpenID Connect has signed. The provider's keys are fetched in
- * the background, so no request waits for it, and its outage ends no session. Safe for concurrent use.
+ * the background, so no request waits for it, and its outage ends no session. Safe for concurrent
+ * use.
  */
 final class OpenIdVerifier implements Authenticator, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(OpenIdVerifier.class);
@@ -59,26 +60,35 @@ final class OpenIdVerifier implements Authenticator, AutoCloseable {
   /** Keys that are so young are not fetched again for a token that names another. */
   private static final Duration KEYS_YOUTH = Duration.ofSeconds(5);
 
-  /** Anyone can send a token, and checking one takes the server's thread up to a millisecond or two. */
+  /**
+   * Anyone can send a token, and checking one takes the server's thread up to a millisecond or two.
+   */
   private static final int MOST_CHECKS_A_ROUND = 200;
 
   private record Provider(TokensApi.SignIn signIn, JWKSet keys, long fetchedNanos) {
-    boolean isOlderThan(Duration age) { return System.nanoTime() - fetchedNanos > age.toNanos(); }
+    boolean isOlderThan(Duration age) {
+      return System.nanoTime() - fetchedNanos > age.toNanos();
+    }
   }
 
   private record Session(Caller caller, Instant expiry) {}
 
   private final OpenIdSettings settings;
-  private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("openid", true));
+  private final ScheduledExecutorService thread =
+      Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("openid", true));
   private final Map<String, Session> sessions = new HashMap<>();
   private int checks;
   private volatile Optional<Provider> provider = Optional.empty();
   private volatile boolean lacksKey;
   private volatile String trouble = "";
 
-  OpenIdVerifier(OpenIdSettings settings) { this.settings = settings; }
+  OpenIdVerifier(OpenIdSettings settings) {
+    this.settings = settings;
+  }
 
-  void start() { Timers.repeat(thread, this::refresh, 0, RETRY_MS); }
+  void start() {
+    Timers.repeat(thread, this::refresh, 0, RETRY_MS);
+  }
 
   private void refresh() {
     synchronized (this) {
@@ -98,13 +108,23 @@ final class OpenIdVerifier implements Authenticator, AutoCloseable {
   }
 
   private Provider fetch() throws IOException, GeneralException, ParseException {
-    OIDCProviderMetadata found = OIDCProviderMetadata.resolve(new Issuer(settings.issuer()), TIMEOUT_MS, TIMEOUT_MS);
-    if (!Stream.of(found.getJWKSetURI(), found.getAuthorizationEndpointURI(), found.getTokenEndpointURI()).map(String::valueOf).allMatch(OpenIdSettings::isGuarded)) {
+    OIDCProviderMetadata found =
+        OIDCProviderMetadata.resolve(new Issuer(settings.issuer()), TIMEOUT_MS, TIMEOUT_MS);
+    if (!Stream.of(
+            found.getJWKSetURI(), found.getAuthorizationEndpointURI(), found.getTokenEndpointURI())
+        .map(String::valueOf)
+        .allMatch(OpenIdSettings::isGuarded)) {
       throw new IOException("not all of its endpoints have HTTPS");
     }
     return new Provider(
-        new TokensApi.SignIn(settings.issuer(), settings.clientId(), settings.scope(), found.getAuthorizationEndpointURI(), found.getTokenEndpointURI()),
-        JWKSet.load(found.getJWKSetURI().toURL(), TIMEOUT_MS, TIMEOUT_MS, MOST_KEY_BYTES), System.nanoTime());
+        new TokensApi.SignIn(
+            settings.issuer(),
+            settings.clientId(),
+            settings.scope(),
+            found.getAuthorizationEndpointURI(),
+            found.getTokenEndpointURI()),
+        JWKSet.load(found.getJWKSetURI().toURL(), TIMEOUT_MS, TIMEOUT_MS, MOST_KEY_BYTES),
+        System.nanoTime());
   }
 
   private synchronized void adopt(Provider latest) {
@@ -114,10 +134,13 @@ final class OpenIdVerifier implements Authenticator, AutoCloseable {
     trouble = "";
   }
 
-  TokensApi.SignIn signIn() { return provider.orElseThrow(OpenIdVerifier::awaitingProvider).signIn(); }
+  TokensApi.SignIn signIn() {
+    return provider.orElseThrow(OpenIdVerifier::awaitingProvider).signIn();
+  }
 
   private static Problem awaitingProvider() {
-    return Problem.unavailable("this coordinator waits for the keys of the provider of OpenID Connect; if that lasts, its log says why");
+    return Problem.unavailable(
+        "this coordinator waits for the keys of the provider of OpenID Connect; if that lasts, its log says why");
   }
 
   @Override
@@ -148,37 +171,56 @@ final class OpenIdVerifier implements Authenticator, AutoCloseable {
       throw Problem.overloaded("too many are signing in at once");
     }
     DefaultJWTProcessor<SecurityContext> processor = new DefaultJWTProcessor<>();
-    processor.setJWSTypeVerifier(new DefaultJOSEObjectTypeVerifier<>(JOSEObjectType.JWT, new JOSEObjectType("at+jwt"), null));
-    processor.setJWSKeySelector(new JWSVerificationKeySelector<>(JWSAlgorithm.Family.SIGNATURE, new ImmutableJWKSet<>(known.keys())));
-    DefaultJWTClaimsVerifier<SecurityContext> terms = new DefaultJWTClaimsVerifier<>(settings.clientId(), new JWTClaimsSet.Builder().issuer(settings.issuer()).build(), new HashSet<>(List.of("exp", settings.userClaim())));
+    processor.setJWSTypeVerifier(
+        new DefaultJOSEObjectTypeVerifier<>(
+            JOSEObjectType.JWT, new JOSEObjectType("at+jwt"), null));
+    processor.setJWSKeySelector(
+        new JWSVerificationKeySelector<>(
+            JWSAlgorithm.Family.SIGNATURE, new ImmutableJWKSet<>(known.keys())));
+    DefaultJWTClaimsVerifier<SecurityContext> terms =
+        new DefaultJWTClaimsVerifier<>(
+            settings.clientId(),
+            new JWTClaimsSet.Builder().issuer(settings.issuer()).build(),
+            new HashSet<>(List.of("exp", settings.userClaim())));
     processor.setJWTClaimsSetVerifier(terms);
     try {
       JWTClaimsSet claims = processor.process(token, null);
-      return new Session(callerOf(claims), claims.getExpirationTime().toInstant().plusSeconds(terms.getMaxClockSkew()));
+      return new Session(
+          callerOf(claims),
+          claims.getExpirationTime().toInstant().plusSeconds(terms.getMaxClockSkew()));
     } catch (BadJOSEException | JOSEException refused) {
       throw Problem.unauthorized("the sign-in is not valid: " + refused.getMessage());
     }
   }
 
   private Caller callerOf(JWTClaimsSet claims) {
-    if (settings.userClaim().equals("email") && String.valueOf(claims.getClaim("email_verified")).equals("false")) {
+    if (settings.userClaim().equals("email")
+        && String.valueOf(claims.getClaim("email_verified")).equals("false")) {
       throw Problem.unauthorized("the provider has not verified this user's e-mail address");
     }
     Object claim = claims.getClaim(settings.groupsClaim());
     List<?> groups = claim instanceof List<?> list ? list : Collections.singletonList(claim);
     Set<Right> rights = EnumSet.noneOf(Right.class);
-    settings.roles().forEach((role, holders) -> {
-      if (holders.stream().anyMatch(groups::contains)) {
-        rights.addAll(role.withImplied());
-      }
-    });
+    settings
+        .roles()
+        .forEach(
+            (role, holders) -> {
+              if (holders.stream().anyMatch(groups::contains)) {
+                rights.addAll(role.withImplied());
+              }
+            });
     String user = String.valueOf(claims.getClaim(settings.userClaim()));
     if (rights.isEmpty()) {
-      throw new Problem(403, "%s has signed in, but the claim '%s' names no group that has a role here".formatted(user, settings.groupsClaim()));
+      throw new Problem(
+          403,
+          "%s has signed in, but the claim '%s' names no group that has a role here"
+              .formatted(user, settings.groupsClaim()));
     }
     return new Caller(user, "", rights);
   }
 
   @Override
-  public void close() { thread.shutdownNow(); }
+  public void close() {
+    thread.shutdownNow();
+  }
 }

@@ -1,20 +1,24 @@
 package dev.insitu.server.identity;
 
-import java.nio.ByteBuffer;
 import com.google.protobuf.ByteString;
-import dev.insitu.protocol.codec.ByteWriter;
-import java.util.Collection;
 import dev.insitu.host.config.Digests;
+import dev.insitu.protocol.codec.ByteWriter;
+import dev.insitu.protocol.codec.Protos;
+import dev.insitu.protocol.proto.SignedTokenFact;
+import dev.insitu.protocol.proto.TokenFact;
+import java.nio.ByteBuffer;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import dev.insitu.protocol.codec.Protos;
 import java.util.Set;
-import dev.insitu.protocol.proto.SignedTokenFact;
 import java.util.stream.Stream;
-import dev.insitu.protocol.proto.TokenFact;
-/** What a node knows of added and revoked tokens. Books only grow, so any two can be joined. Immutable. */
+
+/**
+ * What a node knows of added and revoked tokens. Books only grow, so any two can be joined.
+ * Immutable.
+ */
 final class TokenBook {
   static final TokenBook EMPTY = new TokenBook(Map.of(), Map.of(), Map.of());
 
@@ -23,7 +27,10 @@ final class TokenBook {
   private final Map<String, TokenFact> revoked;
   private final long sum;
 
-  private TokenBook(Map<Long, SignedTokenFact> byId, Map<String, TokenFact> added, Map<String, TokenFact> revoked) {
+  private TokenBook(
+      Map<Long, SignedTokenFact> byId,
+      Map<String, TokenFact> added,
+      Map<String, TokenFact> revoked) {
     this.byId = byId;
     this.added = added;
     this.revoked = revoked;
@@ -53,28 +60,48 @@ final class TokenBook {
     for (SignedTokenFact signed : news) {
       TokenFact fact = Protos.parse(TokenFact.parser(), signed.getFact().toByteArray());
       all.put(idOf(signed), signed);
-      (fact.getRevoked() ? allRevoked : allAdded).merge(fact.getDigest(), fact, (one, other) -> one.getAtMs() <= other.getAtMs() ? one : other);
+      (fact.getRevoked() ? allRevoked : allAdded)
+          .merge(
+              fact.getDigest(),
+              fact,
+              (one, other) -> one.getAtMs() <= other.getAtMs() ? one : other);
     }
     return new TokenBook(all, allAdded, allRevoked);
   }
 
-  boolean lacks(SignedTokenFact signed) { return !byId.containsKey(idOf(signed)); }
+  boolean lacks(SignedTokenFact signed) {
+    return !byId.containsKey(idOf(signed));
+  }
 
-  boolean isEmpty() { return byId.isEmpty(); }
+  boolean isEmpty() {
+    return byId.isEmpty();
+  }
 
   /** Two books with the same sum have the same facts. */
-  long sum() { return sum; }
+  long sum() {
+    return sum;
+  }
 
-  Set<Long> ids() { return byId.keySet(); }
+  Set<Long> ids() {
+    return byId.keySet();
+  }
 
   Stream<SignedTokenFact> factsBut(Set<Long> ids) {
-    return byId.entrySet().stream().filter(it -> !ids.contains(it.getKey())).map(Map.Entry::getValue);
+    return byId.entrySet().stream()
+        .filter(it -> !ids.contains(it.getKey()))
+        .map(Map.Entry::getValue);
   }
 
   /** Revoked ones too. */
-  Collection<TokenFact> added() { return added.values(); }
+  Collection<TokenFact> added() {
+    return added.values();
+  }
 
-  Optional<TokenFact> additionOf(String digest) { return Optional.ofNullable(added.get(digest)); }
+  Optional<TokenFact> additionOf(String digest) {
+    return Optional.ofNullable(added.get(digest));
+  }
 
-  Optional<TokenFact> revocationOf(String digest) { return Optional.ofNullable(revoked.get(digest)); }
+  Optional<TokenFact> revocationOf(String digest) {
+    return Optional.ofNullable(revoked.get(digest));
+  }
 }

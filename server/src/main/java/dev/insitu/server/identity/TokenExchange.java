@@ -1,24 +1,24 @@
 package dev.insitu.server.identity;
 
+import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.proto.MessageBody;
+import dev.insitu.protocol.proto.SignedTokenFact;
+import dev.insitu.protocol.proto.TokenSync;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import dev.insitu.protocol.message.Message;
-import dev.insitu.protocol.proto.MessageBody;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import dev.insitu.protocol.proto.SignedTokenFact;
-import dev.insitu.protocol.proto.TokenSync;
-import dev.insitu.protocol.message.Network;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 
 /**
  * Keeps a node's {@link TokenBook} equal to its peers'. A node makes offers to each peer until that
- * has shown that it holds all of this node's facts, and is silent from then on. Facts flow both ways,
- * so coordinators that were restored get back from the sites what their log has lost.
+ * has shown that it holds all of this node's facts, and is silent from then on. Facts flow both
+ * ways, so coordinators that were restored get back from the sites what their log has lost.
  *
  * <p>One thread drives it. Any thread may read the book, and ask whether it is current.
  */
@@ -38,7 +38,7 @@ final class TokenExchange {
     long dueMs = Long.MIN_VALUE;
   }
 
-  private final Network network;
+  private final BiConsumer<String, Message> network;
   private final Predicate<SignedTokenFact> isGenuine;
   private final Predicate<String> isWitness;
   private final boolean pushes;
@@ -49,10 +49,17 @@ final class TokenExchange {
   /**
    * Starts from a node's own copy.
    *
-   * @param isWitness whether to hold all of a peer's facts makes this node current, even if that peer is not
-   * @param pushes whether a new fact is sent without asking who lacks it, as by those who learn it first
+   * @param isWitness whether to hold all of a peer's facts makes this node current, even if that
+   *     peer is not
+   * @param pushes whether a new fact is sent without asking who lacks it, as by those who learn it
+   *     first
    */
-  TokenExchange(TokenBook book, Network network, Predicate<SignedTokenFact> isGenuine, Predicate<String> isWitness, boolean pushes) {
+  TokenExchange(
+      TokenBook book,
+      BiConsumer<String, Message> network,
+      Predicate<SignedTokenFact> isGenuine,
+      Predicate<String> isWitness,
+      boolean pushes) {
     this.book = book;
     this.network = network;
     this.isGenuine = isGenuine;
@@ -60,10 +67,14 @@ final class TokenExchange {
     this.pushes = pushes;
   }
 
-  TokenBook book() { return book; }
+  TokenBook book() {
+    return book;
+  }
 
   /** Whether this node has caught up since its start. */
-  boolean isCurrent() { return current; }
+  boolean isCurrent() {
+    return current;
+  }
 
   void follow(Collection<String> names) {
     peers.keySet().retainAll(Set.copyOf(names));
@@ -84,9 +95,17 @@ final class TokenExchange {
   }
 
   void receive(String from, TokenSync sync, long nowMs) {
-    learn(sync.getFactsList().stream().limit(FACTS_AN_OFFER).filter(book::lacks).takeWhile(isGenuine).toList());
+    learn(
+        sync.getFactsList().stream()
+            .limit(FACTS_AN_OFFER)
+            .filter(book::lacks)
+            .takeWhile(isGenuine)
+            .toList());
     boolean same = sync.getSum() == book.sum();
-    Optional<Set<Long>> holds = same ? Optional.of(book.ids()) : sync.getAnswer() ? Optional.of(new HashSet<>(sync.getIdsList())) : Optional.empty();
+    Optional<Set<Long>> holds =
+        same
+            ? Optional.of(book.ids())
+            : sync.getAnswer() ? Optional.of(new HashSet<>(sync.getIdsList())) : Optional.empty();
     if (!current && (sync.getCurrent() || isWitness.test(from))) {
       current = holds.filter(book.ids()::containsAll).isPresent();
     }
@@ -107,13 +126,16 @@ final class TokenExchange {
     }
   }
 
-  private static int sizeOf(Optional<Set<Long>> ids) { return ids.map(Set::size).orElse(-1); }
+  private static int sizeOf(Optional<Set<Long>> ids) {
+    return ids.map(Set::size).orElse(-1);
+  }
 
   private void offer(String name, Peer peer, long nowMs) {
     if (nowMs < peer.dueMs || (current && peer.agreed.equals(OptionalLong.of(book.sum())))) {
       return;
     }
-    List<SignedTokenFact> lacking = peer.holds.stream().flatMap(book::factsBut).limit(FACTS_AN_OFFER).toList();
+    List<SignedTokenFact> lacking =
+        peer.holds.stream().flatMap(book::factsBut).limit(FACTS_AN_OFFER).toList();
     if (current && peer.holds.isPresent() && lacking.isEmpty()) {
       peer.agreed = OptionalLong.of(book.sum());
     } else {
@@ -123,6 +145,11 @@ final class TokenExchange {
   }
 
   private void send(String to, TokenSync.Builder sync) {
-    network.send(to, new Message.Envelope(MessageBody.newBuilder().setTokenSync(sync.setSum(book.sum()).setCurrent(current)).build()));
+    network.accept(
+        to,
+        new Message.Envelope(
+            MessageBody.newBuilder()
+                .setTokenSync(sync.setSum(book.sum()).setCurrent(current))
+                .build()));
   }
 }

@@ -1,11 +1,11 @@
 package dev.insitu.server.runtime;
 
-import dev.insitu.transport.CertificateCheck;
 import dev.insitu.api.health.NodeHealth;
 import dev.insitu.protocol.codec.link.RuleBytes;
 import dev.insitu.protocol.codec.link.RuleNames;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.replication.ReplicatedLog;
+import dev.insitu.transport.CertificateCheck;
 import dev.insitu.transport.LinkCounters;
 import dev.insitu.transport.Links;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;

@@ -1,11 +1,8 @@
 package dev.insitu.server.runtime;
 
-import dev.insitu.server.identity.Identities;
-import dev.insitu.host.Reloaded;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.stream.Collectors.toMap;
 
-import dev.insitu.transport.CertificateCheck;
 import dev.insitu.api.health.HealthCollector;
 import dev.insitu.api.health.NodeHealth;
 import dev.insitu.api.http.HttpLimits;
@@ -13,6 +10,7 @@ import dev.insitu.api.http.HttpServer;
 import dev.insitu.api.http.Problem;
 import dev.insitu.connectors.ConnectorRunner;
 import dev.insitu.host.Build;
+import dev.insitu.host.Reloaded;
 import dev.insitu.host.clock.ClockCheckpointer;
 import dev.insitu.host.clock.ClockFile;
 import dev.insitu.host.clock.MachineClocks;
@@ -27,6 +25,8 @@ import dev.insitu.replication.LogSettings;
 import dev.insitu.replication.RaftLog;
 import dev.insitu.replication.ReplicatedLog;
 import dev.insitu.rules.Script;
+import dev.insitu.server.identity.Identities;
+import dev.insitu.transport.CertificateCheck;
 import dev.insitu.transport.Links;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -59,8 +59,8 @@ public final class NodeRuntime implements AutoCloseable {
   private final WallClockSteps wallSteps;
   private final CoreThread core = new CoreThread();
   private final Links links;
-private final Identities identities;
-private final Reloaded<CertificateCheck> certificate;
+  private final Identities identities;
+  private final Reloaded<CertificateCheck> certificate;
 
   private final EventLoopWatchdog watchdog;
   private final ClusterClock clock;
@@ -93,22 +93,27 @@ private final Reloaded<CertificateCheck> certificate;
             config,
             later -> core.execute(() -> reconfigure(later)),
             core.end()::completeExceptionally);
-    this.links =
-        new Links(config, core, this::receive, this::intercept);
-this.identities = new Identities(this);
+    this.links = new Links(config, core, this::receive, this::intercept);
+    this.identities = new Identities(this);
     this.watchdog = new EventLoopWatchdog(core);
     ClockFile file = new ClockFile(config.data().resolve("clock"));
     this.clock =
         new ClusterClock(config.name(), config.topology(), links, machine.read(), file.read());
     this.clockCheckpointer = new ClockCheckpointer(machine, clock, file);
-    this.certificate = CertificateCheck.follow(config.tls(), () -> new CertificateCheck(config.name(), config.tls()));
+    this.certificate =
+        CertificateCheck.follow(
+            config.tls(), () -> new CertificateCheck(config.name(), config.tls()));
     this.health =
         new NodeHealth(
             config.name(),
             certificate,
             wall,
             () ->
-                diskFailure().or(this::removal).or(() -> log.unavailability()).or(role::hindrance).or(identities::hindrance),
+                diskFailure()
+                    .or(this::removal)
+                    .or(() -> log.unavailability())
+                    .or(role::hindrance)
+                    .or(identities::hindrance),
             this::warning);
     this.levels = new LevelWatcher(config.data());
     this.healthCollector =
@@ -151,8 +156,8 @@ this.identities = new Identities(this);
       LOG.warn("HTTP is plain, so tokens and events cross the network in the clear");
     }
     links.open();
-identities.start(() -> role.catalog().level());
-configThread.repeat(METRICS_MS, identities::save);
+    identities.start(() -> role.catalog().level());
+    configThread.repeat(METRICS_MS, identities::save);
     core.execute(this::poll);
     core.repeat(METRICS_MS, metrics::copyFromCore);
     core.repeat(METRICS_MS, health::logChange);
@@ -205,9 +210,11 @@ configThread.repeat(METRICS_MS, identities::save);
         config.topology().beatMs());
   }
 
-  private boolean intercept(String from, Message message) { return identities.intercept(from, message) || role.intercept(from, message); }
+  private boolean intercept(String from, Message message) {
+    return identities.intercept(from, message) || role.intercept(from, message);
+  }
 
-private void receive(String from, Message message) {
+  private void receive(String from, Message message) {
     if (!clock.receive(from, message, monotonicMs()) && !healthCollector.receive(from, message)) {
       role.receive(from, message);
     }
@@ -362,9 +369,11 @@ private void receive(String from, Message message) {
     return core;
   }
 
-  public Identities identities() { return identities; }
+  public Identities identities() {
+    return identities;
+  }
 
-public Links links() {
+  public Links links() {
     return links;
   }
 
@@ -397,8 +406,8 @@ public Links links() {
   @Override
   public void close() {
     configThread.close();
-identities.close();
-certificate.close();
+    identities.close();
+    certificate.close();
     watchdog.close();
     clockCheckpointer.close();
     if (connectorRunner != null) {
