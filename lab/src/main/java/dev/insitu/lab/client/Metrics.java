@@ -3,6 +3,8 @@ package dev.insitu.lab.client;
 import dev.insitu.lab.cluster.LocalNode;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /** One reading of a node's Prometheus metrics. */
 public record Metrics(List<String> lines) {
@@ -30,6 +32,12 @@ public record Metrics(List<String> lines) {
 
   public long recordBytesSent() {
     return sum("insitu_link_record_bytes_total{reach=\"distant\"}");
+  }
+
+  public Map<String, Long> payloadBytesByKind() {
+    return lines.stream()
+        .filter(line -> line.startsWith("insitu_link_payload_bytes_total{"))
+        .collect(Collectors.toMap(line -> line.split("\"", 3)[1], this::sum));
   }
 
   public long nearDatagramBytesSent() {
