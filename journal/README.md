@@ -67,6 +67,7 @@ One file for each key decision: the problem, the options with their numbers, and
 
 **Running it**
 - [The console](console.md), [Kafka](kafka-exactly-once.md), and adding and removing [sites](changing-sites.md) and [coordinators](changing-coordinators.md).
+- [Tokens that stay revoked](named-tokens.md), [the audit trail](audit-trail.md), [OpenID Connect](openid-connect.md), [renewing certificates](renewing-certificates.md), and [an alarm for stopped detection](detection-alarm.md).
 - [Slips of operators and senders](slips.md), and [fair shares in the HTTP server](http-fairness.md).
 - [Backtests without centralizing](backtests.md), and [shadows](shadows.md).
 - [Saves that cross, and files that stop halfway](changing-many-rules.md).

@@ -131,15 +131,16 @@ class IdentityTest {
       assertThat(prometheus.values(query)).as(query).anyMatch(Double::isFinite);
     }
     for (String rule : List.of("premium_roaming", "hot_number", "probe_then_pump")) {
-double alerts =
-        (double)
-            cluster.alerts(rule).stream()
-                .filter(it -> it.get("type").asText().equals("alert"))
-                .count();
-    String counts = "insitu_rule_alerts_total{rule='" + rule + "'}";
-    TestCluster.await(() -> prometheus.values(counts).equals(List.of(alerts, alerts, alerts)));
-    assertThat(prometheus.values(counts)).containsExactly(alerts, alerts, alerts); }
-assertThat(prometheus.values("insitu_rule_alerts_total > 0")).isNotEmpty();
+      double alerts =
+          (double)
+              cluster.alerts(rule).stream()
+                  .filter(it -> it.get("type").asText().equals("alert"))
+                  .count();
+      String counts = "insitu_rule_alerts_total{rule='" + rule + "'}";
+      TestCluster.await(() -> prometheus.values(counts).equals(List.of(alerts, alerts, alerts)));
+      assertThat(prometheus.values(counts)).containsExactly(alerts, alerts, alerts);
+    }
+    assertThat(prometheus.values("insitu_rule_alerts_total > 0")).isNotEmpty();
   }
 
   @Test

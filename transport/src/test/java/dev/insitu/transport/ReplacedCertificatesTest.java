@@ -1,12 +1,13 @@
 package dev.insitu.transport;
 
-import java.security.GeneralSecurityException;
-import java.time.Instant;
-import java.security.KeyPairGenerator;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.security.PublicKey;
+
 import io.netty.channel.embedded.EmbeddedChannel;
+import java.security.GeneralSecurityException;
+import java.security.KeyPairGenerator;
+import java.security.PublicKey;
+import java.time.Instant;
+import org.junit.jupiter.api.Test;
 
 class ReplacedCertificatesTest {
   @Test
@@ -18,7 +19,10 @@ class ReplacedCertificatesTest {
 
     assertThat(replaced.admit("a", Instant.ofEpochSecond(2), key, channel)).isTrue();
     assertThat(replaced.admit("a", Instant.ofEpochSecond(1), key, channel)).isTrue();
-    assertThat(replaced.admit("a", Instant.ofEpochSecond(3), keys.generateKeyPair().getPublic(), channel)).isTrue();
+    assertThat(
+            replaced.admit(
+                "a", Instant.ofEpochSecond(3), keys.generateKeyPair().getPublic(), channel))
+        .isTrue();
     assertThat(replaced.admit("a", Instant.ofEpochSecond(2), key, channel)).isFalse();
   }
 }
