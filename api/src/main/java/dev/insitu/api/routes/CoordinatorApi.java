@@ -96,6 +96,8 @@ public interface CoordinatorApi extends NodeApi {
 
   ListsApi lists();
 
+  CasesApi cases();
+
   AuditApi audit();
 
   TokensApi tokens();

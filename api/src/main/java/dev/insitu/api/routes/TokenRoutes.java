@@ -20,7 +20,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 
-/** Adds, lists and revokes tokens, and tells clients who they are and where to sign in. */
+/** Adds, lists and revokes tokens, and tells clients where to sign in. */
 final class TokenRoutes {
   private static final String PATH = "/v1/tokens";
   private static final List<String> FIELDS = List.of("user", "role", "site", "sha256");
@@ -55,7 +55,6 @@ final class TokenRoutes {
                 tokens
                     .revoke(request.arguments().get(0), request.caller())
                     .thenApply(TokenRoutes::list)),
-        new Route("GET", "/v1/me", Route.Access.ANY_TOKEN, TokenRoutes::me),
         new Route("GET", "/v1/sign-in", Route.Access.ANYONE, this::signIn));
   }
 
@@ -138,15 +137,6 @@ final class TokenRoutes {
     }
   }
 
-  private static CompletableFuture<Reply> me(Request request) {
-    return completedFuture(
-        Reply.json(
-            json -> {
-              json.writeStringField("user", request.caller().user());
-              Json.writeNames(
-                  json, "rights", request.caller().rights().stream().map(Right::word).toList());
-            }));
-  }
 
   private CompletableFuture<Reply> signIn(Request request) {
     TokensApi.SignIn provider =

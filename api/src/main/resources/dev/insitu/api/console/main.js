@@ -1,6 +1,6 @@
 // Signs in, and shows the page that the address names.
 
-import { get, patiently, token } from "./api.js";
+import { get, me, patiently, token } from "./api.js";
 import { byId, html, show } from "./dom.js";
 import { zone } from "./format.js";
 import { findProvider, leaveFor, resume, useToken } from "./openid.js";
@@ -39,6 +39,7 @@ async function signIn() {
   try {
     const { streams } = await patiently(() => get("v1/streams"));
     await get("v1/alerts?limit=1");
+    Object.assign(me, await get("v1/me"));
     start(streams);
   } catch (problem) {
     if (problem instanceof Error) reportError(problem);

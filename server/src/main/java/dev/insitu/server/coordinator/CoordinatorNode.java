@@ -11,7 +11,10 @@ import dev.insitu.api.http.Problem;
 import dev.insitu.api.routes.Api;
 import dev.insitu.api.routes.AuditApi;
 import dev.insitu.api.routes.BacktestsApi;
+import dev.insitu.api.routes.CasesApi;
 import dev.insitu.api.routes.CoordinatorApi;
+import dev.insitu.api.routes.CoordinatorApi.Asked;
+import dev.insitu.api.routes.CoordinatorApi.Deletion;
 import dev.insitu.api.routes.KeySpelling;
 import dev.insitu.api.routes.ListsApi;
 import dev.insitu.api.routes.Seen;
@@ -61,6 +64,7 @@ import dev.insitu.rules.Shadow;
 import dev.insitu.server.alertlog.AlertLogService;
 import dev.insitu.server.audit.AuditService;
 import dev.insitu.server.identity.TokenService;
+import dev.insitu.server.cases.CaseService;
 import dev.insitu.server.list.ListService;
 import dev.insitu.server.runtime.CoreThread;
 import dev.insitu.server.runtime.NodeMetrics;
@@ -99,6 +103,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   private final AlertLogService logService;
   private final RuleChanges ruleChanges;
   private final ListService lists;
+  private final CaseService cases;
   private final AuditService audit;
   private final TokenService tokens;
   private final OverviewCollector overviews;
@@ -142,10 +147,12 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
     sites = coordinator.siteList();
     investigations = new InvestigationService(runtime, () -> Set.copyOf(view().unheard()));
     backtests = new BacktestService(runtime, () -> Set.copyOf(view().unheard()));
+
     audit = new AuditService(runtime, logService.state());
     tokens = new TokenService(runtime, logService.state(), audit);
     ruleChanges = new RuleChanges(runtime, this::alertLog, audit);
     lists = new ListService(runtime, this::alertLog, audit);
+    cases = new CaseService(runtime, logService.state(), audit);
     CostMonitor costs =
         new CostMonitor(runtime.config().name(), runtime.metrics().registry(), LOG::warn);
     runtime
@@ -497,6 +504,11 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   @Override
   public TokensApi tokens() {
     return tokens;
+  }
+
+  @Override
+  public CasesApi cases() {
+    return cases;
   }
 
   @Override
