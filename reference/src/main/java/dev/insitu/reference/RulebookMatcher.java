@@ -78,6 +78,8 @@ public final class RulebookMatcher {
                                   lists.rowOf(worker.stream(), next.stream(), next.event())));
               if (last) {
                 worker.matcher().finish();
+              } else {
+                worker.matcher().advanceTo(batch.get(batch.size() - 1).event().time());
               }
             });
     batch.clear();
