@@ -13,7 +13,6 @@ import dev.insitu.api.http.Route;
 import dev.insitu.host.config.Right;
 import dev.insitu.host.config.Secrets;
 import dev.insitu.host.config.Tokens;
-import dev.insitu.ingest.Json;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -136,7 +135,6 @@ final class TokenRoutes {
       json.writeNumberField("revoked_at", token.revokedMs().get());
     }
   }
-
 
   private CompletableFuture<Reply> signIn(Request request) {
     TokensApi.SignIn provider =
