@@ -21,14 +21,17 @@ import dev.insitu.cli.lab.SimulateCommand;
 import dev.insitu.cli.lab.SweepCommand;
 import dev.insitu.cli.lab.TrafficCommand;
 import dev.insitu.cli.operations.AuditCommand;
+import dev.insitu.cli.operations.CertsCommand;
 import dev.insitu.cli.operations.ClusterCommand;
 import dev.insitu.cli.operations.CoordinatorCommand;
 import dev.insitu.cli.operations.DeployCommand;
 import dev.insitu.cli.operations.ForceVoteCommand;
+import dev.insitu.cli.operations.LoginCommand;
 import dev.insitu.cli.operations.NodeCommand;
 import dev.insitu.cli.operations.ReplaceCommand;
 import dev.insitu.cli.operations.SiteCommand;
 import dev.insitu.cli.operations.StatusCommand;
+import dev.insitu.cli.operations.TokenCommand;
 import dev.insitu.cli.operations.UpgradeCommand;
 import dev.insitu.cli.rules.CostsCommand;
 import dev.insitu.cli.rules.ExplainCommand;
@@ -68,7 +71,11 @@ import picocli.CommandLine.ScopeType;
       ReplaceCommand.class,
       SiteCommand.class,
       CoordinatorCommand.class,
+      LoginCommand.class,
+      LoginCommand.Logout.class,
+      TokenCommand.class,
       AuditCommand.class,
+      CertsCommand.class,
       UpgradeCommand.class,
       BackupCommand.class,
       RestoreCommand.class,

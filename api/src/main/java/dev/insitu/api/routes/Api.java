@@ -40,6 +40,7 @@ public final class Api {
     routes.add(CostRoutes.of(coordinator));
     routes.add(CallerRoute.route());
     routes.add(AuditRoutes.of(coordinator.audit()));
+    routes.addAll(new TokenRoutes(coordinator.tokens()).routes());
     routes.addAll(new UpgradeRoutes(coordinator).routes());
     return serve(settings, coordinator, routes);
   }

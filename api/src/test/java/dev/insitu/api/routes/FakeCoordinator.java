@@ -199,6 +199,11 @@ public class FakeCoordinator extends FakeNode implements CoordinatorApi {
   }
 
   @Override
+  public TokensApi tokens() {
+    return new FakeTokens();
+  }
+
+  @Override
   public AuditApi audit() {
     return new FakeAudit();
   }

@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +64,7 @@ public final class RecordLog {
   }
 
   private final KeyValueStore store;
+  private volatile Consumer<Command.Published> listener = record -> {};
 
   /** Null if this is their log. */
   private final @Nullable ShadowLog shadows;
@@ -91,6 +93,11 @@ public final class RecordLog {
   /** This log, or that of the shadows. */
   public RecordLog of(boolean shadow) {
     return shadow ? shadows().records() : this;
+}
+
+  /** The listener is shown each record as it is appended, also when the log is replayed. */
+  public void onAppend(Consumer<Command.Published> listener) {
+    this.listener = listener;
   }
 
   /** The oldest offset that retention has left. */
@@ -320,6 +327,7 @@ public final class RecordLog {
 
   /** A gap that concerns all rules goes to the shadows' log too. */
   public void append(Batch batch, Command.Published record) {
+    listener.accept(record);
     String rule = record.rule();
     if (shadows != null && (Shadow.isShadow(rule) || (rule.isEmpty() && shadows.hasBegun()))) {
       shadows.change(batch, (log, own) -> log.appendHere(own, record));

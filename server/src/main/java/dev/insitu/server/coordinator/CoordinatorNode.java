@@ -19,6 +19,7 @@ import dev.insitu.api.routes.CoordinatorApi.Deletion;
 import dev.insitu.api.routes.KeySpelling;
 import dev.insitu.api.routes.ListsApi;
 import dev.insitu.api.routes.Seen;
+import dev.insitu.api.routes.TokensApi;
 import dev.insitu.connectors.Connector;
 import dev.insitu.connectors.KafkaSink;
 import dev.insitu.connectors.Webhook;
@@ -32,6 +33,7 @@ import dev.insitu.coordinator.catalog.HeldRules;
 import dev.insitu.coordinator.catalog.RuleHistory;
 import dev.insitu.coordinator.catalog.RuleSet;
 import dev.insitu.coordinator.catalog.RuleStatus;
+import dev.insitu.coordinator.ingress.Progress;
 import dev.insitu.coordinator.investigation.EventSearch;
 import dev.insitu.coordinator.investigation.Findings;
 import dev.insitu.coordinator.investigation.Investigator;
@@ -64,6 +66,7 @@ import dev.insitu.server.alertlog.AlertLogService;
 import dev.insitu.server.audit.AuditService;
 import dev.insitu.server.backup.BackupService;
 import dev.insitu.server.cases.CaseService;
+import dev.insitu.server.identity.TokenService;
 import dev.insitu.server.list.ListService;
 import dev.insitu.server.runtime.CoreThread;
 import dev.insitu.server.runtime.NodeMetrics;
@@ -105,6 +108,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   private final BackupService backups;
   private final CaseService cases;
   private final AuditService audit;
+  private final TokenService tokens;
   private final OverviewCollector overviews;
   private final InvestigationService investigations;
   private final BacktestService backtests;
@@ -114,6 +118,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   private final CoreThread livenessThread;
   private final Coordinator coordinator;
   private final LagMonitor lags;
+  private final DetectionMetrics detection;
   private OptionalLong lossFoundMs = OptionalLong.empty();
   private SiteList sites;
   private boolean tracking;
@@ -147,6 +152,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
     backtests = new BacktestService(runtime, () -> Set.copyOf(view().unheard()));
 
     audit = new AuditService(runtime, logService.state());
+    tokens = new TokenService(runtime, logService.state(), audit);
     ruleChanges = new RuleChanges(runtime, this::alertLog, audit);
     lists = new ListService(runtime, this::alertLog, audit);
     backups = new BackupService(runtime, logService, audit);
@@ -175,6 +181,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
         () -> active ? 1 : 0);
     lags = new LagMonitor(runtime.topology().beatMs(), metrics.registry());
     coordinator.onAlert(lags::onAlert);
+    detection = new DetectionMetrics(metrics, runtime::monotonicMs);
     metrics.onCopy(this::sampleLags);
     ShardMetrics.describe(metrics, coordinator, BUDGET_BYTES);
     metrics.coreGauge(
@@ -191,7 +198,13 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
             .map(it -> it.rule().name())
             .filter(name -> !Shadow.isShadow(name))
             .toList();
-    lags.sample(coordinator.progress(nowMs), coordinator.stats(), rules, nowMs);
+    Progress progress = coordinator.progress(nowMs);
+    lags.sample(progress, coordinator.stats(), rules, nowMs);
+    boolean fit =
+        hindrance().isEmpty()
+            && runtime.log().unavailability().isEmpty()
+            && view().unheard().size() < sites.names().size();
+    detection.sample(fit, coordinator.ownedShards(), progress, rules, nowMs);
   }
 
   private Coordinator newCoordinator() throws IOException {
@@ -322,6 +335,10 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
     noteChanges(caughtUp && coordinator.isActive(), coordinator.unreachable());
     runtime.clock().followLead(coordinator.liveness().view().assignment().lead(), monotonicMs());
     ready = caughtUp && runtime.clock().isSet() && coordinator.isReady();
+    if (ready && !begun) {
+      // What the log has replayed until now is no news.
+      logService.state().records().onAppend(detection::count);
+    }
     begun |= ready;
     overviews.poll(runtime.nowMs());
   }
@@ -486,6 +503,11 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   @Override
   public void requireLevel(FeatureLevel level, String feature) {
     FeatureGate.require(catalog(), level, feature);
+  }
+
+  @Override
+  public TokensApi tokens() {
+    return tokens;
   }
 
   @Override
