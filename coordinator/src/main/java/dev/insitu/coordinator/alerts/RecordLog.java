@@ -23,8 +23,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -93,7 +93,7 @@ public final class RecordLog {
   /** This log, or that of the shadows. */
   public RecordLog of(boolean shadow) {
     return shadow ? shadows().records() : this;
-}
+  }
 
   /** The listener is shown each record as it is appended, also when the log is replayed. */
   public void onAppend(Consumer<Command.Published> listener) {
