@@ -20,6 +20,7 @@ import dev.insitu.protocol.proto.CaseTally;
 import dev.insitu.protocol.proto.CommandBody;
 import dev.insitu.protocol.proto.EditCase;
 import dev.insitu.protocol.proto.OpenCase;
+import dev.insitu.protocol.proto.SavedCase;
 import java.util.List;
 
 /**
@@ -117,6 +118,15 @@ public final class CaseHandler implements StateHandler {
     if (offset % ALERTS_PER_SWEEP == 0) {
       sweep(batch, 2 * ALERTS_PER_SWEEP, next.getId());
     }
+  }
+
+  /** Keeps the ids of a backup's cases free for them. */
+  public void reserveIdsBefore(Batch batch, long id) {
+    writer.reserveIds(batch, id - 1);
+  }
+
+  public void restore(Batch batch, SavedCase saved) {
+    new CaseMerge(rows, writer, batch, saved).write();
   }
 
   private boolean isOn() {
