@@ -199,8 +199,12 @@ final class TruthCheck {
               endMs ->
                   evidence.asOfMs(evidence.window(alert.key(), endMs), endMs) <= alert.asOfMs())
           // An earlier alert whose first proposal was lost reaches the log after this one.
-.filter(endMs -> evidence.allVersionsByKey.getOrDefault(alert.key(), List.of()).stream().map(it -> endMs - it.alert().endMs()).noneMatch(sinceMs -> sinceMs >= 0 && sinceMs < rule.quietMs()))
-.filter(endMs -> evidence.settlesAsHit(evidence.window(alert.key(), endMs), endMs))
+          .filter(
+              endMs ->
+                  evidence.allVersionsByKey.getOrDefault(alert.key(), List.of()).stream()
+                      .map(it -> endMs - it.alert().endMs())
+                      .noneMatch(sinceMs -> sinceMs >= 0 && sinceMs < rule.quietMs()))
+          .filter(endMs -> evidence.settlesAsHit(evidence.window(alert.key(), endMs), endMs))
           .forEach(
               endMs ->
                   report(

@@ -56,12 +56,14 @@ class OrdealTest {
   }
 
   @ParameterizedTest
-@ValueSource(longs = {3, 10, 18, 20})
-void everyPromiseHoldsForRulesThatSettle(long number) {
-  assertThat(new Ordeal(Ordeal.FIRST_SETTLE_SEED + number, false, null).run().verdict().violations()).isEmpty();
-}
+  @ValueSource(longs = {3, 10, 18, 20})
+  void everyPromiseHoldsForRulesThatSettle(long number) {
+    assertThat(
+            new Ordeal(Ordeal.FIRST_SETTLE_SEED + number, false, null).run().verdict().violations())
+        .isEmpty();
+  }
 
-static LongStream extendedSeeds() {
+  static LongStream extendedSeeds() {
     return LongStream.range(0, 10).map(seed -> Ordeal.FIRST_EXTENDED_SEED + seed);
   }
 
