@@ -92,6 +92,7 @@ public final class SiteGateway {
 
   private ClusterView view;
   private Set<String> reached = Set.of();
+ private List<String> missed = List.of();
   private List<String> overdue = List.of();
   private long heardBeat;
 
@@ -146,6 +147,11 @@ public final class SiteGateway {
   /** Takes the overdue sites of which some member answers this coordinator's probes. */
   public void setReached(Set<String> sites) {
     reached = sites;
+  }
+
+  /** Takes those that answer only other coordinators, so that it is the path which is at fault. */
+  public void setMissed(List<String> sites) {
+    missed = sites;
   }
 
   public void follow(ClusterView later) {
@@ -335,8 +341,10 @@ public final class SiteGateway {
         unreachable.add(site);
       }
       if (subscription.isOverdue(Math.max(slackMs / 2, queueMs), awakeMs)) {
-        subscription.tryAllPaths(
-            carriersOf(subscription.position), Math.max(slackMs, queueMs), awakeMs);
+        long waitMs = Math.max(queueMs, missed.contains(site) ? 0 : subscription.hesitationMs(awakeMs));
+        if (subscription.isOverdue(waitMs, awakeMs)) {
+          subscription.tryAllPaths(carriersOf(subscription.position), Math.max(slackMs, waitMs), awakeMs);
+        }
         // A deaf leader hands over to a follower that is reached, which takes longer than a probe.
         boolean handsOver =
             (subscription.seemsDeaf(awakeMs) || subscription.hasHiddenLeader(awakeMs))

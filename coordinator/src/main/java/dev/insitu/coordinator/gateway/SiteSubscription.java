@@ -97,7 +97,12 @@ public final class SiteSubscription implements ListSender.Line {
   /** Until when its reports may be late because they have filled its line, or lacked credit. */
   private long fullUntilMs = Time.MIN_TIME;
 
-  private List<Request> requests = new ArrayList<>();
+  /** How much longer it waits before it tries other paths, as of the last try that was needless. */
+  private long hesitationMs;
+
+  private long needlessTryMs = Time.MIN_TIME;
+
+ private List<Request> requests = new ArrayList<>();
   private long gatheringSinceMs;
   private long catalogSentMs = Time.MIN_TIME;
   private long catalogConfirmedMs = Time.MIN_TIME;
@@ -205,6 +210,14 @@ public final class SiteSubscription implements ListSender.Line {
     return bytes / LINE_BYTES_PER_MILLISECOND;
   }
 
+  /**
+   * A try has a site send its reports three times, and be asked everything again. One that is
+   * merely slow would never catch up. So each needless try doubles this, and calm time wears it off.
+   */
+  long hesitationMs(long nowMs) {
+    return Math.max(0, hesitationMs - (nowMs - needlessTryMs) / 16);
+  }
+
   /** Subscribes by these carriers and directly, unless the last try may still be answered. */
   void tryAllPaths(List<String> carriers, long slackMs, long nowMs) {
     if (nowMs - subscribedMs >= 2 * Timeouts.ROUND_TRIP_MS + slackMs
@@ -268,8 +281,12 @@ public final class SiteSubscription implements ListSender.Line {
         // The probers have yet to hear this leader, and still call the site silent.
         sparedUntilMs = Math.max(sparedUntilMs, nowMs + Timeouts.SESSION_TIMEOUT_MS);
       }
-      firstTry = false;
-      confirm(from, via);
+      if (!confirmed && from.equals(leader)) {
+        hesitationMs =
+            Math.min(2 * hesitationMs(nowMs) + Timeouts.ROUND_TRIP_MS, Timeouts.ALERT_DEADLINE_MS);
+        needlessTryMs = nowMs;
+      }
+      firstTry = false; confirm(from, via);
     } else if (nowMs - subscribedMs >= Timeouts.ROUND_TRIP_MS
         && (known ? !fits && reports.next() > cursor : confirmed && from.equals(leader))) {
       // Either some reports were lost, or the site still sends by a second path.

@@ -37,7 +37,10 @@ final class CutDetector {
   /** If a site's leader alone has twice in a row driven it out, it stays out for so long. */
   private static final long HOLD_MS = 60_000;
 
-  private final List<String> voters;
+  /** The sites that it last found to answer only others. Any thread may read this. */
+ volatile List<String> missed = List.of();
+
+ private final List<String> voters;
   private final Network network;
   private final Map<String, Long> missedSinceMs = new HashMap<>();
   private final Set<String> lostSites = new TreeSet<>();
@@ -105,7 +108,7 @@ final class CutDetector {
       Predicate<String> seemsCut,
       long slackMs,
       long nowMs) {
-    List<String> missed =
+    missed =
         own.silent().stream()
             .filter(site -> own.ingress().overdue().contains(site))
             .filter(

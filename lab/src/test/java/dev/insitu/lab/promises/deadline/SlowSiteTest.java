@@ -1,5 +1,7 @@
 package dev.insitu.lab.promises.deadline;
 
+import dev.insitu.protocol.message.Statement;
+import java.util.concurrent.atomic.AtomicLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.lab.promises.Stage;
@@ -53,6 +55,34 @@ class SlowSiteTest {
     assertThat(stage.alerts()).hasSize(1);
   }
 
+  @Test
+  void itIsNotMadeToSendItsReportsAgainAndAgain() {
+    slowDown(700, 30_000);
+    AtomicLong pushes = new AtomicLong();
+    stage.world.fabric.tap(
+        (atMs, from, to, message) -> {
+          if (from.startsWith("s0") && contentOf(message) instanceof Message.Reports reports) {
+            pushes.addAndGet(
+                reports.statements().stream().filter(Statement.Push.class::isInstance).count());
+          }
+        });
+
+    for (int match = 0; match < 200; match++) {
+      stage.save("s0", List.of("+" + match), 0.9, stage.active().nowMs());
+      stage.save("s1", List.of("+" + match), 0.9, stage.active().nowMs());
+      stage.pass(100);
+    }
+    stage.pass(5_000);
+
+    assertThat(stage.alerts()).hasSize(200);
+    System.out.println("DBG " + pushes);
+    assertThat(pushes).hasValueBetween(200L, 400L);
+  }
+
+  private static Message contentOf(Message message) {
+    return message instanceof Message.Relay relay ? relay.message() : message;
+  }
+
   private void slowDown(long lateMs, long spanMs) {
     stage.pass(2_010);
     long endMs = stage.world.timeline.nowMs() + spanMs;
@@ -68,7 +98,7 @@ class SlowSiteTest {
   }
 
   private boolean hold(Machine from, Machine to, Message message, long forMs) {
-    Message content = message instanceof Message.Relay relay ? relay.message() : message;
+    Message content = contentOf(message);
     boolean isWork = content instanceof Message.Reports || content instanceof Message.Restatements;
     if (held.remove(message) || forMs <= 0 || !isWork) {
       return false;
