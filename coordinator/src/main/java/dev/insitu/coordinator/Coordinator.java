@@ -379,7 +379,7 @@ public final class Coordinator {
     dispatcher.followCatalog();
     followView(nowMs);
     gateway.setReached(liveness.reachedSites());
- gateway.setMissed(liveness.missedSites());
+    gateway.setMissed(liveness.missedSites());
     gateway.poll(nowMs);
     frontiers.poll(view.assignment(), site -> router.send(site, new Message.Probe()), nowMs);
     gateway.witness().poll(proposer);

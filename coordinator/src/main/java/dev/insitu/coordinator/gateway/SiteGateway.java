@@ -92,7 +92,7 @@ public final class SiteGateway {
 
   private ClusterView view;
   private Set<String> reached = Set.of();
- private List<String> missed = List.of();
+  private List<String> missed = List.of();
   private List<String> overdue = List.of();
   private long heardBeat;
 
@@ -341,9 +341,11 @@ public final class SiteGateway {
         unreachable.add(site);
       }
       if (subscription.isOverdue(Math.max(slackMs / 2, queueMs), awakeMs)) {
-        long waitMs = Math.max(queueMs, missed.contains(site) ? 0 : subscription.hesitationMs(awakeMs));
+        long waitMs =
+            Math.max(queueMs, missed.contains(site) ? 0 : subscription.hesitationMs(awakeMs));
         if (subscription.isOverdue(waitMs, awakeMs)) {
-          subscription.tryAllPaths(carriersOf(subscription.position), Math.max(slackMs, waitMs), awakeMs);
+          subscription.tryAllPaths(
+              carriersOf(subscription.position), Math.max(slackMs, waitMs), awakeMs);
         }
         // A deaf leader hands over to a follower that is reached, which takes longer than a probe.
         boolean handsOver =

@@ -102,7 +102,7 @@ public final class SiteSubscription implements ListSender.Line {
 
   private long needlessTryMs = Time.MIN_TIME;
 
- private List<Request> requests = new ArrayList<>();
+  private List<Request> requests = new ArrayList<>();
   private long gatheringSinceMs;
   private long catalogSentMs = Time.MIN_TIME;
   private long catalogConfirmedMs = Time.MIN_TIME;
@@ -212,7 +212,8 @@ public final class SiteSubscription implements ListSender.Line {
 
   /**
    * A try has a site send its reports three times, and be asked everything again. One that is
-   * merely slow would never catch up. So each needless try doubles this, and calm time wears it off.
+   * merely slow would never catch up. So each needless try doubles this, and calm time wears it
+   * off.
    */
   long hesitationMs(long nowMs) {
     return Math.max(0, hesitationMs - (nowMs - needlessTryMs) / 16);
@@ -286,7 +287,8 @@ public final class SiteSubscription implements ListSender.Line {
             Math.min(2 * hesitationMs(nowMs) + Timeouts.ROUND_TRIP_MS, Timeouts.ALERT_DEADLINE_MS);
         needlessTryMs = nowMs;
       }
-      firstTry = false; confirm(from, via);
+      firstTry = false;
+      confirm(from, via);
     } else if (nowMs - subscribedMs >= Timeouts.ROUND_TRIP_MS
         && (known ? !fits && reports.next() > cursor : confirmed && from.equals(leader))) {
       // Either some reports were lost, or the site still sends by a second path.

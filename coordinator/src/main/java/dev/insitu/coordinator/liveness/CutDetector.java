@@ -38,9 +38,9 @@ final class CutDetector {
   private static final long HOLD_MS = 60_000;
 
   /** The sites that it last found to answer only others. Any thread may read this. */
- volatile List<String> missed = List.of();
+  volatile List<String> missed = List.of();
 
- private final List<String> voters;
+  private final List<String> voters;
   private final Network network;
   private final Map<String, Long> missedSinceMs = new HashMap<>();
   private final Set<String> lostSites = new TreeSet<>();

@@ -1,17 +1,17 @@
 package dev.insitu.lab.promises.deadline;
 
-import dev.insitu.protocol.message.Statement;
-import java.util.concurrent.atomic.AtomicLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.lab.promises.Stage;
 import dev.insitu.lab.simulator.Machine;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.message.Statement;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
