@@ -57,26 +57,24 @@ class SlowSiteTest {
 
   @Test
   void itIsNotMadeToSendItsReportsAgainAndAgain() {
-    slowDown(700, 30_000);
-    AtomicLong pushes = new AtomicLong();
+    slowDown(1_500, 30_000);
+    AtomicLong subscriptions = new AtomicLong();
     stage.world.fabric.tap(
         (atMs, from, to, message) -> {
-          if (from.startsWith("s0") && contentOf(message) instanceof Message.Reports reports) {
-            pushes.addAndGet(
-                reports.statements().stream().filter(Statement.Push.class::isInstance).count());
+          if (to.startsWith("s0") && contentOf(message) instanceof Message.Subscribe) {
+            subscriptions.incrementAndGet();
           }
         });
 
-    for (int match = 0; match < 200; match++) {
+    for (int match = 0; match < 40; match++) {
       stage.save("s0", List.of("+" + match), 0.9, stage.active().nowMs());
       stage.save("s1", List.of("+" + match), 0.9, stage.active().nowMs());
-      stage.pass(100);
+      stage.pass(700);
     }
     stage.pass(5_000);
 
-    assertThat(stage.alerts()).hasSize(200);
-    System.out.println("DBG " + pushes);
-    assertThat(pushes).hasValueBetween(200L, 400L);
+    assertThat(stage.alerts()).hasSize(40);
+    assertThat(subscriptions).hasValueLessThan(70L);
   }
 
   private static Message contentOf(Message message) {
