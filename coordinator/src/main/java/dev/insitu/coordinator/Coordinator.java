@@ -381,7 +381,7 @@ public final class Coordinator {
     gateway.setReached(liveness.reachedSites());
     gateway.poll(nowMs);
     receiver.leaveOutStalledSites(view.assignment());
-    gateway.witness().poll(proposer);
+    
     receiver.updateHeard(gateway.unreachable(), view.unheard());
     receiver.poll(router::send);
     recovery.passOnProgress(nowMs);
@@ -408,7 +408,7 @@ public final class Coordinator {
       gateway.sendLists(
           timeConfirmed && isActive() && view.assignment().lead().equals(node), nowMs);
     }
-    router.flush();
+    router.flush(isHurried(nowMs));
     recovery.poll(nowMs);
     propose(nowMs);
     liveness.report(
@@ -424,7 +424,10 @@ public final class Coordinator {
         : Math.min(gateway.heardBeat(), topology.beatOf(streams.earliestShareMs()));
   }
 
-  private void receiveFromSelf(long nowMs) {
+  /** Whether shards are loading, or a heard site is late. */
+private boolean isHurried(long nowMs) { return recovery.loading() != Shards.NONE || nowMs - streams.earliestShareMs() > topology.beatMs() + Timeouts.ROUND_TRIP_MS; }
+
+private void receiveFromSelf(long nowMs) {
     while (!toSelf.isEmpty()) {
       receive(node, toSelf.remove(), nowMs);
     }
@@ -490,7 +493,8 @@ public final class Coordinator {
   /** A beat's reports and their answers are in when most of it is over, and make one block. */
   private void propose(long nowMs) {
     long beat = Math.floorDiv(nowMs + topology.beatMs() / 3, topology.beatMs());
-    if (beat == blockBeat) {
+    if (beat != blockBeat || gateway.witness().hasNewDoubt()) { gateway.witness().poll(proposer); }
+if (beat == blockBeat) {
       proposer.poll();
     } else {
       blockBeat = beat;

@@ -113,7 +113,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   /** Sends messages from the peer's outbox. Small ones share a flush. */
   void write(List<Message> messages) {
-    boolean routine = messages.size() == 1 && Datagrams.isRoutine(messages.get(0));
+    // Two datagrams cost less than a segment and its acknowledgement.
+boolean routine = messages.size() <= 2 && messages.stream().allMatch(Datagrams::isRoutine);
     messages.forEach(message -> write(message, routine));
     codec.afterSending(transport()::flush);
   }

@@ -116,11 +116,11 @@ public final class SiteRouter {
     }
   }
 
-  public void flush() {
+  public void flush(boolean hurried) {
     requests.forEach(this::sendInParts);
     requests.clear();
     urgent.clear();
-    gateway.flush();
+    gateway.flush(hurried);
   }
 
   private void sendInParts(SiteId site, Set<Gathered> gathered) {

@@ -72,7 +72,13 @@ public final class AlertProposer {
     final Queue<Proposal> queued = new ArrayDeque<>();
     long queuedBytes;
     long bytesInFlight;
-  }
+
+/** An entry costs eight datagrams, so what no deadline depends on waits for one that goes anyway. */
+boolean needsEntry() {
+ Command next = queued.isEmpty() ? null : queued.element().command();
+ if (next instanceof Command.Pending) { return bytesInFlight == 0 || queuedBytes >= ENTRY_BYTES; }
+ return next != null && !(next instanceof Command.Checkpoint || next instanceof Command.Settled);
+} }
 
   private record Proposal(
       Flow flow,
@@ -158,13 +164,13 @@ public final class AlertProposer {
 
   /** The same as {@link #poll}, but the outbox does not gather any longer. Call it once a beat. */
   public void flush() {
-    outbox.release();
-    poll();
+    outbox.release(); send(true);
   }
 
   /** Appends what the flows' shares allow. Call it every few milliseconds. */
-  public void poll() {
-    for (List<Proposal> proposals : takeSendable()) {
+  public void poll() { send(false); }
+
+private void send(boolean endsBeat) { for (List<Proposal> proposals : takeSendable(endsBeat)) {
       append(proposals, outbox.takeAll(proposals.stream().map(Proposal::shown).toList()));
     }
     if (!pausesBlocks()) {
@@ -215,8 +221,7 @@ public final class AlertProposer {
   }
 
   /** The commands to send now, entry by entry. The shortest queues go first. */
-  private synchronized List<List<Proposal>> takeSendable() {
-    if (flows.isEmpty()) {
+  private synchronized List<List<Proposal>> takeSendable(boolean endsBeat) { if (!endsBeat && flows.values().stream().noneMatch(Flow::needsEntry)) {
       return List.of();
     }
     List<Flow> inOrder = new ArrayList<>(flows.values());

@@ -127,7 +127,7 @@ class SiteGatewayTest implements Network, SiteGateway.Owner {
       router.request(new SiteId(0, "s0"), new Request.Shrink(0, "+" + key, 0), true);
     }
 
-    router.flush();
+    router.flush(false);
 
     IntSummaryStatistics sizes =
         sent.stream()
