@@ -381,7 +381,7 @@ public final class Coordinator {
     gateway.setReached(liveness.reachedSites());
     gateway.poll(nowMs);
     receiver.leaveOutStalledSites(view.assignment());
-    
+
     receiver.updateHeard(gateway.unreachable(), view.unheard());
     receiver.poll(router::send);
     recovery.passOnProgress(nowMs);
@@ -425,9 +425,12 @@ public final class Coordinator {
   }
 
   /** Whether shards are loading, or a heard site is late. */
-private boolean isHurried(long nowMs) { return recovery.loading() != Shards.NONE || nowMs - streams.earliestShareMs() > topology.beatMs() + Timeouts.ROUND_TRIP_MS; }
+  private boolean isHurried(long nowMs) {
+    return recovery.loading() != Shards.NONE
+        || nowMs - streams.earliestShareMs() > topology.beatMs() + Timeouts.ROUND_TRIP_MS;
+  }
 
-private void receiveFromSelf(long nowMs) {
+  private void receiveFromSelf(long nowMs) {
     while (!toSelf.isEmpty()) {
       receive(node, toSelf.remove(), nowMs);
     }
@@ -493,8 +496,10 @@ private void receiveFromSelf(long nowMs) {
   /** A beat's reports and their answers are in when most of it is over, and make one block. */
   private void propose(long nowMs) {
     long beat = Math.floorDiv(nowMs + topology.beatMs() / 3, topology.beatMs());
-    if (beat != blockBeat || gateway.witness().hasNewDoubt()) { gateway.witness().poll(proposer); }
-if (beat == blockBeat) {
+    if (beat != blockBeat || gateway.witness().hasNewDoubt()) {
+      gateway.witness().poll(proposer);
+    }
+    if (beat == blockBeat) {
       proposer.poll();
     } else {
       blockBeat = beat;

@@ -114,7 +114,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** Sends messages from the peer's outbox. Small ones share a flush. */
   void write(List<Message> messages) {
     // Two datagrams cost less than a segment and its acknowledgement.
-boolean routine = messages.size() <= 2 && messages.stream().allMatch(Datagrams::isRoutine);
+    boolean routine = messages.size() <= 2 && messages.stream().allMatch(Datagrams::isRoutine);
     messages.forEach(message -> write(message, routine));
     codec.afterSending(transport()::flush);
   }

@@ -3,8 +3,10 @@ package dev.insitu.coordinator.gateway;
 import dev.insitu.protocol.clock.Time;
 
 /**
- * Says when a gateway's urgent requests leave. Owners make them one by one while they work through a
- * beat, and each message costs a header, and another for its answer. So where they are many, they leave together when the burst ends. The last request of a beat, which is the one that the deadline depends on, hardly waits.
+ * Says when a gateway's urgent requests leave. Owners make them one by one while they work through
+ * a beat, and each message costs a header, and another for its answer. So where they are many, they
+ * leave together when the burst ends. The last request of a beat, which is the one that the
+ * deadline depends on, hardly waits.
  */
 final class RequestBursts {
   /** A burst has ended when no request has come for so long. */
@@ -16,26 +18,26 @@ final class RequestBursts {
   static final long HURRY_MS = 2_000;
 
   /** About so many messages in two seconds make a crowd. With fewer, little could be saved. */
-static final int CROWD = 100;
+  static final int CROWD = 100;
 
-private double recent;
+  private double recent;
 
-private long lastCameMs = Time.MIN_TIME;
+  private long lastCameMs = Time.MIN_TIME;
   private long dueMs = Time.MAX_TIME;
   private long hurriedMs = Time.MIN_TIME;
 
   void onRequest(long nowMs) {
- double faded = Math.exp((double) Math.min(0, lastCameMs - nowMs) / 2_000);
- recent = recent * faded + 1;
- lastCameMs = nowMs;
- dueMs = Math.min(dueMs, nowMs + (recent >= CROWD ? LONGEST_WAIT_MS : 0));
-}
+    double faded = Math.exp((double) Math.min(0, lastCameMs - nowMs) / 2_000);
+    recent = recent * faded + 1;
+    lastCameMs = nowMs;
+    dueMs = Math.min(dueMs, nowMs + (recent >= CROWD ? LONGEST_WAIT_MS : 0));
+  }
 
-/** Returns whether the requests that have come must leave now. */
+  /** Returns whether the requests that have come must leave now. */
   boolean release(boolean hurried, long nowMs) {
     hurriedMs = hurried ? nowMs : hurriedMs;
     boolean isDue = nowMs >= Math.min(dueMs, lastCameMs + PAUSE_MS) || nowMs - hurriedMs < HURRY_MS;
     dueMs = isDue ? Time.MAX_TIME : dueMs;
-     return isDue;
+    return isDue;
   }
 }

@@ -82,7 +82,8 @@ public final class SiteGateway {
   private final PauseMonitor clock = new PauseMonitor();
   private final SharedLateness lateness = new SharedLateness();
   private final Map<SiteId, SiteSubscription> subscriptions = new LinkedHashMap<>();
-  private final Set<SiteSubscription> urgent = new LinkedHashSet<>(); private final RequestBursts bursts = new RequestBursts();
+  private final Set<SiteSubscription> urgent = new LinkedHashSet<>();
+  private final RequestBursts bursts = new RequestBursts();
 
   /**
    * The sites for which an owner took this coordinator to be the gateway before it knew so itself.
@@ -309,7 +310,8 @@ public final class SiteGateway {
     if (message instanceof Message.Requests requests) {
       subscription.add(requests.requests(), clock.awakeMs());
       if (requests.urgent()) {
-        urgent.add(subscription); bursts.onRequest(clock.awakeMs());
+        urgent.add(subscription);
+        bursts.onRequest(clock.awakeMs());
       }
     } else if (message instanceof Message.OutOfCredit) {
       subscription.credit.withhold(clock.awakeMs());
@@ -378,7 +380,11 @@ public final class SiteGateway {
   }
 
   /** It is hurried while a fault may be delaying alerts. */
-public void flush(boolean hurried) { if (bursts.release(hurried, clock.awakeMs())) { urgent.forEach(subscription -> subscription.flush(true, clock.awakeMs())); urgent.clear(); }
+  public void flush(boolean hurried) {
+    if (bursts.release(hurried, clock.awakeMs())) {
+      urgent.forEach(subscription -> subscription.flush(true, clock.awakeMs()));
+      urgent.clear();
+    }
     long window = creditWindow();
     subscriptions.values().forEach(site -> site.renewCredit(window, clock.awakeMs()));
   }

@@ -107,9 +107,11 @@ public final class SiteWitness {
     nowBeat = beat;
   }
 
-  public boolean hasNewDoubt() { return hasNewDoubt; }
+  public boolean hasNewDoubt() {
+    return hasNewDoubt;
+  }
 
-/** Logs what is new, once in each beat. A doubt can't wait, as it must come before any alert. */
+  /** Logs what is new, once in each beat. A doubt can't wait, as it must come before any alert. */
   public void poll(AlertProposer proposer) {
     if (!hasNewDoubt && (nowBeat == loggedInBeat || (ticket != null && !ticket.isDone()))) {
       return;

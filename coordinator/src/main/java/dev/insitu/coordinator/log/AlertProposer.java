@@ -73,12 +73,19 @@ public final class AlertProposer {
     long queuedBytes;
     long bytesInFlight;
 
-/** An entry costs eight datagrams, so what no deadline depends on waits for one that goes anyway. */
-boolean needsEntry() {
- Command next = queued.isEmpty() ? null : queued.element().command();
- if (next instanceof Command.Pending) { return bytesInFlight == 0 || queuedBytes >= ENTRY_BYTES; }
- return next != null && !(next instanceof Command.Checkpoint || next instanceof Command.Settled);
-} }
+    /**
+     * An entry costs eight datagrams, so what no deadline depends on waits for one that goes
+     * anyway.
+     */
+    boolean needsEntry() {
+      Command next = queued.isEmpty() ? null : queued.element().command();
+      if (next instanceof Command.Pending) {
+        return bytesInFlight == 0 || queuedBytes >= ENTRY_BYTES;
+      }
+      return next != null
+          && !(next instanceof Command.Checkpoint || next instanceof Command.Settled);
+    }
+  }
 
   private record Proposal(
       Flow flow,
@@ -164,13 +171,17 @@ boolean needsEntry() {
 
   /** The same as {@link #poll}, but the outbox does not gather any longer. Call it once a beat. */
   public void flush() {
-    outbox.release(); send(true);
+    outbox.release();
+    send(true);
   }
 
   /** Appends what the flows' shares allow. Call it every few milliseconds. */
-  public void poll() { send(false); }
+  public void poll() {
+    send(false);
+  }
 
-private void send(boolean endsBeat) { for (List<Proposal> proposals : takeSendable(endsBeat)) {
+  private void send(boolean endsBeat) {
+    for (List<Proposal> proposals : takeSendable(endsBeat)) {
       append(proposals, outbox.takeAll(proposals.stream().map(Proposal::shown).toList()));
     }
     if (!pausesBlocks()) {
@@ -221,7 +232,8 @@ private void send(boolean endsBeat) { for (List<Proposal> proposals : takeSendab
   }
 
   /** The commands to send now, entry by entry. The shortest queues go first. */
-  private synchronized List<List<Proposal>> takeSendable(boolean endsBeat) { if (!endsBeat && flows.values().stream().noneMatch(Flow::needsEntry)) {
+  private synchronized List<List<Proposal>> takeSendable(boolean endsBeat) {
+    if (!endsBeat && flows.values().stream().noneMatch(Flow::needsEntry)) {
       return List.of();
     }
     List<Flow> inOrder = new ArrayList<>(flows.values());

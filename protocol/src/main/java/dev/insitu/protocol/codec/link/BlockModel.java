@@ -1,124 +1,69 @@
 package dev.insitu.protocol.codec.link;
 
+import static dev.insitu.protocol.codec.WireException.require;
+import dev.insitu.protocol.codec.Decimal;
+import dev.insitu.protocol.codec.Numeral;
 import dev.insitu.protocol.codec.coding.Coder;
+import dev.insitu.protocol.codec.coding.DoubleModel;
 import dev.insitu.protocol.codec.coding.FlagModel;
 import dev.insitu.protocol.codec.coding.NumberModel;
 import dev.insitu.protocol.codec.coding.SteadyModel;
 import dev.insitu.protocol.codec.coding.TextModel;
 import dev.insitu.protocol.message.Command;
-import dev.insitu.protocol.message.Command.Block;
 import dev.insitu.protocol.message.Command.SentEvent;
+import dev.insitu.protocol.message.PendingWindow;
 import dev.insitu.protocol.message.Projection;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Value;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import dev.insitu.protocol.cluster.FeatureLevel;
+import dev.insitu.protocol.message.Command.Block;
+import java.util.function.BiFunction;
 
-/** Codes a block. Its events come site by site, and each site's in about the order of time. */
+/** Codes a block. */
 final class BlockModel {
-  private static final SentEvent BLANK_EVENT =
-      new SentEvent("", new Event(0, "", List.of()), Projection.of(List.of()));
+  static final SentEvent BLANK_EVENT = new SentEvent("", new Event(0, "", List.of()), Projection.of(List.of()));
+  private static final int EVENTS = 0;
+  private static final int LATEST = 1;
 
-  /** Columns past this many share the last one's odds. */
-  private static final int MAX_COLUMNS = 32;
-
-  private static final int VALUE_BYTES = 32;
-
-  // The numbers that seldom change.
-  private static final int WIDTH = 0;
-  private static final int COPIES = 1;
-
-  private enum Field {
-    EVENTS,
-    TIME_AT_NEW_SITE,
-    TIME_AT_SAME_SITE
-  }
-
-  private enum Flag {
-    KEPT_LONG,
-    SAME_STREAM,
-    SAME_SITE
-  }
-
-  private final Coder coder;
+  private final boolean isFormat17;
   private final MarkModel marks;
   private final NumberModel numbers;
-  private final FlagModel flags;
+  private final FlagModel isKeptLong;
+  private final BiFunction<Long, SentEvent, SentEvent> model;
 
-  /** By column, and by whether the two before it are known. */
-  private final FlagModel isKnown;
-
-  private final SteadyModel steady;
-  private final TextModel streams;
-  private final TextModel sites;
-  private final List<ColumnModel> columns = new ArrayList<>();
-  private SentEvent before = BLANK_EVENT;
-
-  /** About the present, to go by the last block. */
+  /** About the present. In format 17 that goes by the last block. */
   private long latestMs;
 
   BlockModel(Coder coder, MarkModel marks) {
-    this.coder = coder;
+    this.isFormat17 = coder.format() < FeatureLevel.V10.linkFormat();
     this.marks = marks;
-    this.numbers = new NumberModel(coder, Field.values().length);
-    this.flags = new FlagModel(coder, Flag.values().length);
-    this.isKnown = new FlagModel(coder, 4 * MAX_COLUMNS);
-    this.steady = new SteadyModel(coder, COPIES + 1);
-    this.streams = new TextModel(coder, 1);
-    this.sites = new TextModel(coder, 1);
+    this.numbers = new NumberModel(coder, LATEST + 1);
+    this.isKeptLong = new FlagModel(coder, 1);
+    this.model = isFormat17 ? new Format17EventModel(coder)::code : new SentEventModel(coder)::code;
   }
 
   Block code(Block given) {
     Command.Sent rest = marks.code(new Command.Sent(given.beat(), given.marks()));
-    List<SentEvent> events =
-        numbers.list(Field.EVENTS.ordinal(), given.events(), BLANK_EVENT, this::event);
-    latestMs = events.stream().mapToLong(sent -> sent.event().time()).max().orElse(latestMs);
-    return new Block(rest.beat(), flag(Flag.KEPT_LONG, given.keptLong()), events, rest.marks());
-  }
-
-  private SentEvent event(SentEvent given) {
-    String stream =
-        flag(Flag.SAME_STREAM, given.stream().equals(before.stream()))
-            ? before.stream()
-            : streams.code(0, given.stream());
-    Event last = before.event();
-    boolean sameSite = flag(Flag.SAME_SITE, given.event().site().equals(last.site()));
-    String site = sameSite ? last.site() : sites.code(0, given.event().site());
-    long timeMs =
-        sameSite
-            ? numbers.near(Field.TIME_AT_SAME_SITE.ordinal(), last.time(), given.event().time())
-            : numbers.near(Field.TIME_AT_NEW_SITE.ordinal(), latestMs, given.event().time());
-    BitSet known = new BitSet();
-    List<Value> values = values(given, known);
-    before =
-        new SentEvent(
-            stream,
-            new Event(timeMs, site, values),
-            new Projection(known),
-            (int) steady.code(COPIES, given.copies()));
-    return before;
-  }
-
-  private List<Value> values(SentEvent given, BitSet known) {
-    List<Value> all = given.event().values();
-    int width = coder.allocate(steady.code(WIDTH, all.size()), VALUE_BYTES);
-    List<Value> values = new ArrayList<>(width);
-    for (int i = 0, lastTwo = 0; i < width; i++) {
-      int column = Math.min(i, MAX_COLUMNS - 1);
-      if (column == columns.size()) {
-        columns.add(new ColumnModel(coder));
-      }
-      boolean has = isKnown.code(4 * column + lastTwo, given.columns().columns().get(i));
-      known.set(i, has);
-      lastTwo = (2 * lastTwo + (has ? 1 : 0)) % 4;
-      Value value = i < all.size() ? all.get(i) : Value.ABSENT;
-      values.add(has ? columns.get(column).code(value) : Value.ABSENT);
+    if (!isFormat17) {
+      latestMs = numbers.near(LATEST, latestMs, latestOf(given.events()));
     }
-    return values;
+    List<SentEvent> events = numbers.list(EVENTS, given.events(), BLANK_EVENT, sent -> model.apply(latestMs, sent));
+    latestMs = latestOf(events);
+    return new Block(rest.beat(), isKeptLong.code(0, given.keptLong()), events, rest.marks());
   }
 
-  private boolean flag(Flag flag, boolean given) {
-    return flags.code(flag.ordinal(), given);
+  private long latestOf(List<SentEvent> events) {
+    return events.stream().mapToLong(sent -> sent.event().time()).max().orElse(latestMs);
   }
 }

@@ -1,0 +1,71 @@
+package dev.insitu.protocol.codec.link;
+
+import static dev.insitu.protocol.codec.WireException.require;
+import dev.insitu.protocol.codec.Decimal;
+import dev.insitu.protocol.codec.Numeral;
+import dev.insitu.protocol.codec.coding.Coder;
+import dev.insitu.protocol.codec.coding.DoubleModel;
+import dev.insitu.protocol.codec.coding.FlagModel;
+import dev.insitu.protocol.codec.coding.NumberModel;
+import dev.insitu.protocol.codec.coding.SteadyModel;
+import dev.insitu.protocol.codec.coding.TextModel;
+import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.message.Command.SentEvent;
+import dev.insitu.protocol.message.PendingWindow;
+import dev.insitu.protocol.message.Projection;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Value;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Codes the sites' beats. Nearly always a site follows the same one as last time, and has the same beat. */
+final class HeardModel {
+  static final Command.Heard BLANK = new Command.Heard(Map.of());
+
+  // These bound what a peer can make this end remember.
+  private static final int MAX_SITES = 4096;
+  private static final int MAX_NAME_CHARS = 64;
+
+  private enum Field { SITES, FIRST_BEAT, BEAT }
+
+  private final NumberModel numbers;
+  private final FlagModel follows;
+  private final TextModel names;
+  private final Map<String, String> successors = new HashMap<>();
+  private String site = "";
+  private long beat;
+
+  HeardModel(Coder coder) {
+    this.numbers = new NumberModel(coder, Field.values().length);
+    this.follows = new FlagModel(coder, 2);
+    this.names = new TextModel(coder, 1);
+  }
+
+  Command.Heard code(Command.Heard given) {
+    site = "";
+    Map<String, Long> beats = new TreeMap<>();
+    numbers.list(Field.SITES.ordinal(), List.copyOf(given.beats().entrySet()), Map.entry("", 0L), this::next)
+       .forEach(one -> beats.put(one.getKey(), one.getValue()));
+    return new Command.Heard(beats);
+  }
+
+  private Map.Entry<String, Long> next(Map.Entry<String, Long> given) {
+    String before = site;
+    String expected = successors.getOrDefault(before, "");
+    site = follows.code(before.isEmpty() ? 0 : 1, given.getKey().equals(expected)) ? expected : names.code(0, given.getKey());
+    if (successors.size() < MAX_SITES && before.length() + site.length() <= 2 * MAX_NAME_CHARS) {
+      successors.put(before, site);
+    }
+    beat = numbers.near((before.isEmpty() ? Field.FIRST_BEAT : Field.BEAT).ordinal(), beat, given.getValue());
+    return Map.entry(site, beat);
+  }
+}

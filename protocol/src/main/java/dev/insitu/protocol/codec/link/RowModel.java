@@ -1,0 +1,157 @@
+package dev.insitu.protocol.codec.link;
+
+import static dev.insitu.protocol.codec.WireException.require;
+import dev.insitu.protocol.codec.Decimal;
+import dev.insitu.protocol.codec.Numeral;
+import dev.insitu.protocol.codec.coding.Coder;
+import dev.insitu.protocol.codec.coding.DoubleModel;
+import dev.insitu.protocol.codec.coding.FlagModel;
+import dev.insitu.protocol.codec.coding.NumberModel;
+import dev.insitu.protocol.codec.coding.SteadyModel;
+import dev.insitu.protocol.codec.coding.TextModel;
+import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.message.Command.SentEvent;
+import dev.insitu.protocol.message.PendingWindow;
+import dev.insitu.protocol.message.Projection;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Value;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Codes the values of a logged event. Each is coded by its distance from the one in its key's trail if it is near that, and else by the
+ * size of the number before it. A trail has four small numbers, and the last number that was a text.
+ */
+final class RowModel {
+  /** How many kinds of row have odds of their own. */
+  static final int KINDS = 3;
+
+  /** Columns past this many share the last one's odds. */
+  private static final int MAX_COLUMNS = 32;
+  private static final int VALUE_BYTES = 32;
+  private static final int NUMBER_BITS = 16;
+  private static final int SIZES = NUMBER_BITS / 2 + 1;
+  private static final int PLACES = 4;
+  private static final int NEAR_NUMERALS = 1 << 10; private static final long LEAST_NUMERAL = Numeral.codeOf("0");
+
+  private final class Column {
+    final FlagModel isKnown = new FlagModel(coder, 2 * KINDS * SIZES);
+    final FlagModel isNear = new FlagModel(coder, 4 * KINDS);
+    final FlagModel isChance = new FlagModel(coder, 1);
+    final FlagModel isNearNumeral = new FlagModel(coder, 1);
+    final NumberModel distances = new NumberModel(coder, NUMBER_BITS + 1);
+    final ColumnModel values = new ColumnModel(coder, 2 * KINDS * SIZES);
+  }
+
+  private final Coder coder;
+  private final SteadyModel widths;
+  private final List<Column> columns = new ArrayList<>();
+
+  // Of the row so far.
+  private boolean wasNear;
+  private boolean hasText;
+
+  RowModel(Coder coder) {
+    this.coder = coder;
+    this.widths = new SteadyModel(coder, 1);
+  }
+
+  /** Codes all but the key's column, which it leaves absent. It adds the others to those that are known, and updates the trail. */
+  List<Value> code(int kind, int keyColumn, KeyTrails.Trail trail, SentEvent given, BitSet known) {
+    List<Value> all = given.event().values();
+    int width = coder.allocate(widths.code(0, all.size()), VALUE_BYTES);
+    List<Value> values = new ArrayList<>(Collections.nCopies(width, Value.ABSENT));
+    wasNear = false;
+    hasText = false;
+    for (int i = 0, size = 0; i < width; i++) {
+      if (i == columns.size() && i < MAX_COLUMNS) {
+        columns.add(new Column());
+      }
+      Column column = columns.get(Math.min(i, MAX_COLUMNS - 1));
+      int row = 2 * kind + (hasText ? 1 : 0);
+      if (i != keyColumn && column.isKnown.code(row * SIZES + size, given.columns().columns().get(i))) {
+        Value value = i < all.size() ? all.get(i) : Value.ABSENT;
+        Value near = nearNumber(column, row, (char) (trail.numbers >>> shiftOf(i)), value);
+        near = near != null || hasText ? near : nearNumeral(column, trail.numeral, value);
+        value = near != null ? near : column.values.code(row * SIZES + size, value);
+        known.set(i);
+        values.set(i, value);
+        size = (NumberModel.width(numberOf(value)) + 1) / 2;
+        if (value instanceof Value.Text text && !hasText) {
+          hasText = true;
+          trail.numeral = Numeral.codeOf(text.text());
+        }
+      }
+    }
+    trail.numbers = remembered(trail.numbers, values);
+    return values;
+  }
+
+  private @Nullable Value nearNumber(Column column, int row, int last, Value given) {
+    if (last == 0) {
+      return null;
+    }
+    int number = numberOf(given);
+    // Chances of fewer places are cheaper as they are.
+    boolean isRound = given instanceof Value.Chance && number != last && number % 10 == 0 && last % 10 == 0;
+    wasNear = column.isNear.code(2 * row + (wasNear ? 1 : 0), !isRound && 8 * Math.abs(number - last) <= last);
+    if (!wasNear) {
+      return null;
+    }
+    long coded = column.distances.near(NumberModel.width(last), last, number);
+    return column.isChance.code(0, given instanceof Value.Chance) ? new Value.Chance(new Decimal(coded, PLACES).value()) : new Value.Int(coded);
+  }
+
+  private static @Nullable Value nearNumeral(Column column, long last, Value given) {
+    long code = given instanceof Value.Text text ? Numeral.codeOf(text.text()) : Numeral.NO_CODE;
+    if (last == Numeral.NO_CODE || !column.isNearNumeral.code(0, code != Numeral.NO_CODE && Math.abs(code - last) < NEAR_NUMERALS)) {
+      return null;
+    }
+    return textOf(column.distances.near(0, last, code));
+  }
+
+  static Value textOf(long code) {
+    require(code >= LEAST_NUMERAL, "a number is garbled");
+    return new Value.Text(Numeral.ofCode(code).text());
+  }
+
+  /** An event that is far less likely than the one in the trail does not replace it. */
+  private static long remembered(long before, List<Value> values) {
+    long numbers = before;
+    boolean isFirstChance = true;
+    for (int i = 0; i < values.size(); i++) {
+      long number = numberOf(values.get(i));
+      long last = (char) (numbers >>> shiftOf(i));
+      if (values.get(i) instanceof Value.Chance) {
+        if (isFirstChance && 2 * number < last) {
+          return before;
+        }
+        isFirstChance = false;
+      }
+      numbers ^= number == 0 ? 0 : (last ^ number) << shiftOf(i);
+    }
+    return numbers;
+  }
+
+  private static int shiftOf(int column) { return column * NUMBER_BITS % Long.SIZE; }
+
+  /** It is 0 for any value that a trail can't hold. */
+  private static int numberOf(Value value) {
+    long number = 0;
+    if (value instanceof Value.Int whole) {
+      number = whole.number();
+    } else if (value instanceof Value.Chance chance && Decimal.fits(chance.probability(), PLACES)) {
+      number = Decimal.at(chance.probability(), PLACES).digits();
+    }
+    return number >>> NUMBER_BITS == 0 ? (int) number : 0;
+  }
+}
