@@ -4,6 +4,7 @@ import dev.insitu.coordinator.log.CommandRouter;
 import dev.insitu.coordinator.log.KeyValueStore;
 import dev.insitu.coordinator.log.Rows;
 import dev.insitu.coordinator.log.StateHandler;
+import dev.insitu.protocol.message.Command;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
@@ -65,6 +66,16 @@ public final class ShadowLog implements StateHandler {
     copy(own, batch);
   }
 
+  /** Goes on with a gap at a later offset. */
+  public void jump(KeyValueStore.Batch batch, long offset, Command.Gap gap) {
+    change(
+        batch,
+        (log, own) -> {
+          log.skipTo(own, offset);
+          log.append(own, gap);
+        });
+  }
+
   @Override
   public void register(CommandRouter router) {}
 
@@ -89,6 +100,8 @@ public final class ShadowLog implements StateHandler {
     for (KeyValueStore.Write write : own.writes()) {
       if (write instanceof KeyValueStore.Put put) {
         batch.put(KeyValueStore.Table.STATE, prefixed(put.table(), put.key()), put.value());
+      } else if (write instanceof KeyValueStore.Delete delete) {
+        batch.delete(KeyValueStore.Table.STATE, prefixed(delete.table(), delete.key()));
       } else {
         KeyValueStore.DeleteRange range = (KeyValueStore.DeleteRange) write;
         batch.deleteRange(

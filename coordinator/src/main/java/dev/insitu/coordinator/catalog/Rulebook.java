@@ -12,6 +12,7 @@ import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.proto.CatalogExtras;
 import dev.insitu.protocol.proto.ChangeRule;
 import dev.insitu.protocol.proto.ChangeSetMember;
+import dev.insitu.protocol.proto.SavedRule;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.RuleException;
 import dev.insitu.rules.Schema;
@@ -295,6 +296,11 @@ public final class Rulebook {
       long askedMs = history.lastAskedMs(shadow.name());
       delete(new Command.DeleteRule(shadow.name(), fromMs, askedMs, askedMs));
     }
+  }
+
+  /** Adds a backup's version to the history. */
+  public void remember(SavedRule saved) {
+    history.remember(saved, isRunning(saved.getName(), saved.getVersion()));
   }
 
   public void refuse(Command.RefuseRule refuse) {

@@ -7,6 +7,7 @@ import dev.insitu.protocol.message.Projection;
 import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Filter;
+import dev.insitu.rules.Judge;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Shadow;
 import dev.insitu.rules.Unseen;
@@ -38,6 +39,7 @@ public final class LaneRule {
   private final LaneSpec.Member spec;
   private final Rule rule;
   private final long triedSinceMs;
+  private final long reachMs;
   private final Evaluator evaluator;
   private final CompiledRule compiled;
   private final List<Filter> filters;
@@ -55,6 +57,7 @@ public final class LaneRule {
     this.triedSinceMs = triedSinceMs;
     this.spec = spec;
     this.rule = rule;
+    this.reachMs = rule.reachMs();
     this.compiled = compiled;
     this.evaluator = compiled.evaluator;
     this.filters = compiled.filters;
@@ -124,12 +127,17 @@ public final class LaneRule {
     return spec.untilMs();
   }
 
+  /** A window's events are less than this much older than its end. See {@link Rule#reachMs}. */
   public long withinMs() {
-    return rule.withinMs();
+    return reachMs;
   }
 
   public Evaluator evaluator() {
     return evaluator;
+  }
+
+  public Judge judge() {
+    return compiled.judge();
   }
 
   public Relevance relevance() {

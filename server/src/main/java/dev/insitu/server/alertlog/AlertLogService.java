@@ -50,6 +50,7 @@ public final class AlertLogService {
   private final Path folder;
   private final CoreThread applyThread;
   private final CoreThread scrubThread;
+  private final RocksDbStore store;
   private final AlertLogStateMachine state;
   private final AlertLogReplica replica;
   private final AlertProposer proposer;
@@ -78,7 +79,7 @@ public final class AlertLogService {
     this.runtime = runtime;
     votes = config.topology().voters().contains(config.name());
     folder = config.data().resolve("alerts");
-    RocksDbStore store = openStore();
+    store = openStore();
     state = new AlertLogStateMachine(config.topology(), store);
     replica = new AlertLogReplica(store, state, new Changes(), runtime::nowMs);
     proposer =
@@ -129,6 +130,11 @@ public final class AlertLogService {
 
   private RecordLog shadowRecords() {
     return state.records().shadows().records();
+  }
+
+  /** The state between two entries, which the caller closes. */
+  public CompletableFuture<RocksDbStore.Frozen> freeze() {
+    return applyThread.ask(store::freeze);
   }
 
   public AlertProposer proposer() {
