@@ -68,7 +68,7 @@ public final class Outbox {
     private final @Nullable List<Mark> copies;
 
     private final int bytes;
-    
+
     private final long timeMs;
     private State state = State.WAITING;
     private boolean isReleased;
@@ -95,7 +95,7 @@ public final class Outbox {
         size += KeyStateStore.OBJECT_BYTES * (PushedEvent.unitsOf(sent.event().values()) - 1);
       }
       this.bytes = size;
-      
+
       this.timeMs = block.events().isEmpty() ? 0 : block.events().get(0).event().time();
     }
   }
@@ -111,7 +111,8 @@ public final class Outbox {
   }
 
   private static final Comparator<Part> ORDER =
-      Comparator.<Part, String>comparing(part -> part.site.name(), Block.SITE_ORDER).thenComparingLong(part -> part.timeMs);
+      Comparator.<Part, String>comparing(part -> part.site.name(), Block.SITE_ORDER)
+          .thenComparingLong(part -> part.timeMs);
 
   /** By shard, the oldest first. Logged parts leave only from the front. */
   private final List<Deque<Part>> byShard =

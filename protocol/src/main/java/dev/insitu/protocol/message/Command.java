@@ -396,9 +396,10 @@ public sealed interface Command {
     public static final Block EMPTY = new Block(0, false, List.of(), List.of());
 
     /** Events are cheapest to send if their sites are in this order. */
-public static final Comparator<String> SITE_ORDER = Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder());
+    public static final Comparator<String> SITE_ORDER =
+        Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder());
 
-/** An empty one whose lists can be added to. */
+    /** An empty one whose lists can be added to. */
     public static Block growing(long beat, boolean keptLong) {
       return new Block(beat, keptLong, new ArrayList<>(1), new ArrayList<>(0));
     }

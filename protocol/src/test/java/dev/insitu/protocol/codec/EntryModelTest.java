@@ -1,37 +1,47 @@
 package dev.insitu.protocol.codec;
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.TreeMap;
-import java.util.Map;
-import java.util.Comparator;
-import dev.insitu.protocol.message.Projection;
-import dev.insitu.protocol.codec.link.LinkEncoder;
-import dev.insitu.protocol.cluster.FeatureLevel;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.codec.coding.RangeDecoder;
 import dev.insitu.protocol.codec.coding.RangeEncoder;
 import dev.insitu.protocol.codec.link.EntryModel;
+import dev.insitu.protocol.codec.link.LinkEncoder;
 import dev.insitu.protocol.message.AlertSummary;
 import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.message.Projection;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Value;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class EntryModelTest {
   /** Both ends of one direction of a connection. */
   static final class Pipe {
-    private final RangeEncoder encoder; private final RangeDecoder decoder; private final EntryModel sending; private final EntryModel receiving;
+    private final RangeEncoder encoder;
+    private final RangeDecoder decoder;
+    private final EntryModel sending;
+    private final EntryModel receiving;
 
-Pipe() { this(LinkEncoder.VERSION); }
+    Pipe() {
+      this(LinkEncoder.VERSION);
+    }
 
-Pipe(int format) { encoder = new RangeEncoder(format); decoder = new RangeDecoder(format); sending = new EntryModel(encoder); receiving = new EntryModel(decoder); }
+    Pipe(int format) {
+      encoder = new RangeEncoder(format);
+      decoder = new RangeDecoder(format);
+      sending = new EntryModel(encoder);
+      receiving = new EntryModel(decoder);
+    }
 
-byte[] encode(byte[] entry) {
+    byte[] encode(byte[] entry) {
       encoder.begin();
       sending.code(entry);
       return encoder.finish();
@@ -54,7 +64,10 @@ byte[] encode(byte[] entry) {
 
   private final Pipe pipe = new Pipe();
 
-  @ParameterizedTest @EnumSource void everyEntryArrivesAsTheSameBytesEvenIfItIsMalformed(FeatureLevel level) { Pipe pipe = new Pipe(level.linkFormat());
+  @ParameterizedTest
+  @EnumSource
+  void everyEntryArrivesAsTheSameBytesEvenIfItIsMalformed(FeatureLevel level) {
+    Pipe pipe = new Pipe(level.linkFormat());
     Random random = new Random(1);
     for (int seed = 0; seed < 2000; seed++) {
       byte[] entry = CommandCodec.encode(Samples.many(seed % 5, new Samples(seed)::command));
@@ -99,56 +112,78 @@ byte[] encode(byte[] entry) {
   }
 
   /** Each phone goes round a few sites, with calls that resemble its last. */
-@Test
-void keysThatComeAgainCostAThirdLessThanInFormat17() {
- Random random = new Random(1);
- Pipe earlier = new Pipe(FeatureLevel.V9.linkFormat());
- int[] turns = new int[20_000];
- long bytes = 0;
- long earlierBytes = 0;
- for (int beat = 0; beat < 1_000; beat++) {
-  List<Event> events = new ArrayList<>();
-  for (int phone : random.ints(200, 0, turns.length).toArray()) {
-   List<Value> values = List.of(new Value.Text("+3859" + (10_000_000 + 1_499 * phone)), new Value.Int(300 + phone % 500 + random.nextInt(20)), new Value.Chance((4_000 + phone % 5_000 + random.nextInt(200)) / 1e4));
-   events.add(new Event(500L * beat - random.nextInt(500), "s" + (phone + turns[phone]++ % 4) % 40, values));
+  @Test
+  void keysThatComeAgainCostAThirdLessThanInFormat17() {
+    Random random = new Random(1);
+    Pipe earlier = new Pipe(FeatureLevel.V9.linkFormat());
+    int[] turns = new int[20_000];
+    long bytes = 0;
+    long earlierBytes = 0;
+    for (int beat = 0; beat < 1_000; beat++) {
+      List<Event> events = new ArrayList<>();
+      for (int phone : random.ints(200, 0, turns.length).toArray()) {
+        List<Value> values =
+            List.of(
+                new Value.Text("+3859" + (10_000_000 + 1_499 * phone)),
+                new Value.Int(300 + phone % 500 + random.nextInt(20)),
+                new Value.Chance((4_000 + phone % 5_000 + random.nextInt(200)) / 1e4));
+        events.add(
+            new Event(
+                500L * beat - random.nextInt(500),
+                "s" + (phone + turns[phone]++ % 4) % 40,
+                values));
+      }
+      events.sort(
+          Comparator.comparing(Event::site, Command.Block.SITE_ORDER)
+              .thenComparingLong(Event::time));
+      List<Command.SentEvent> sent =
+          events.stream()
+              .map(it -> new Command.SentEvent("calls", it, Projection.of(it.values())))
+              .toList();
+      byte[] entry = CommandCodec.encode(List.of(new Command.Block(beat, false, sent, List.of())));
+      int counts = beat < 500 ? 0 : 1;
+      bytes += (long) counts * pipe.assertCarries(entry);
+      earlierBytes += (long) counts * earlier.assertCarries(entry);
+    }
+    assertThat(bytes).isLessThan(earlierBytes * 2 / 3);
   }
-  events.sort(Comparator.comparing(Event::site, Command.Block.SITE_ORDER).thenComparingLong(Event::time));
-  List<Command.SentEvent> sent = events.stream().map(it -> new Command.SentEvent("calls", it, Projection.of(it.values()))).toList();
-  byte[] entry = CommandCodec.encode(List.of(new Command.Block(beat, false, sent, List.of())));
-  int counts = beat < 500 ? 0 : 1;
-  bytes += (long) counts * pipe.assertCarries(entry);
-  earlierBytes += (long) counts * earlier.assertCarries(entry);
- }
- assertThat(bytes).isLessThan(earlierBytes * 2 / 3);
-}
 
-@Test
-void theBeatsOfManySitesTakeAFewBytes() {
- int bytes = 0;
- for (long beat = 0; beat < 50; beat++) {
-  Map<String, Long> beats = new TreeMap<>();
-  for (int site = 0; site < 400; site++) { beats.put("s" + site, 3_598_000_000L + beat); }
-  bytes = pipe.assertCarries(CommandCodec.encode(List.of(new Command.Heard(beats))));
- }
- assertThat(bytes).isLessThan(8);
-}
+  @Test
+  void theBeatsOfManySitesTakeAFewBytes() {
+    int bytes = 0;
+    for (long beat = 0; beat < 50; beat++) {
+      Map<String, Long> beats = new TreeMap<>();
+      for (int site = 0; site < 400; site++) {
+        beats.put("s" + site, 3_598_000_000L + beat);
+      }
+      bytes = pipe.assertCarries(CommandCodec.encode(List.of(new Command.Heard(beats))));
+    }
+    assertThat(bytes).isLessThan(8);
+  }
 
-@Test
-void countedEventsThatTheirAlertShowsAreSentOnce() {
- Random random = new Random(1);
- Pipe other = new Pipe();
- long aloneBytes = 0;
- long bothBytes = 0;
- for (int beat = 0; beat < 500; beat++) {
-  Command.Alert alert = alert(1_799_000_000_000L + 500L * beat, random);
-  List<Command.CountedEvent> events = alert.evidence().stream().map(it -> new Command.CountedEvent(it.seq(), it.event().time() / 500 + 1, it.event())).toList();
-  aloneBytes += pipe.assertCarries(CommandCodec.encode(List.of(alert)));
-  bothBytes += other.assertCarries(CommandCodec.encode(List.of(new Command.Counted(alert.withoutEvidence(), 0, 1, events), alert)));
- }
- assertThat(bothBytes).isLessThan(aloneBytes * 5 / 4);
-}
+  @Test
+  void countedEventsThatTheirAlertShowsAreSentOnce() {
+    Random random = new Random(1);
+    Pipe other = new Pipe();
+    long aloneBytes = 0;
+    long bothBytes = 0;
+    for (int beat = 0; beat < 500; beat++) {
+      Command.Alert alert = alert(1_799_000_000_000L + 500L * beat, random);
+      List<Command.CountedEvent> events =
+          alert.evidence().stream()
+              .map(
+                  it -> new Command.CountedEvent(it.seq(), it.event().time() / 500 + 1, it.event()))
+              .toList();
+      aloneBytes += pipe.assertCarries(CommandCodec.encode(List.of(alert)));
+      bothBytes +=
+          other.assertCarries(
+              CommandCodec.encode(
+                  List.of(new Command.Counted(alert.withoutEvidence(), 0, 1, events), alert)));
+    }
+    assertThat(bothBytes).isLessThan(aloneBytes * 5 / 4);
+  }
 
-private static Command.Alert alert(long asOfMs, Random random) {
+  private static Command.Alert alert(long asOfMs, Random random) {
     String key = "+38591" + random.nextInt(1_000_000, 5_000_000);
     long endMs = asOfMs - random.nextInt(500);
     List<Command.Exhibit> evidence = new ArrayList<>();

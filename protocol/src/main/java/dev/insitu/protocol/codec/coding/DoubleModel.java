@@ -21,20 +21,26 @@ public final class DoubleModel {
   private int usualPlaces;
   private int paddedInARow;
 
-  public DoubleModel(Coder coder) { this(coder, 1); }
+  public DoubleModel(Coder coder) {
+    this(coder, 1);
+  }
 
-public DoubleModel(Coder coder, int contexts) {
+  public DoubleModel(Coder coder, int contexts) {
     this.coder = coder;
     this.forms = new SymbolModel(coder, NumberModel.width(RAW), 1);
     this.numbers = new NumberModel(coder, contexts * (RAW + 1));
   }
 
-  public double code(double given) { return code(0, given); }
+  public double code(double given) {
+    return code(0, given);
+  }
 
-public double code(int context, double given) {
+  public double code(int context, double given) {
     int form = forms.code(0, chooseForm(given));
     if (form != RAW) {
-      return new Decimal(numbers.code(context * (RAW + 1) + form, Decimal.at(given, form).digits()), form).value();
+      return new Decimal(
+              numbers.code(context * (RAW + 1) + form, Decimal.at(given, form).digits()), form)
+          .value();
     }
     long bits = Double.doubleToRawLongBits(given);
     long exponent = numbers.near(RAW, EXPONENT_OF_ONE, bits >>> FRACTION_BITS);

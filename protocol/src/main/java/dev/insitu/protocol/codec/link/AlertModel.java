@@ -1,8 +1,6 @@
 package dev.insitu.protocol.codec.link;
+
 import static dev.insitu.protocol.codec.WireException.require;
-import dev.insitu.protocol.message.Statement;
-import dev.insitu.protocol.message.Command.CountedEvent;
-import dev.insitu.protocol.message.Command;
 
 import dev.insitu.protocol.codec.coding.Coder;
 import dev.insitu.protocol.codec.coding.DoubleModel;
@@ -10,8 +8,11 @@ import dev.insitu.protocol.codec.coding.FlagModel;
 import dev.insitu.protocol.codec.coding.NumberModel;
 import dev.insitu.protocol.codec.coding.SteadyModel;
 import dev.insitu.protocol.codec.coding.TextModel;
+import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Command.Alert;
+import dev.insitu.protocol.message.Command.CountedEvent;
 import dev.insitu.protocol.message.Command.Exhibit;
+import dev.insitu.protocol.message.Statement;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Value;
 import java.util.ArrayList;
@@ -43,7 +44,14 @@ final class AlertModel {
     EXHIBITS,
     LAST_TIME,
     EARLIER_TIME,
-    SEQ, PART, COUNTED, FIRST_TIME, LATER_TIME, SAVED_BEAT, AMONG_COUNTED }
+    SEQ,
+    PART,
+    COUNTED,
+    FIRST_TIME,
+    LATER_TIME,
+    SAVED_BEAT,
+    AMONG_COUNTED
+  }
 
   /** The earliest and the latest event that a site has been shown with. */
   private record Numbering(long firstMs, long firstSeq, long lastMs, long lastSeq) {
@@ -73,17 +81,19 @@ final class AlertModel {
   private final TextModel sites;
   private final TextModel keys;
   private final List<ColumnModel> columns = new ArrayList<>();
-  
-/** Those of the counted events that are no exhibits. */
-private final List<ColumnModel> bareColumns = new ArrayList<>();
 
-private final Map<String, Numbering> numberings = new HashMap<>();
+  /** Those of the counted events that are no exhibits. */
+  private final List<ColumnModel> bareColumns = new ArrayList<>();
+
+  private final Map<String, Numbering> numberings = new HashMap<>();
   private final FlagModel hasSeq;
-private final SteadyModel beatsMs;
-private long asOfMs;
+  private final SteadyModel beatsMs;
+  private long asOfMs;
 
-/** The exhibits among the counted events that were coded last, which their alert is about to show. */
-private List<Exhibit> counted = List.of();
+  /**
+   * The exhibits among the counted events that were coded last, which their alert is about to show.
+   */
+  private List<Exhibit> counted = List.of();
 
   /** The time of the exhibit that was coded last, and how many of this alert's have been. */
   private long laterMs;
@@ -92,7 +102,9 @@ private List<Exhibit> counted = List.of();
 
   AlertModel(Coder coder, TextModel keys) {
     this.coder = coder;
-    this.keys = keys; this.hasSeq = new FlagModel(coder, 1); this.beatsMs = new SteadyModel(coder, 1);
+    this.keys = keys;
+    this.hasSeq = new FlagModel(coder, 1);
+    this.beatsMs = new SteadyModel(coder, 1);
     this.isRevision = new FlagModel(coder, 1);
     this.isKey = new FlagModel(coder, MAX_COLUMNS);
     this.numbers = new NumberModel(coder, Field.values().length);
@@ -123,45 +135,68 @@ private List<Exhibit> counted = List.of();
   }
 
   Command.Counted code(Command.Counted given) {
- Alert window = code(given.window());
- long part = number(Field.PART, 0, given.part());
- long parts = number(Field.PART, part + 1, given.parts());
- long lastBeat = given.events().stream().mapToLong(CountedEvent::savedBeat).reduce(1, Math::max);
- long beatMs = Math.max(1, beatsMs.code(0, Math.round((double) window.asOfMs() / lastBeat)));
- laterMs = window.endMs();
- exhibitsCoded = 0;
- Value key = new Value.Text(window.key());
- List<CountedEvent> events = numbers.list(Field.COUNTED.ordinal(), given.events(), new CountedEvent(0, 0, BLANK_EXHIBIT.event()), one -> counted(key, beatMs, one));
- counted = events.stream().filter(one -> one.seq() >= 0).map(one -> new Exhibit(one.seq(), one.event())).toList();
- return new Command.Counted(window, (int) part, (int) parts, events);
-}
+    Alert window = code(given.window());
+    long part = number(Field.PART, 0, given.part());
+    long parts = number(Field.PART, part + 1, given.parts());
+    long lastBeat = given.events().stream().mapToLong(CountedEvent::savedBeat).reduce(1, Math::max);
+    long beatMs = Math.max(1, beatsMs.code(0, Math.round((double) window.asOfMs() / lastBeat)));
+    laterMs = window.endMs();
+    exhibitsCoded = 0;
+    Value key = new Value.Text(window.key());
+    List<CountedEvent> events =
+        numbers.list(
+            Field.COUNTED.ordinal(),
+            given.events(),
+            new CountedEvent(0, 0, BLANK_EXHIBIT.event()),
+            one -> counted(key, beatMs, one));
+    counted =
+        events.stream()
+            .filter(one -> one.seq() >= 0)
+            .map(one -> new Exhibit(one.seq(), one.event()))
+            .toList();
+    return new Command.Counted(window, (int) part, (int) parts, events);
+  }
 
-private CountedEvent counted(Value key, long beatMs, CountedEvent given) {
- laterMs = number(exhibitsCoded++ == 0 ? Field.FIRST_TIME : Field.LATER_TIME, laterMs, given.event().time());
- String site = sites.code(0, given.event().site());
- boolean isExhibit = hasSeq.code(0, given.seq() != Statement.Push.NO_SEQ);
- return new CountedEvent(isExhibit ? seq(site, laterMs, given.seq()) : Statement.Push.NO_SEQ,
-   number(Field.SAVED_BEAT, laterMs / beatMs + 1, given.savedBeat()),
-   new Event(laterMs, site, values(isExhibit ? columns : bareColumns, key, given.event().values())));
-}
+  private CountedEvent counted(Value key, long beatMs, CountedEvent given) {
+    laterMs =
+        number(
+            exhibitsCoded++ == 0 ? Field.FIRST_TIME : Field.LATER_TIME,
+            laterMs,
+            given.event().time());
+    String site = sites.code(0, given.event().site());
+    boolean isExhibit = hasSeq.code(0, given.seq() != Statement.Push.NO_SEQ);
+    return new CountedEvent(
+        isExhibit ? seq(site, laterMs, given.seq()) : Statement.Push.NO_SEQ,
+        number(Field.SAVED_BEAT, laterMs / beatMs + 1, given.savedBeat()),
+        new Event(
+            laterMs, site, values(isExhibit ? columns : bareColumns, key, given.event().values())));
+  }
 
-/** The latest event comes first, since it mostly is the window's end. */
+  /** The latest event comes first, since it mostly is the window's end. */
   private List<Exhibit> evidence(Value key, long endMs, List<Exhibit> given) {
     laterMs = endMs;
     exhibitsCoded = 0;
-    List<Exhibit> shown = reversed(numbers.list(
-            Field.EXHIBITS.ordinal(),
-            reversed(given),
-            BLANK_EXHIBIT,
-            exhibit -> exhibit(key, exhibit))); counted = List.of(); return shown;
+    List<Exhibit> shown =
+        reversed(
+            numbers.list(
+                Field.EXHIBITS.ordinal(),
+                reversed(given),
+                BLANK_EXHIBIT,
+                exhibit -> exhibit(key, exhibit)));
+    counted = List.of();
+    return shown;
   }
 
   private Exhibit exhibit(Value key, Exhibit given) {
-if (!counted.isEmpty()) {
- long place = number(Field.AMONG_COUNTED, counted.size() - 1L, counted.lastIndexOf(given));
- require(place < counted.size(), "an exhibit was not counted");
- if (place >= 0) { Exhibit found = counted.get((int) place); counted = counted.subList(0, (int) place); return found; }
-}
+    if (!counted.isEmpty()) {
+      long place = number(Field.AMONG_COUNTED, counted.size() - 1L, counted.lastIndexOf(given));
+      require(place < counted.size(), "an exhibit was not counted");
+      if (place >= 0) {
+        Exhibit found = counted.get((int) place);
+        counted = counted.subList(0, (int) place);
+        return found;
+      }
+    }
     Field time = exhibitsCoded++ == 0 ? Field.LAST_TIME : Field.EARLIER_TIME;
     laterMs = number(time, laterMs, given.event().time());
     String site = sites.code(0, given.event().site());

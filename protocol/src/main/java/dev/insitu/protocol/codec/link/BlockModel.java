@@ -1,38 +1,21 @@
 package dev.insitu.protocol.codec.link;
 
-import static dev.insitu.protocol.codec.WireException.require;
-import dev.insitu.protocol.codec.Decimal;
-import dev.insitu.protocol.codec.Numeral;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.codec.coding.Coder;
-import dev.insitu.protocol.codec.coding.DoubleModel;
 import dev.insitu.protocol.codec.coding.FlagModel;
 import dev.insitu.protocol.codec.coding.NumberModel;
-import dev.insitu.protocol.codec.coding.SteadyModel;
-import dev.insitu.protocol.codec.coding.TextModel;
 import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.message.Command.Block;
 import dev.insitu.protocol.message.Command.SentEvent;
-import dev.insitu.protocol.message.PendingWindow;
 import dev.insitu.protocol.message.Projection;
 import dev.insitu.rules.Event;
-import dev.insitu.rules.Value;
-import it.unimi.dsi.fastutil.HashCommon;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.BitSet;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
-import dev.insitu.protocol.cluster.FeatureLevel;
-import dev.insitu.protocol.message.Command.Block;
 import java.util.function.BiFunction;
 
 /** Codes a block. */
 final class BlockModel {
-  static final SentEvent BLANK_EVENT = new SentEvent("", new Event(0, "", List.of()), Projection.of(List.of()));
+  static final SentEvent BLANK_EVENT =
+      new SentEvent("", new Event(0, "", List.of()), Projection.of(List.of()));
   private static final int EVENTS = 0;
   private static final int LATEST = 1;
 
@@ -58,7 +41,8 @@ final class BlockModel {
     if (!isFormat17) {
       latestMs = numbers.near(LATEST, latestMs, latestOf(given.events()));
     }
-    List<SentEvent> events = numbers.list(EVENTS, given.events(), BLANK_EVENT, sent -> model.apply(latestMs, sent));
+    List<SentEvent> events =
+        numbers.list(EVENTS, given.events(), BLANK_EVENT, sent -> model.apply(latestMs, sent));
     latestMs = latestOf(events);
     return new Block(rest.beat(), isKeptLong.code(0, given.keptLong()), events, rest.marks());
   }

@@ -24,10 +24,12 @@ final class ColumnModel {
   private final DoubleModel probabilities;
   private final Lazy<TextModel> texts;
 
-  ColumnModel(Coder coder) { this(coder, 1); }
+  ColumnModel(Coder coder) {
+    this(coder, 1);
+  }
 
-/** Numbers are learned apart for each context. */
-ColumnModel(Coder coder, int contexts) {
+  /** Numbers are learned apart for each context. */
+  ColumnModel(Coder coder, int contexts) {
     this.absent = new FlagModel(coder, 1);
     this.kinds = new VariantModel<>(coder, BLANKS, 2);
     this.integers = new NumberModel(coder, contexts);
@@ -36,9 +38,11 @@ ColumnModel(Coder coder, int contexts) {
     this.texts = new Lazy<>(() -> new TextModel(coder, 1));
   }
 
-  Value code(Value given) { return code(0, given); }
+  Value code(Value given) {
+    return code(0, given);
+  }
 
-Value code(int context, Value given) {
+  Value code(int context, Value given) {
     boolean isAbsent = given instanceof Value.Absent;
     if (absent.code(0, isAbsent)) {
       return Value.ABSENT;

@@ -1,9 +1,8 @@
 package dev.insitu.protocol.codec.link;
-import java.util.HashMap;
-import dev.insitu.protocol.cluster.FeatureLevel;
 
 import static dev.insitu.protocol.codec.WireException.require;
 
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.codec.WireException;
 import dev.insitu.protocol.codec.coding.Coder;
@@ -15,6 +14,7 @@ import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Command.Checkpoint;
 import dev.insitu.protocol.message.Command.Checkpoint.OpenKey;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -30,7 +30,8 @@ public final class EntryModel {
   /** A larger entry is sent as it is, since it is part of a flood and time matters more. */
   static final int MOST_MODELLED_BYTES = 60 << 10;
 
-  private static final int CHECKSUM_BITS = 16; private static final int MOST_OWNERS = 16;
+  private static final int CHECKSUM_BITS = 16;
+  private static final int MOST_OWNERS = 16;
   private static final Command BLANK = new Command.Trim(0);
   private static final Checkpoint BLANK_CHECKPOINT = new Checkpoint(0, 0, Map.of(), List.of());
   private static final OpenKey BLANK_KEY = new OpenKey(0, "", 0, 0);
@@ -45,7 +46,12 @@ public final class EntryModel {
     LANE,
     OPEN_FROM,
     OPEN_SINCE,
-    SEATS, FENCE, LISTED_BEFORE, FROM_AS_BEFORE, SINCE_AS_BEFORE }
+    SEATS,
+    FENCE,
+    LISTED_BEFORE,
+    FROM_AS_BEFORE,
+    SINCE_AS_BEFORE
+  }
 
   private enum Flag {
     MODELLED,
@@ -53,7 +59,13 @@ public final class EntryModel {
     ALERT,
     SENT,
     CHECKPOINT,
-    BLOCK, FENCE, HEARD, PENDING, COUNTED, LISTED_BEFORE }
+    BLOCK,
+    FENCE,
+    HEARD,
+    PENDING,
+    COUNTED,
+    LISTED_BEFORE
+  }
 
   private final Coder coder;
   private final KindBytes meter;
@@ -66,13 +78,15 @@ public final class EntryModel {
   private final Lazy<SummaryModel> summaries;
   private final MarkModel marks;
   private final Lazy<BlockModel> blocks;
-  private final Lazy<HeardModel> heard; private final Lazy<PendingModel> pending; private final boolean isFormat18;
+  private final Lazy<HeardModel> heard;
+  private final Lazy<PendingModel> pending;
+  private final boolean isFormat18;
 
-/** The keys of the last checkpoints. Those that wait for a site are listed again and again. */
-private final Map<String, List<OpenKey>> listedByShards = new HashMap<>();
+  /** The keys of the last checkpoints. Those that wait for a site are listed again and again. */
+  private final Map<String, List<OpenKey>> listedByShards = new HashMap<>();
 
-private int listedPlace;
-private long lastFence;
+  private int listedPlace;
+  private long lastFence;
   private long lastBeat;
   private int lastSeats;
   private OpenKey lastOpen = BLANK_KEY;
@@ -82,7 +96,8 @@ private long lastFence;
   }
 
   public EntryModel(Coder coder, KindBytes meter) {
-    this.meter = meter; this.isFormat18 = coder.format() >= FeatureLevel.V10.linkFormat();
+    this.meter = meter;
+    this.isFormat18 = coder.format() >= FeatureLevel.V10.linkFormat();
     this.coder = coder;
     this.numbers = new NumberModel(coder, Field.values().length);
     this.flags = new FlagModel(coder, Flag.values().length);
@@ -92,7 +107,9 @@ private long lastFence;
     this.alertSeats = new SteadyModel(coder, 1);
     this.summaries = new Lazy<>(() -> new SummaryModel(coder));
     this.marks = new MarkModel(coder, keys);
-    this.heard = new Lazy<>(() -> new HeardModel(coder)); this.pending = new Lazy<>(() -> new PendingModel(coder, keys)); this.blocks = new Lazy<>(() -> new BlockModel(coder, marks));
+    this.heard = new Lazy<>(() -> new HeardModel(coder));
+    this.pending = new Lazy<>(() -> new PendingModel(coder, keys));
+    this.blocks = new Lazy<>(() -> new BlockModel(coder, marks));
   }
 
   /** Takes any bytes, and the decoder none. */
@@ -145,10 +162,15 @@ private long lastFence;
     } else if (flag(Flag.SENT, given instanceof Command.Sent)) {
       return marks.code(given instanceof Command.Sent sent ? sent : MarkModel.BLANK);
     } else if (flag(Flag.CHECKPOINT, given instanceof Checkpoint)) {
-      return checkpoint(given instanceof Checkpoint checkpoint ? checkpoint : BLANK_CHECKPOINT); }
-else if (isFormat18 && flag(Flag.HEARD, given instanceof Command.Heard)) { return heard.get().code(given instanceof Command.Heard it ? it : HeardModel.BLANK); }
-else if (isFormat18 && flag(Flag.PENDING, given instanceof Command.Pending)) { return pending.get().code(given instanceof Command.Pending it ? it : PendingModel.BLANK); }
-else if (isFormat18 && flag(Flag.COUNTED, given instanceof Command.Counted)) { return alerts.code(given instanceof Command.Counted it ? it : new Command.Counted(alert, 0, 1, List.of())); }
+      return checkpoint(given instanceof Checkpoint checkpoint ? checkpoint : BLANK_CHECKPOINT);
+    } else if (isFormat18 && flag(Flag.HEARD, given instanceof Command.Heard)) {
+      return heard.get().code(given instanceof Command.Heard it ? it : HeardModel.BLANK);
+    } else if (isFormat18 && flag(Flag.PENDING, given instanceof Command.Pending)) {
+      return pending.get().code(given instanceof Command.Pending it ? it : PendingModel.BLANK);
+    } else if (isFormat18 && flag(Flag.COUNTED, given instanceof Command.Counted)) {
+      return alerts.code(
+          given instanceof Command.Counted it ? it : new Command.Counted(alert, 0, 1, List.of()));
+    }
     // No command is stored in no bytes, so those can stand for a form that level 8 lacks.
     boolean isOfLevel9 =
         isSummarized || given instanceof Command.Block || given instanceof Command.Fence;
@@ -207,26 +229,45 @@ else if (isFormat18 && flag(Flag.COUNTED, given instanceof Command.Counted)) { r
   }
 
   private List<OpenKey> openKeys(String shards, List<OpenKey> given) {
- List<OpenKey> earlier = listedByShards.getOrDefault(shards, List.of());
- Map<String, Integer> places = new HashMap<>();
- for (int place = 0; place < earlier.size() && !given.isEmpty(); place++) { places.put(earlier.get(place).key(), place); }
- listedPlace = 0;
- List<OpenKey> coded = numbers.list(Field.OPEN_KEYS.ordinal(), given, BLANK_KEY, open -> earlier.isEmpty() ? openKey(open) : openAgain(earlier, places.getOrDefault(open.key(), -1), open));
- if (listedByShards.size() > MOST_OWNERS) { listedByShards.clear(); }
- listedByShards.put(shards, isFormat18 ? coded : List.of());
- return coded;
-}
+    List<OpenKey> earlier = listedByShards.getOrDefault(shards, List.of());
+    Map<String, Integer> places = new HashMap<>();
+    for (int place = 0; place < earlier.size() && !given.isEmpty(); place++) {
+      places.put(earlier.get(place).key(), place);
+    }
+    listedPlace = 0;
+    List<OpenKey> coded =
+        numbers.list(
+            Field.OPEN_KEYS.ordinal(),
+            given,
+            BLANK_KEY,
+            open ->
+                earlier.isEmpty()
+                    ? openKey(open)
+                    : openAgain(earlier, places.getOrDefault(open.key(), -1), open));
+    if (listedByShards.size() > MOST_OWNERS) {
+      listedByShards.clear();
+    }
+    listedByShards.put(shards, isFormat18 ? coded : List.of());
+    return coded;
+  }
 
-private OpenKey openAgain(List<OpenKey> earlier, int givenPlace, OpenKey given) {
- if (!flag(Flag.LISTED_BEFORE, givenPlace >= 0 && earlier.get(givenPlace).lane() == given.lane())) { return openKey(given); }
- listedPlace = (int) number(Field.LISTED_BEFORE, listedPlace + 1L, givenPlace);
- require(listedPlace >= 0 && listedPlace < earlier.size(), "a key was not listed before");
- OpenKey before = earlier.get(listedPlace);
- coder.share(before.key());
- return new OpenKey(before.lane(), before.key(), number(Field.FROM_AS_BEFORE, before.fromMs(), given.fromMs()), number(Field.SINCE_AS_BEFORE, before.sinceBeat(), given.sinceBeat()));
-}
+  private OpenKey openAgain(List<OpenKey> earlier, int givenPlace, OpenKey given) {
+    if (!flag(
+        Flag.LISTED_BEFORE, givenPlace >= 0 && earlier.get(givenPlace).lane() == given.lane())) {
+      return openKey(given);
+    }
+    listedPlace = (int) number(Field.LISTED_BEFORE, listedPlace + 1L, givenPlace);
+    require(listedPlace >= 0 && listedPlace < earlier.size(), "a key was not listed before");
+    OpenKey before = earlier.get(listedPlace);
+    coder.share(before.key());
+    return new OpenKey(
+        before.lane(),
+        before.key(),
+        number(Field.FROM_AS_BEFORE, before.fromMs(), given.fromMs()),
+        number(Field.SINCE_AS_BEFORE, before.sinceBeat(), given.sinceBeat()));
+  }
 
-private OpenKey openKey(OpenKey given) {
+  private OpenKey openKey(OpenKey given) {
     lastOpen =
         new OpenKey(
             (int) number(Field.LANE, lastOpen.lane(), given.lane()),

@@ -5,8 +5,6 @@ import dev.insitu.protocol.codec.coding.FlagModel;
 import dev.insitu.protocol.codec.coding.NumberModel;
 import dev.insitu.protocol.codec.coding.SteadyModel;
 import dev.insitu.protocol.codec.coding.TextModel;
-import dev.insitu.protocol.message.Command;
-import dev.insitu.protocol.message.Command.Block;
 import dev.insitu.protocol.message.Command.SentEvent;
 import dev.insitu.protocol.message.Projection;
 import dev.insitu.rules.Event;
@@ -37,7 +35,7 @@ final class Format17EventModel {
   }
 
   private final Coder coder;
-  
+
   private final NumberModel numbers;
   private final FlagModel flags;
 
@@ -52,7 +50,7 @@ final class Format17EventModel {
 
   Format17EventModel(Coder coder) {
     this.coder = coder;
-    
+
     this.numbers = new NumberModel(coder, Field.values().length);
     this.flags = new FlagModel(coder, Flag.values().length);
     this.isKnown = new FlagModel(coder, 4 * MAX_COLUMNS);
@@ -61,7 +59,8 @@ final class Format17EventModel {
     this.sites = new TextModel(coder, 1);
   }
 
-  SentEvent code(long latestMs, SentEvent given) {String stream =
+  SentEvent code(long latestMs, SentEvent given) {
+    String stream =
         flag(Flag.SAME_STREAM, given.stream().equals(before.stream()))
             ? before.stream()
             : streams.code(0, given.stream());

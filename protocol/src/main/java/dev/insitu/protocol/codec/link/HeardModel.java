@@ -1,33 +1,20 @@
 package dev.insitu.protocol.codec.link;
+import java.util.Iterator;
 
-import static dev.insitu.protocol.codec.WireException.require;
-import dev.insitu.protocol.codec.Decimal;
-import dev.insitu.protocol.codec.Numeral;
 import dev.insitu.protocol.codec.coding.Coder;
-import dev.insitu.protocol.codec.coding.DoubleModel;
 import dev.insitu.protocol.codec.coding.FlagModel;
 import dev.insitu.protocol.codec.coding.NumberModel;
-import dev.insitu.protocol.codec.coding.SteadyModel;
 import dev.insitu.protocol.codec.coding.TextModel;
 import dev.insitu.protocol.message.Command;
-import dev.insitu.protocol.message.Command.SentEvent;
-import dev.insitu.protocol.message.PendingWindow;
-import dev.insitu.protocol.message.Projection;
-import dev.insitu.rules.Event;
-import dev.insitu.rules.Value;
-import it.unimi.dsi.fastutil.HashCommon;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.BitSet;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
-/** Codes the sites' beats. Nearly always a site follows the same one as last time, and has the same beat. */
+/**
+ * Codes the sites' beats. Nearly always a site follows the same one as last time, and has the same
+ * beat.
+ */
 final class HeardModel {
   static final Command.Heard BLANK = new Command.Heard(Map.of());
 
@@ -35,9 +22,13 @@ final class HeardModel {
   private static final int MAX_SITES = 4096;
   private static final int MAX_NAME_CHARS = 64;
 
-  private enum Field { SITES, FIRST_BEAT, BEAT }
+  private enum Field {
+    SITES,
+    FIRST_BEAT,
+    BEAT
+  }
 
-  private final NumberModel numbers;
+  private final Coder coder; private final NumberModel numbers;
   private final FlagModel follows;
   private final TextModel names;
   private final Map<String, String> successors = new HashMap<>();
@@ -45,7 +36,7 @@ final class HeardModel {
   private long beat;
 
   HeardModel(Coder coder) {
-    this.numbers = new NumberModel(coder, Field.values().length);
+    this.coder = coder; this.numbers = new NumberModel(coder, Field.values().length);
     this.follows = new FlagModel(coder, 2);
     this.names = new TextModel(coder, 1);
   }
@@ -53,19 +44,26 @@ final class HeardModel {
   Command.Heard code(Command.Heard given) {
     site = "";
     Map<String, Long> beats = new TreeMap<>();
-    numbers.list(Field.SITES.ordinal(), List.copyOf(given.beats().entrySet()), Map.entry("", 0L), this::next)
-       .forEach(one -> beats.put(one.getKey(), one.getValue()));
-    return new Command.Heard(beats);
+    // A site that is foreseen takes no memory for its name.
+int count = coder.allocate(numbers.code(Field.SITES.ordinal(), given.beats().size()), Integer.BYTES);
+Iterator<Map.Entry<String, Long>> each = given.beats().entrySet().iterator();
+for (int i = 0; i < count; i++) { next(each.hasNext() ? each.next() : Map.entry("", 0L)); beats.put(site, beat); }
+return new Command.Heard(beats);
   }
 
-  private Map.Entry<String, Long> next(Map.Entry<String, Long> given) {
+  private void next(Map.Entry<String, Long> given) {
     String before = site;
     String expected = successors.getOrDefault(before, "");
-    site = follows.code(before.isEmpty() ? 0 : 1, given.getKey().equals(expected)) ? expected : names.code(0, given.getKey());
+    site =
+        follows.code(before.isEmpty() ? 0 : 1, given.getKey().equals(expected))
+            ? expected
+            : names.code(0, given.getKey());
     if (successors.size() < MAX_SITES && before.length() + site.length() <= 2 * MAX_NAME_CHARS) {
       successors.put(before, site);
     }
-    beat = numbers.near((before.isEmpty() ? Field.FIRST_BEAT : Field.BEAT).ordinal(), beat, given.getValue());
-    return Map.entry(site, beat);
+    beat =
+        numbers.near(
+            (before.isEmpty() ? Field.FIRST_BEAT : Field.BEAT).ordinal(), beat, given.getValue());
+    
   }
 }

@@ -1,42 +1,33 @@
 package dev.insitu.protocol.codec.link;
 
 import static dev.insitu.protocol.codec.WireException.require;
-import dev.insitu.protocol.codec.Decimal;
+
 import dev.insitu.protocol.codec.Numeral;
 import dev.insitu.protocol.codec.coding.Coder;
-import dev.insitu.protocol.codec.coding.DoubleModel;
 import dev.insitu.protocol.codec.coding.FlagModel;
 import dev.insitu.protocol.codec.coding.NumberModel;
-import dev.insitu.protocol.codec.coding.SteadyModel;
 import dev.insitu.protocol.codec.coding.TextModel;
 import dev.insitu.protocol.message.Command;
-import dev.insitu.protocol.message.Command.SentEvent;
-import dev.insitu.protocol.message.PendingWindow;
-import dev.insitu.protocol.message.Projection;
-import dev.insitu.rules.Event;
-import dev.insitu.rules.Value;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Remembers at which site each number was lately sent, and with which values. The keys that are near a
- * hit come again and again, from one site or its neighbours. Such a key is coded as that site, and a place in its ring of keys.
+ * Remembers at which site each number was lately sent, and with which values. The keys that are
+ * near a hit come again and again, from one site or its neighbours. Such a key is coded as that
+ * site, and a place in its ring of keys.
  */
 final class KeyTrails {
   /** In all rings. A storm at the full size needs about so many, which take 96 MB. */
   private static final int MOST_KEYS = 1 << 22;
 
   /** With its index, the sender spends at most a sixtieth of its heap. */
-  private static final long AFFORDABLE_KEYS = Math.min(MOST_KEYS, Runtime.getRuntime().maxMemory() / 60 / 32);
+  private static final long AFFORDABLE_KEYS =
+      Math.min(MOST_KEYS, Runtime.getRuntime().maxMemory() / 60 / 32);
 
   /** A ring grows if it has filled in less time. */
   private static final long REMEMBERED_MS = 300_000;
@@ -55,7 +46,13 @@ final class KeyTrails {
   private static final int UNKNOWN_KEY = -1;
   private static final int NEW_SOURCE = -2;
 
-  private enum Field { NEXT_SITE, NEW_SOURCE, SOURCE, OWN_AGE, OTHER_AGE }
+  private enum Field {
+    NEXT_SITE,
+    NEW_SOURCE,
+    SOURCE,
+    OWN_AGE,
+    OTHER_AGE
+  }
 
   /** What is remembered of a key. See {@link RowModel}. */
   static final class Trail {
@@ -67,20 +64,30 @@ final class KeyTrails {
   private static final class Ring {
     final String site;
     final int number;
+
     /** The rings that its keys have come from, the likeliest first. */
     final List<Ring> sources = new ArrayList<>();
+
     long[] words = new long[16 * WORDS];
     long count;
     long lapBegunMs;
 
-    Ring(String site, int number) { this.site = site; this.number = number; }
+    Ring(String site, int number) {
+      this.site = site;
+      this.number = number;
+    }
 
-    int capacity() { return words.length / WORDS; }
+    int capacity() {
+      return words.length / WORDS;
+    }
 
-    int offsetOf(long place) { return WORDS * (int) (place & (capacity() - 1)); }
+    int offsetOf(long place) {
+      return WORDS * (int) (place & (capacity() - 1));
+    }
   }
 
-  private static final Comparator<Ring> ORDER = Comparator.comparing(ring -> ring.site, Command.Block.SITE_ORDER);
+  private static final Comparator<Ring> ORDER =
+      Comparator.comparing(ring -> ring.site, Command.Block.SITE_ORDER);
 
   private final NumberModel numbers;
   private final FlagModel grows;
@@ -97,7 +104,8 @@ final class KeyTrails {
 
   // Where the last key was found, if it was.
   private @Nullable Ring source;
-  private long age; private int way;
+  private long age;
+  private int way;
 
   KeyTrails(Coder coder) {
     this.numbers = new NumberModel(coder, 2 * Field.values().length);
@@ -108,7 +116,11 @@ final class KeyTrails {
   /** Codes the site of the keys that follow. It must differ from the last. */
   String codeSite(String given) {
     int found = Collections.binarySearch(inOrder, new Ring(given, -1), ORDER);
-    long step = number(Field.NEXT_SITE, false, found < 0 ? 0 : Math.floorMod(found - position, inOrder.size()));
+    long step =
+        number(
+            Field.NEXT_SITE,
+            false,
+            found < 0 ? 0 : Math.floorMod(found - position, inOrder.size()));
     if (step != 0) {
       position = positionAt(step);
       ring = inOrder.get(position);
@@ -130,11 +142,14 @@ final class KeyTrails {
     return name;
   }
 
-  /** Returns the trail of a {@link Numeral#codeOf number}, or null if the number must be spelled. */
+  /**
+   * Returns the trail of a {@link Numeral#codeOf number}, or null if the number must be spelled.
+   */
   @Nullable Trail codeKey(boolean isOld, long given) {
     find(given);
     int known = ring.sources.indexOf(source);
-    long rank = number(Field.SOURCE, isOld, source == null ? UNKNOWN_KEY : known < 0 ? NEW_SOURCE : known);
+    long rank =
+        number(Field.SOURCE, isOld, source == null ? UNKNOWN_KEY : known < 0 ? NEW_SOURCE : known);
     require(rank >= NEW_SOURCE && rank < ring.sources.size(), "a key is from no site");
     if (rank == UNKNOWN_KEY) {
       return null;
@@ -183,9 +198,16 @@ final class KeyTrails {
     ring.words[offset + 2] = trail.numeral;
   }
 
-  /** A ring or the index grows by a copy of itself, so that all is still found where it is looked for. */
+  /**
+   * A ring or the index grows by a copy of itself, so that all is still found where it is looked
+   * for.
+   */
   private void beginLap(long nowMs) {
-    boolean isWanted = ring.number >= 0 && ring.capacity() < 1 << PLACE_BITS && nowMs - ring.lapBegunMs < REMEMBERED_MS && capacity + ring.capacity() <= AFFORDABLE_KEYS;
+    boolean isWanted =
+        ring.number >= 0
+            && ring.capacity() < 1 << PLACE_BITS
+            && nowMs - ring.lapBegunMs < REMEMBERED_MS
+            && capacity + ring.capacity() <= AFFORDABLE_KEYS;
     if (ring.count > 0 && grows.code(0, isWanted)) {
       capacity += ring.capacity();
       require(capacity <= MOST_KEYS, "too many keys are to be remembered");
@@ -222,9 +244,13 @@ final class KeyTrails {
     }
   }
 
-  private int bucketOf(long hash) { return (int) hash & (index.length - WAYS); }
+  private int bucketOf(long hash) {
+    return (int) hash & (index.length - WAYS);
+  }
 
-  private static int tagOf(long hash) { return (int) (hash >>> (Integer.SIZE + TAG_SHIFT)); }
+  private static int tagOf(long hash) {
+    return (int) (hash >>> (Integer.SIZE + TAG_SHIFT));
+  }
 
   private int positionAt(long step) {
     require(!inOrder.isEmpty(), "no site is known");

@@ -1,8 +1,5 @@
 package dev.insitu.protocol.codec.link;
 
-import static dev.insitu.protocol.codec.WireException.require;
-import dev.insitu.protocol.codec.Decimal;
-import dev.insitu.protocol.codec.Numeral;
 import dev.insitu.protocol.codec.coding.Coder;
 import dev.insitu.protocol.codec.coding.DoubleModel;
 import dev.insitu.protocol.codec.coding.FlagModel;
@@ -10,22 +7,8 @@ import dev.insitu.protocol.codec.coding.NumberModel;
 import dev.insitu.protocol.codec.coding.SteadyModel;
 import dev.insitu.protocol.codec.coding.TextModel;
 import dev.insitu.protocol.message.Command;
-import dev.insitu.protocol.message.Command.SentEvent;
 import dev.insitu.protocol.message.PendingWindow;
-import dev.insitu.protocol.message.Projection;
-import dev.insitu.rules.Event;
-import dev.insitu.rules.Value;
-import it.unimi.dsi.fastutil.HashCommon;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.BitSet;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /** Codes the windows that wait for unheard sites. */
 final class PendingModel {
@@ -34,7 +17,11 @@ final class PendingModel {
 
   private static final int RULE_CONTEXTS = 61;
 
-  private enum Field { WINDOWS, END, SITES }
+  private enum Field {
+    WINDOWS,
+    END,
+    SITES
+  }
 
   private final NumberModel numbers;
   private final FlagModel isEvaluating;
@@ -56,16 +43,25 @@ final class PendingModel {
   }
 
   Command.Pending code(Command.Pending given) {
-    return new Command.Pending(numbers.list(Field.WINDOWS.ordinal(), given.windows(), BLANK_WINDOW, this::window));
+    return new Command.Pending(
+        numbers.list(Field.WINDOWS.ordinal(), given.windows(), BLANK_WINDOW, this::window));
   }
 
   private PendingWindow window(PendingWindow given) {
     String rule = rules.code(0, given.rule());
     String key = keys.code(0, given.key());
     endMs = numbers.near(Field.END.ordinal(), endMs, given.endMs());
-    List<String> awaited = numbers.list(Field.SITES.ordinal(), given.waitingFor(), "", site -> sites.code(0, site));
-    return awaited.isEmpty() ? new PendingWindow(rule, key, endMs, 0, awaited)
-      : new PendingWindow(rule, key, endMs, probabilities.code(given.atLeast()), awaited, isEvaluating.code(0, given.evaluating()),
-         (int) hashes.code(Math.floorMod(rule.hashCode(), RULE_CONTEXTS), given.textHash()));
+    List<String> awaited =
+        numbers.list(Field.SITES.ordinal(), given.waitingFor(), "", site -> sites.code(0, site));
+    return awaited.isEmpty()
+        ? new PendingWindow(rule, key, endMs, 0, awaited)
+        : new PendingWindow(
+            rule,
+            key,
+            endMs,
+            probabilities.code(given.atLeast()),
+            awaited,
+            isEvaluating.code(0, given.evaluating()),
+            (int) hashes.code(Math.floorMod(rule.hashCode(), RULE_CONTEXTS), given.textHash()));
   }
 }

@@ -1,35 +1,25 @@
 package dev.insitu.protocol.codec.link;
 
 import static dev.insitu.protocol.codec.WireException.require;
+
 import dev.insitu.protocol.codec.Decimal;
 import dev.insitu.protocol.codec.Numeral;
 import dev.insitu.protocol.codec.coding.Coder;
-import dev.insitu.protocol.codec.coding.DoubleModel;
 import dev.insitu.protocol.codec.coding.FlagModel;
 import dev.insitu.protocol.codec.coding.NumberModel;
 import dev.insitu.protocol.codec.coding.SteadyModel;
-import dev.insitu.protocol.codec.coding.TextModel;
-import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Command.SentEvent;
-import dev.insitu.protocol.message.PendingWindow;
-import dev.insitu.protocol.message.Projection;
-import dev.insitu.rules.Event;
 import dev.insitu.rules.Value;
-import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Codes the values of a logged event. Each is coded by its distance from the one in its key's trail if it is near that, and else by the
- * size of the number before it. A trail has four small numbers, and the last number that was a text.
+ * Codes the values of a logged event. Each is coded by its distance from the one in its key's trail
+ * if it is near that, and else by the size of the number before it. A trail has four small numbers,
+ * and the last number that was a text.
  */
 final class RowModel {
   /** How many kinds of row have odds of their own. */
@@ -37,11 +27,13 @@ final class RowModel {
 
   /** Columns past this many share the last one's odds. */
   private static final int MAX_COLUMNS = 32;
+
   private static final int VALUE_BYTES = 32;
   private static final int NUMBER_BITS = 16;
   private static final int SIZES = NUMBER_BITS / 2 + 1;
   private static final int PLACES = 4;
-  private static final int NEAR_NUMERALS = 1 << 10; private static final long LEAST_NUMERAL = Numeral.codeOf("0");
+  private static final int NEAR_NUMERALS = 1 << 10;
+  private static final long LEAST_NUMERAL = Numeral.codeOf("0");
 
   private final class Column {
     final FlagModel isKnown = new FlagModel(coder, 2 * KINDS * SIZES);
@@ -65,7 +57,10 @@ final class RowModel {
     this.widths = new SteadyModel(coder, 1);
   }
 
-  /** Codes all but the key's column, which it leaves absent. It adds the others to those that are known, and updates the trail. */
+  /**
+   * Codes all but the key's column, which it leaves absent. It adds the others to those that are
+   * known, and updates the trail.
+   */
   List<Value> code(int kind, int keyColumn, KeyTrails.Trail trail, SentEvent given, BitSet known) {
     List<Value> all = given.event().values();
     int width = coder.allocate(widths.code(0, all.size()), VALUE_BYTES);
@@ -78,7 +73,8 @@ final class RowModel {
       }
       Column column = columns.get(Math.min(i, MAX_COLUMNS - 1));
       int row = 2 * kind + (hasText ? 1 : 0);
-      if (i != keyColumn && column.isKnown.code(row * SIZES + size, given.columns().columns().get(i))) {
+      if (i != keyColumn
+          && column.isKnown.code(row * SIZES + size, given.columns().columns().get(i))) {
         Value value = i < all.size() ? all.get(i) : Value.ABSENT;
         Value near = nearNumber(column, row, (char) (trail.numbers >>> shiftOf(i)), value);
         near = near != null || hasText ? near : nearNumeral(column, trail.numeral, value);
@@ -102,18 +98,25 @@ final class RowModel {
     }
     int number = numberOf(given);
     // Chances of fewer places are cheaper as they are.
-    boolean isRound = given instanceof Value.Chance && number != last && number % 10 == 0 && last % 10 == 0;
-    wasNear = column.isNear.code(2 * row + (wasNear ? 1 : 0), !isRound && 8 * Math.abs(number - last) <= last);
+    boolean isRound =
+        given instanceof Value.Chance && number != last && number % 10 == 0 && last % 10 == 0;
+    wasNear =
+        column.isNear.code(
+            2 * row + (wasNear ? 1 : 0), !isRound && 8 * Math.abs(number - last) <= last);
     if (!wasNear) {
       return null;
     }
     long coded = column.distances.near(NumberModel.width(last), last, number);
-    return column.isChance.code(0, given instanceof Value.Chance) ? new Value.Chance(new Decimal(coded, PLACES).value()) : new Value.Int(coded);
+    return column.isChance.code(0, given instanceof Value.Chance)
+        ? new Value.Chance(new Decimal(coded, PLACES).value())
+        : new Value.Int(coded);
   }
 
   private static @Nullable Value nearNumeral(Column column, long last, Value given) {
     long code = given instanceof Value.Text text ? Numeral.codeOf(text.text()) : Numeral.NO_CODE;
-    if (last == Numeral.NO_CODE || !column.isNearNumeral.code(0, code != Numeral.NO_CODE && Math.abs(code - last) < NEAR_NUMERALS)) {
+    if (last == Numeral.NO_CODE
+        || !column.isNearNumeral.code(
+            0, code != Numeral.NO_CODE && Math.abs(code - last) < NEAR_NUMERALS)) {
       return null;
     }
     return textOf(column.distances.near(0, last, code));
@@ -142,7 +145,9 @@ final class RowModel {
     return numbers;
   }
 
-  private static int shiftOf(int column) { return column * NUMBER_BITS % Long.SIZE; }
+  private static int shiftOf(int column) {
+    return column * NUMBER_BITS % Long.SIZE;
+  }
 
   /** It is 0 for any value that a trail can't hold. */
   private static int numberOf(Value value) {

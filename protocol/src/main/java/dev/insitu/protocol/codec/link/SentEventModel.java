@@ -1,40 +1,43 @@
 package dev.insitu.protocol.codec.link;
 
 import static dev.insitu.protocol.codec.WireException.require;
-import dev.insitu.protocol.codec.Decimal;
+
 import dev.insitu.protocol.codec.Numeral;
 import dev.insitu.protocol.codec.coding.Coder;
-import dev.insitu.protocol.codec.coding.DoubleModel;
 import dev.insitu.protocol.codec.coding.FlagModel;
 import dev.insitu.protocol.codec.coding.NumberModel;
 import dev.insitu.protocol.codec.coding.SteadyModel;
 import dev.insitu.protocol.codec.coding.TextModel;
-import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Command.SentEvent;
-import dev.insitu.protocol.message.PendingWindow;
 import dev.insitu.protocol.message.Projection;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Value;
-import it.unimi.dsi.fastutil.HashCommon;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
-/** Codes the events of blocks. They come site by site, and each site's key by key, in about the order of time. */
+/**
+ * Codes the events of blocks. They come site by site, and each site's key by key, in about the
+ * order of time.
+ */
 final class SentEventModel {
   /** An event that is so much older than the present was pulled, or is late. */
   private static final int OLD_MS = 2_000;
 
-  private enum Field { NEW_SITE, SAME_SITE, OLD, OLD_AGAIN, SAME_KEY }
+  private enum Field {
+    NEW_SITE,
+    SAME_SITE,
+    OLD,
+    OLD_AGAIN,
+    SAME_KEY
+  }
 
-  private enum Flag { SAME_STREAM, SAME_KEY, SAME_SITE, IS_OLD, IS_OLD_AT_NEW_SITE }
+  private enum Flag {
+    SAME_STREAM,
+    SAME_KEY,
+    SAME_SITE,
+    IS_OLD,
+    IS_OLD_AT_NEW_SITE
+  }
 
   // The numbers that seldom change.
   private static final int KEY_COLUMN = 0;
@@ -73,9 +76,13 @@ final class SentEventModel {
 
   /** The block's events are from about this instant, or older. */
   SentEvent code(long nowMs, SentEvent given) {
-    String stream = flag(Flag.SAME_STREAM, given.stream().equals(before.stream())) ? before.stream() : streams.code(0, given.stream());
+    String stream =
+        flag(Flag.SAME_STREAM, given.stream().equals(before.stream()))
+            ? before.stream()
+            : streams.code(0, given.stream());
     int givenColumn = keyColumnOf(given);
-    String givenKey = givenColumn < 0 ? "" : ((Value.Text) given.event().values().get(givenColumn)).text();
+    String givenKey =
+        givenColumn < 0 ? "" : ((Value.Text) given.event().values().get(givenColumn)).text();
     long keyColumn = steady.code(KEY_COLUMN, givenColumn);
     String site = before.event().site();
     boolean atSameSite = given.event().site().equals(site);
@@ -99,13 +106,19 @@ final class SentEventModel {
       values.set((int) keyColumn, RowModel.textOf(trail.key));
       trails.remember(trail, nowMs, givenColumn >= 0);
     }
-    before = new SentEvent(stream, new Event(timeMs, site, values), new Projection(known), (int) steady.code(COPIES, given.copies()));
+    before =
+        new SentEvent(
+            stream,
+            new Event(timeMs, site, values),
+            new Projection(known),
+            (int) steady.code(COPIES, given.copies()));
     wasFresh = nowMs - timeMs <= OLD_MS;
     return before;
   }
 
   private long firstTime(boolean atSameSite, long nowMs, long givenMs) {
-    boolean isOld = flag(atSameSite ? Flag.IS_OLD : Flag.IS_OLD_AT_NEW_SITE, nowMs - givenMs > OLD_MS);
+    boolean isOld =
+        flag(atSameSite ? Flag.IS_OLD : Flag.IS_OLD_AT_NEW_SITE, nowMs - givenMs > OLD_MS);
     kind = isOld ? OLD : FRESH;
     if (atSameSite && isOld == (nowMs - firstMs > OLD_MS)) {
       firstMs = times.near((isOld ? Field.OLD_AGAIN : Field.SAME_SITE).ordinal(), firstMs, givenMs);
@@ -124,11 +137,15 @@ final class SentEventModel {
     return found;
   }
 
-  /** A block does not say which lane an event was sent for, so its first text of digits stands for its key. */
+  /**
+   * A block does not say which lane an event was sent for, so its first text of digits stands for
+   * its key.
+   */
   private static int keyColumnOf(SentEvent sent) {
     List<Value> values = sent.event().values();
     for (int column = 0; column < values.size(); column++) {
-      if (values.get(column) instanceof Value.Text text && Numeral.codeOf(text.text()) != Numeral.NO_CODE) {
+      if (values.get(column) instanceof Value.Text text
+          && Numeral.codeOf(text.text()) != Numeral.NO_CODE) {
         return column;
       }
     }
