@@ -1,5 +1,4 @@
 package dev.insitu.protocol.codec.link;
-import java.util.Iterator;
 
 import dev.insitu.protocol.codec.coding.Coder;
 import dev.insitu.protocol.codec.coding.FlagModel;
@@ -7,7 +6,7 @@ import dev.insitu.protocol.codec.coding.NumberModel;
 import dev.insitu.protocol.codec.coding.TextModel;
 import dev.insitu.protocol.message.Command;
 import java.util.HashMap;
-import java.util.List;
+import java.util.Iterator;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -28,7 +27,8 @@ final class HeardModel {
     BEAT
   }
 
-  private final Coder coder; private final NumberModel numbers;
+  private final Coder coder;
+  private final NumberModel numbers;
   private final FlagModel follows;
   private final TextModel names;
   private final Map<String, String> successors = new HashMap<>();
@@ -36,7 +36,8 @@ final class HeardModel {
   private long beat;
 
   HeardModel(Coder coder) {
-    this.coder = coder; this.numbers = new NumberModel(coder, Field.values().length);
+    this.coder = coder;
+    this.numbers = new NumberModel(coder, Field.values().length);
     this.follows = new FlagModel(coder, 2);
     this.names = new TextModel(coder, 1);
   }
@@ -45,10 +46,14 @@ final class HeardModel {
     site = "";
     Map<String, Long> beats = new TreeMap<>();
     // A site that is foreseen takes no memory for its name.
-int count = coder.allocate(numbers.code(Field.SITES.ordinal(), given.beats().size()), Integer.BYTES);
-Iterator<Map.Entry<String, Long>> each = given.beats().entrySet().iterator();
-for (int i = 0; i < count; i++) { next(each.hasNext() ? each.next() : Map.entry("", 0L)); beats.put(site, beat); }
-return new Command.Heard(beats);
+    int count =
+        coder.allocate(numbers.code(Field.SITES.ordinal(), given.beats().size()), Integer.BYTES);
+    Iterator<Map.Entry<String, Long>> each = given.beats().entrySet().iterator();
+    for (int i = 0; i < count; i++) {
+      next(each.hasNext() ? each.next() : Map.entry("", 0L));
+      beats.put(site, beat);
+    }
+    return new Command.Heard(beats);
   }
 
   private void next(Map.Entry<String, Long> given) {
@@ -64,6 +69,5 @@ return new Command.Heard(beats);
     beat =
         numbers.near(
             (before.isEmpty() ? Field.FIRST_BEAT : Field.BEAT).ordinal(), beat, given.getValue());
-    
   }
 }
