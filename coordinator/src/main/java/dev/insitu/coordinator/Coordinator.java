@@ -382,7 +382,6 @@ public final class Coordinator {
     gateway.setMissed(liveness.missedSites());
     gateway.poll(nowMs);
     frontiers.poll(view.assignment(), site -> router.send(site, new Message.Probe()), nowMs);
-    gateway.witness().poll(proposer);
     frontiers.follow(gateway.unreachable(), view.unheard(), nowMs);
     receiver.poll(router::send);
     recovery.passOnProgress(nowMs);
@@ -409,7 +408,7 @@ public final class Coordinator {
       gateway.sendLists(
           timeConfirmed && isActive() && view.assignment().lead().equals(node), nowMs);
     }
-    router.flush();
+    router.flush(isHurried(nowMs));
     recovery.poll(nowMs);
     propose(nowMs);
     liveness.report(
@@ -423,6 +422,12 @@ public final class Coordinator {
     return dispatcher.owned() == Shards.NONE
         ? gateway.heardBeat()
         : Math.min(gateway.heardBeat(), topology.beatOf(streams.earliestShareMs()));
+  }
+
+  /** Whether shards are loading, or a heard site is late. */
+  private boolean isHurried(long nowMs) {
+    return recovery.loading() != Shards.NONE
+        || nowMs - streams.earliestShareMs() > topology.beatMs() + Timeouts.ROUND_TRIP_MS;
   }
 
   private void receiveFromSelf(long nowMs) {
@@ -491,6 +496,9 @@ public final class Coordinator {
   /** A beat's reports and their answers are in when most of it is over, and make one block. */
   private void propose(long nowMs) {
     long beat = Math.floorDiv(nowMs + topology.beatMs() / 3, topology.beatMs());
+    if (beat != blockBeat || gateway.witness().hasNewDoubt()) {
+      gateway.witness().poll(proposer);
+    }
     if (beat == blockBeat) {
       proposer.poll();
     } else {
