@@ -6,7 +6,6 @@ import dev.insitu.lab.promises.Stage;
 import dev.insitu.lab.simulator.Machine;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Message;
-import dev.insitu.protocol.message.Statement;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
