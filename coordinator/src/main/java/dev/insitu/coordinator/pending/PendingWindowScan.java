@@ -303,8 +303,8 @@ public final class PendingWindowScan {
           key.any(it -> (it.ends != null || it == key.ofAllRules) && it.isOverdue(context.nowMs()))
               || isUnlisted
                   && evaluator.lister.dueSinceMs(rule, key.state.key)
-                      < context.nowMs() - OVERDUE_MS;
-      return open == null || !isOverdue && hasListedWindow(evaluator, rule, key.state.key)
+                      < context.nowMs() - OVERDUE_MS && !listsEachEnd(rule, key, open);
+ return open == null || !isOverdue && hasListedWindow(evaluator, rule, key.state.key)
           ? Time.MAX_TIME
           : firstEndMs(lane, rule, key.state.key, open);
     } else if (waiting == null) {
@@ -375,6 +375,18 @@ public final class PendingWindowScan {
     Range all = rangeOf(rule.rule().name(), key);
     return listed.read(all.after(), all.last(), 1).stream()
         .anyMatch(window -> lane.isUndecided(rule, window));
+  }
+
+  /** Whether each known event among these ends has its window listed, as by an earlier owner. */
+  private boolean listsEachEnd(LaneRule rule, OpenKey key, @Nullable Span ends) {
+    if (ends == null || key.state.events().size() > WINDOWS_PER_READ) {
+      return false;
+    }
+    Range all = rangeOf(rule.rule().name(), key.state.key);
+    List<Long> listedMs =
+        listed.read(all.after(), all.last(), WINDOWS_PER_READ).stream().map(PendingWindow::endMs).toList();
+    List<PushedEvent> known = PushedEvent.between(key.state.events(), ends.firstMs(), ends.lastMs());
+    return !known.isEmpty() && known.stream().map(PushedEvent::timeMs).allMatch(listedMs::contains);
   }
 
   private static long lastKnownEndMs(OpenKey key, Span ends) {
