@@ -21,6 +21,14 @@ public interface Filter {
     return Filters.of(rule);
   }
 
+  /**
+   * Other filters to use in place of the usual ones, if the rule is a certain pattern with steps
+   * that must be at different sites. Otherwise there are none.
+   */
+  static List<Filter> acrossSites(Rule rule, Evaluator evaluator, List<Filter> usual) {
+    return Filters.acrossSites(rule, evaluator, usual);
+  }
+
   /** Whether the rule reads no uncertain column, so that every window's probability is 0 or 1. */
   static boolean isCertain(Rule rule) {
     return isCertain(rule, Evaluator.of(rule));

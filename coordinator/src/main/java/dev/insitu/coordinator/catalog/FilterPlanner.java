@@ -154,10 +154,10 @@ public final class FilterPlanner {
             .boxed()
             .min(Comparator.comparingDouble(weight::applyAsDouble))
             .orElseThrow();
-    double now = weight.applyAsDouble(rule.spec().filter());
+    double now = weight.applyAsDouble(rule.filterInUse());
     if (weight.applyAsDouble(lightest) < WORTHWHILE * now
         && now > HEAVY * Statement.Survey.EVENTS * levels.size()) {
-      proposer.propose(new Command.Refilter(lane, rule.id(), lightest, nowMs + NOTICE_MS));
+      proposer.propose(new Command.Refilter(lane, rule.id(), rule.numberOf(lightest), nowMs + NOTICE_MS));
     }
   }
 

@@ -1,4 +1,6 @@
 package dev.insitu.coordinator.catalog;
+import dev.insitu.protocol.catalog.LaneRule;
+import dev.insitu.protocol.cluster.FeatureLevel;
 
 import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.catalog.Plan;
@@ -16,7 +18,6 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -42,7 +43,7 @@ final class RuleTable {
   private final LaneTable lanes;
   private final Function<String, Optional<Rule>> parser;
   private final Supplier<Plan> plan;
-  private final BooleanSupplier isAtLevel9;
+  private final Supplier<FeatureLevel> level;
 
   /**
    * Spares parsing a lane's rules for each one that joins. Only their keys and windows are read.
@@ -54,12 +55,12 @@ final class RuleTable {
       LaneTable lanes,
       Function<String, Optional<Rule>> parser,
       Supplier<Plan> plan,
-      BooleanSupplier isAtLevel9) {
+      Supplier<FeatureLevel> level) {
     this.history = history;
     this.lanes = lanes;
     this.parser = parser;
     this.plan = plan;
-    this.isAtLevel9 = isAtLevel9;
+    this.level = level;
   }
 
   /** A copy, by name and in the order in which the names came. */
@@ -83,7 +84,7 @@ final class RuleTable {
                 lane.id(), ruleOf(member), member.untilMs(), member.preparing(), kept));
       }
     }
-    return new HeldRules(all, isAtLevel9.getAsBoolean());
+    return new HeldRules(all, level.get().allows(FeatureLevel.V9));
   }
 
   Rule ruleOf(LaneSpec.Member member) {
@@ -344,13 +345,13 @@ final class RuleTable {
     LaneChoice choice = LaneChoice.of(held(), version.rule(), version.fromMs());
     int lane = choice.lane().orElseGet(() -> lanes.open(plan.get(), choice.keep()));
     parsed.put(version.rule().text(), version.rule());
-    lanes.add(lane, version, 0, preparing);
+    lanes.add(lane, version, LaneRule.firstFilter(version.rule(), level.get()), preparing);
   }
 
   private void endCurrent(String name, long untilMs) {
     NamedRule rule = named(name);
     lanes.change(member -> rule.hasCurrent(member.text()), member -> member.endingBy(untilMs));
-    if (rule.current() != null && isAtLevel9.getAsBoolean()) {
+    if (rule.current() != null && level.get().allows(FeatureLevel.V9)) {
       history.noteEnded(rule.current(), untilMs);
     }
   }

@@ -61,7 +61,7 @@ public final class Rulebook {
   /** Starts from what the store holds. */
   public Rulebook(KeyValueStore store) {
     history = new RuleHistory(store);
-    rules = new RuleTable(history, lanes, this::parse, () -> plan, () -> extras.getLevel() > 0);
+    rules = new RuleTable(history, lanes, this::parse, () -> plan, this::level);
     StoredRulebook.read(store, history).ifPresent(this::restore);
   }
 
@@ -392,6 +392,11 @@ public final class Rulebook {
       setLevel(level);
       publish(catalog.changedMs());
     }
+  }
+
+  /** The catalog has it only once the command in hand is published. */
+  private FeatureLevel level() {
+    return extras.getLevel() == 0 ? FeatureLevel.V8 : FeatureLevel.of(extras.getLevel());
   }
 
   private void setLevel(FeatureLevel level) {

@@ -17,6 +17,7 @@ final class CompiledRule {
   final Evaluator evaluator;
   final @Nullable PatternEvidence patternEvidence;
   final List<Filter> filters;
+final List<Filter> acrossSites;
 
   private final Rule rule;
 
@@ -31,6 +32,7 @@ final class CompiledRule {
     this.evaluator = Evaluator.of(rule);
     this.patternEvidence = PatternEvidence.of(rule, evaluator);
     this.filters = Filter.of(rule);
+this.acrossSites = Filter.acrossSites(rule, evaluator, filters);
   }
 
   Summarizer summarizer() {

@@ -275,7 +275,7 @@ public final class Lane {
   public int allowance(LaneRule rule, Roster roster, String site) {
     int named = anyRule().sites().size();
     int shares = named == 0 ? roster.shares() : Math.min(named, roster.shares());
-    int level = WeightLevel.atMost(allowances() / shares * rule.share(rule.spec().filter()));
+    int level = WeightLevel.atMost(allowances() / shares * rule.share(rule.filterInUse()));
     return roster.hasShare(site) && WeightLevel.weight(level) >= rule.lightest()
         ? level
         : WeightLevel.NONE;

@@ -41,7 +41,8 @@ public final class LaneRule {
   private final Evaluator evaluator;
   private final CompiledRule compiled;
   private final List<Filter> filters;
-  private final double[] shares;
+  private final int inUse;
+private final double[] shares;
   private final Projection columns;
   private final boolean certain;
   private final Relevance relevance;
@@ -57,17 +58,28 @@ public final class LaneRule {
     this.rule = rule;
     this.compiled = compiled;
     this.evaluator = compiled.evaluator;
-    this.filters = compiled.filters;
+    boolean isUsual = spec.filter() < compiled.filters.size();
+    this.filters = isUsual ? compiled.filters : compiled.acrossSites;
+    this.inUse = isUsual ? spec.filter() : spec.filter() - compiled.filters.size();
     this.certain = Filter.isCertain(rule, evaluator);
     this.shares = new double[filters.size()];
     Arrays.fill(shares, SIDE_SHARE);
     // Where merely being at a site is what counts, the standard claim says just that.
-    shares[spec.filter()] =
+    shares[inUse] =
         certain && countsSites()
             ? Math.min(1, JUST_UNDER * WeightLevel.weight(Lane.STANDARD_CLAIM) / inUse().heaviest())
             : 1;
     this.columns = new Projection(rule.key().toSend(evaluator.columns()));
     this.relevance = Relevance.of(rule);
+  }
+
+  /** The {@link LaneSpec.Member#filter} with which a version starts in a cluster of this level. */
+  public static int firstFilter(Rule rule, FeatureLevel level) {
+    if (!level.allows(FeatureLevel.V10) || !(rule.body() instanceof Rule.Sequence)) {
+      return 0;
+    }
+    CompiledRule compiled = new CompiledRule(rule);
+    return compiled.acrossSites.isEmpty() ? 0 : compiled.filters.size();
   }
 
   /** A rule that is evaluated outside any lane. */
@@ -147,6 +159,16 @@ public final class LaneRule {
 
   public List<Filter> filters() {
     return filters;
+  }
+
+  /** The position among the {@link #filters} of the one in use. */
+  public int filterInUse() {
+    return inUse;
+  }
+
+  /** The {@link LaneSpec.Member#filter} of a member that uses the filter at this position. */
+  public int numberOf(int filter) {
+    return spec.filter() - inUse + filter;
   }
 
   /** The most that testing and weighing this event takes of a {@link WorkBudget}. */
@@ -256,14 +278,14 @@ public final class LaneRule {
 
   /** The most that one event can weigh. */
   public double heaviest() {
-    return inUse().heaviest() * shares[spec.filter()];
+    return inUse().heaviest() * shares[inUse];
   }
 
   /**
    * A ceiling under this weight holds no event at all. It is 0 unless the rule is a certain count.
    */
   public double lightest() {
-    return inUse().lightest() * shares[spec.filter()];
+    return inUse().lightest() * shares[inUse];
   }
 
   /** The most that a site's events under this ceiling give toward a hit, which needs 1. */
@@ -271,7 +293,7 @@ public final class LaneRule {
     double weight = WeightLevel.weight(level);
     return weight < JUST_UNDER * lightest()
         ? 0
-        : Math.min(weight / shares[spec.filter()], inUse().mostAtOneSite());
+        : Math.min(weight / shares[inUse], inUse().mostAtOneSite());
   }
 
   /** The most that a relevant event gives toward a hit, which needs 1. */
@@ -293,7 +315,7 @@ public final class LaneRule {
   public boolean mayHit(List<Event> known, List<Unseen> unseen, WorkBudget work) {
     int tried = unseen.isEmpty() ? 1 : filters.size();
     for (int i = 0; i < tried; i++) {
-      int filter = (spec.filter() + i) % filters.size();
+      int filter = (inUse + i) % filters.size();
       List<Unseen> scaled = shares[filter] == 1 ? unseen : scaled(unseen, shares[filter]);
       if (!filters.get(filter).mayHit(known, scaled, work)) {
         return false;
@@ -309,6 +331,6 @@ public final class LaneRule {
   }
 
   private Filter inUse() {
-    return filters.get(spec.filter());
+    return filters.get(inUse);
   }
 }

@@ -1,4 +1,5 @@
 package dev.insitu.rules.filters;
+import java.util.stream.Stream;
 
 import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Filter;
@@ -32,6 +33,21 @@ public final class Filters {
     Evaluator evaluator = Evaluator.of(rule);
     return IntStream.range(0, measures.size())
         .<Filter>mapToObj(i -> new BudgetFilter(rule, evaluator, measures, i))
+        .toList();
+  }
+
+  /** See {@link Filter#acrossSites}. */
+  public static List<Filter> acrossSites(Rule rule, Evaluator evaluator, List<Filter> usual) {
+    if (!(rule.body() instanceof Rule.Sequence sequence) || !Filter.isCertain(rule, evaluator)) {
+      return List.of();
+    }
+    // A count of all events tells nothing more, and would only make a busy key's claim grow.
+    return ImpliedRules.pairsAcrossSites(sequence).stream()
+        .flatMap(
+            steps ->
+                Stream.concat(
+                    Stream.of(new SpreadFilter(rule, evaluator, steps)),
+                    usual.stream().filter(filter -> filter.lightest() == 0)))
         .toList();
   }
 }

@@ -1,4 +1,6 @@
 package dev.insitu.rules.probability;
+import java.util.BitSet;
+import java.util.Optional;
 
 import dev.insitu.rules.Expressions;
 import dev.insitu.rules.Predicate;
@@ -46,6 +48,31 @@ public final class ImpliedRules {
           new Bound(test, demand, "step " + sequence.steps().get(tests.indexOf(test)).name()));
     }
     return bounds.stream().distinct().map(List::of).toList();
+  }
+
+  /**
+   * A count of the steps that pair off, such that the two of each pair must be at different sites.
+   * It is empty if there is no such pair.
+   */
+  public static Optional<Bound> pairsAcrossSites(Rule.Sequence sequence) {
+    List<Rule.Step> steps = sequence.steps();
+    BitSet paired = new BitSet();
+    List<String> names = new ArrayList<>();
+    for (Rule.Link link : sequence.links()) {
+      if (differing(link).contains(Count.SITE) && !paired.get(link.earlier()) && !paired.get(link.step())) {
+        paired.set(link.earlier());
+        paired.set(link.step());
+        names.add(steps.get(link.earlier()).name() + " and " + steps.get(link.step()).name());
+      }
+    }
+    List<Predicate> tests = paired.stream().mapToObj(it -> steps.get(it).predicate()).distinct().toList();
+    Demand all = new Demand(Aggregate.COUNT, 0, paired.cardinality());
+    String text = "steps %s at different sites".formatted(String.join(", and ", names));
+    return tests.stream()
+        .filter(Predicate.Always.class::isInstance)
+        .findAny()
+        .or(() -> tests.stream().reduce(Predicate.Or::new))
+        .map(any -> new Bound(any, all, text));
   }
 
   /** Whether every event that is relevant to the body passes the filter of this implied bound. */
@@ -124,24 +151,29 @@ public final class ImpliedRules {
       Schema stream, List<Rule.Step> steps, Rule.Link link, List<Bound> bounds) {
     Rule.Step first = steps.get(link.earlier());
     Rule.Step second = steps.get(link.step());
+    for (ColumnRef column : differing(link)) {
+      String text =
+          "steps %s and %s to differ in %s"
+              .formatted(first.name(), second.name(), Expressions.text(column, stream));
+      bounds.add(
+          new Bound(
+              new Predicate.Or(first.predicate(), second.predicate()),
+              new Demand(Aggregate.COUNT_DISTINCT, column, 2),
+              text));
+    }
+  }
+
+  /** The columns in which the two events of a link can't be equal. */
+  private static List<ColumnRef> differing(Rule.Link link) {
+    List<ColumnRef> columns = new ArrayList<>();
     for (Predicate test : link.test().conjuncts().toList()) {
-      if (test instanceof Predicate.Compare compare
+if (test instanceof Predicate.Compare compare
           && List.of(Operator.NOT_EQUAL, Operator.LESS, Operator.GREATER)
               .contains(compare.operator())) {
         List<Operand> sides = List.of(compare.left(), compare.right());
         for (Operand side : sides) {
           if (side instanceof ColumnRef own && sides.contains(new EarlierRef(own.column()))) {
-            String text =
-                "steps %s and %s to differ in %s"
-                    .formatted(first.name(), second.name(), Expressions.text(own, stream));
-            bounds.add(
-                new Bound(
-                    new Predicate.Or(first.predicate(), second.predicate()),
-                    new Demand(Aggregate.COUNT_DISTINCT, own, 2),
-                    text));
-          }
-        }
-      }
-    }
+            columns.add(own);}}}}
+return columns;
   }
 }

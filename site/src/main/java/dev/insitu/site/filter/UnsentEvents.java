@@ -41,6 +41,9 @@ public final class UnsentEvents {
   private final List<Object2IntMap<Object>> groupNumbers = new ArrayList<>();
 
   private final int[][] groups;
+
+/** By filter, the most that all events of this site can weigh. */
+private final double[] most;
   private final BitSet removed = new BitSet(0);
 
   /** Takes the events from an instant on, out of a list in time order. */
@@ -58,6 +61,7 @@ public final class UnsentEvents {
     }
     weights = new double[rule.filters().size()][events.size()];
     groups = new int[weights.length][];
+most = new double[weights.length];
     for (int filter = 0; filter < weights.length; filter++) {
       weigh(filter);
     }
@@ -66,6 +70,7 @@ public final class UnsentEvents {
   private void weigh(int filter) {
     Object2IntMap<Object> numbers = new Object2IntOpenHashMap<>(0);
     groupNumbers.add(numbers);
+most[filter] = rule.filters().get(filter).mostAtOneSite() * rule.share(filter);
     groups[filter] = new int[events.size()];
     for (int i = 0; i < events.size(); i++) {
       Event event = events.get(i).event();
@@ -258,7 +263,7 @@ public final class UnsentEvents {
     }
 
     private double weight(int filter) {
-      return totals[filter] * (1 + ROUNDING) + ROUNDING;
+      return Math.min(totals[filter], most[filter]) * (1 + ROUNDING) + ROUNDING;
     }
 
     /** Takes out an event of the window, as it is pushed. */

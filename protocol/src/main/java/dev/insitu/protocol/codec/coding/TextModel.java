@@ -1,14 +1,18 @@
 package dev.insitu.protocol.codec.coding;
+import dev.insitu.protocol.cluster.FeatureLevel;
 
 import dev.insitu.protocol.codec.Numeral;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Codes keys, names and other texts: as one seen lately, or as a number, or letter by letter. */
+/** Codes keys, names and other texts: as one seen lately, as a number, by the numbers in it, or letter by letter. */
 public final class TextModel {
   private static final Numeral BLANK = new Numeral(0, 0);
 
-  private final FlagModel isRecent;
+  private final Coder coder;
+private final int contexts;
+private final boolean hasTemplates;
+private final FlagModel isRecent;
   private final FlagModel isNumeral;
   private final NumberModel ranks;
   private final NumeralModel numerals;
@@ -18,7 +22,17 @@ public final class TextModel {
   /** The text before, if it is a number and a sorted run is under way. */
   private @Nullable Numeral before;
 
+  /** Null until a text has been spelled out. */
+  private @Nullable TemplateModel templates;
+
   public TextModel(Coder coder, int contexts) {
+    this(coder, contexts, coder.format() >= FeatureLevel.V10.linkFormat());
+  }
+
+  TextModel(Coder coder, int contexts, boolean hasTemplates) {
+    this.coder = coder;
+    this.contexts = contexts;
+    this.hasTemplates = hasTemplates;
     this.isRecent = new FlagModel(coder, contexts);
     this.isNumeral = new FlagModel(coder, 1);
     this.ranks = new NumberModel(coder, 1);
@@ -56,12 +70,22 @@ public final class TextModel {
   private String fresh(int context, int runLength, @Nullable Numeral numeral, String given) {
     if (!isNumeral.code(0, numeral != null)) {
       before = null;
-      return spelling.code(given);
+      String filled = templates == null ? null : templates.code(context, given);
+      return filled != null ? filled : spell(given);
     }
     int density = Math.min(NumberModel.width(runLength - 1), NumeralModel.DENSITIES - 1);
     before = numerals.code(context, before, density, Objects.requireNonNullElse(numeral, BLANK));
     // Only the decoder has no numeral here, and must spell the one that it read.
     return numeral == null ? before.text() : given;
+  }
+
+  private String spell(String given) {
+    String text = spelling.code(given);
+    if (hasTemplates) {
+      templates = templates != null ? templates : new TemplateModel(coder, contexts);
+      templates.learn(text);
+    }
+    return text;
   }
 
   /** In a dense run, the gap from the number before is cheaper than a rank. */
