@@ -1,4 +1,5 @@
 package dev.insitu.rules;
+import java.util.Optional;
 
 import static dev.insitu.rules.EventBlock.MOST_ROWS;
 import static dev.insitu.rules.EventBlock.first;
@@ -21,12 +22,9 @@ public interface Filter {
     return Filters.of(rule);
   }
 
-  /**
-   * Other filters to use in place of the usual ones, if the rule is a certain pattern with steps
-   * that must be at different sites. Otherwise there are none.
-   */
-  static List<Filter> acrossSites(Rule rule, Evaluator evaluator, List<Filter> usual) {
-    return Filters.acrossSites(rule, evaluator, usual);
+  /** One more, if the rule is a certain pattern with steps that must be at different sites. */
+  static Optional<Filter> acrossSites(Rule rule) {
+    return Filters.acrossSites(rule);
   }
 
   /** Whether the rule reads no uncertain column, so that every window's probability is 0 or 1. */

@@ -1,4 +1,8 @@
 package dev.insitu.coordinator.catalog;
+import java.util.function.IntPredicate;
+import dev.insitu.rules.Filter;
+import dev.insitu.protocol.cluster.FeatureLevel;
+import dev.insitu.protocol.catalog.FilterChoice;
 
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.gateway.SiteRouter;
@@ -39,6 +43,12 @@ public final class FilterPlanner {
 
   /** While the mean event weighs less than this, so few are pushed that there is little to gain. */
   private static final double HEAVY = 1.0 / 500;
+
+  /** A filter under which the mean event weighs more than this rules out little by the way. */
+  private static final double COMMON = 1.0 / 32;
+
+  /** About the share of a key's events that are its first at some site. Only those add a site. */
+  private static final double MOVES = 1.0 / 64;
 
   /** Time for the sites to open a new filter before any event can be dated in its span. */
   private static final long NOTICE_MS = Time.EARLIEST_MS + 30_000;
@@ -143,22 +153,35 @@ public final class FilterPlanner {
         && nowMs - Math.max(rule.fromMs(), alertLog.catalog().beganMs()) > Time.LATEST_MS) {
       return;
     }
-    IntToDoubleFunction weight =
-        filter ->
-            levels.stream()
-                .mapToDouble(
-                    survey -> filter < survey.size() ? WeightLevel.weight(survey.get(filter)) : 0)
-                .sum();
-    int lightest =
-        IntStream.range(0, rule.filters().size())
-            .boxed()
-            .min(Comparator.comparingDouble(weight::applyAsDouble))
-            .orElseThrow();
-    double now = weight.applyAsDouble(rule.filterInUse());
-    if (weight.applyAsDouble(lightest) < WORTHWHILE * now
-        && now > HEAVY * Statement.Survey.EVENTS * levels.size()) {
-      proposer.propose(new Command.Refilter(lane, rule.id(), rule.numberOf(lightest), nowMs + NOTICE_MS));
+    double[] weights = new double[rule.candidates().size()];
+    for (List<Integer> survey : levels) {
+      for (int filter = 0; filter < survey.size(); filter++) {
+        weights[filter] += WeightLevel.weight(survey.get(filter)) / Statement.Survey.EVENTS / levels.size();
+      }
     }
+    int best = choose(rule, weights, alertLog.catalog().level()).number();
+    if (best != rule.spec().filter()) {
+      proposer.propose(new Command.Refilter(lane, rule.id(), best, nowMs + NOTICE_MS));
+    }
+  }
+
+  /** What the rule is to weigh by, given the mean event's weight under each of its candidates. */
+  static FilterChoice choose(LaneRule rule, double[] weights, FeatureLevel level) {
+    List<Filter> filters = rule.candidates();
+    IntPredicate countsSites = it -> filters.get(it).mostAtOneSite() < Double.POSITIVE_INFINITY;
+    IntToDoubleFunction cost = it -> rule.isCertain() && countsSites.test(it) ? Math.min(weights[it], MOVES * filters.get(it).heaviest()) : weights[it];
+    FilterChoice now = FilterChoice.of(rule.spec().filter());
+    int lightest =
+        IntStream.range(0, weights.length)
+            .boxed()
+            .min(Comparator.comparingDouble(cost::applyAsDouble))
+            .orElseThrow();
+    double costNow = cost.applyAsDouble(now.inUse());
+    int next = costNow > HEAVY && cost.applyAsDouble(lightest) < WORTHWHILE * costNow ? lightest : now.inUse();
+    IntPredicate isUseless = it -> level.allows(FeatureLevel.V10) && it != next && !countsSites.test(it) && weights[it] > COMMON;
+    return next != now.inUse() || IntStream.range(0, weights.length).filter(now::counts).anyMatch(isUseless)
+        ? FilterChoice.among(weights.length, next, isUseless)
+        : now;
   }
 
   private boolean isSuccessor(LaneRule member) {

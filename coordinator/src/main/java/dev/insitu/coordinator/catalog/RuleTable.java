@@ -1,5 +1,5 @@
 package dev.insitu.coordinator.catalog;
-import dev.insitu.protocol.catalog.LaneRule;
+import dev.insitu.protocol.catalog.FilterChoice;
 import dev.insitu.protocol.cluster.FeatureLevel;
 
 import dev.insitu.protocol.catalog.LaneSpec;
@@ -345,7 +345,7 @@ final class RuleTable {
     LaneChoice choice = LaneChoice.of(held(), version.rule(), version.fromMs());
     int lane = choice.lane().orElseGet(() -> lanes.open(plan.get(), choice.keep()));
     parsed.put(version.rule().text(), version.rule());
-    lanes.add(lane, version, LaneRule.firstFilter(version.rule(), level.get()), preparing);
+    lanes.add(lane, version, FilterChoice.first(version.rule(), level.get()).number(), preparing);
   }
 
   private void endCurrent(String name, long untilMs) {

@@ -1,4 +1,5 @@
 package dev.insitu.protocol.catalog;
+import java.util.stream.Stream;
 
 import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Filter;
@@ -17,7 +18,9 @@ final class CompiledRule {
   final Evaluator evaluator;
   final @Nullable PatternEvidence patternEvidence;
   final List<Filter> filters;
-final List<Filter> acrossSites;
+
+/** The same, and then the one across sites if there is one. */
+final List<Filter> allFilters;
 
   private final Rule rule;
 
@@ -32,7 +35,7 @@ final List<Filter> acrossSites;
     this.evaluator = Evaluator.of(rule);
     this.patternEvidence = PatternEvidence.of(rule, evaluator);
     this.filters = Filter.of(rule);
-this.acrossSites = Filter.acrossSites(rule, evaluator, filters);
+this.allFilters = Stream.concat(filters.stream(), Filter.acrossSites(rule).stream()).toList();
   }
 
   Summarizer summarizer() {

@@ -1,4 +1,5 @@
 package dev.insitu.protocol.catalog;
+import java.util.stream.IntStream;
 
 import dev.insitu.protocol.bounds.Terms;
 import dev.insitu.protocol.bounds.WeightLevel;
@@ -41,7 +42,8 @@ public final class LaneRule {
   private final Evaluator evaluator;
   private final CompiledRule compiled;
   private final List<Filter> filters;
-  private final int inUse;
+  private final List<Filter> candidates;
+private final int inUse;
 private final double[] shares;
   private final Projection columns;
   private final boolean certain;
@@ -58,9 +60,10 @@ private final double[] shares;
     this.rule = rule;
     this.compiled = compiled;
     this.evaluator = compiled.evaluator;
-    boolean isUsual = spec.filter() < compiled.filters.size();
-    this.filters = isUsual ? compiled.filters : compiled.acrossSites;
-    this.inUse = isUsual ? spec.filter() : spec.filter() - compiled.filters.size();
+    FilterChoice choice = FilterChoice.of(spec.filter());
+    this.candidates = choice.inUse() < compiled.filters.size() ? compiled.filters : compiled.allFilters;
+    this.filters = IntStream.range(0, candidates.size()).filter(choice::counts).mapToObj(candidates::get).toList();
+    this.inUse = filters.indexOf(candidates.get(choice.inUse()));
     this.certain = Filter.isCertain(rule, evaluator);
     this.shares = new double[filters.size()];
     Arrays.fill(shares, SIDE_SHARE);
@@ -71,15 +74,6 @@ private final double[] shares;
             : 1;
     this.columns = new Projection(rule.key().toSend(evaluator.columns()));
     this.relevance = Relevance.of(rule);
-  }
-
-  /** The {@link LaneSpec.Member#filter} with which a version starts in a cluster of this level. */
-  public static int firstFilter(Rule rule, FeatureLevel level) {
-    if (!level.allows(FeatureLevel.V10) || !(rule.body() instanceof Rule.Sequence)) {
-      return 0;
-    }
-    CompiledRule compiled = new CompiledRule(rule);
-    return compiled.acrossSites.isEmpty() ? 0 : compiled.filters.size();
   }
 
   /** A rule that is evaluated outside any lane. */
@@ -157,8 +151,9 @@ private final double[] shares;
     return compiled.summarizer();
   }
 
-  public List<Filter> filters() {
-    return filters;
+  /** The filters that a {@link FilterChoice} picks from. */
+  public List<Filter> candidates() {
+    return candidates;
   }
 
   /** The position among the {@link #filters} of the one in use. */
@@ -166,9 +161,9 @@ private final double[] shares;
     return inUse;
   }
 
-  /** The {@link LaneSpec.Member#filter} of a member that uses the filter at this position. */
-  public int numberOf(int filter) {
-    return spec.filter() - inUse + filter;
+  /** The filters that events are weighed by. */
+  public List<Filter> filters() {
+    return filters;
   }
 
   /** The most that testing and weighing this event takes of a {@link WorkBudget}. */

@@ -32,8 +32,7 @@ public record LaneSpec(int id, Plan plan, List<Member> members, @Nullable Keep k
    *
    * @param id what statements and requests call it; never used again in the lane
    * @param text its CREATE RULE statement, which a {@link CatalogDelta} may leave out
-   * @param filter the position of the filter in use, among those derived from it. From level 10 on,
-   *     those {@linkplain dev.insitu.rules.Filter#acrossSites across sites} follow the usual ones.
+   * @param filter the number of its {@link FilterChoice}
    * @param preparing whether it is filtered and evaluated, but answers for no window yet. Its span
    *     then begins when it was put, and it may leave the lane at any moment.
    */

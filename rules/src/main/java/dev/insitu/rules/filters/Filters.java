@@ -1,5 +1,5 @@
 package dev.insitu.rules.filters;
-import java.util.stream.Stream;
+import java.util.Optional;
 
 import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Filter;
@@ -37,17 +37,11 @@ public final class Filters {
   }
 
   /** See {@link Filter#acrossSites}. */
-  public static List<Filter> acrossSites(Rule rule, Evaluator evaluator, List<Filter> usual) {
-    if (!(rule.body() instanceof Rule.Sequence sequence) || !Filter.isCertain(rule, evaluator)) {
-      return List.of();
-    }
-    // A count of all events tells nothing more, and would only make a busy key's claim grow.
-    return ImpliedRules.pairsAcrossSites(sequence).stream()
-        .flatMap(
-            steps ->
-                Stream.concat(
-                    Stream.of(new SpreadFilter(rule, evaluator, steps)),
-                    usual.stream().filter(filter -> filter.lightest() == 0)))
-        .toList();
+  public static Optional<Filter> acrossSites(Rule rule) {
+    return rule.body() instanceof Rule.Sequence sequence
+        ? ImpliedRules.pairsAcrossSites(sequence)
+            .filter(steps -> Filter.isCertain(rule))
+            .map(steps -> new SpreadFilter(rule, Evaluator.of(rule), steps))
+        : Optional.empty();
   }
 }

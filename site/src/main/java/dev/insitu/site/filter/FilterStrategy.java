@@ -49,6 +49,12 @@ public final class FilterStrategy {
   /** A quiet site may overspend by up to as much again, for one window of one key. */
   private static final double LEEWAY = 48 * EVENT;
 
+  /** However quiet a site is, it keeps this much of what it has saved, to pay for one fraud. */
+  private static final double LEAST_SAVINGS = 256 * EVENT;
+
+  /** So few claims say little about the share of them that is pulled. */
+  private static final double FEW_CLAIMS = 16;
+
   /** A new leader's first reports hold the pulls that waited for it, and few events to pay them. */
   private static final long SETTLING_MS = 5_000;
 
@@ -87,6 +93,8 @@ public final class FilterStrategy {
   private long strayMs = Time.MIN_TIME;
   private double recentIfPushed;
   private double recentSaid;
+private double recentClaims;
+private double recentRequests;
   private double recentLightClaims;
 
   public FilterStrategy(Mode mode, long nowMs) {
@@ -126,14 +134,18 @@ public final class FilterStrategy {
     // Costs are extrapolated from the time that there has been traffic.
     startedMs = recentIfPushed == 0 ? nowMs - 1 : startedMs;
     double said = pushes * EVENT + claims * CLAIM + replies * REPLY;
-    double owed = claims * (REQUEST + REPLY);
+    
     double fade = Math.max(0, 1 - Math.max(0, nowMs - updatedMs) / (double) HORIZON_MS);
     updatedMs = nowMs;
     recentIfPushed = recentIfPushed * fade + events * EVENT;
     recentSaid = recentSaid * fade + said;
     recentLightClaims *= fade;
 
-    credit = Math.min(credit + events * EVENT - said - owed - requests * REQUEST, recentIfPushed);
+    recentClaims = recentClaims * fade + claims;
+    recentRequests = recentRequests * fade + requests;
+    // A claim costs less than its event, unless it is pulled later. Few are, as a rule.
+    double owed = claims * (REQUEST + REPLY) * Math.min(1, 2 * recentRequests / (recentClaims + FEW_CLAIMS));
+    credit = Math.min(credit + events * EVENT - said - owed - requests * REQUEST, Math.max(recentIfPushed, LEAST_SAVINGS));
 
     if (mode == Mode.PUSHING && nowMs - changedMs > Math.max(pushingForMs, horizons * HORIZON_MS)) {
       change(Mode.CLAIMING, nowMs);

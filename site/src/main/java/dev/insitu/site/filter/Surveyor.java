@@ -34,7 +34,7 @@ final class Surveyor {
     dueMs = state.closedMs() + periodMs;
 
     List<Event> sample = new ArrayList<>();
-    if (rule.filters().size() > 1) {
+    if (rule.candidates().size() > 1) {
       state
           .store()
           .scan(
@@ -50,7 +50,7 @@ final class Surveyor {
     sample.subList(affordable(sample, rule), sample.size()).clear();
     List<Integer> levels = new ArrayList<>();
     List<Event> relevant = sample.stream().filter(rule.evaluator()::isRelevant).toList();
-    for (Filter filter : rule.filters()) {
+    for (Filter filter : rule.candidates()) {
       double weight = relevant.stream().mapToDouble(filter::weight).sum() / sample.size();
       levels.add(
           Math.min(
