@@ -1,4 +1,6 @@
 package dev.insitu.coordinator.catalog;
+import dev.insitu.rules.filters.StepComparison;
+import dev.insitu.rules.ColumnRange;
 import java.util.function.IntPredicate;
 import dev.insitu.rules.Filter;
 import dev.insitu.protocol.cluster.FeatureLevel;
@@ -61,7 +63,7 @@ public final class FilterPlanner {
   private final SiteIds sites;
   private final AlertLogStateMachine alertLog;
   private final AlertProposer proposer;
-  private final Map<RuleId, Map<SiteId, List<Integer>>> surveys = new HashMap<>();
+  private final Map<RuleId, Map<SiteId, Statement.Survey>> surveys = new HashMap<>();
   private final Map<RuleId, Long> talliedPulls = new HashMap<>();
 
   private long plannedMs = Time.MAX_TIME;
@@ -76,7 +78,7 @@ public final class FilterPlanner {
   public void take(SiteId site, Statement.Survey survey) {
     surveys
         .computeIfAbsent(new RuleId(survey.lane(), survey.rule()), unused -> new LinkedHashMap<>())
-        .put(site, survey.levels());
+        .put(site, survey);
   }
 
   /**
@@ -142,9 +144,7 @@ public final class FilterPlanner {
   /** Moves a rule to the filter under which the sites' traffic weighs least. */
   private void reconsider(EvaluationContext context, LaneRule rule, long nowMs) {
     int lane = context.lane().id();
-    Collection<List<Integer>> levels =
-        surveys.getOrDefault(new RuleId(lane, rule.id()), Map.of()).values();
-    if (2 * levels.size() <= context.covered().size()
+    Map<SiteId, Statement.Survey> bySite = surveys.getOrDefault(new RuleId(lane, rule.id()), Map.of()); if (2 * bySite.size() <= context.covered().size()
         || nowMs - rule.fromMs() < LEAST_LIFE_MS && isSuccessor(rule)) {
       return;
     }
@@ -154,14 +154,20 @@ public final class FilterPlanner {
       return;
     }
     double[] weights = new double[rule.candidates().size()];
-    for (List<Integer> survey : levels) {
+    Map<String, List<ColumnRange>> sampled = new HashMap<>();
+for (Map.Entry<SiteId, Statement.Survey> site : bySite.entrySet()) {
+List<Integer> survey = site.getValue().levels();
+if (!site.getValue().ranges().isEmpty()) { sampled.put(site.getKey().name(), site.getValue().ranges()); }
       for (int filter = 0; filter < survey.size(); filter++) {
-        weights[filter] += WeightLevel.weight(survey.get(filter)) / Statement.Survey.EVENTS / levels.size();
+        weights[filter] += WeightLevel.weight(survey.get(filter)) / Statement.Survey.EVENTS / bySite.size();
       }
     }
-    int best = choose(rule, weights, alertLog.catalog().level()).number();
-    if (best != rule.spec().filter()) {
-      proposer.propose(new Command.Refilter(lane, rule.id(), best, nowMs + NOTICE_MS));
+    FilterChoice best = choose(rule, weights, alertLog.catalog().level());
+Map<String, List<ColumnRange>> ranges = rule.spec().ranges();
+if (best.inUse() != FilterChoice.of(rule.spec().filter()).inUse()) { ranges = Map.of(); }
+else if (2 * sampled.size() > bySite.size()) { ranges = RangePlanner.plan(ranges, sampled); }
+if (best.number() != rule.spec().filter() || !ranges.equals(rule.spec().ranges())) {
+      proposer.propose(new Command.Refilter(lane, rule.id(), best.number(), ranges, nowMs + NOTICE_MS));
     }
   }
 

@@ -1,4 +1,5 @@
 package dev.insitu.coordinator.catalog;
+import dev.insitu.rules.ColumnRange;
 
 import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.catalog.Plan;
@@ -67,7 +68,7 @@ final class LaneTable {
     return nextLane++;
   }
 
-  void add(int lane, RuleVersion rule, int filter, boolean preparing) {
+  void add(int lane, RuleVersion rule, int filter, Map<String, List<ColumnRange>> ranges, boolean preparing) {
     LaneSpec spec = Objects.requireNonNull(lanes.get(lane));
     List<LaneSpec.Member> members = new ArrayList<>(spec.members());
     members.add(
@@ -77,8 +78,7 @@ final class LaneTable {
             rule.version(),
             filter,
             rule.fromMs(),
-            Time.MAX_TIME,
-            preparing));
+            Time.MAX_TIME, preparing, ranges));
     lanes.put(lane, spec.with(List.copyOf(members)));
   }
 

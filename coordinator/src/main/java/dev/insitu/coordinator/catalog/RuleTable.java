@@ -345,7 +345,7 @@ final class RuleTable {
     LaneChoice choice = LaneChoice.of(held(), version.rule(), version.fromMs());
     int lane = choice.lane().orElseGet(() -> lanes.open(plan.get(), choice.keep()));
     parsed.put(version.rule().text(), version.rule());
-    lanes.add(lane, version, FilterChoice.first(version.rule(), level.get()).number(), preparing);
+    lanes.add(lane, version, FilterChoice.first(version.rule(), level.get()).number(), Map.of(), preparing);
   }
 
   private void endCurrent(String name, long untilMs) {

@@ -371,7 +371,7 @@ public final class Rulebook {
         && rules.held().refusal(rules.ruleOf(old), Time.MIN_TIME).isEmpty()) {
       lanes.change(old::equals, member -> member.endingBy(change.fromMs()));
       RuleVersion successor = new RuleVersion(rules.ruleOf(old), old.version(), change.fromMs());
-      lanes.add(change.lane(), successor, change.filter(), false);
+      lanes.add(change.lane(), successor, change.filter(), change.ranges(), false);
       publish(catalog.changedMs());
     }
   }

@@ -1,4 +1,5 @@
 package dev.insitu.coordinator.evaluation;
+import dev.insitu.rules.filters.StepComparison;
 
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
@@ -226,7 +227,16 @@ public final class Windows {
         work);
   }
 
-  /** Whether every event of the window that ends at this instant is known. */
+  /** The same, as if only this site held unseen events from an instant on. */
+  public Windows leftTo(SiteId site, long fromMs) {
+    List<Ceiling> cut =
+        ceilings.stream()
+            .map(it -> site.equals(it.site()) ? it : new Ceiling(it.site(), it.steps().lower(fromMs, Time.MAX_TIME, WeightLevel.NONE), it.sites()))
+            .toList();
+    return new Windows(member, known, events, cut, cap, context, work);
+  }
+
+/** Whether every event of the window that ends at this instant is known. */
   boolean isComplete(long endMs) {
     return !mayHoldUnseen(endMs - withinMs + 1, endMs);
   }
@@ -309,7 +319,31 @@ public final class Windows {
       }
     }
     work.charge(UNITS_PER_EVENT * (16 + ceilings.size()));
-    return member.mayHit(union, unseen, work);
+    return member.mayHit(union, unseen, work) && (unseen.isEmpty() || mayMatch(union, new Span(firstMs, ends.lastMs())));
+  }
+
+  /** Whether the comparison of two steps may hold, given when and where events may be unseen. */
+  private boolean mayMatch(List<Event> union, Span span) {
+    StepComparison comparison = member.comparison();
+    if (comparison == null) {
+      return true;
+    }
+    List<StepComparison.Box> unseen = new ArrayList<>();
+    for (Ceiling ceiling : ceilings) {
+      Steps steps = ceiling.steps();
+      SiteId site = ceiling.site();
+      for (int step = steps.stepAt(span.firstMs()); step <= steps.stepAt(span.lastMs()); step++) {
+        int level = Math.min(cap, steps.level(step));
+        if (WeightLevel.weight(level) < member.heaviest()) {
+          continue;
+        } else if (site == null) {
+          return true;
+        }
+        Span own = span.within(steps.start(step), steps.end(step) - 1);
+        unseen.add(member.unseenAt(site.name(), own.firstMs(), own.lastMs(), level));
+      }
+    }
+    return comparison.mayMatch(unseen, union, work) || member.evaluator().isHit(union, work);
   }
 
   /**

@@ -484,7 +484,7 @@ public final class ReportReceiver implements SiteGateway.Owner {
   private boolean isOfKnownRule(Statement.Survey survey) {
     Lane lane = dispatcher.lane(survey.lane());
     LaneRule rule = lane == null ? null : lane.member(survey.rule());
-    return rule != null && survey.levels().size() <= rule.candidates().size();
+    return rule != null && rule.fits(survey);
   }
 
   private void dispatch(

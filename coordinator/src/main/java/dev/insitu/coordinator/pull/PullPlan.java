@@ -1,4 +1,5 @@
 package dev.insitu.coordinator.pull;
+import dev.insitu.coordinator.state.SiteId;
 
 import dev.insitu.coordinator.state.Span;
 import org.jspecify.annotations.Nullable;
@@ -9,9 +10,11 @@ import org.jspecify.annotations.Nullable;
  * @param urgent whether an alert may depend on it now
  * @param asksNeeds whether the sites above the level are only to cut their claims to what they need
  * @param sparesUnlimited whether the sites whose ceilings are unlimited in the span are left out
+ * @param spared a site that is left out, whatever its ceiling
  */
 public record PullPlan(
-    Span events, int level, boolean urgent, boolean asksNeeds, boolean sparesUnlimited) {
+    Span events, int level, boolean urgent, boolean asksNeeds, boolean sparesUnlimited, @Nullable SiteId spared) {
+public PullPlan(Span events, int level, boolean urgent, boolean asksNeeds, boolean sparesUnlimited) { this(events, level, urgent, asksNeeds, sparesUnlimited, null); }
   public PullPlan(Span events, int level, boolean urgent) {
     this(events, level, urgent, false, false);
   }

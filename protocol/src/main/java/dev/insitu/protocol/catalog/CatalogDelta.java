@@ -1,11 +1,12 @@
 package dev.insitu.protocol.catalog;
+import java.util.ArrayList;
 
 import dev.insitu.protocol.message.Message;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.BiFunction;
+import java.util.function.BinaryOperator;
 
 /**
  * Lets a catalog travel without the rule texts that its receiver already has. A member's ids name
@@ -18,52 +19,52 @@ public final class CatalogDelta {
 
   private CatalogDelta() {}
 
-  /** The later catalog, without the texts of the members that the base has too. */
+  /** The later catalog, without the texts and ranges of the members that the base has too. */
   public static Message.Catalog of(Message.Catalog later, Message.Catalog base) {
-    Map<MemberId, String> known = textsOf(base);
-    return withTexts(later, (id, text) -> text.equals(known.get(id)) ? OMITTED : text);
+    return changeShared(
+        later,
+        base,
+        (member, known) ->
+            member.text().equals(known.text()) && member.ranges().equals(known.ranges()) ? member.with(OMITTED, Map.of()) : member);
   }
 
   /** The whole catalog, unless the base lacks one of the omitted texts. */
   public static Optional<Message.Catalog> apply(Message.Catalog delta, Message.Catalog base) {
-    Map<MemberId, String> known = textsOf(base);
-    return Optional.of(
-            withTexts(
-                delta, (id, text) -> text.equals(OMITTED) ? known.getOrDefault(id, OMITTED) : text))
-        .filter(whole -> !textsOf(whole).containsValue(OMITTED));
+    return Optional.of(changeShared(delta, base, (member, known) -> isOmitted(member) ? member.with(known.text(), known.ranges()) : member))
+        .filter(whole -> membersOf(whole).values().stream().noneMatch(CatalogDelta::isOmitted));
   }
 
-  private static Map<MemberId, String> textsOf(Message.Catalog catalog) {
-    Map<MemberId, String> texts = new HashMap<>();
+  private static boolean isOmitted(LaneSpec.Member member) {
+    return member.text().equals(OMITTED);
+  }
+
+  private static Map<MemberId, LaneSpec.Member> membersOf(Message.Catalog catalog) {
+    Map<MemberId, LaneSpec.Member> members = new HashMap<>();
     for (LaneSpec lane : catalog.lanes()) {
-      lane.members()
-          .forEach(member -> texts.put(new MemberId(lane.id(), member.id()), member.text()));
+      lane.members().forEach(member -> members.put(new MemberId(lane.id(), member.id()), member));
     }
-    return texts;
+    return members;
   }
 
-  private static Message.Catalog withTexts(
-      Message.Catalog catalog, BiFunction<MemberId, String, String> change) {
-    List<LaneSpec> lanes =
-        catalog.lanes().stream()
-            .map(
-                lane ->
-                    lane.with(
-                        lane.members().stream()
-                            .map(
-                                member ->
-                                    member.withText(
-                                        change.apply(
-                                            new MemberId(lane.id(), member.id()), member.text())))
-                            .toList()))
-            .toList();
+  /** Changes each member that the base has too, given its form there. */
+  private static Message.Catalog changeShared(Message.Catalog catalog, Message.Catalog base, BinaryOperator<LaneSpec.Member> change) {
+    Map<MemberId, LaneSpec.Member> shared = membersOf(base);
+    List<LaneSpec> lanes = new ArrayList<>();
+    for (LaneSpec lane : catalog.lanes()) {
+      List<LaneSpec.Member> members = new ArrayList<>();
+      for (LaneSpec.Member member : lane.members()) {
+        LaneSpec.Member known = shared.get(new MemberId(lane.id(), member.id()));
+        members.add(known == null ? member : change.apply(member, known));
+      }
+      lanes.add(lane.with(List.copyOf(members)));
+    }
     return new Message.Catalog(
         catalog.version(),
         catalog.changedMs(),
         catalog.beganMs(),
         catalog.recoveredMs(),
         catalog.streams(),
-        lanes,
+        List.copyOf(lanes),
         catalog.wantedWindowMs(),
         catalog.signature(),
         catalog.extras());

@@ -1,4 +1,5 @@
 package dev.insitu.protocol.catalog;
+import dev.insitu.rules.filters.StepComparison;
 import java.util.stream.Stream;
 
 import dev.insitu.rules.Evaluator;
@@ -22,6 +23,8 @@ final class CompiledRule {
 /** The same, and then the one across sites if there is one. */
 final List<Filter> allFilters;
 
+final @Nullable StepComparison comparison;
+
   private final Rule rule;
 
   // Compiled at their first use. Threads that race for one compile equal ones.
@@ -34,7 +37,8 @@ final List<Filter> allFilters;
     this.rule = rule;
     this.evaluator = Evaluator.of(rule);
     this.patternEvidence = PatternEvidence.of(rule, evaluator);
-    this.filters = Filter.of(rule);
+    this.comparison = StepComparison.of(rule).orElse(null);
+this.filters = Filter.of(rule);
 this.allFilters = Stream.concat(filters.stream(), Filter.acrossSites(rule).stream()).toList();
   }
 

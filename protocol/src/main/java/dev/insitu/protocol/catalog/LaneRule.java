@@ -1,4 +1,7 @@
 package dev.insitu.protocol.catalog;
+import dev.insitu.protocol.message.Statement;
+import java.util.stream.Stream;
+import dev.insitu.rules.filters.StepComparison;
 import java.util.stream.IntStream;
 
 import dev.insitu.protocol.bounds.Terms;
@@ -36,7 +39,10 @@ public final class LaneRule {
   /** Keeps a site's presence under the standard claim, whatever the rounding. */
   private static final double JUST_UNDER = 1 - 1e-6;
 
-  private final LaneSpec.Member spec;
+  /** What an event outside its site's ranges weighs: more than the standard claim holds. */
+private static final double OUTLIER = 1.0 / 7;
+
+private final LaneSpec.Member spec;
   private final Rule rule;
   private final long triedSinceMs;
   private final Evaluator evaluator;
@@ -62,7 +68,8 @@ private final double[] shares;
     this.evaluator = compiled.evaluator;
     FilterChoice choice = FilterChoice.of(spec.filter());
     this.candidates = choice.inUse() < compiled.filters.size() ? compiled.filters : compiled.allFilters;
-    this.filters = IntStream.range(0, candidates.size()).filter(choice::counts).mapToObj(candidates::get).toList();
+    this.filters = Stream.concat(IntStream.range(0, candidates.size()).filter(choice::counts).mapToObj(candidates::get),
+spec.ranges().isEmpty() ? Stream.empty() : Stream.of(StepComparison.outliers(spec.ranges(), OUTLIER / SIDE_SHARE))).toList();
     this.inUse = filters.indexOf(candidates.get(choice.inUse()));
     this.certain = Filter.isCertain(rule, evaluator);
     this.shares = new double[filters.size()];
@@ -319,7 +326,23 @@ private final double[] shares;
     return true;
   }
 
-  private static List<Unseen> scaled(List<Unseen> unseen, double share) {
+  /** Null unless its filter in use is across sites, for a pattern of two steps. */
+public @Nullable StepComparison comparison() {
+return candidates.size() > compiled.filters.size() ? compiled.comparison : null;
+}
+
+/** Whether a site's survey speaks only of filters and columns that the rule has. */
+public boolean fits(Statement.Survey survey) {
+StepComparison comparison = comparison();
+return survey.levels().size() <= candidates.size() && (comparison == null ? survey.ranges().isEmpty() : comparison.compares(survey.ranges()));
+}
+
+/** What the unsent events of a site are like in a span, in which it has this ceiling. */
+public StepComparison.Box unseenAt(String site, long firstMs, long lastMs, int level) {
+return new StepComparison.Box(site, firstMs, lastMs, WeightLevel.weight(level) < OUTLIER ? spec.ranges().getOrDefault(site, List.of()) : List.of());
+}
+
+private static List<Unseen> scaled(List<Unseen> unseen, double share) {
     List<Unseen> scaled = new ArrayList<>(unseen.size());
     unseen.forEach(it -> scaled.add(new Unseen(it.site(), it.weight() / share, it.sites())));
     return scaled;

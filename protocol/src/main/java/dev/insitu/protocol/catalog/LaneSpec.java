@@ -1,4 +1,6 @@
 package dev.insitu.protocol.catalog;
+import java.util.Map;
+import dev.insitu.rules.ColumnRange;
 
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.rules.Rule;
@@ -35,24 +37,28 @@ public record LaneSpec(int id, Plan plan, List<Member> members, @Nullable Keep k
    * @param filter the number of its {@link FilterChoice}
    * @param preparing whether it is filtered and evaluated, but answers for no window yet. Its span
    *     then begins when it was put, and it may leave the lane at any moment.
+   * @param ranges by site, where the numbers lie that its steps compare. An unsent event may lie
+   *     outside them only under a high ceiling. A delta leaves them out with the text.
    */
   public record Member(
-      int id, String text, int version, int filter, long fromMs, long untilMs, boolean preparing) {
+      int id, String text, int version, int filter, long fromMs, long untilMs, boolean preparing, Map<String, List<ColumnRange>> ranges) {
+public Member(int id, String text, int version, int filter, long fromMs, long untilMs, boolean preparing) {
+this(id, text, version, filter, fromMs, untilMs, preparing, Map.of());
+}
     public Member endingBy(long endMs) {
-      return new Member(id, text, version, filter, fromMs, Math.min(untilMs, endMs), preparing);
+      return new Member(id, text, version, filter, fromMs, Math.min(untilMs, endMs), preparing, ranges);
     }
 
     /** The member once it is activated. Its span may only shrink. */
     public Member liveFrom(long liveFromMs) {
-      return new Member(id, text, version, filter, Math.max(fromMs, liveFromMs), untilMs, false);
+      return new Member(id, text, version, filter, Math.max(fromMs, liveFromMs), untilMs, false, ranges);
     }
 
     public Member withVersion(int other) {
-      return new Member(id, text, other, filter, fromMs, untilMs, preparing);
+      return new Member(id, text, other, filter, fromMs, untilMs, preparing, ranges);
     }
 
-    Member withText(String other) {
-      return new Member(id, other, version, filter, fromMs, untilMs, preparing);
+    Member with(String otherText, Map<String, List<ColumnRange>> otherRanges) { return new Member(id, otherText, version, filter, fromMs, untilMs, preparing, otherRanges);
     }
   }
 

@@ -227,7 +227,7 @@ public final class CommandCodec {
         out.writeByte(REFILTER);
         out.writeVarLong(refilter.lane());
         out.writeVarLong(refilter.rule());
-        out.writeVarLong(refilter.filter());
+        RangeCodec.writeFiltering(out, refilter.filter(), refilter.ranges());
         time(refilter.fromMs());
       } else if (command instanceof Command.Heard heard) {
         out.writeByte(HEARD);
@@ -493,7 +493,9 @@ public final class CommandCodec {
                 name(), in.readVarInt(), in.readVarInt(), in.readSignedLong(), in.readDouble());
         case DELETE_RULE -> new Command.DeleteRule(name(), time(), time(), time());
         case REFILTER ->
-            new Command.Refilter(in.readVarInt(), in.readVarInt(), in.readVarInt(), time());
+            {
+int lane = in.readVarInt(); int rule = in.readVarInt(); RangeCodec.Filtering by = RangeCodec.readFiltering(in);
+yield new Command.Refilter(lane, rule, by.filter(), by.ranges(), time()); }
         case POSTED -> new Command.Posted(in.readVarLong(), in.readList(in::readVarLong));
         case TRIM -> new Command.Trim(in.readVarLong());
         case SETTLED -> settled();

@@ -32,6 +32,9 @@ public final class Plain {
   private static final int SURVEY = 7;
   private static final int RESEND = 8;
 
+/** Since level 10. */
+private static final int SURVEY_WITH_RANGES = 20;
+
   /** Added to a kind, it says that the key is that of the statement before. */
   private static final int SAME_KEY = 64;
 
@@ -104,9 +107,9 @@ public final class Plain {
       out.writeVarLong(allowance.watermark().pushRate());
       out.writeSignedLong(allowance.keptFromMs());
     } else {
-      writeHead(out, SURVEY, statement, before);
-      out.writeVarLong(((Statement.Survey) statement).rule());
-      out.writeList(((Statement.Survey) statement).levels(), out::writeByte);
+      Statement.Survey survey = (Statement.Survey) statement;
+writeHead(out, survey.ranges().isEmpty() ? SURVEY : SURVEY_WITH_RANGES, statement, before); out.writeVarLong(survey.rule()); out.writeList(survey.levels(), out::writeByte);
+if (!survey.ranges().isEmpty()) { RangeCodec.write(out, survey.ranges()); }
     }
   }
 
@@ -129,7 +132,7 @@ public final class Plain {
     int head = in.readByte();
     int kind = head & ~SAME_KEY;
     int lane = in.readVarInt();
-    String key = kind == ALLOWANCE || kind == SURVEY ? "" : readKey(in, head != kind, before);
+    String key = kind == ALLOWANCE || kind == SURVEY || kind == SURVEY_WITH_RANGES ? "" : readKey(in, head != kind, before);
     return switch (kind) {
       case PUSH ->
           new Statement.Push(
@@ -183,7 +186,7 @@ public final class Plain {
               readSteps(in),
               new RuleWatermark(in.readSignedLong(), in.readVarInt(), in.readVarInt()),
               in.readSignedLong());
-      case SURVEY -> new Statement.Survey(lane, in.readVarInt(), in.readList(() -> readLevel(in)));
+      case SURVEY, SURVEY_WITH_RANGES -> new Statement.Survey(lane, in.readVarInt(), in.readList(() -> readLevel(in)), kind == SURVEY ? List.of() : RangeCodec.read(in));
       default -> throw new WireException("unknown kind of statement");
     };
   }
@@ -355,20 +358,14 @@ public final class Plain {
     out.writeVarLong(member.id());
     out.writeString(member.text());
     out.writeVarLong(member.version());
-    out.writeVarLong(member.filter());
+    RangeCodec.writeFiltering(out, member.filter(), member.ranges());
     out.writeSignedLong(member.fromMs());
     out.writeSignedLong(member.untilMs());
     out.writeBoolean(member.preparing());
   }
 
   private static LaneSpec.Member readMember(ByteReader in) {
-    return new LaneSpec.Member(
-        in.readVarInt(),
-        in.readString(),
-        in.readVarInt(),
-        in.readVarInt(),
-        in.readSignedLong(),
-        in.readSignedLong(),
-        in.readBoolean());
+    int id = in.readVarInt(); String text = in.readString(); int version = in.readVarInt(); RangeCodec.Filtering by = RangeCodec.readFiltering(in);
+return new LaneSpec.Member(id, text, version, by.filter(), in.readSignedLong(), in.readSignedLong(), in.readBoolean(), by.ranges());
   }
 }

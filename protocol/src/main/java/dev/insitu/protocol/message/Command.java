@@ -1,4 +1,5 @@
 package dev.insitu.protocol.message;
+import dev.insitu.rules.ColumnRange;
 
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.catalog.Relevance;
@@ -323,7 +324,8 @@ public sealed interface Command {
   }
 
   /** Ends a member of a lane, and starts another with the same rule and this filter. */
-  record Refilter(int lane, int rule, int filter, long fromMs) implements Command {}
+  record Refilter(int lane, int rule, int filter, Map<String, List<ColumnRange>> ranges, long fromMs) implements Command {
+public Refilter(int lane, int rule, int filter, long fromMs) { this(lane, rule, filter, Map.of(), fromMs); } }
 
   /** Windows that end from this instant on wait for a site, until it is settled again. */
   record Owed(String site, long fromMs) implements Command {}

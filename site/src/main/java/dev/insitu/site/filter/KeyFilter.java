@@ -364,7 +364,9 @@ public final class KeyFilter {
       say(new Statement.Claim(lane.id(), history.key, Statement.ALL_RULES, fromMs, shared));
     }
     if (terms.of(rule.id()).claimed().at(timeMs) < level) {
-      say(new Statement.Claim(lane.id(), history.key, rule.id(), fromMs, level, timeMs));
+      // To be at a site again is no more of a violation than it was the first time.
+boolean isViolation = level > Lane.STANDARD_CLAIM || !rule.rule().countsSites();
+say(new Statement.Claim(lane.id(), history.key, rule.id(), fromMs, level, isViolation ? timeMs : Statement.Raise.NO_VIOLATION));
     }
     addClaimant(rule, window.weight());
   }

@@ -1,4 +1,5 @@
 package dev.insitu.site.filter;
+import dev.insitu.rules.filters.StepComparison;
 
 import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.catalog.Lane;
@@ -15,7 +16,8 @@ import java.util.Optional;
 /** Weighs a sample of the traffic under every filter, so that coordinators can pick the best. */
 final class Surveyor {
   private static final int SAMPLE = 1024;
-  private static final long FIRST_MS = 30_000;
+  private static final int LEAST_FOR_RANGES = 32;
+private static final long FIRST_MS = 30_000;
   private static final long LONGEST_MS = 1_800_000;
 
   private long periodMs = FIRST_MS;
@@ -33,13 +35,14 @@ final class Surveyor {
     periodMs = Math.min(4 * periodMs, LONGEST_MS);
     dueMs = state.closedMs() + periodMs;
 
-    List<Event> sample = new ArrayList<>();
+    StepComparison comparison = rule.comparison();
+List<Event> sample = new ArrayList<>();
     if (rule.candidates().size() > 1) {
       state
           .store()
           .scan(
               lane.stream(),
-              Math.max(surveyedSeq, state.closedSeq() - SAMPLE),
+              Math.max(comparison == null ? surveyedSeq : state.store().firstSeq(), state.closedSeq() - SAMPLE),
               state.closedSeq(),
               saved -> sample.add(saved.event()));
     }
@@ -56,7 +59,7 @@ final class Surveyor {
           Math.min(
               WeightLevel.atLeast(Statement.Survey.EVENTS * weight), WeightLevel.UNLIMITED - 1));
     }
-    return Optional.of(new Statement.Survey(lane.id(), rule.id(), levels));
+    return Optional.of(new Statement.Survey(lane.id(), rule.id(), levels, comparison == null || relevant.size() < LEAST_FOR_RANGES ? List.of() : comparison.rangesOf(relevant)));
   }
 
   /** How many of the events can be weighed without holding up the site's thread. */

@@ -1,4 +1,7 @@
 package dev.insitu.protocol.codec.link;
+import dev.insitu.protocol.codec.RangeCodec;
+import java.util.Map;
+import dev.insitu.rules.ColumnRange;
 
 import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.catalog.Plan;
@@ -78,14 +81,16 @@ final class ControlModel {
   private final Lazy<MirrorModel> bytes;
   private final Lazy<ProtoModel> protos;
 
-  private final boolean hasLongLanes;
+  private final Coder coder;
+private final boolean hasLongLanes;
   private final @Nullable FlagModel repeatsSlots;
   private List<SlotSet> lastSlots = List.of();
 
   ControlModel(Coder coder) {
     this.repeatsSlots =
         coder.format() >= FeatureLevel.V9.linkFormat() ? new FlagModel(coder, 1) : null;
-    this.hasLongLanes = coder.format() >= FeatureLevel.V9.linkFormat();
+    this.coder = coder;
+this.hasLongLanes = coder.format() >= FeatureLevel.V9.linkFormat();
     this.numbers = new NumberModel(coder, last.length);
     this.hasCredits = coder.format() >= FeatureLevel.V9.linkFormat();
     this.counts = new NumberModel(coder, 1);
@@ -208,8 +213,13 @@ final class ControlModel {
         (int) number(Field.FILTER, given.filter()),
         bound(given.fromMs()),
         bound(given.untilMs()),
-        number(Field.PREPARING, given.preparing() ? 1 : 0) != 0);
-  }
+        number(Field.PREPARING, given.preparing() ? 1 : 0) != 0, ranges(given.ranges())); }
+
+private Map<String, List<ColumnRange>> ranges(Map<String, List<ColumnRange>> given) {
+if (coder.format() < FeatureLevel.V10.linkFormat()) { return Map.of(); }
+byte[] bytes = RangeCodec.encode(given);
+return RangeCodec.decode(coder.bytes(counts.code(0, bytes.length), bytes));
+}
 
   private long bound(long givenMs) {
     return bounds.get().code(0, 0, givenMs);
