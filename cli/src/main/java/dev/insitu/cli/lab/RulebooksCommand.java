@@ -24,7 +24,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "rulebooks",
     description =
-        "Simulates random rulebooks, and checks that none costs over 1.1 times its rules alone.",
+        "Simulates random rulebooks, and checks that none costs over 1.1 times its rules alone, or centralizing.",
     showDefaultValues = true)
 public final class RulebooksCommand implements Callable<Integer> {
   @Spec CommandSpec command;
@@ -67,7 +67,8 @@ public final class RulebooksCommand implements Callable<Integer> {
       command.commandLine().getOut().flush();
       return 0;
     }
-    RulebookCheck check =
+    if (count < 1) { throw new IllegalArgumentException("--count must be at least 1"); }
+RulebookCheck check =
         new RulebookCheck(
             options.adjust(options.usual(scenario, sites, phones, minutes * 60_000L)), count);
     if (folder != null) {
@@ -80,17 +81,16 @@ public final class RulebooksCommand implements Callable<Integer> {
     simulations.all("rulebooks", check.runs());
     List<RulebookCheck.Result> results = check.results();
     PrintWriter table = command.commandLine().getOut();
-    table.println("rulebook,together,sum_alone,ratio,each_alone");
+    table.println("rulebook,together,sum_alone,ratio,central,saving,each_alone");
     for (int i = 0; i < count; i++) {
       RulebookCheck.Result result = results.get(i);
       table.printf(
           Locale.ROOT,
-          "%d,%.1f,%.1f,%.2f,%s%n",
+          "%d,%.1f,%.1f,%.2f,%.1f,%.1f,%s%n",
           i,
           result.together(),
           result.sumAlone(),
-          result.ratio(),
-          eachAlone(result));
+          result.ratio(), result.central(), result.saving(), eachAlone(result));
     }
     long over = results.stream().filter(one -> one.ratio() > RulebookCheck.MOST_RATIO).count();
     command
@@ -105,7 +105,9 @@ public final class RulebooksCommand implements Callable<Integer> {
             RulebookCheck.MOST_RATIO,
             results.stream().mapToDouble(RulebookCheck.Result::ratio).max().orElse(0),
             results.stream().mapToDouble(RulebookCheck.Result::together).average().orElse(0));
-    return over == 0 ? 0 : Failures.FAILED;
+    double[] savings = results.stream().mapToDouble(RulebookCheck.Result::saving).sorted().toArray();
+command.commandLine().getErr().printf(Locale.ROOT, "Centralizing costs %.1f times as much in the median, and %.1f times at least%n", savings[count / 2], savings[0]);
+return over == 0 && savings[0] * RulebookCheck.MOST_RATIO >= 1 ? 0 : Failures.FAILED;
   }
 
   private static String eachAlone(RulebookCheck.Result result) {

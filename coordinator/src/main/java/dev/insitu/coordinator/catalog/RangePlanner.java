@@ -17,7 +17,7 @@ final class RangePlanner {
 
   private RangePlanner() {}
 
-  /** The ranges in force, unless new ones are worth a change. */
+  /** The ranges in force, unless new ones are worth a change for a column that differs by site. */
   static Map<String, List<ColumnRange>> plan(Map<String, List<ColumnRange>> inForce, Map<String, List<ColumnRange>> sampled) {
     Set<Integer> local =
         sampled.values().stream()
@@ -35,7 +35,7 @@ final class RangePlanner {
       List<ColumnRange> given = inForce.getOrDefault(site.getKey(), List.of());
       if (!seen.stream().allMatch(range -> given.stream().anyMatch(old -> fits(old, range)))) {
         misfits++;
-        next.put(site.getKey(), seen.stream().map(RangePlanner::widened).toList());
+        next.put(site.getKey(), site.getValue().stream().map(RangePlanner::widened).toList());
       }
     }
     return misfits > STALE * sampled.size() ? next : inForce;

@@ -1,4 +1,8 @@
 package dev.insitu.lab.sweep;
+import java.util.Iterator;
+import dev.insitu.rules.Event;
+import dev.insitu.site.store.SavedEvent;
+import dev.insitu.site.baseline.CentralCost;
 
 import dev.insitu.lab.traffic.CarrierRules;
 import dev.insitu.lab.traffic.Traffic;
@@ -16,7 +20,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
- * Compares what random rulebooks cost with what their rules cost one at a time. The rulebooks are
+ * Compares what random rulebooks cost with what their rules cost one at a time, and with sending each relevant event once. The rulebooks are
  * drawn from one pool of rules, so that each rule is simulated alone only once.
  */
 public final class RulebookCheck {
@@ -27,7 +31,9 @@ public final class RulebookCheck {
   private static final int MOST_RULES = 12;
 
   /** Record bytes per 1,000 events, in the last third of the traffic. */
-  public record Result(List<Rule> rules, double together, List<Double> alone) {
+  public record Result(List<Rule> rules, double together, List<Double> alone, double central) {
+/** How many times less than centralizing it costs. */
+public double saving() { return central / together; }
     public double sumAlone() {
       return alone.stream().mapToDouble(Double::doubleValue).sum();
     }
@@ -45,7 +51,7 @@ public final class RulebookCheck {
   public RulebookCheck(TrafficSpec traffic, int count) {
     this.traffic = traffic;
     Random random = new Random(traffic.seed());
-    List<Rule> pool = new ArrayList<>(CarrierRules.of(traffic.seed(), POOL_RULES));
+    List<Rule> pool = new ArrayList<>(CarrierRules.ofWholeLanguage(traffic.seed(), POOL_RULES));
     while (rulebooks.size() < count) {
       Collections.shuffle(pool, random);
       rulebooks.add(List.copyOf(pool.subList(0, 2 + random.nextInt(MOST_RULES - 1))));
@@ -65,15 +71,24 @@ public final class RulebookCheck {
   }
 
   public List<Result> results() {
-    return rulebooks.stream()
-        .map(
-            rules ->
+    return rulebooks.parallelStream() .map( rules ->
                 new Result(
-                    rules, known(rules), rules.stream().map(rule -> known(List.of(rule))).toList()))
+                    rules, known(rules), rules.stream().map(rule -> known(List.of(rule))).toList(), central(rules)))
         .toList();
   }
 
-  private double known(List<Rule> rules) {
+  private double central(List<Rule> rules) {
+CentralCost cost = new CentralCost(rules);
+long events = 0;
+for (Iterator<Event> all = new Traffic(traffic).all(); all.hasNext(); events++) {
+Event event = all.next();
+cost.add(List.of(new SavedEvent(events, event.time(), event)));
+}
+cost.flush();
+return 1000.0 * cost.recordBytes() / events;
+}
+
+private double known(List<Rule> rules) {
     return costs.getOrDefault(rules, Double.NaN);
   }
 

@@ -1,4 +1,5 @@
 package dev.insitu.lab.traffic;
+import java.util.stream.Stream;
 
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Script;
@@ -29,7 +30,14 @@ public final class CarrierRules {
         .toList();
   }
 
-  /** The text of a rules file with these rules. */
+  /** The same, but every other rule uses what goes beyond one total or a plain pattern. */
+public static List<Rule> ofWholeLanguage(long seed, int count) {
+SplittableRandom dice = new SplittableRandom(~seed);
+return Stream.concat(of(seed, count / 2).stream(),
+ IntStream.range(count / 2, count).mapToObj(i -> Script.parseRule(ElaborateRules.text("rule_" + i, i, dice.split()), List.of(Traffic.CALLS)))).toList();
+}
+
+/** The text of a rules file with these rules. */
   public static String file(List<Rule> rules) {
     String columns =
         Traffic.CALLS.columns().stream()
@@ -102,7 +110,7 @@ public final class CarrierRules {
         pick(dice, List.of(minutes, 60)));
   }
 
-  private static <T> T pick(SplittableRandom dice, List<T> choices) {
+  static <T> T pick(SplittableRandom dice, List<T> choices) {
     return choices.get(dice.nextInt(choices.size()));
   }
 }

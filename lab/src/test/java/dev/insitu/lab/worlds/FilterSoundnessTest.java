@@ -1,4 +1,6 @@
 package dev.insitu.lab.worlds;
+import dev.insitu.protocol.catalog.FilterChoice;
+import java.util.stream.Stream;
 
 import static dev.insitu.lab.worlds.Budgets.ample;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -33,7 +35,7 @@ class FilterSoundnessTest {
   void everyHitWeighsAtLeastOne(@ForAll long seed) {
     Trial trial = Trial.of(seed, 12);
     List<Event> window = trial.relevant();
-    for (Filter filter : Filter.of(barelyHit(trial, window))) {
+    for (Filter filter : filtersOf(barelyHit(trial, window))) {
       assertThat(weightsBySite(filter, window).values().stream().mapToDouble(it -> it).sum())
           .as("%s: %s on %s", trial.rule().text(), filter.describe(), window)
           .isGreaterThanOrEqualTo(1);
@@ -46,7 +48,7 @@ class FilterSoundnessTest {
   void aHitMayHitWhicheverOfItsEventsAreUnseen(@ForAll long seed) {
     Trial trial = Trial.of(seed, 12);
     List<Event> window = trial.relevant();
-    for (Filter filter : Filter.of(barelyHit(trial, window))) {
+    for (Filter filter : filtersOf(barelyHit(trial, window))) {
       for (double unseenShare : new double[] {0, 0.1, 0.2, 0.3, 0.5, 0.8, 1}) {
         List<Event> known = new ArrayList<>();
         List<Event> hidden = new ArrayList<>();
@@ -69,7 +71,7 @@ class FilterSoundnessTest {
   void theEventsThatCompleteAHitUseUpTheHeadroomOfTheOthers(@ForAll long seed) {
     Trial trial = Trial.of(seed, 12);
     List<Event> window = trial.relevant();
-    for (Filter filter : Filter.of(barelyHit(trial, window))) {
+    for (Filter filter : filtersOf(barelyHit(trial, window))) {
       for (int split = 0; split < 16; split++) {
         List<Event> known = new ArrayList<>();
         List<Event> hidden = new ArrayList<>();
@@ -95,7 +97,7 @@ class FilterSoundnessTest {
   void withNothingUnseenMayHitIsIsHit(@ForAll long seed) {
     Trial trial = Trial.of(seed, 12);
     List<Event> window = trial.relevant();
-    for (Filter filter : Filter.of(trial.rule())) {
+    for (Filter filter : filtersOf(trial.rule())) {
       assertThat(filter.mayHit(window, Map.of(), ample()))
           .isEqualTo(Evaluator.of(trial.rule()).isHit(window, ample()));
     }
@@ -113,7 +115,7 @@ class FilterSoundnessTest {
                 0,
                 hit.text(),
                 1,
-                trial.random().nextInt(Filter.of(hit).size()),
+                new FilterChoice(trial.random().nextInt(filtersOf(hit).size()), trial.random().nextBoolean() ? 0 : trial.random().nextInt(16)).number(),
                 Time.MIN_TIME,
                 Time.MAX_TIME,
                 false),
@@ -143,7 +145,10 @@ class FilterSoundnessTest {
         .isGreaterThanOrEqualTo(1);
   }
 
-  private static Map<String, Double> weightsBySite(Filter filter, List<Event> events) {
+  private static List<Filter> filtersOf(Rule rule) {
+return Stream.concat(Filter.of(rule).stream(), Filter.acrossSites(rule).stream()).toList(); }
+
+private static Map<String, Double> weightsBySite(Filter filter, List<Event> events) {
     return events.stream()
         .collect(
             Collectors.groupingBy(

@@ -70,7 +70,10 @@ public final class CentralBaselineEstimator {
     return encoder.encode(report);
   }
 
-  /** Null if the event is relevant to no rule. */
+  /** The part of the last frame that is its events. */
+int lastRecordBytes() { return encoder.lastRecordBytes(); }
+
+/** Null if the event is relevant to no rule. */
   private @Nullable BitSet columnsNeeded(Event event) {
     BitSet needed = null;
     BitSet lacking = new BitSet();

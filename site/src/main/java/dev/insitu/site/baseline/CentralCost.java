@@ -16,6 +16,7 @@ public final class CentralCost {
   private final Map<String, CentralBaselineEstimator> links = new HashMap<>();
   private final Map<String, Long> beats = new HashMap<>();
   private long bytes;
+private long recordBytes;
 
   public CentralCost(List<Rule> rules) {
     this.rules = rules;
@@ -29,7 +30,7 @@ public final class CentralCost {
       long openBeat = beats.getOrDefault(site, 0L);
       long savedBeat = -Math.floorDiv(-saved.savedAtMs(), Topology.DEFAULT_BEAT_MS);
       if (savedBeat > openBeat) {
-        bytes += link.close(openBeat).length;
+        close(link, openBeat);
         beats.put(site, savedBeat);
       }
       link.add(saved.event(), Math.max(openBeat, savedBeat));
@@ -39,12 +40,14 @@ public final class CentralCost {
   /** Returns the bytes so far, with those of the beats that are still open. */
   public synchronized long flush() {
     links.forEach(
-        (site, link) ->
-            bytes += link.isEmpty() ? 0 : link.close(beats.getOrDefault(site, 0L)).length);
+        (site, link) -> { if (!link.isEmpty()) { close(link, beats.getOrDefault(site, 0L)); } });
     return bytes;
   }
 
-  public synchronized long bytes() {
-    return bytes;
-  }
+  public synchronized long bytes() { return bytes; }
+
+/** The same without what each frame takes beside its events. */
+public synchronized long recordBytes() { return recordBytes; }
+
+private void close(CentralBaselineEstimator link, long beat) { bytes += link.close(beat).length; recordBytes += link.lastRecordBytes(); }
 }

@@ -28,8 +28,8 @@ public final class FilterStrategy {
    */
   public record Unclaimed(double keys, double novel) {}
 
-  // Typical sizes in bytes. Only their ratios matter.
-  private static final double EVENT = 7;
+  // Typical sizes in bytes. Only their ratios matter. An event is also copied into the alert log.
+private static final double EVENT = 16;
   private static final double CLAIM = 4;
   private static final double REQUEST = 5;
   private static final double REPLY = 5;
@@ -44,16 +44,13 @@ public final class FilterStrategy {
   public static final long HORIZON_MS = 600_000;
 
   /** Filtering is given up once it has overspent this share of what pushing costs in a horizon. */
-  private static final double OVERDRAFT = 0.04;
+  private static final double OVERDRAFT = 0.02;
 
   /** A quiet site may overspend by up to as much again, for one window of one key. */
-  private static final double LEEWAY = 48 * EVENT;
+  private static final double LEEWAY = 24 * EVENT;
 
   /** However quiet a site is, it keeps this much of what it has saved, to pay for one fraud. */
-  private static final double LEAST_SAVINGS = 256 * EVENT;
-
-  /** So few claims say little about the share of them that is pulled. */
-  private static final double FEW_CLAIMS = 16;
+  private static final double LEAST_SAVINGS = 128 * EVENT;
 
   /** A new leader's first reports hold the pulls that waited for it, and few events to pay them. */
   private static final long SETTLING_MS = 5_000;
@@ -93,8 +90,6 @@ public final class FilterStrategy {
   private long strayMs = Time.MIN_TIME;
   private double recentIfPushed;
   private double recentSaid;
-private double recentClaims;
-private double recentRequests;
   private double recentLightClaims;
 
   public FilterStrategy(Mode mode, long nowMs) {
@@ -134,17 +129,13 @@ private double recentRequests;
     // Costs are extrapolated from the time that there has been traffic.
     startedMs = recentIfPushed == 0 ? nowMs - 1 : startedMs;
     double said = pushes * EVENT + claims * CLAIM + replies * REPLY;
-    
+    double owed = claims * (REQUEST + REPLY);
     double fade = Math.max(0, 1 - Math.max(0, nowMs - updatedMs) / (double) HORIZON_MS);
     updatedMs = nowMs;
     recentIfPushed = recentIfPushed * fade + events * EVENT;
     recentSaid = recentSaid * fade + said;
     recentLightClaims *= fade;
 
-    recentClaims = recentClaims * fade + claims;
-    recentRequests = recentRequests * fade + requests;
-    // A claim costs less than its event, unless it is pulled later. Few are, as a rule.
-    double owed = claims * (REQUEST + REPLY) * Math.min(1, 2 * recentRequests / (recentClaims + FEW_CLAIMS));
     credit = Math.min(credit + events * EVENT - said - owed - requests * REQUEST, Math.max(recentIfPushed, LEAST_SAVINGS));
 
     if (mode == Mode.PUSHING && nowMs - changedMs > Math.max(pushingForMs, horizons * HORIZON_MS)) {

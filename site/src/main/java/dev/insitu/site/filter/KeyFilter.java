@@ -34,6 +34,9 @@ public final class KeyFilter {
 
   private static final int MANY_RULES = 16;
 
+/** Two such claims side by side call for no pull. */
+private static final double MOST_FOR_A_HABIT = 0.45;
+
   private final LaneCache cache;
   private final Lane lane;
   private final List<RuleFilter> rules;
@@ -350,6 +353,8 @@ public final class KeyFilter {
             || rule.rule().countsSites()
             || unsent.sentBefore(timeMs) >= MANY_PUSHES && !rule.rule().isNearHit(terms))) {
       level = rule.roomFor(window.weight());
+    } else if (isHabit(rule.rule(), unsent, index) && window.weight() < MOST_FOR_A_HABIT) {
+      level = Math.max(level, rule.levelFor(window.weight()));
     }
     level = Math.min(level, limit);
     if (level <= ceiling) {
@@ -365,10 +370,20 @@ public final class KeyFilter {
     }
     if (terms.of(rule.id()).claimed().at(timeMs) < level) {
       // To be at a site again is no more of a violation than it was the first time.
-boolean isViolation = level > Lane.STANDARD_CLAIM || !rule.rule().countsSites();
+boolean isViolation = !(rule.rule().isCertain() && rule.rule().countsSites());
 say(new Statement.Claim(lane.id(), history.key, rule.id(), fromMs, level, isViolation ? timeMs : Statement.Raise.NO_VIOLATION));
     }
     addClaimant(rule, window.weight());
+  }
+
+  /**
+   * Whether a certain event is like one that was pushed before: of the same value under a distinct
+   * count, or else in an earlier window. One claim then holds all that follow.
+   */
+  private boolean isHabit(LaneRule rule, UnsentEvents unsent, int index) {
+    return rule.isCertain()
+        && (unsent.repeatsSentValue(index)
+            || history.sentCount() > 0 && history.newestSentMs <= unsent.timeMs(index) - rule.withinMs());
   }
 
   /** Where one event is late, others are: reach back as far again, rather than claim for each. */

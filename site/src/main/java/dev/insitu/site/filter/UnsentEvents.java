@@ -1,4 +1,5 @@
 package dev.insitu.site.filter;
+import dev.insitu.rules.Filter;
 
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
@@ -32,7 +33,7 @@ public final class UnsentEvents {
 
   private final LaneRule rule;
   private final List<SavedEvent> events = new ArrayList<>();
-  private final LongList sentTimes = new LongArrayList(0);
+  private final List<SavedEvent> sent = new ArrayList<>(0);
 
   /** By filter and event. */
   private final double[][] weights;
@@ -54,7 +55,7 @@ private final double[] most;
         continue;
       }
       if (isKnown.test(saved.seq())) {
-        sentTimes.add(saved.event().time());
+        sent.add(saved);
       } else {
         events.add(saved);
       }
@@ -125,13 +126,14 @@ most[filter] = rule.filters().get(filter).mostAtOneSite() * rule.share(filter);
 
   /** How many relevant events the rule knew already in the window that ends at this instant. */
   int sentBefore(long endMs) {
-    return sentUpTo(endMs) - sentUpTo(endMs - rule.withinMs());
-  }
+    return indexOf(sent, endMs + 1) - indexOf(sent, endMs - rule.withinMs() + 1); }
 
-  private int sentUpTo(long timeMs) {
-    int found = Collections.binarySearch(sentTimes, timeMs);
-    return found >= 0 ? found + 1 : -found - 1;
-  }
+/** Whether a distinct count takes an event for the same as one of the last few that were sent. */
+boolean repeatsSentValue(int index) {
+Filter inUse = rule.filters().get(rule.filterInUse());
+Object value = inUse.group(get(index).event());
+return value != null && sent.subList(Math.max(0, sent.size() - MANY_EVENTS), sent.size()).stream().anyMatch(saved -> value.equals(inUse.group(saved.event())));
+}
 
   /** The most that a window weighs that ends in this span, or -1 if no event ends one. */
   public double peak(long firstMs, long lastMs) {
