@@ -24,7 +24,7 @@ final class ElaborateRules {
           case 0 -> "caller, callee" + within + "WHERE # HAVING COUNT(*) >= " + dice.nextInt(4, 9);
           case 1 -> "LEFT(callee, %d)%sWHERE # HAVING COUNT(DISTINCT caller) >= %d".formatted(dice.nextInt(9, 12), within, 10 * several);
           case 2 -> "caller, LEFT(callee, %d)%sWHERE duration <= %d HAVING COUNT(DISTINCT callee) >= %d".formatted(dice.nextInt(8, 12), within, shortCall, 20 + several);
-          case 3 -> "caller%sWHERE # HAVING COUNT(*) >= %d OR SUM(duration) > %d".formatted(within, several, 400 * several);
+          case 3 -> "caller WITHIN 5 MINUTES WHERE # HAVING COUNT(*) >= %d OR SUM(duration) > %d".formatted(dice.nextInt(8, 14), 100 * dice.nextInt(30, 45));
           case 4 -> "caller%sHAVING COUNT(*) FILTER (WHERE #) >= %d AND COUNT(*) FILTER (WHERE duration <= %d) >= %d".formatted(within, several, shortCall, dice.nextInt(2, 30));
           case 5 -> "caller%sHAVING MAX(duration) > %d AND COUNT(*) >= %d".formatted(within, 6 * longCall, 20 * several);
           case 6 -> "caller%sPATTERN (a b) DEFINE a AS duration <= %d, b AS # AND duration >= %d AND b.callee = a.callee".formatted(within, 3 * shortCall, longCall);

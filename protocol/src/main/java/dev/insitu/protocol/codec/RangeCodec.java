@@ -24,8 +24,8 @@ public final class RangeCodec {
 
   static Filtering readFiltering(ByteReader in) {
     long head = in.readVarLong();
-    long filter = head & ~WITH_RANGES;
-    WireException.require(filter >= 0 && filter <= Integer.MAX_VALUE, "unknown filter");
+    long filter = head > Integer.MAX_VALUE ? head - WITH_RANGES : head;
+    WireException.require(filter == (int) filter, "unknown filter");
     return new Filtering((int) filter, head == filter ? Map.of() : decode(in.readBytes()));
   }
 
