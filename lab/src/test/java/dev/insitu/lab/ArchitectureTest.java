@@ -10,6 +10,7 @@ import com.tngtech.archunit.core.importer.ImportOption;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Filter;
+import dev.insitu.rules.Judge;
 import dev.insitu.rules.WorkBudget;
 import java.util.Arrays;
 import java.util.Random;
@@ -114,10 +115,11 @@ class ArchitectureTest {
         .resideInAnyPackage(
             "dev.insitu.rules.probability..",
             "dev.insitu.rules.filters..",
+            "dev.insitu.rules.judge..",
             "dev.insitu.coordinator..")
         .orShould()
         .dependOnClassesThat()
-        .belongToAnyOf(Evaluator.class, Filter.class, Lane.class)
+        .belongToAnyOf(Evaluator.class, Judge.class, Filter.class, Lane.class)
         .check(ALL);
   }
 

@@ -6,7 +6,8 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** The probability of one kind of rule body. Windows hold relevant events, in time order. */
-public sealed interface Model permits AggregateModel, CompoundModel, PatternModel, SequenceModel {
+public sealed interface Model
+    permits AggregateModel, CompoundModel, JudgedModel, PatternModel, SequenceModel {
   /**
    * A probability lies between these two.
    *
@@ -29,6 +30,11 @@ public sealed interface Model permits AggregateModel, CompoundModel, PatternMode
 
   /** False only if the newest event of a window adds nothing to its probability. */
   default boolean mayComplete(Event newest, Supplier<Stream<Event>> window) {
+    return true;
+  }
+
+  /** Whether a relevant event ends a window, or starts one if the rule ends in an absence. */
+  default boolean makesWindow(Event event) {
     return true;
   }
 

@@ -148,7 +148,7 @@ class FilterSoundnessTest {
   private static List<Filter> filtersOf(Rule rule) {
 return Stream.concat(Filter.of(rule).stream(), Filter.acrossSites(rule).stream()).toList(); }
 
-private static Map<String, Double> weightsBySite(Filter filter, List<Event> events) {
+static Map<String, Double> weightsBySite(Filter filter, List<Event> events) {
     return events.stream()
         .collect(
             Collectors.groupingBy(

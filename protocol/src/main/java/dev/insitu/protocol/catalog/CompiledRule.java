@@ -4,6 +4,7 @@ import java.util.stream.Stream;
 
 import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Filter;
+import dev.insitu.rules.Judge;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.probability.Cost;
 import dev.insitu.rules.probability.PartialTest;
@@ -29,6 +30,7 @@ final @Nullable StepComparison comparison;
 
   // Compiled at their first use. Threads that race for one compile equal ones.
   private volatile @Nullable Cost cost;
+  private volatile @Nullable Judge judge;
 
   private volatile @Nullable Summarizer summarizer;
   private volatile @Nullable PartialTest partialTest;
@@ -36,7 +38,7 @@ final @Nullable StepComparison comparison;
   CompiledRule(Rule rule) {
     this.rule = rule;
     this.evaluator = Evaluator.of(rule);
-    this.patternEvidence = PatternEvidence.of(rule, evaluator);
+    this.patternEvidence = PatternEvidence.of(rule.envelope(), evaluator);
     this.comparison = StepComparison.of(rule).orElse(null);
 this.filters = Filter.of(rule);
 this.allFilters = Stream.concat(filters.stream(), Filter.acrossSites(rule).stream()).toList();
@@ -47,6 +49,15 @@ this.allFilters = Stream.concat(filters.stream(), Filter.acrossSites(rule).strea
     if (known == null) {
       known = new Summarizer(rule);
       summarizer = known;
+    }
+    return known;
+  }
+
+  Judge judge() {
+    Judge known = judge;
+    if (known == null) {
+      known = rule.body() instanceof Rule.Judged ? Judge.of(rule) : Judge.of(evaluator);
+      judge = known;
     }
     return known;
   }

@@ -11,6 +11,7 @@ import dev.insitu.protocol.message.Projection;
 import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Filter;
+import dev.insitu.rules.Judge;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Shadow;
 import dev.insitu.rules.Unseen;
@@ -45,6 +46,7 @@ private static final double OUTLIER = 1.0 / 7;
 private final LaneSpec.Member spec;
   private final Rule rule;
   private final long triedSinceMs;
+  private final long reachMs;
   private final Evaluator evaluator;
   private final CompiledRule compiled;
   private final List<Filter> filters;
@@ -64,6 +66,7 @@ private final double[] shares;
     this.triedSinceMs = triedSinceMs;
     this.spec = spec;
     this.rule = rule;
+    this.reachMs = rule.reachMs();
     this.compiled = compiled;
     this.evaluator = compiled.evaluator;
     FilterChoice choice = FilterChoice.of(spec.filter());
@@ -137,12 +140,17 @@ spec.ranges().isEmpty() ? Stream.empty() : Stream.of(StepComparison.outliers(spe
     return spec.untilMs();
   }
 
+  /** A window's events are less than this much older than its end. See {@link Rule#reachMs}. */
   public long withinMs() {
-    return rule.withinMs();
+    return reachMs;
   }
 
   public Evaluator evaluator() {
     return evaluator;
+  }
+
+  public Judge judge() {
+    return compiled.judge();
   }
 
   public Relevance relevance() {
