@@ -1,5 +1,4 @@
 package dev.insitu.rules;
-import java.util.Optional;
 
 import static dev.insitu.rules.EventBlock.MOST_ROWS;
 import static dev.insitu.rules.EventBlock.first;
@@ -9,6 +8,7 @@ import dev.insitu.rules.filters.Filters;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**

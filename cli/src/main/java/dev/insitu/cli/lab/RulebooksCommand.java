@@ -67,8 +67,10 @@ public final class RulebooksCommand implements Callable<Integer> {
       command.commandLine().getOut().flush();
       return 0;
     }
-    if (count < 1) { throw new IllegalArgumentException("--count must be at least 1"); }
-RulebookCheck check =
+    if (count < 1) {
+      throw new IllegalArgumentException("--count must be at least 1");
+    }
+    RulebookCheck check =
         new RulebookCheck(
             options.adjust(options.usual(scenario, sites, phones, minutes * 60_000L)), count);
     if (folder != null) {
@@ -90,7 +92,10 @@ RulebookCheck check =
           i,
           result.together(),
           result.sumAlone(),
-          result.ratio(), result.central(), result.saving(), eachAlone(result));
+          result.ratio(),
+          result.central(),
+          result.saving(),
+          eachAlone(result));
     }
     long over = results.stream().filter(one -> one.ratio() > RulebookCheck.MOST_RATIO).count();
     command
@@ -105,9 +110,17 @@ RulebookCheck check =
             RulebookCheck.MOST_RATIO,
             results.stream().mapToDouble(RulebookCheck.Result::ratio).max().orElse(0),
             results.stream().mapToDouble(RulebookCheck.Result::together).average().orElse(0));
-    double[] savings = results.stream().mapToDouble(RulebookCheck.Result::saving).sorted().toArray();
-command.commandLine().getErr().printf(Locale.ROOT, "Centralizing costs %.1f times as much in the median, and %.1f times at least%n", savings[count / 2], savings[0]);
-return over == 0 && savings[0] * RulebookCheck.MOST_RATIO >= 1 ? 0 : Failures.FAILED;
+    double[] savings =
+        results.stream().mapToDouble(RulebookCheck.Result::saving).sorted().toArray();
+    command
+        .commandLine()
+        .getErr()
+        .printf(
+            Locale.ROOT,
+            "Centralizing costs %.1f times as much in the median, and %.1f times at least%n",
+            savings[count / 2],
+            savings[0]);
+    return over == 0 && savings[0] * RulebookCheck.MOST_RATIO >= 1 ? 0 : Failures.FAILED;
   }
 
   private static String eachAlone(RulebookCheck.Result result) {

@@ -1,10 +1,4 @@
 package dev.insitu.coordinator.catalog;
-import dev.insitu.rules.filters.StepComparison;
-import dev.insitu.rules.ColumnRange;
-import java.util.function.IntPredicate;
-import dev.insitu.rules.Filter;
-import dev.insitu.protocol.cluster.FeatureLevel;
-import dev.insitu.protocol.catalog.FilterChoice;
 
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.gateway.SiteRouter;
@@ -16,15 +10,18 @@ import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.SiteIds;
 import dev.insitu.protocol.bounds.Steps;
 import dev.insitu.protocol.bounds.WeightLevel;
+import dev.insitu.protocol.catalog.FilterChoice;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Request;
 import dev.insitu.protocol.message.Statement;
-import java.util.Collection;
+import dev.insitu.rules.ColumnRange;
+import dev.insitu.rules.Filter;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -33,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 
@@ -144,7 +142,9 @@ public final class FilterPlanner {
   /** Moves a rule to the filter under which the sites' traffic weighs least. */
   private void reconsider(EvaluationContext context, LaneRule rule, long nowMs) {
     int lane = context.lane().id();
-    Map<SiteId, Statement.Survey> bySite = surveys.getOrDefault(new RuleId(lane, rule.id()), Map.of()); if (2 * bySite.size() <= context.covered().size()
+    Map<SiteId, Statement.Survey> bySite =
+        surveys.getOrDefault(new RuleId(lane, rule.id()), Map.of());
+    if (2 * bySite.size() <= context.covered().size()
         || nowMs - rule.fromMs() < LEAST_LIFE_MS && isSuccessor(rule)) {
       return;
     }
@@ -155,19 +155,26 @@ public final class FilterPlanner {
     }
     double[] weights = new double[rule.candidates().size()];
     Map<String, List<ColumnRange>> sampled = new HashMap<>();
-for (Map.Entry<SiteId, Statement.Survey> site : bySite.entrySet()) {
-List<Integer> survey = site.getValue().levels();
-if (!site.getValue().ranges().isEmpty()) { sampled.put(site.getKey().name(), site.getValue().ranges()); }
+    for (Map.Entry<SiteId, Statement.Survey> site : bySite.entrySet()) {
+      List<Integer> survey = site.getValue().levels();
+      if (!site.getValue().ranges().isEmpty()) {
+        sampled.put(site.getKey().name(), site.getValue().ranges());
+      }
       for (int filter = 0; filter < survey.size(); filter++) {
-        weights[filter] += WeightLevel.weight(survey.get(filter)) / Statement.Survey.EVENTS / bySite.size();
+        weights[filter] +=
+            WeightLevel.weight(survey.get(filter)) / Statement.Survey.EVENTS / bySite.size();
       }
     }
     FilterChoice best = choose(rule, weights, alertLog.catalog().level());
-Map<String, List<ColumnRange>> ranges = rule.spec().ranges();
-if (best.inUse() != FilterChoice.of(rule.spec().filter()).inUse()) { ranges = Map.of(); }
-else if (2 * sampled.size() > bySite.size()) { ranges = RangePlanner.plan(ranges, sampled); }
-if (best.number() != rule.spec().filter() || !ranges.equals(rule.spec().ranges())) {
-      proposer.propose(new Command.Refilter(lane, rule.id(), best.number(), ranges, nowMs + NOTICE_MS));
+    Map<String, List<ColumnRange>> ranges = rule.spec().ranges();
+    if (best.inUse() != FilterChoice.of(rule.spec().filter()).inUse()) {
+      ranges = Map.of();
+    } else if (2 * sampled.size() > bySite.size()) {
+      ranges = RangePlanner.plan(ranges, sampled);
+    }
+    if (best.number() != rule.spec().filter() || !ranges.equals(rule.spec().ranges())) {
+      proposer.propose(
+          new Command.Refilter(lane, rule.id(), best.number(), ranges, nowMs + NOTICE_MS));
     }
   }
 
@@ -175,7 +182,11 @@ if (best.number() != rule.spec().filter() || !ranges.equals(rule.spec().ranges()
   static FilterChoice choose(LaneRule rule, double[] weights, FeatureLevel level) {
     List<Filter> filters = rule.candidates();
     IntPredicate countsSites = it -> filters.get(it).mostAtOneSite() < Double.POSITIVE_INFINITY;
-    IntToDoubleFunction cost = it -> rule.isCertain() && countsSites.test(it) ? Math.min(weights[it], MOVES * filters.get(it).heaviest()) : weights[it];
+    IntToDoubleFunction cost =
+        it ->
+            rule.isCertain() && countsSites.test(it)
+                ? Math.min(weights[it], MOVES * filters.get(it).heaviest())
+                : weights[it];
     FilterChoice now = FilterChoice.of(rule.spec().filter());
     int lightest =
         IntStream.range(0, weights.length)
@@ -183,9 +194,18 @@ if (best.number() != rule.spec().filter() || !ranges.equals(rule.spec().ranges()
             .min(Comparator.comparingDouble(cost::applyAsDouble))
             .orElseThrow();
     double costNow = cost.applyAsDouble(now.inUse());
-    int next = costNow > HEAVY && cost.applyAsDouble(lightest) < WORTHWHILE * costNow ? lightest : now.inUse();
-    IntPredicate isUseless = it -> level.allows(FeatureLevel.V10) && it != next && !countsSites.test(it) && weights[it] > COMMON;
-    return next != now.inUse() || IntStream.range(0, weights.length).filter(now::counts).anyMatch(isUseless)
+    int next =
+        costNow > HEAVY && cost.applyAsDouble(lightest) < WORTHWHILE * costNow
+            ? lightest
+            : now.inUse();
+    IntPredicate isUseless =
+        it ->
+            level.allows(FeatureLevel.V10)
+                && it != next
+                && !countsSites.test(it)
+                && weights[it] > COMMON;
+    return next != now.inUse()
+            || IntStream.range(0, weights.length).filter(now::counts).anyMatch(isUseless)
         ? FilterChoice.among(weights.length, next, isUseless)
         : now;
   }

@@ -1,9 +1,9 @@
 package dev.insitu.coordinator.catalog;
-import dev.insitu.rules.ColumnRange;
 
 import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.rules.ColumnRange;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -68,7 +68,12 @@ final class LaneTable {
     return nextLane++;
   }
 
-  void add(int lane, RuleVersion rule, int filter, Map<String, List<ColumnRange>> ranges, boolean preparing) {
+  void add(
+      int lane,
+      RuleVersion rule,
+      int filter,
+      Map<String, List<ColumnRange>> ranges,
+      boolean preparing) {
     LaneSpec spec = Objects.requireNonNull(lanes.get(lane));
     List<LaneSpec.Member> members = new ArrayList<>(spec.members());
     members.add(
@@ -78,7 +83,9 @@ final class LaneTable {
             rule.version(),
             filter,
             rule.fromMs(),
-            Time.MAX_TIME, preparing, ranges));
+            Time.MAX_TIME,
+            preparing,
+            ranges));
     lanes.put(lane, spec.with(List.copyOf(members)));
   }
 

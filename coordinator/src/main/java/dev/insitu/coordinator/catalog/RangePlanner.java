@@ -18,7 +18,8 @@ final class RangePlanner {
   private RangePlanner() {}
 
   /** The ranges in force, unless new ones are worth a change for a column that differs by site. */
-  static Map<String, List<ColumnRange>> plan(Map<String, List<ColumnRange>> inForce, Map<String, List<ColumnRange>> sampled) {
+  static Map<String, List<ColumnRange>> plan(
+      Map<String, List<ColumnRange>> inForce, Map<String, List<ColumnRange>> sampled) {
     Set<Integer> local =
         sampled.values().stream()
             .flatMap(List::stream)
@@ -31,7 +32,8 @@ final class RangePlanner {
     Map<String, List<ColumnRange>> next = new TreeMap<>(inForce);
     int misfits = 0;
     for (Map.Entry<String, List<ColumnRange>> site : sampled.entrySet()) {
-      List<ColumnRange> seen = site.getValue().stream().filter(it -> local.contains(it.column())).toList();
+      List<ColumnRange> seen =
+          site.getValue().stream().filter(it -> local.contains(it.column())).toList();
       List<ColumnRange> given = inForce.getOrDefault(site.getKey(), List.of());
       if (!seen.stream().allMatch(range -> given.stream().anyMatch(old -> fits(old, range)))) {
         misfits++;

@@ -1,10 +1,10 @@
 package dev.insitu.coordinator.catalog;
-import dev.insitu.protocol.catalog.FilterChoice;
-import dev.insitu.protocol.cluster.FeatureLevel;
 
+import dev.insitu.protocol.catalog.FilterChoice;
 import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.rules.Rule;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -345,7 +345,12 @@ final class RuleTable {
     LaneChoice choice = LaneChoice.of(held(), version.rule(), version.fromMs());
     int lane = choice.lane().orElseGet(() -> lanes.open(plan.get(), choice.keep()));
     parsed.put(version.rule().text(), version.rule());
-    lanes.add(lane, version, FilterChoice.first(version.rule(), level.get()).number(), Map.of(), preparing);
+    lanes.add(
+        lane,
+        version,
+        FilterChoice.first(version.rule(), level.get()).number(),
+        Map.of(),
+        preparing);
   }
 
   private void endCurrent(String name, long untilMs) {

@@ -1,5 +1,4 @@
 package dev.insitu.coordinator.evaluation;
-import dev.insitu.rules.filters.StepComparison;
 
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
@@ -12,6 +11,7 @@ import dev.insitu.rules.Event;
 import dev.insitu.rules.PagedList;
 import dev.insitu.rules.Unseen;
 import dev.insitu.rules.WorkBudget;
+import dev.insitu.rules.filters.StepComparison;
 import dev.insitu.rules.probability.EventSeries;
 import dev.insitu.rules.probability.PatternEvidence;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -231,12 +231,19 @@ public final class Windows {
   public Windows leftTo(SiteId site, long fromMs) {
     List<Ceiling> cut =
         ceilings.stream()
-            .map(it -> site.equals(it.site()) ? it : new Ceiling(it.site(), it.steps().lower(fromMs, Time.MAX_TIME, WeightLevel.NONE), it.sites()))
+            .map(
+                it ->
+                    site.equals(it.site())
+                        ? it
+                        : new Ceiling(
+                            it.site(),
+                            it.steps().lower(fromMs, Time.MAX_TIME, WeightLevel.NONE),
+                            it.sites()))
             .toList();
     return new Windows(member, known, events, cut, cap, context, work);
   }
 
-/** Whether every event of the window that ends at this instant is known. */
+  /** Whether every event of the window that ends at this instant is known. */
   boolean isComplete(long endMs) {
     return !mayHoldUnseen(endMs - withinMs + 1, endMs);
   }
@@ -330,7 +337,8 @@ public final class Windows {
       }
     }
     work.charge(UNITS_PER_EVENT * (16 + ceilings.size()));
-    return member.mayHit(union, unseen, work) && (unseen.isEmpty() || mayMatch(union, new Span(firstMs, ends.lastMs())));
+    return member.mayHit(union, unseen, work)
+        && (unseen.isEmpty() || mayMatch(union, new Span(firstMs, ends.lastMs())));
   }
 
   /** Whether the comparison of two steps may hold, given when and where events may be unseen. */

@@ -29,7 +29,9 @@ final class MovePlanner {
     SiteId newest =
         key.ownCeilings().entrySet().stream()
             .filter(site -> site.getValue().at(endMs) > WeightLevel.NONE)
-            .max(Map.Entry.comparingByValue(Comparator.comparingLong((Steps it) -> it.start(it.stepAt(endMs)))))
+            .max(
+                Map.Entry.comparingByValue(
+                    Comparator.comparingLong((Steps it) -> it.start(it.stepAt(endMs)))))
             .map(Map.Entry::getKey)
             .orElse(null);
     long withinMs = key.rule().withinMs();
@@ -40,6 +42,12 @@ final class MovePlanner {
     while (reachMs < withinMs && heard.leftTo(newest, endMs - reachMs).firstOpen(doubted) != null) {
       reachMs *= 2;
     }
-    return new PullPlan(new Span(endMs - Math.min(reachMs, withinMs), endMs), WeightLevel.NONE, true, false, false, newest);
+    return new PullPlan(
+        new Span(endMs - Math.min(reachMs, withinMs), endMs),
+        WeightLevel.NONE,
+        true,
+        false,
+        false,
+        newest);
   }
 }

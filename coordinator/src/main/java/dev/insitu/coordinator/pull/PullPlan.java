@@ -1,6 +1,6 @@
 package dev.insitu.coordinator.pull;
-import dev.insitu.coordinator.state.SiteId;
 
+import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.Span;
 import org.jspecify.annotations.Nullable;
 
@@ -13,8 +13,17 @@ import org.jspecify.annotations.Nullable;
  * @param spared a site that is left out, whatever its ceiling
  */
 public record PullPlan(
-    Span events, int level, boolean urgent, boolean asksNeeds, boolean sparesUnlimited, @Nullable SiteId spared) {
-public PullPlan(Span events, int level, boolean urgent, boolean asksNeeds, boolean sparesUnlimited) { this(events, level, urgent, asksNeeds, sparesUnlimited, null); }
+    Span events,
+    int level,
+    boolean urgent,
+    boolean asksNeeds,
+    boolean sparesUnlimited,
+    @Nullable SiteId spared) {
+  public PullPlan(
+      Span events, int level, boolean urgent, boolean asksNeeds, boolean sparesUnlimited) {
+    this(events, level, urgent, asksNeeds, sparesUnlimited, null);
+  }
+
   public PullPlan(Span events, int level, boolean urgent) {
     this(events, level, urgent, false, false);
   }

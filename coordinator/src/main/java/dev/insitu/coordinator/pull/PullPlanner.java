@@ -107,7 +107,10 @@ public final class PullPlanner {
       plan = PullPlan.both(plan, new PullPlan(events, WeightLevel.NONE, true).sparingUnlimited());
       return doubted.lastMs();
     }
-    PullPlan move = urgent && plan == null && input.answeredRounds() == 0 ? MovePlanner.plan(input.key(), heard, doubted) : null;
+    PullPlan move =
+        urgent && plan == null && input.answeredRounds() == 0
+            ? MovePlanner.plan(input.key(), heard, doubted)
+            : null;
     if (move != null) {
       plan = move;
       return doubted.lastMs();

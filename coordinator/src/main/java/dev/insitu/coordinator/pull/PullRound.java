@@ -105,7 +105,8 @@ public final class PullRound {
     boolean goesOn =
         plan.urgent()
             && plan.level() == WeightLevel.NONE
-            && !plan.sparesUnlimited() && plan.spared() == null
+            && !plan.sparesUnlimited()
+            && plan.spared() == null
             && !requests.isUnderWay(context)
             && KeySnapshot.ceilings(state, rule, plan.events(), context).keySet().stream()
                 .anyMatch(site -> context.hears(site) && !isFetching(state, site));
@@ -132,7 +133,8 @@ public final class PullRound {
         .forEach(
             (site, ceiling) -> {
               int level = ceiling.highest(events.firstMs(), events.lastMs());
-              if ((level == WeightLevel.UNLIMITED && plan.sparesUnlimited()) || site.equals(plan.spared())) {
+              if ((level == WeightLevel.UNLIMITED && plan.sparesUnlimited())
+                  || site.equals(plan.spared())) {
                 spared.add(site);
               } else if (context.hears(site) && level > plan.level()) {
                 weights.put(site, Math.min(WeightLevel.weight(level), 16 * PLENTY));

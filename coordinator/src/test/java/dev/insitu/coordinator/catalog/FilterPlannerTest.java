@@ -13,7 +13,8 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class FilterPlannerTest {
-  private static final Map<String, List<ColumnRange>> APART = Map.of("s0", range(0, 16), "s1", range(100, 116));
+  private static final Map<String, List<ColumnRange>> APART =
+      Map.of("s0", range(0, 16), "s1", range(100, 116));
 
   @Test
   void aCommonStepIsLeftOutOnlyFromLevel10() {
@@ -21,15 +22,19 @@ class FilterPlannerTest {
     double[] weights = {0.9, 0.001};
 
     assertThat(FilterPlanner.choose(rule, weights, FeatureLevel.V9).number()).isEqualTo(1);
-    assertThat(FilterPlanner.choose(rule, weights, FeatureLevel.V10)).isEqualTo(new FilterChoice(1, 0b1));
+    assertThat(FilterPlanner.choose(rule, weights, FeatureLevel.V10))
+        .isEqualTo(new FilterChoice(1, 0b1));
   }
 
   @Test
   void aCountOfSitesIsPreferredToASmallCountOfAllEvents() {
     LaneRule rule = LaneRule.alone(rule("HAVING COUNT(*) >= 6 AND COUNT(DISTINCT site) >= 3"));
 
-    assertThat(FilterPlanner.choose(rule, new double[] {1.0 / 6, 1.0 / 3}, FeatureLevel.V10).inUse()).isEqualTo(1);
-    assertThat(FilterPlanner.choose(rule, new double[] {0.003, 0.006}, FeatureLevel.V10).number()).isZero();
+    assertThat(
+            FilterPlanner.choose(rule, new double[] {1.0 / 6, 1.0 / 3}, FeatureLevel.V10).inUse())
+        .isEqualTo(1);
+    assertThat(FilterPlanner.choose(rule, new double[] {0.003, 0.006}, FeatureLevel.V10).number())
+        .isZero();
   }
 
   @Test
@@ -46,13 +51,16 @@ class FilterPlannerTest {
     Map<String, List<ColumnRange>> planned = RangePlanner.plan(Map.of(), APART);
 
     assertThat(planned).isEqualTo(Map.of("s0", range(-2, 18), "s1", range(98, 118)));
-    assertThat(RangePlanner.plan(planned, Map.of("s0", range(1, 18), "s1", range(99, 115)))).isEqualTo(planned);
-    assertThat(RangePlanner.plan(planned, Map.of("s0", range(0, 32), "s1", range(99, 115)))).containsEntry("s0", range(-4, 36));
+    assertThat(RangePlanner.plan(planned, Map.of("s0", range(1, 18), "s1", range(99, 115))))
+        .isEqualTo(planned);
+    assertThat(RangePlanner.plan(planned, Map.of("s0", range(0, 32), "s1", range(99, 115))))
+        .containsEntry("s0", range(-4, 36));
   }
 
   @Test
   void aColumnThatIsAlikeAtAllSitesGetsNoRanges() {
-    assertThat(RangePlanner.plan(Map.of(), Map.of("s0", range(0, 900), "s1", range(1, 4_000)))).isEmpty();
+    assertThat(RangePlanner.plan(Map.of(), Map.of("s0", range(0, 900), "s1", range(1, 4_000))))
+        .isEmpty();
   }
 
   private static List<ColumnRange> range(long low, long high) {
@@ -60,6 +68,11 @@ class FilterPlannerTest {
   }
 
   private static Rule rule(String body) {
-    return Script.parse("CREATE STREAM s (k TEXT, x INT); CREATE RULE r ON s PARTITION BY k WITHIN 1 MINUTE " + body + ";").rules().get(0);
+    return Script.parse(
+            "CREATE STREAM s (k TEXT, x INT); CREATE RULE r ON s PARTITION BY k WITHIN 1 MINUTE "
+                + body
+                + ";")
+        .rules()
+        .get(0);
   }
 }

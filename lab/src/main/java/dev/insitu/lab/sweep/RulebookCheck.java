@@ -1,17 +1,17 @@
 package dev.insitu.lab.sweep;
-import java.util.Iterator;
-import dev.insitu.rules.Event;
-import dev.insitu.site.store.SavedEvent;
-import dev.insitu.site.baseline.CentralCost;
 
 import dev.insitu.lab.traffic.CarrierRules;
 import dev.insitu.lab.traffic.Traffic;
 import dev.insitu.lab.traffic.TrafficSpec;
 import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.rules.Event;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Script;
+import dev.insitu.site.baseline.CentralCost;
+import dev.insitu.site.store.SavedEvent;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -20,8 +20,9 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
- * Compares what random rulebooks cost with what their rules cost one at a time, and with sending each relevant event once. The rulebooks are
- * drawn from one pool of rules, so that each rule is simulated alone only once.
+ * Compares what random rulebooks cost with what their rules cost one at a time, and with sending
+ * each relevant event once. The rulebooks are drawn from one pool of rules, so that each rule is
+ * simulated alone only once.
  */
 public final class RulebookCheck {
   /** Rules together may cost so many times the sum of their costs alone. */
@@ -32,8 +33,11 @@ public final class RulebookCheck {
 
   /** Record bytes per 1,000 events, in the last third of the traffic. */
   public record Result(List<Rule> rules, double together, List<Double> alone, double central) {
-/** How many times less than centralizing it costs. */
-public double saving() { return central / together; }
+    /** How many times less than centralizing it costs. */
+    public double saving() {
+      return central / together;
+    }
+
     public double sumAlone() {
       return alone.stream().mapToDouble(Double::doubleValue).sum();
     }
@@ -71,24 +75,29 @@ public double saving() { return central / together; }
   }
 
   public List<Result> results() {
-    return rulebooks.parallelStream() .map( rules ->
+    return rulebooks.parallelStream()
+        .map(
+            rules ->
                 new Result(
-                    rules, known(rules), rules.stream().map(rule -> known(List.of(rule))).toList(), central(rules)))
+                    rules,
+                    known(rules),
+                    rules.stream().map(rule -> known(List.of(rule))).toList(),
+                    central(rules)))
         .toList();
   }
 
   private double central(List<Rule> rules) {
-CentralCost cost = new CentralCost(rules);
-long events = 0;
-for (Iterator<Event> all = new Traffic(traffic).all(); all.hasNext(); events++) {
-Event event = all.next();
-cost.add(List.of(new SavedEvent(events, event.time(), event)));
-}
-cost.flush();
-return 1000.0 * cost.recordBytes() / events;
-}
+    CentralCost cost = new CentralCost(rules);
+    long events = 0;
+    for (Iterator<Event> all = new Traffic(traffic).all(); all.hasNext(); events++) {
+      Event event = all.next();
+      cost.add(List.of(new SavedEvent(events, event.time(), event)));
+    }
+    cost.flush();
+    return 1000.0 * cost.recordBytes() / events;
+  }
 
-private double known(List<Rule> rules) {
+  private double known(List<Rule> rules) {
     return costs.getOrDefault(rules, Double.NaN);
   }
 

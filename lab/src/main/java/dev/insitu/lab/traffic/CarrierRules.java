@@ -1,5 +1,4 @@
 package dev.insitu.lab.traffic;
-import java.util.stream.Stream;
 
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Script;
@@ -8,6 +7,7 @@ import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Random rules of the kinds that a carrier's fraud desk writes, on {@link Traffic#CALLS}. Their
@@ -31,13 +31,20 @@ public final class CarrierRules {
   }
 
   /** The same, but every other rule uses what goes beyond one total or a plain pattern. */
-public static List<Rule> ofWholeLanguage(long seed, int count) {
-SplittableRandom dice = new SplittableRandom(~seed);
-return Stream.concat(of(seed, count / 2).stream(),
- IntStream.range(count / 2, count).mapToObj(i -> Script.parseRule(ElaborateRules.text("rule_" + i, i, dice.split()), List.of(Traffic.CALLS)))).toList();
-}
+  public static List<Rule> ofWholeLanguage(long seed, int count) {
+    SplittableRandom dice = new SplittableRandom(~seed);
+    return Stream.concat(
+            of(seed, count / 2).stream(),
+            IntStream.range(count / 2, count)
+                .mapToObj(
+                    i ->
+                        Script.parseRule(
+                            ElaborateRules.text("rule_" + i, i, dice.split()),
+                            List.of(Traffic.CALLS))))
+        .toList();
+  }
 
-/** The text of a rules file with these rules. */
+  /** The text of a rules file with these rules. */
   public static String file(List<Rule> rules) {
     String columns =
         Traffic.CALLS.columns().stream()

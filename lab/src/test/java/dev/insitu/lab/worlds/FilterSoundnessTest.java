@@ -1,11 +1,10 @@
 package dev.insitu.lab.worlds;
-import dev.insitu.protocol.catalog.FilterChoice;
-import java.util.stream.Stream;
 
 import static dev.insitu.lab.worlds.Budgets.ample;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.protocol.bounds.WeightLevel;
+import dev.insitu.protocol.catalog.FilterChoice;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.clock.Time;
@@ -19,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import net.jqwik.api.Assume;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -115,7 +115,10 @@ class FilterSoundnessTest {
                 0,
                 hit.text(),
                 1,
-                new FilterChoice(trial.random().nextInt(filtersOf(hit).size()), trial.random().nextBoolean() ? 0 : trial.random().nextInt(16)).number(),
+                new FilterChoice(
+                        trial.random().nextInt(filtersOf(hit).size()),
+                        trial.random().nextBoolean() ? 0 : trial.random().nextInt(16))
+                    .number(),
                 Time.MIN_TIME,
                 Time.MAX_TIME,
                 false),
@@ -146,9 +149,10 @@ class FilterSoundnessTest {
   }
 
   private static List<Filter> filtersOf(Rule rule) {
-return Stream.concat(Filter.of(rule).stream(), Filter.acrossSites(rule).stream()).toList(); }
+    return Stream.concat(Filter.of(rule).stream(), Filter.acrossSites(rule).stream()).toList();
+  }
 
-static Map<String, Double> weightsBySite(Filter filter, List<Event> events) {
+  static Map<String, Double> weightsBySite(Filter filter, List<Event> events) {
     return events.stream()
         .collect(
             Collectors.groupingBy(

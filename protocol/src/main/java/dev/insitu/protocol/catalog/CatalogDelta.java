@@ -1,7 +1,7 @@
 package dev.insitu.protocol.catalog;
-import java.util.ArrayList;
 
 import dev.insitu.protocol.message.Message;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,12 +25,19 @@ public final class CatalogDelta {
         later,
         base,
         (member, known) ->
-            member.text().equals(known.text()) && member.ranges().equals(known.ranges()) ? member.with(OMITTED, Map.of()) : member);
+            member.text().equals(known.text()) && member.ranges().equals(known.ranges())
+                ? member.with(OMITTED, Map.of())
+                : member);
   }
 
   /** The whole catalog, unless the base lacks one of the omitted texts. */
   public static Optional<Message.Catalog> apply(Message.Catalog delta, Message.Catalog base) {
-    return Optional.of(changeShared(delta, base, (member, known) -> isOmitted(member) ? member.with(known.text(), known.ranges()) : member))
+    return Optional.of(
+            changeShared(
+                delta,
+                base,
+                (member, known) ->
+                    isOmitted(member) ? member.with(known.text(), known.ranges()) : member))
         .filter(whole -> membersOf(whole).values().stream().noneMatch(CatalogDelta::isOmitted));
   }
 
@@ -47,7 +54,8 @@ public final class CatalogDelta {
   }
 
   /** Changes each member that the base has too, given its form there. */
-  private static Message.Catalog changeShared(Message.Catalog catalog, Message.Catalog base, BinaryOperator<LaneSpec.Member> change) {
+  private static Message.Catalog changeShared(
+      Message.Catalog catalog, Message.Catalog base, BinaryOperator<LaneSpec.Member> change) {
     Map<MemberId, LaneSpec.Member> shared = membersOf(base);
     List<LaneSpec> lanes = new ArrayList<>();
     for (LaneSpec lane : catalog.lanes()) {

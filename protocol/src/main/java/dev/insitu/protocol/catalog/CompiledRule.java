@@ -1,15 +1,15 @@
 package dev.insitu.protocol.catalog;
-import dev.insitu.rules.filters.StepComparison;
-import java.util.stream.Stream;
 
 import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Filter;
 import dev.insitu.rules.Judge;
 import dev.insitu.rules.Rule;
+import dev.insitu.rules.filters.StepComparison;
 import dev.insitu.rules.probability.Cost;
 import dev.insitu.rules.probability.PartialTest;
 import dev.insitu.rules.probability.PatternEvidence;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,10 +21,10 @@ final class CompiledRule {
   final @Nullable PatternEvidence patternEvidence;
   final List<Filter> filters;
 
-/** The same, and then the one across sites if there is one. */
-final List<Filter> allFilters;
+  /** The same, and then the one across sites if there is one. */
+  final List<Filter> allFilters;
 
-final @Nullable StepComparison comparison;
+  final @Nullable StepComparison comparison;
 
   private final Rule rule;
 
@@ -40,8 +40,8 @@ final @Nullable StepComparison comparison;
     this.evaluator = Evaluator.of(rule);
     this.patternEvidence = PatternEvidence.of(rule.envelope(), evaluator);
     this.comparison = StepComparison.of(rule).orElse(null);
-this.filters = Filter.of(rule);
-this.allFilters = Stream.concat(filters.stream(), Filter.acrossSites(rule).stream()).toList();
+    this.filters = Filter.of(rule);
+    this.allFilters = Stream.concat(filters.stream(), Filter.acrossSites(rule).stream()).toList();
   }
 
   Summarizer summarizer() {

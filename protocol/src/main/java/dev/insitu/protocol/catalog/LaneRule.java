@@ -1,13 +1,10 @@
 package dev.insitu.protocol.catalog;
-import dev.insitu.protocol.message.Statement;
-import java.util.stream.Stream;
-import dev.insitu.rules.filters.StepComparison;
-import java.util.stream.IntStream;
 
 import dev.insitu.protocol.bounds.Terms;
 import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.Projection;
+import dev.insitu.protocol.message.Statement;
 import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Filter;
@@ -16,10 +13,13 @@ import dev.insitu.rules.Rule;
 import dev.insitu.rules.Shadow;
 import dev.insitu.rules.Unseen;
 import dev.insitu.rules.WorkBudget;
+import dev.insitu.rules.filters.StepComparison;
 import dev.insitu.rules.probability.PatternEvidence;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,9 +41,9 @@ public final class LaneRule {
   private static final double JUST_UNDER = 1 - 1e-6;
 
   /** What an event outside its site's ranges weighs: more than the standard claim holds. */
-private static final double OUTLIER = 1.0 / 7;
+  private static final double OUTLIER = 1.0 / 7;
 
-private final LaneSpec.Member spec;
+  private final LaneSpec.Member spec;
   private final Rule rule;
   private final long triedSinceMs;
   private final long reachMs;
@@ -51,8 +51,8 @@ private final LaneSpec.Member spec;
   private final CompiledRule compiled;
   private final List<Filter> filters;
   private final List<Filter> candidates;
-private final int inUse;
-private final double[] shares;
+  private final int inUse;
+  private final double[] shares;
   private final Projection columns;
   private final boolean certain;
   private final Relevance relevance;
@@ -70,9 +70,17 @@ private final double[] shares;
     this.compiled = compiled;
     this.evaluator = compiled.evaluator;
     FilterChoice choice = FilterChoice.of(spec.filter());
-    this.candidates = choice.inUse() < compiled.filters.size() ? compiled.filters : compiled.allFilters;
-    this.filters = Stream.concat(IntStream.range(0, candidates.size()).filter(choice::counts).mapToObj(candidates::get),
-spec.ranges().isEmpty() ? Stream.empty() : Stream.of(StepComparison.outliers(spec.ranges(), OUTLIER / SIDE_SHARE))).toList();
+    this.candidates =
+        choice.inUse() < compiled.filters.size() ? compiled.filters : compiled.allFilters;
+    this.filters =
+        Stream.concat(
+                IntStream.range(0, candidates.size())
+                    .filter(choice::counts)
+                    .mapToObj(candidates::get),
+                spec.ranges().isEmpty()
+                    ? Stream.empty()
+                    : Stream.of(StepComparison.outliers(spec.ranges(), OUTLIER / SIDE_SHARE)))
+            .toList();
     this.inUse = filters.indexOf(candidates.get(choice.inUse()));
     this.certain = Filter.isCertain(rule, evaluator);
     this.shares = new double[filters.size()];
@@ -335,22 +343,29 @@ spec.ranges().isEmpty() ? Stream.empty() : Stream.of(StepComparison.outliers(spe
   }
 
   /** Null unless its filter in use is across sites, for a pattern of two steps. */
-public @Nullable StepComparison comparison() {
-return candidates.size() > compiled.filters.size() ? compiled.comparison : null;
-}
+  public @Nullable StepComparison comparison() {
+    return candidates.size() > compiled.filters.size() ? compiled.comparison : null;
+  }
 
-/** Whether a site's survey speaks only of filters and columns that the rule has. */
-public boolean fits(Statement.Survey survey) {
-StepComparison comparison = comparison();
-return survey.levels().size() <= candidates.size() && (comparison == null ? survey.ranges().isEmpty() : comparison.compares(survey.ranges()));
-}
+  /** Whether a site's survey speaks only of filters and columns that the rule has. */
+  public boolean fits(Statement.Survey survey) {
+    StepComparison comparison = comparison();
+    return survey.levels().size() <= candidates.size()
+        && (comparison == null ? survey.ranges().isEmpty() : comparison.compares(survey.ranges()));
+  }
 
-/** What the unsent events of a site are like in a span, in which it has this ceiling. */
-public StepComparison.Box unseenAt(String site, long firstMs, long lastMs, int level) {
-return new StepComparison.Box(site, firstMs, lastMs, WeightLevel.weight(level) < OUTLIER ? spec.ranges().getOrDefault(site, List.of()) : List.of());
-}
+  /** What the unsent events of a site are like in a span, in which it has this ceiling. */
+  public StepComparison.Box unseenAt(String site, long firstMs, long lastMs, int level) {
+    return new StepComparison.Box(
+        site,
+        firstMs,
+        lastMs,
+        WeightLevel.weight(level) < OUTLIER
+            ? spec.ranges().getOrDefault(site, List.of())
+            : List.of());
+  }
 
-private static List<Unseen> scaled(List<Unseen> unseen, double share) {
+  private static List<Unseen> scaled(List<Unseen> unseen, double share) {
     List<Unseen> scaled = new ArrayList<>(unseen.size());
     unseen.forEach(it -> scaled.add(new Unseen(it.site(), it.weight() / share, it.sites())));
     return scaled;

@@ -1,10 +1,10 @@
 package dev.insitu.protocol.catalog;
-import java.util.Map;
-import dev.insitu.rules.ColumnRange;
 
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.rules.ColumnRange;
 import dev.insitu.rules.Rule;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,24 +41,42 @@ public record LaneSpec(int id, Plan plan, List<Member> members, @Nullable Keep k
    *     outside them only under a high ceiling. A delta leaves them out with the text.
    */
   public record Member(
-      int id, String text, int version, int filter, long fromMs, long untilMs, boolean preparing, Map<String, List<ColumnRange>> ranges) {
-public Member(int id, String text, int version, int filter, long fromMs, long untilMs, boolean preparing) {
-this(id, text, version, filter, fromMs, untilMs, preparing, Map.of());
-}
+      int id,
+      String text,
+      int version,
+      int filter,
+      long fromMs,
+      long untilMs,
+      boolean preparing,
+      Map<String, List<ColumnRange>> ranges) {
+    public Member(
+        int id,
+        String text,
+        int version,
+        int filter,
+        long fromMs,
+        long untilMs,
+        boolean preparing) {
+      this(id, text, version, filter, fromMs, untilMs, preparing, Map.of());
+    }
+
     public Member endingBy(long endMs) {
-      return new Member(id, text, version, filter, fromMs, Math.min(untilMs, endMs), preparing, ranges);
+      return new Member(
+          id, text, version, filter, fromMs, Math.min(untilMs, endMs), preparing, ranges);
     }
 
     /** The member once it is activated. Its span may only shrink. */
     public Member liveFrom(long liveFromMs) {
-      return new Member(id, text, version, filter, Math.max(fromMs, liveFromMs), untilMs, false, ranges);
+      return new Member(
+          id, text, version, filter, Math.max(fromMs, liveFromMs), untilMs, false, ranges);
     }
 
     public Member withVersion(int other) {
       return new Member(id, text, other, filter, fromMs, untilMs, preparing, ranges);
     }
 
-    Member with(String otherText, Map<String, List<ColumnRange>> otherRanges) { return new Member(id, otherText, version, filter, fromMs, untilMs, preparing, otherRanges);
+    Member with(String otherText, Map<String, List<ColumnRange>> otherRanges) {
+      return new Member(id, otherText, version, filter, fromMs, untilMs, preparing, otherRanges);
     }
   }
 

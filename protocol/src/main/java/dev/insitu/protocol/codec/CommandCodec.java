@@ -492,10 +492,12 @@ public final class CommandCodec {
             new Command.RuleProgress(
                 name(), in.readVarInt(), in.readVarInt(), in.readSignedLong(), in.readDouble());
         case DELETE_RULE -> new Command.DeleteRule(name(), time(), time(), time());
-        case REFILTER ->
-            {
-int lane = in.readVarInt(); int rule = in.readVarInt(); RangeCodec.Filtering by = RangeCodec.readFiltering(in);
-yield new Command.Refilter(lane, rule, by.filter(), by.ranges(), time()); }
+        case REFILTER -> {
+          int lane = in.readVarInt();
+          int rule = in.readVarInt();
+          RangeCodec.Filtering by = RangeCodec.readFiltering(in);
+          yield new Command.Refilter(lane, rule, by.filter(), by.ranges(), time());
+        }
         case POSTED -> new Command.Posted(in.readVarLong(), in.readList(in::readVarLong));
         case TRIM -> new Command.Trim(in.readVarLong());
         case SETTLED -> settled();

@@ -32,8 +32,8 @@ public final class Plain {
   private static final int SURVEY = 7;
   private static final int RESEND = 8;
 
-/** Since level 10. */
-private static final int SURVEY_WITH_RANGES = 20;
+  /** Since level 10. */
+  private static final int SURVEY_WITH_RANGES = 20;
 
   /** Added to a kind, it says that the key is that of the statement before. */
   private static final int SAME_KEY = 64;
@@ -108,8 +108,12 @@ private static final int SURVEY_WITH_RANGES = 20;
       out.writeSignedLong(allowance.keptFromMs());
     } else {
       Statement.Survey survey = (Statement.Survey) statement;
-writeHead(out, survey.ranges().isEmpty() ? SURVEY : SURVEY_WITH_RANGES, statement, before); out.writeVarLong(survey.rule()); out.writeList(survey.levels(), out::writeByte);
-if (!survey.ranges().isEmpty()) { RangeCodec.write(out, survey.ranges()); }
+      writeHead(out, survey.ranges().isEmpty() ? SURVEY : SURVEY_WITH_RANGES, statement, before);
+      out.writeVarLong(survey.rule());
+      out.writeList(survey.levels(), out::writeByte);
+      if (!survey.ranges().isEmpty()) {
+        RangeCodec.write(out, survey.ranges());
+      }
     }
   }
 
@@ -132,7 +136,10 @@ if (!survey.ranges().isEmpty()) { RangeCodec.write(out, survey.ranges()); }
     int head = in.readByte();
     int kind = head & ~SAME_KEY;
     int lane = in.readVarInt();
-    String key = kind == ALLOWANCE || kind == SURVEY || kind == SURVEY_WITH_RANGES ? "" : readKey(in, head != kind, before);
+    String key =
+        kind == ALLOWANCE || kind == SURVEY || kind == SURVEY_WITH_RANGES
+            ? ""
+            : readKey(in, head != kind, before);
     return switch (kind) {
       case PUSH ->
           new Statement.Push(
@@ -186,7 +193,12 @@ if (!survey.ranges().isEmpty()) { RangeCodec.write(out, survey.ranges()); }
               readSteps(in),
               new RuleWatermark(in.readSignedLong(), in.readVarInt(), in.readVarInt()),
               in.readSignedLong());
-      case SURVEY, SURVEY_WITH_RANGES -> new Statement.Survey(lane, in.readVarInt(), in.readList(() -> readLevel(in)), kind == SURVEY ? List.of() : RangeCodec.read(in));
+      case SURVEY, SURVEY_WITH_RANGES ->
+          new Statement.Survey(
+              lane,
+              in.readVarInt(),
+              in.readList(() -> readLevel(in)),
+              kind == SURVEY ? List.of() : RangeCodec.read(in));
       default -> throw new WireException("unknown kind of statement");
     };
   }
@@ -365,7 +377,18 @@ if (!survey.ranges().isEmpty()) { RangeCodec.write(out, survey.ranges()); }
   }
 
   private static LaneSpec.Member readMember(ByteReader in) {
-    int id = in.readVarInt(); String text = in.readString(); int version = in.readVarInt(); RangeCodec.Filtering by = RangeCodec.readFiltering(in);
-return new LaneSpec.Member(id, text, version, by.filter(), in.readSignedLong(), in.readSignedLong(), in.readBoolean(), by.ranges());
+    int id = in.readVarInt();
+    String text = in.readString();
+    int version = in.readVarInt();
+    RangeCodec.Filtering by = RangeCodec.readFiltering(in);
+    return new LaneSpec.Member(
+        id,
+        text,
+        version,
+        by.filter(),
+        in.readSignedLong(),
+        in.readSignedLong(),
+        in.readBoolean(),
+        by.ranges());
   }
 }

@@ -60,6 +60,7 @@ public final class RangeCodec {
   }
 
   static List<ColumnRange> read(ByteReader in) {
-    return in.readList(() -> new ColumnRange(in.readVarInt(), in.readSignedLong(), in.readSignedLong()));
+    return in.readList(
+        () -> new ColumnRange(in.readVarInt(), in.readSignedLong(), in.readSignedLong()));
   }
 }

@@ -1,5 +1,4 @@
 package dev.insitu.protocol.message;
-import dev.insitu.rules.ColumnRange;
 
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.catalog.Relevance;
@@ -7,6 +6,7 @@ import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.cluster.SiteList;
 import dev.insitu.protocol.proto.CommandBody;
+import dev.insitu.rules.ColumnRange;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.KeyedHash;
 import dev.insitu.rules.Schema;
@@ -324,8 +324,13 @@ public sealed interface Command {
   }
 
   /** Ends a member of a lane, and starts another with the same rule and this filter. */
-  record Refilter(int lane, int rule, int filter, Map<String, List<ColumnRange>> ranges, long fromMs) implements Command {
-public Refilter(int lane, int rule, int filter, long fromMs) { this(lane, rule, filter, Map.of(), fromMs); } }
+  record Refilter(
+      int lane, int rule, int filter, Map<String, List<ColumnRange>> ranges, long fromMs)
+      implements Command {
+    public Refilter(int lane, int rule, int filter, long fromMs) {
+      this(lane, rule, filter, Map.of(), fromMs);
+    }
+  }
 
   /** Windows that end from this instant on wait for a site, until it is settled again. */
   record Owed(String site, long fromMs) implements Command {}

@@ -1,9 +1,9 @@
 package dev.insitu.protocol.message;
-import dev.insitu.rules.ColumnRange;
 
 import dev.insitu.protocol.bounds.Steps;
 import dev.insitu.protocol.bounds.Terms;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.rules.ColumnRange;
 import dev.insitu.rules.KeyedHash;
 import dev.insitu.rules.Value;
 import java.util.List;
@@ -173,11 +173,17 @@ public sealed interface Statement {
     }
   }
 
-  /** As levels, the weight that a hundred events lately had under each of the rule's filters.
+  /**
+   * As levels, the weight that a hundred events lately had under each of the rule's filters.
    *
    * @param ranges of the numbers that the rule's steps compare. There are none before level 10.
-   */ record Survey(int lane, int rule, List<Integer> levels, List<ColumnRange> ranges) implements Statement { public static final int EVENTS = 100;
+   */
+  record Survey(int lane, int rule, List<Integer> levels, List<ColumnRange> ranges)
+      implements Statement {
+    public static final int EVENTS = 100;
 
-public Survey(int lane, int rule, List<Integer> levels) { this(lane, rule, levels, List.of()); }
+    public Survey(int lane, int rule, List<Integer> levels) {
+      this(lane, rule, levels, List.of());
+    }
   }
 }

@@ -13,10 +13,17 @@ import org.junit.jupiter.api.Test;
 
 class RangeCodecTest {
   private static final Map<String, List<ColumnRange>> RANGES =
-      Map.of("s1", List.of(new ColumnRange(2, Long.MIN_VALUE, Long.MAX_VALUE)), "s0", List.of(new ColumnRange(0, -5, 7), new ColumnRange(2, 9, 9)));
-  private static final LaneSpec LANE = new LaneSpec(1, Plan.ADAPTIVE, List.of(new LaneSpec.Member(3, "text", 1, 4098, 5, 6, false, RANGES)));
+      Map.of(
+          "s1",
+          List.of(new ColumnRange(2, Long.MIN_VALUE, Long.MAX_VALUE)),
+          "s0",
+          List.of(new ColumnRange(0, -5, 7), new ColumnRange(2, 9, 9)));
+  private static final LaneSpec LANE =
+      new LaneSpec(
+          1, Plan.ADAPTIVE, List.of(new LaneSpec.Member(3, "text", 1, 4098, 5, 6, false, RANGES)));
   private static final Message.Catalog CATALOG =
-      new Message.Catalog(1, 0, 0, 0, List.of(), List.of(LANE), 0, "", Message.Catalog.NONE.extras());
+      new Message.Catalog(
+          1, 0, 0, 0, List.of(), List.of(LANE), 0, "", Message.Catalog.NONE.extras());
 
   @Test
   void aStoredCatalogKeepsItsRanges() {

@@ -1,5 +1,4 @@
 package dev.insitu.rules.filters;
-import java.util.Optional;
 
 import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Filter;
@@ -7,6 +6,7 @@ import dev.insitu.rules.Rule;
 import dev.insitu.rules.probability.ImpliedRules;
 import dev.insitu.rules.probability.Measure;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /** Derives a rule's filters. */

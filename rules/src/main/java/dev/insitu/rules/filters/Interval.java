@@ -25,7 +25,8 @@ record Interval(double low, double high) {
     double b = operation.applyAsDouble(low, other.high);
     double c = operation.applyAsDouble(high, other.low);
     double d = operation.applyAsDouble(high, other.high);
-    return around(Math.min(Math.min(a, b), Math.min(c, d)), Math.max(Math.max(a, b), Math.max(c, d)));
+    return around(
+        Math.min(Math.min(a, b), Math.min(c, d)), Math.max(Math.max(a, b), Math.max(c, d)));
   }
 
   Interval dividedBy(Interval other) {
@@ -38,7 +39,9 @@ record Interval(double low, double high) {
 
   /** A negative number has none. The language's root is itself rounded. */
   Interval squareRoot() {
-    return around(Math.sqrt(Math.max(0, low)) * (1 - 1e-9) - 1e-9, Math.sqrt(Math.max(0, high)) * (1 + 1e-9) + 1e-9);
+    return around(
+        Math.sqrt(Math.max(0, low)) * (1 - 1e-9) - 1e-9,
+        Math.sqrt(Math.max(0, high)) * (1 + 1e-9) + 1e-9);
   }
 
   Interval atLeast(double least) {

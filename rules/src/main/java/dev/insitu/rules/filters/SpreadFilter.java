@@ -1,5 +1,4 @@
 package dev.insitu.rules.filters;
-import dev.insitu.rules.probability.Cost;
 
 import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Event;
@@ -8,7 +7,7 @@ import dev.insitu.rules.Filter;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Unseen;
 import dev.insitu.rules.WorkBudget;
-import dev.insitu.rules.probability.ImpliedRules;
+import dev.insitu.rules.probability.Cost;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,5 +1,4 @@
 package dev.insitu.rules.filters;
-import java.util.Arrays;
 
 import dev.insitu.rules.ColumnRange;
 import dev.insitu.rules.Event;
@@ -13,6 +12,7 @@ import dev.insitu.rules.Schema;
 import dev.insitu.rules.Value;
 import dev.insitu.rules.WorkBudget;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +26,10 @@ import java.util.Optional;
 public final class StepComparison {
   private static final int UNITS_PER_LEAF = 30;
   private static final Operand ELAPSED =
-      Expressions.call(ScalarFunction.SUBTRACT, new Predicate.ColumnRef(Predicate.TIME), new Predicate.EarlierRef(Predicate.TIME));
+      Expressions.call(
+          ScalarFunction.SUBTRACT,
+          new Predicate.ColumnRef(Predicate.TIME),
+          new Predicate.EarlierRef(Predicate.TIME));
 
   /** Any events of one site in a span. A column without a range may have any value. */
   public record Box(String site, long firstMs, long lastMs, List<ColumnRange> ranges) {
@@ -52,14 +55,16 @@ public final class StepComparison {
     BitSet read = new BitSet();
     Expressions.forEachOperand(test, operand -> read.or(Expressions.columns(operand)));
     List<Schema.Type> numeric = List.of(Schema.Type.INT, Schema.Type.DECIMAL);
-    this.columns = read.stream().filter(it -> numeric.contains(stream.columns().get(it).type())).toArray();
+    this.columns =
+        read.stream().filter(it -> numeric.contains(stream.columns().get(it).type())).toArray();
     this.units = UNITS_PER_LEAF * Expressions.operands(test).flatMap(Expressions::leaves).count();
   }
 
   /** Empty unless the rule is a certain pattern of two steps that must be at different sites. */
   public static Optional<StepComparison> of(Rule rule) {
     return rule.body() instanceof Rule.Sequence sequence && sequence.steps().size() == 2
-        ? Filter.acrossSites(rule).map(unused -> new StepComparison(rule.stream(), sequence.links().get(0).test()))
+        ? Filter.acrossSites(rule)
+            .map(unused -> new StepComparison(rule.stream(), sequence.links().get(0).test()))
         : Optional.empty();
   }
 
@@ -69,11 +74,14 @@ public final class StepComparison {
   }
 
   /** Whether each range is of another of the numeric columns that are compared. */
-public boolean compares(List<ColumnRange> ranges) {
-return ranges.size() == Arrays.stream(columns).filter(column -> ranges.stream().anyMatch(it -> it.column() == column)).count();
-}
+  public boolean compares(List<ColumnRange> ranges) {
+    return ranges.size()
+        == Arrays.stream(columns)
+            .filter(column -> ranges.stream().anyMatch(it -> it.column() == column))
+            .count();
+  }
 
-/** The least ranges that hold these events, in the numeric columns that are compared. */
+  /** The least ranges that hold these events, in the numeric columns that are compared. */
   public List<ColumnRange> rangesOf(List<Event> events) {
     List<ColumnRange> ranges = new ArrayList<>(columns.length);
     for (int column : columns) {
@@ -101,7 +109,10 @@ return ranges.size() == Arrays.stream(columns).filter(column -> ranges.stream().
     }
     for (int i = 0; i < known.size() && !unseen.isEmpty(); i++) {
       Event event = known.get(i);
-      if (mayMatch(unseen, new Box(event.site(), event.time(), event.time(), rangesOf(List.of(event))), work)) {
+      if (mayMatch(
+          unseen,
+          new Box(event.site(), event.time(), event.time(), rangesOf(List.of(event))),
+          work)) {
         return true;
       }
     }
@@ -114,16 +125,24 @@ return ranges.size() == Arrays.stream(columns).filter(column -> ranges.stream().
   }
 
   private boolean mayFollow(Box earlier, Box later) {
-    return earlier.firstMs < later.lastMs && !earlier.site.equals(later.site) && mayBe(true, test, earlier, later);
+    return earlier.firstMs < later.lastMs
+        && !earlier.site.equals(later.site)
+        && mayBe(true, test, earlier, later);
   }
 
   private static boolean mayBe(boolean wanted, Predicate test, Box earlier, Box later) {
     if (test instanceof Predicate.Not not) {
       return mayBe(!wanted, not.operand(), earlier, later);
     } else if (test instanceof Predicate.And and) {
-      return joined(wanted, mayBe(wanted, and.left(), earlier, later), mayBe(wanted, and.right(), earlier, later));
+      return joined(
+          wanted,
+          mayBe(wanted, and.left(), earlier, later),
+          mayBe(wanted, and.right(), earlier, later));
     } else if (test instanceof Predicate.Or or) {
-      return joined(!wanted, mayBe(wanted, or.left(), earlier, later), mayBe(wanted, or.right(), earlier, later));
+      return joined(
+          !wanted,
+          mayBe(wanted, or.left(), earlier, later),
+          mayBe(wanted, or.right(), earlier, later));
     } else if (test instanceof Predicate.Compare compare) {
       Interval left = bound(compare.left(), earlier, later);
       Interval right = bound(compare.right(), earlier, later);
@@ -153,7 +172,8 @@ return ranges.size() == Arrays.stream(columns).filter(column -> ranges.stream().
       return bound(literal.value());
     } else if (operand instanceof Predicate.Call call) {
       Interval first = bound(call.arguments().get(0), earlier, later);
-      Interval last = call.arguments().size() == 1 ? first : bound(call.arguments().get(1), earlier, later);
+      Interval last =
+          call.arguments().size() == 1 ? first : bound(call.arguments().get(1), earlier, later);
       Interval result =
           switch (call.function()) {
             case ADD -> first.combine(last, Double::sum);
@@ -175,6 +195,8 @@ return ranges.size() == Arrays.stream(columns).filter(column -> ranges.stream().
       double below = fraction.denominator().doubleValue();
       return Interval.around(above, above).dividedBy(Interval.around(below, below));
     }
-    return value instanceof Value.Int whole ? Interval.around((double) whole.number(), (double) whole.number()) : Interval.ALL;
+    return value instanceof Value.Int whole
+        ? Interval.around((double) whole.number(), (double) whole.number())
+        : Interval.ALL;
   }
 }

@@ -1,6 +1,4 @@
 package dev.insitu.rules.probability;
-import java.util.BitSet;
-import java.util.Optional;
 
 import dev.insitu.rules.Exact;
 import dev.insitu.rules.Expressions;
@@ -17,9 +15,11 @@ import dev.insitu.rules.ScalarFunction;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Value;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Finds simple conditions that hold in every world in which a {@link Rule.Compound} or a {@link
@@ -64,13 +64,16 @@ public final class ImpliedRules {
     BitSet paired = new BitSet();
     List<String> names = new ArrayList<>();
     for (Rule.Link link : sequence.links()) {
-      if (differing(link).contains(Count.SITE) && !paired.get(link.earlier()) && !paired.get(link.step())) {
+      if (differing(link).contains(Count.SITE)
+          && !paired.get(link.earlier())
+          && !paired.get(link.step())) {
         paired.set(link.earlier());
         paired.set(link.step());
         names.add(steps.get(link.earlier()).name() + " and " + steps.get(link.step()).name());
       }
     }
-    List<Predicate> tests = paired.stream().mapToObj(it -> steps.get(it).predicate()).distinct().toList();
+    List<Predicate> tests =
+        paired.stream().mapToObj(it -> steps.get(it).predicate()).distinct().toList();
     Demand all = new Demand(Aggregate.COUNT, 0, paired.cardinality());
     String text = "steps %s at different sites".formatted(String.join(", and ", names));
     return tests.stream()
@@ -174,13 +177,17 @@ public final class ImpliedRules {
   private static List<ColumnRef> differing(Rule.Link link) {
     List<ColumnRef> columns = new ArrayList<>();
     for (Predicate test : link.test().conjuncts().toList()) {
-if (test instanceof Predicate.Compare compare
+      if (test instanceof Predicate.Compare compare
           && List.of(Operator.NOT_EQUAL, Operator.LESS, Operator.GREATER)
               .contains(compare.operator())) {
         List<Operand> sides = List.of(compare.left(), compare.right());
         for (Operand side : sides) {
           if (side instanceof ColumnRef own && sides.contains(new EarlierRef(own.column()))) {
-            columns.add(own);}}}}
-return columns;
+            columns.add(own);
+          }
+        }
+      }
+    }
+    return columns;
   }
 }

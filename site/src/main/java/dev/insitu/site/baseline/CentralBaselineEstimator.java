@@ -71,9 +71,11 @@ public final class CentralBaselineEstimator {
   }
 
   /** The part of the last frame that is its events. */
-int lastRecordBytes() { return encoder.lastRecordBytes(); }
+  int lastRecordBytes() {
+    return encoder.lastRecordBytes();
+  }
 
-/** Null if the event is relevant to no rule. */
+  /** Null if the event is relevant to no rule. */
   private @Nullable BitSet columnsNeeded(Event event) {
     BitSet needed = null;
     BitSet lacking = new BitSet();

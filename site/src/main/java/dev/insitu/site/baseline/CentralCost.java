@@ -16,7 +16,7 @@ public final class CentralCost {
   private final Map<String, CentralBaselineEstimator> links = new HashMap<>();
   private final Map<String, Long> beats = new HashMap<>();
   private long bytes;
-private long recordBytes;
+  private long recordBytes;
 
   public CentralCost(List<Rule> rules) {
     this.rules = rules;
@@ -40,14 +40,25 @@ private long recordBytes;
   /** Returns the bytes so far, with those of the beats that are still open. */
   public synchronized long flush() {
     links.forEach(
-        (site, link) -> { if (!link.isEmpty()) { close(link, beats.getOrDefault(site, 0L)); } });
+        (site, link) -> {
+          if (!link.isEmpty()) {
+            close(link, beats.getOrDefault(site, 0L));
+          }
+        });
     return bytes;
   }
 
-  public synchronized long bytes() { return bytes; }
+  public synchronized long bytes() {
+    return bytes;
+  }
 
-/** The same without what each frame takes beside its events. */
-public synchronized long recordBytes() { return recordBytes; }
+  /** The same without what each frame takes beside its events. */
+  public synchronized long recordBytes() {
+    return recordBytes;
+  }
 
-private void close(CentralBaselineEstimator link, long beat) { bytes += link.close(beat).length; recordBytes += link.lastRecordBytes(); }
+  private void close(CentralBaselineEstimator link, long beat) {
+    bytes += link.close(beat).length;
+    recordBytes += link.lastRecordBytes();
+  }
 }

@@ -29,7 +29,7 @@ public final class FilterStrategy {
   public record Unclaimed(double keys, double novel) {}
 
   // Typical sizes in bytes. Only their ratios matter. An event is also copied into the alert log.
-private static final double EVENT = 16;
+  private static final double EVENT = 16;
   private static final double CLAIM = 4;
   private static final double REQUEST = 5;
   private static final double REPLY = 5;
@@ -136,7 +136,10 @@ private static final double EVENT = 16;
     recentSaid = recentSaid * fade + said;
     recentLightClaims *= fade;
 
-    credit = Math.min(credit + events * EVENT - said - owed - requests * REQUEST, Math.max(recentIfPushed, LEAST_SAVINGS));
+    credit =
+        Math.min(
+            credit + events * EVENT - said - owed - requests * REQUEST,
+            Math.max(recentIfPushed, LEAST_SAVINGS));
 
     if (mode == Mode.PUSHING && nowMs - changedMs > Math.max(pushingForMs, horizons * HORIZON_MS)) {
       change(Mode.CLAIMING, nowMs);

@@ -34,8 +34,8 @@ public final class KeyFilter {
 
   private static final int MANY_RULES = 16;
 
-/** Two such claims side by side call for no pull. */
-private static final double MOST_FOR_A_HABIT = 0.45;
+  /** Two such claims side by side call for no pull. */
+  private static final double MOST_FOR_A_HABIT = 0.45;
 
   private final LaneCache cache;
   private final Lane lane;
@@ -370,8 +370,15 @@ private static final double MOST_FOR_A_HABIT = 0.45;
     }
     if (terms.of(rule.id()).claimed().at(timeMs) < level) {
       // To be at a site again is no more of a violation than it was the first time.
-boolean isViolation = !(rule.rule().isCertain() && rule.rule().countsSites());
-say(new Statement.Claim(lane.id(), history.key, rule.id(), fromMs, level, isViolation ? timeMs : Statement.Raise.NO_VIOLATION));
+      boolean isViolation = !(rule.rule().isCertain() && rule.rule().countsSites());
+      say(
+          new Statement.Claim(
+              lane.id(),
+              history.key,
+              rule.id(),
+              fromMs,
+              level,
+              isViolation ? timeMs : Statement.Raise.NO_VIOLATION));
     }
     addClaimant(rule, window.weight());
   }
@@ -383,7 +390,8 @@ say(new Statement.Claim(lane.id(), history.key, rule.id(), fromMs, level, isViol
   private boolean isHabit(LaneRule rule, UnsentEvents unsent, int index) {
     return rule.isCertain()
         && (unsent.repeatsSentValue(index)
-            || history.sentCount() > 0 && history.newestSentMs <= unsent.timeMs(index) - rule.withinMs());
+            || history.sentCount() > 0
+                && history.newestSentMs <= unsent.timeMs(index) - rule.withinMs());
   }
 
   /** Where one event is late, others are: reach back as far again, rather than claim for each. */

@@ -1,5 +1,4 @@
 package dev.insitu.site.filter;
-import dev.insitu.rules.filters.StepComparison;
 
 import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.catalog.Lane;
@@ -7,6 +6,7 @@ import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.message.Statement;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Filter;
+import dev.insitu.rules.filters.StepComparison;
 import dev.insitu.site.WorkSlice;
 import dev.insitu.site.log.SiteState;
 import java.util.ArrayList;
@@ -17,7 +17,7 @@ import java.util.Optional;
 final class Surveyor {
   private static final int SAMPLE = 1024;
   private static final int LEAST_FOR_RANGES = 32;
-private static final long FIRST_MS = 30_000;
+  private static final long FIRST_MS = 30_000;
   private static final long LONGEST_MS = 1_800_000;
 
   private long periodMs = FIRST_MS;
@@ -36,13 +36,15 @@ private static final long FIRST_MS = 30_000;
     dueMs = state.closedMs() + periodMs;
 
     StepComparison comparison = rule.comparison();
-List<Event> sample = new ArrayList<>();
+    List<Event> sample = new ArrayList<>();
     if (rule.candidates().size() > 1) {
       state
           .store()
           .scan(
               lane.stream(),
-              Math.max(comparison == null ? surveyedSeq : state.store().firstSeq(), state.closedSeq() - SAMPLE),
+              Math.max(
+                  comparison == null ? surveyedSeq : state.store().firstSeq(),
+                  state.closedSeq() - SAMPLE),
               state.closedSeq(),
               saved -> sample.add(saved.event()));
     }
@@ -59,7 +61,14 @@ List<Event> sample = new ArrayList<>();
           Math.min(
               WeightLevel.atLeast(Statement.Survey.EVENTS * weight), WeightLevel.UNLIMITED - 1));
     }
-    return Optional.of(new Statement.Survey(lane.id(), rule.id(), levels, comparison == null || relevant.size() < LEAST_FOR_RANGES ? List.of() : comparison.rangesOf(relevant)));
+    return Optional.of(
+        new Statement.Survey(
+            lane.id(),
+            rule.id(),
+            levels,
+            comparison == null || relevant.size() < LEAST_FOR_RANGES
+                ? List.of()
+                : comparison.rangesOf(relevant)));
   }
 
   /** How many of the events can be weighed without holding up the site's thread. */

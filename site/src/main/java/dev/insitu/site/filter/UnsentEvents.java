@@ -1,15 +1,13 @@
 package dev.insitu.site.filter;
-import dev.insitu.rules.Filter;
 
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.rules.Event;
+import dev.insitu.rules.Filter;
 import dev.insitu.site.lane.RuleState;
 import dev.insitu.site.store.SavedEvent;
 import it.unimi.dsi.fastutil.ints.IntHeapPriorityQueue;
 import it.unimi.dsi.fastutil.ints.IntPriorityQueue;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.objects.Object2IntMap;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2LongMap;
@@ -17,7 +15,6 @@ import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongPredicate;
@@ -43,8 +40,9 @@ public final class UnsentEvents {
 
   private final int[][] groups;
 
-/** By filter, the most that all events of this site can weigh. */
-private final double[] most;
+  /** By filter, the most that all events of this site can weigh. */
+  private final double[] most;
+
   private final BitSet removed = new BitSet(0);
 
   /** Takes the events from an instant on, out of a list in time order. */
@@ -62,7 +60,7 @@ private final double[] most;
     }
     weights = new double[rule.filters().size()][events.size()];
     groups = new int[weights.length][];
-most = new double[weights.length];
+    most = new double[weights.length];
     for (int filter = 0; filter < weights.length; filter++) {
       weigh(filter);
     }
@@ -71,7 +69,7 @@ most = new double[weights.length];
   private void weigh(int filter) {
     Object2IntMap<Object> numbers = new Object2IntOpenHashMap<>(0);
     groupNumbers.add(numbers);
-most[filter] = rule.filters().get(filter).mostAtOneSite() * rule.share(filter);
+    most[filter] = rule.filters().get(filter).mostAtOneSite() * rule.share(filter);
     groups[filter] = new int[events.size()];
     for (int i = 0; i < events.size(); i++) {
       Event event = events.get(i).event();
@@ -126,14 +124,17 @@ most[filter] = rule.filters().get(filter).mostAtOneSite() * rule.share(filter);
 
   /** How many relevant events the rule knew already in the window that ends at this instant. */
   int sentBefore(long endMs) {
-    return indexOf(sent, endMs + 1) - indexOf(sent, endMs - rule.withinMs() + 1); }
+    return indexOf(sent, endMs + 1) - indexOf(sent, endMs - rule.withinMs() + 1);
+  }
 
-/** Whether a distinct count takes an event for the same as one of the last few that were sent. */
-boolean repeatsSentValue(int index) {
-Filter inUse = rule.filters().get(rule.filterInUse());
-Object value = inUse.group(get(index).event());
-return value != null && sent.subList(Math.max(0, sent.size() - MANY_EVENTS), sent.size()).stream().anyMatch(saved -> value.equals(inUse.group(saved.event())));
-}
+  /** Whether a distinct count takes an event for the same as one of the last few that were sent. */
+  boolean repeatsSentValue(int index) {
+    Filter inUse = rule.filters().get(rule.filterInUse());
+    Object value = inUse.group(get(index).event());
+    return value != null
+        && sent.subList(Math.max(0, sent.size() - MANY_EVENTS), sent.size()).stream()
+            .anyMatch(saved -> value.equals(inUse.group(saved.event())));
+  }
 
   /** The most that a window weighs that ends in this span, or -1 if no event ends one. */
   public double peak(long firstMs, long lastMs) {

@@ -34,14 +34,15 @@ class FilterStrategyTest {
   }
 
   @Test
-void aQuietSiteWhoseKeysAreAllNewKeepsFiltering() {
-FilterStrategy quiet = new FilterStrategy(FilterStrategy.Mode.CLAIMING, 0);
-for (long atMs = 0; atMs < 3_600_000; atMs += 5_000) {
-quiet.record(1, 0, 0, 1, 0, atMs);
-assertThat(quiet.mode()).isEqualTo(FilterStrategy.Mode.CLAIMING);
-}}
+  void aQuietSiteWhoseKeysAreAllNewKeepsFiltering() {
+    FilterStrategy quiet = new FilterStrategy(FilterStrategy.Mode.CLAIMING, 0);
+    for (long atMs = 0; atMs < 3_600_000; atMs += 5_000) {
+      quiet.record(1, 0, 0, 1, 0, atMs);
+      assertThat(quiet.mode()).isEqualTo(FilterStrategy.Mode.CLAIMING);
+    }
+  }
 
-private void passUntilTallyOf(int pulls) {
+  private void passUntilTallyOf(int pulls) {
     for (int beat = 0; beat < TALLY_BEATS; beat++) {
       nowMs += 500;
       for (int claim = 0; claim < 20; claim++) {

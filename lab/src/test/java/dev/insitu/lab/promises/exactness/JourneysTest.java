@@ -66,7 +66,9 @@ class JourneysTest {
       stage.pass(45_000);
     }
 
-    assertThat(said).hasAtLeastOneElementOfType(Statement.Claim.class).noneMatch(Statement.Push.class::isInstance);
+    assertThat(said)
+        .hasAtLeastOneElementOfType(Statement.Claim.class)
+        .noneMatch(Statement.Push.class::isInstance);
     assertThat(stage.alerts()).isEmpty();
   }
 
@@ -87,7 +89,11 @@ class JourneysTest {
     for (int step = 0; step < 1_200; step++) {
       int phone = dice.nextInt(60);
       int site = dice.nextInt(20) == 0 ? 2 : (phone + dice.nextInt(4) / 3) % 2;
-      call(phone, site, dice.nextInt(30) == 0 ? dice.nextInt(-90, 90) : dice.nextInt(20), dice.nextInt(6) == 0 ? dice.nextInt(400_000) : 0);
+      call(
+          phone,
+          site,
+          dice.nextInt(30) == 0 ? dice.nextInt(-90, 90) : dice.nextInt(20),
+          dice.nextInt(6) == 0 ? dice.nextInt(400_000) : 0);
       stage.pass(dice.nextInt(1_000));
       switch (step % 300) {
         case 80 -> stage.restartCoordinators();
@@ -111,7 +117,11 @@ class JourneysTest {
     for (Call first : calls) {
       for (Call second : calls.stream().filter(call -> call.isTooFastAfter(first)).toList()) {
         calls.stream()
-            .filter(end -> end.phone == first.phone && end.timeMs >= second.timeMs && end.timeMs < first.timeMs + WITHIN_MS)
+            .filter(
+                end ->
+                    end.phone == first.phone
+                        && end.timeMs >= second.timeMs
+                        && end.timeMs < first.timeMs + WITHIN_MS)
             .forEach(end -> hits.add("+" + end.phone + " at " + end.timeMs));
       }
     }
@@ -122,7 +132,10 @@ class JourneysTest {
     var member = stage.world.sites.get("s" + site).get(0);
     Call call = new Call(phone, site, member.nowMs() - lateMs, WEST_KM[site] + kmIntoSite);
     calls.add(call);
-    Event event = new Event(call.timeMs, "s" + site, List.of(new Value.Text("+" + phone), new Value.Int(call.km)));
-    member.save(BatchCodec.encode(new Batch(stage.world.script.streams().get(0), null, 0, List.of(event))));
+    Event event =
+        new Event(
+            call.timeMs, "s" + site, List.of(new Value.Text("+" + phone), new Value.Int(call.km)));
+    member.save(
+        BatchCodec.encode(new Batch(stage.world.script.streams().get(0), null, 0, List.of(event))));
   }
 }

@@ -1,18 +1,21 @@
 package dev.insitu.protocol.codec.coding;
-import dev.insitu.protocol.cluster.FeatureLevel;
 
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.codec.Numeral;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Codes keys, names and other texts: as one seen lately, as a number, by the numbers in it, or letter by letter. */
+/**
+ * Codes keys, names and other texts: as one seen lately, as a number, by the numbers in it, or
+ * letter by letter.
+ */
 public final class TextModel {
   private static final Numeral BLANK = new Numeral(0, 0);
 
   private final Coder coder;
-private final int contexts;
-private final boolean hasTemplates;
-private final FlagModel isRecent;
+  private final int contexts;
+  private final boolean hasTemplates;
+  private final FlagModel isRecent;
   private final FlagModel isNumeral;
   private final NumberModel ranks;
   private final NumeralModel numerals;

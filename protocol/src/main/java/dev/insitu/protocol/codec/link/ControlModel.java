@@ -1,13 +1,11 @@
 package dev.insitu.protocol.codec.link;
-import dev.insitu.protocol.codec.RangeCodec;
-import java.util.Map;
-import dev.insitu.rules.ColumnRange;
 
 import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.SlotSet;
 import dev.insitu.protocol.codec.Plain;
+import dev.insitu.protocol.codec.RangeCodec;
 import dev.insitu.protocol.codec.coding.Coder;
 import dev.insitu.protocol.codec.coding.FlagModel;
 import dev.insitu.protocol.codec.coding.NumberModel;
@@ -25,8 +23,10 @@ import dev.insitu.protocol.message.Message.Pong;
 import dev.insitu.protocol.message.Message.ProbeAck;
 import dev.insitu.protocol.message.Message.Scan;
 import dev.insitu.protocol.message.Message.Subscribe;
+import dev.insitu.rules.ColumnRange;
 import dev.insitu.rules.Schema;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Codes the messages that keep a cluster going. Each number is coded against its last value. */
@@ -82,7 +82,7 @@ final class ControlModel {
   private final Lazy<ProtoModel> protos;
 
   private final Coder coder;
-private final boolean hasLongLanes;
+  private final boolean hasLongLanes;
   private final @Nullable FlagModel repeatsSlots;
   private List<SlotSet> lastSlots = List.of();
 
@@ -90,7 +90,7 @@ private final boolean hasLongLanes;
     this.repeatsSlots =
         coder.format() >= FeatureLevel.V9.linkFormat() ? new FlagModel(coder, 1) : null;
     this.coder = coder;
-this.hasLongLanes = coder.format() >= FeatureLevel.V9.linkFormat();
+    this.hasLongLanes = coder.format() >= FeatureLevel.V9.linkFormat();
     this.numbers = new NumberModel(coder, last.length);
     this.hasCredits = coder.format() >= FeatureLevel.V9.linkFormat();
     this.counts = new NumberModel(coder, 1);
@@ -213,13 +213,17 @@ this.hasLongLanes = coder.format() >= FeatureLevel.V9.linkFormat();
         (int) number(Field.FILTER, given.filter()),
         bound(given.fromMs()),
         bound(given.untilMs()),
-        number(Field.PREPARING, given.preparing() ? 1 : 0) != 0, ranges(given.ranges())); }
+        number(Field.PREPARING, given.preparing() ? 1 : 0) != 0,
+        ranges(given.ranges()));
+  }
 
-private Map<String, List<ColumnRange>> ranges(Map<String, List<ColumnRange>> given) {
-if (coder.format() < FeatureLevel.V10.linkFormat()) { return Map.of(); }
-byte[] bytes = RangeCodec.encode(given);
-return RangeCodec.decode(coder.bytes(counts.code(0, bytes.length), bytes));
-}
+  private Map<String, List<ColumnRange>> ranges(Map<String, List<ColumnRange>> given) {
+    if (coder.format() < FeatureLevel.V10.linkFormat()) {
+      return Map.of();
+    }
+    byte[] bytes = RangeCodec.encode(given);
+    return RangeCodec.decode(coder.bytes(counts.code(0, bytes.length), bytes));
+  }
 
   private long bound(long givenMs) {
     return bounds.get().code(0, 0, givenMs);

@@ -1,11 +1,10 @@
 package dev.insitu.protocol.codec.link;
-import dev.insitu.protocol.cluster.FeatureLevel;
-import dev.insitu.rules.ColumnRange;
 
 import dev.insitu.protocol.bounds.Steps;
 import dev.insitu.protocol.bounds.Terms;
 import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.codec.coding.Coder;
 import dev.insitu.protocol.codec.coding.FlagModel;
 import dev.insitu.protocol.codec.coding.NumberModel;
@@ -21,6 +20,7 @@ import dev.insitu.protocol.message.Statement.Push;
 import dev.insitu.protocol.message.Statement.Release;
 import dev.insitu.protocol.message.Statement.Restate;
 import dev.insitu.protocol.message.Statement.Survey;
+import dev.insitu.rules.ColumnRange;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +39,7 @@ final class StatementModel extends BatchModel<Statement> {
       List.of(new Allowance(0, 0, Steps.NONE), new Survey(0, 0, List.of()));
   private static final Statement.RuleLevel BLANK_EXCEPTION = new Statement.RuleLevel(0, 0);
   private static final ColumnRange BLANK_RANGE = new ColumnRange(0, 0, 0);
-private static final Terms.OfRule BLANK_TERMS = new Terms.OfRule(0, Steps.NONE, Steps.NONE);
+  private static final Terms.OfRule BLANK_TERMS = new Terms.OfRule(0, Steps.NONE, Steps.NONE);
 
   /** The fields that have odds of their own. */
   private enum Field {
@@ -85,8 +85,8 @@ private static final Terms.OfRule BLANK_TERMS = new Terms.OfRule(0, Steps.NONE, 
   private final NumberModel watermarks;
   private final FlagModel isViolation;
   private final NumberModel violations;
-private final boolean hasRanges;
-private final NumberModel ranges;
+  private final boolean hasRanges;
+  private final NumberModel ranges;
   private int lastRule;
   private long closedBeat;
 
@@ -108,8 +108,8 @@ private final NumberModel ranges;
     this.watermarks = new NumberModel(coder, 3);
     this.isViolation = new FlagModel(coder, FIELDS);
     this.violations = new NumberModel(coder, FIELDS);
-this.hasRanges = coder.format() >= FeatureLevel.V10.linkFormat();
-this.ranges = new NumberModel(coder, 2);
+    this.hasRanges = coder.format() >= FeatureLevel.V10.linkFormat();
+    this.ranges = new NumberModel(coder, 2);
     this.rules = new NumberModel(coder, 2 * FIELDS * LANE_CONTEXTS);
   }
 
@@ -208,13 +208,14 @@ this.ranges = new NumberModel(coder, 2);
         rule(Field.SURVEY, lane, survey.rule()),
         sizes.list(
             Field.SURVEY.ordinal(), survey.levels(), 0, one -> level(Field.SURVEY, lane, one)),
-hasRanges ? ranges.list(0, survey.ranges(), BLANK_RANGE, this::range) : List.of()); }
+        hasRanges ? ranges.list(0, survey.ranges(), BLANK_RANGE, this::range) : List.of());
+  }
 
-private ColumnRange range(ColumnRange given) {
-int column = (int) ranges.code(0, given.column());
-long low = ranges.code(1, given.low());
-return new ColumnRange(column, low, ranges.near(1, low, given.high()));
-}
+  private ColumnRange range(ColumnRange given) {
+    int column = (int) ranges.code(0, given.column());
+    long low = ranges.code(1, given.low());
+    return new ColumnRange(column, low, ranges.near(1, low, given.high()));
+  }
 
   private long violation(Field field, long nearMs, Statement.Raise given) {
     return isViolation.code(field.ordinal(), given.violationMs() != Statement.Raise.NO_VIOLATION)

@@ -16,7 +16,12 @@ class TemplateModelTest {
   @Test
   void aKeyOfTwoNumbersCostsLittleMoreThanTheyDo() {
     // They have 5 bytes of entropy.
-    Supplier<String> pairs = () -> "[\"+%d\",\"+%d\"]".formatted(385_900_000_000L + dice.nextInt(1 << 20), 385_100_000_000L + dice.nextInt(1 << 20));
+    Supplier<String> pairs =
+        () ->
+            "[\"+%d\",\"+%d\"]"
+                .formatted(
+                    385_900_000_000L + dice.nextInt(1 << 20),
+                    385_100_000_000L + dice.nextInt(1 << 20));
 
     assertThat(bytesEach(FeatureLevel.V10, pairs)).isLessThan(5.8);
     assertThat(bytesEach(FeatureLevel.V9, pairs)).isGreaterThan(10);
@@ -24,9 +29,17 @@ class TemplateModelTest {
 
   @Test
   void anyMixOfDigitsAndLettersComesBackAsItWas() {
-    List<String> pieces = List.of("\0", "a", "+", "0", "007", "4711", "9".repeat(18), "٣٣٣", "x".repeat(60));
+    List<String> pieces =
+        List.of("\0", "a", "+", "0", "007", "4711", "9".repeat(18), "٣٣٣", "x".repeat(60));
 
-    assertThat(bytesEach(FeatureLevel.V10, () -> dice.ints(dice.nextInt(9), 0, pieces.size()).mapToObj(pieces::get).collect(Collectors.joining()))).isPositive();
+    assertThat(
+            bytesEach(
+                FeatureLevel.V10,
+                () ->
+                    dice.ints(dice.nextInt(9), 0, pieces.size())
+                        .mapToObj(pieces::get)
+                        .collect(Collectors.joining())))
+        .isPositive();
   }
 
   private static double bytesEach(FeatureLevel level, Supplier<String> texts) {
