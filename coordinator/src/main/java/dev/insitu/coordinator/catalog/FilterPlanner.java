@@ -42,7 +42,7 @@ public final class FilterPlanner {
   private static final double WORTHWHILE = 1.0 / 4;
 
   /** While the mean event weighs less than this, so few are pushed that there is little to gain. */
-  private static final double HEAVY = 1.0 / 500;
+  private static final double HEAVY = 1.0 / 4_000;
 
   /** A filter under which the mean event weighs more than this rules out little by the way. */
   private static final double COMMON = 1.0 / 32;

@@ -227,13 +227,12 @@ public final class Windows {
         work);
   }
 
-  /** The same, as if only this site held unseen events from an instant on. */
-  public Windows leftTo(SiteId site, long fromMs) {
+  /** The same, as if no site but this one held unseen events from an instant on. */ public Windows leftTo(@Nullable SiteId site, long fromMs) {
     List<Ceiling> cut =
         ceilings.stream()
             .map(
                 it ->
-                    site.equals(it.site())
+                    site != null && site.equals(it.site())
                         ? it
                         : new Ceiling(
                             it.site(),

@@ -108,8 +108,7 @@ public final class PullPlanner {
       return doubted.lastMs();
     }
     PullPlan move =
-        urgent && plan == null && input.answeredRounds() == 0
-            ? MovePlanner.plan(input.key(), heard, doubted)
+        urgent && plan == null ? MovePlanner.plan(input, heard, doubted)
             : null;
     if (move != null) {
       plan = move;
