@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
@@ -14,6 +15,7 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
+import org.rocksdb.Snapshot;
 import org.rocksdb.SstFileReader;
 
 /** What a node's RocksDB stores have in common. */
@@ -36,8 +38,20 @@ public final class RocksDbFiles {
       byte[] until,
       BiPredicate<byte[], byte[]> visitor)
       throws RocksDBException {
+    return scan(db, null, table, from, until, visitor);
+  }
+
+  /** The same as of a snapshot, or without one of now. */
+  public static boolean scan(
+      RocksDB db,
+      @Nullable Snapshot snapshot,
+      ColumnFamilyHandle table,
+      byte[] from,
+      byte[] until,
+      BiPredicate<byte[], byte[]> visitor)
+      throws RocksDBException {
     try (Slice bound = new Slice(until);
-        ReadOptions bounded = new ReadOptions().setIterateUpperBound(bound);
+        ReadOptions bounded = new ReadOptions().setSnapshot(snapshot).setIterateUpperBound(bound);
         RocksIterator rows = db.newIterator(table, bounded)) {
       rows.seek(from);
       while (rows.isValid() && visitor.test(rows.key(), rows.value())) {
