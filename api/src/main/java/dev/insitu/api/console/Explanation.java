@@ -1,6 +1,4 @@
 package dev.insitu.api.console;
-import dev.insitu.protocol.cluster.FeatureLevel;
-import dev.insitu.protocol.catalog.FilterChoice;
 
 import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.catalog.Lane;
@@ -9,6 +7,7 @@ import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.catalog.Selection;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Roster;
 import dev.insitu.rules.Filter;
 import dev.insitu.rules.Rule;
@@ -51,14 +50,20 @@ public record Explanation(
 
   /** Explains one of the rules that share a lane, in a cluster with these sites. */
   public static Explanation of(Rule rule, List<Rule> laneRules, Plan plan, Roster roster) {
-    Lane lane = new Lane(LaneSpec.of(0, plan, laneRules, FeatureLevel.NEWEST), rule.stream().sources());
+    Lane lane =
+        new Lane(LaneSpec.of(0, plan, laneRules, FeatureLevel.NEWEST), rule.stream().sources());
     LaneRule member = lane.members().get(laneRules.indexOf(rule));
     double scale = member.share(member.filterInUse());
     Explanation numbers =
         new Explanation(
             rule.name(),
             rule.sites().isEmpty() ? roster.shares() : rule.sites().size(),
-            Stream.concat(Stream.of(member.filters().get(member.filterInUse())), member.candidates().stream()).distinct().map(Filter::describe).toList(),
+            Stream.concat(
+                    Stream.of(member.filters().get(member.filterInUse())),
+                    member.candidates().stream())
+                .distinct()
+                .map(Filter::describe)
+                .toList(),
             laneRules.stream().map(Rule::name).filter(name -> !name.equals(rule.name())).toList(),
             columnsSent(member),
             member.heaviest() / scale,

@@ -227,7 +227,8 @@ public final class Windows {
         work);
   }
 
-  /** The same, as if no site but this one held unseen events from an instant on. */ public Windows leftTo(@Nullable SiteId site, long fromMs) {
+  /** The same, as if no site but this one held unseen events from an instant on. */
+  public Windows leftTo(@Nullable SiteId site, long fromMs) {
     List<Ceiling> cut =
         ceilings.stream()
             .map(

@@ -1,6 +1,6 @@
 package dev.insitu.coordinator.pull;
-import dev.insitu.coordinator.evaluation.KeyEvaluation;
 
+import dev.insitu.coordinator.evaluation.KeyEvaluation;
 import dev.insitu.coordinator.evaluation.KeySnapshot;
 import dev.insitu.coordinator.evaluation.Windows;
 import dev.insitu.coordinator.state.SiteId;
@@ -24,29 +24,37 @@ final class MovePlanner {
   /** Null if no such pull would rule these ends out, even if it brought no event. */
   static @Nullable PullPlan plan(KeyEvaluation.Input input, Windows heard, Span doubted) {
     KeySnapshot key = input.key();
-    if (key.rule().comparison() == null || key.context().lane().plan() != Plan.ADAPTIVE || input.answeredRounds() > 1) {
+    if (key.rule().comparison() == null
+        || key.context().lane().plan() != Plan.ADAPTIVE
+        || input.answeredRounds() > 1) {
       return null;
     }
     long endMs = doubted.firstMs();
     long withinMs = key.rule().withinMs();
     SiteId newest = input.answeredRounds() == 0 ? newestAt(key, endMs) : null;
-    SiteId spared = heard.leftTo(newest, endMs - withinMs).firstOpen(doubted) == null ? newest : null;
+    SiteId spared =
+        heard.leftTo(newest, endMs - withinMs).firstOpen(doubted) == null ? newest : null;
     long reachMs = Time.GRAIN_MS;
-    for (; heard.leftTo(spared, endMs - reachMs).firstOpen(doubted) != null; reachMs = Math.min(2 * reachMs, withinMs)) {
+    for (;
+        heard.leftTo(spared, endMs - reachMs).firstOpen(doubted) != null;
+        reachMs = Math.min(2 * reachMs, withinMs)) {
       if (reachMs >= withinMs) {
         return null;
       }
     }
     // What has happened since must come too, or its site would only claim it again.
     long lastMs = Math.max(endMs, Math.min(doubted.lastMs(), key.context().nowMs()));
-    return new PullPlan(new Span(endMs - reachMs, lastMs), WeightLevel.NONE, true, false, false, spared);
+    return new PullPlan(
+        new Span(endMs - reachMs, lastMs), WeightLevel.NONE, true, false, false, spared);
   }
 
   private static @Nullable SiteId newestAt(KeySnapshot key, long timeMs) {
     return key.ownCeilings().entrySet().stream()
-            .filter(site -> site.getValue().at(timeMs) > WeightLevel.NONE)
-            .max(Map.Entry.comparingByValue(Comparator.comparingLong((Steps it) -> it.start(it.stepAt(timeMs)))))
-            .map(Map.Entry::getKey)
-            .orElse(null);
+        .filter(site -> site.getValue().at(timeMs) > WeightLevel.NONE)
+        .max(
+            Map.Entry.comparingByValue(
+                Comparator.comparingLong((Steps it) -> it.start(it.stepAt(timeMs)))))
+        .map(Map.Entry::getKey)
+        .orElse(null);
   }
 }

@@ -107,9 +107,7 @@ public final class PullPlanner {
       plan = PullPlan.both(plan, new PullPlan(events, WeightLevel.NONE, true).sparingUnlimited());
       return doubted.lastMs();
     }
-    PullPlan move =
-        urgent && plan == null ? MovePlanner.plan(input, heard, doubted)
-            : null;
+    PullPlan move = urgent && plan == null ? MovePlanner.plan(input, heard, doubted) : null;
     if (move != null) {
       plan = move;
       return doubted.lastMs();

@@ -36,10 +36,19 @@ public record FilterChoice(int inUse, int leftOut) {
 
   /** What a version starts with, before anything is known of the traffic. */
   public static FilterChoice first(Rule rule, FeatureLevel level) {
-    if (!level.allows(FeatureLevel.V10) || !(rule.body() instanceof Rule.Sequence)) { return new FilterChoice(0, 0); } List<Filter> usual = Filter.of(rule);
-IntPredicate countsAllEvents = filter -> usual.get(filter).lightest() > 0;
-int inUse = Filter.acrossSites(rule).isPresent() ? usual.size() : IntStream.range(0, usual.size()).filter(countsAllEvents.negate()).findFirst().orElse(-1);
-return inUse < 0 ? new FilterChoice(0, 0) : among(usual.size(), inUse, countsAllEvents);
+    if (!level.allows(FeatureLevel.V10) || !(rule.body() instanceof Rule.Sequence)) {
+      return new FilterChoice(0, 0);
+    }
+    List<Filter> usual = Filter.of(rule);
+    IntPredicate countsAllEvents = filter -> usual.get(filter).lightest() > 0;
+    int inUse =
+        Filter.acrossSites(rule).isPresent()
+            ? usual.size()
+            : IntStream.range(0, usual.size())
+                .filter(countsAllEvents.negate())
+                .findFirst()
+                .orElse(-1);
+    return inUse < 0 ? new FilterChoice(0, 0) : among(usual.size(), inUse, countsAllEvents);
   }
 
   /** As a {@link LaneSpec.Member#filter}. */

@@ -1,7 +1,7 @@
 package dev.insitu.protocol.catalog;
-import dev.insitu.protocol.cluster.FeatureLevel;
 
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.rules.ColumnRange;
 import dev.insitu.rules.Rule;
 import java.util.List;
@@ -95,15 +95,26 @@ public record LaneSpec(int id, Plan plan, List<Member> members, @Nullable Keep k
   }
 
   /** A lane in which these rules have always run. */
-  public static LaneSpec of(int id, Plan plan, List<Rule> rules) { return of(id, plan, rules, FeatureLevel.OLDEST); }
+  public static LaneSpec of(int id, Plan plan, List<Rule> rules) {
+    return of(id, plan, rules, FeatureLevel.OLDEST);
+  }
 
-/** The same with the filters that they start with at a level. */
-public static LaneSpec of(int id, Plan plan, List<Rule> rules, FeatureLevel level) { return new LaneSpec(
+  /** The same with the filters that they start with at a level. */
+  public static LaneSpec of(int id, Plan plan, List<Rule> rules, FeatureLevel level) {
+    return new LaneSpec(
         id,
         plan,
         IntStream.range(0, rules.size())
             .mapToObj(
-                i -> new Member(i, rules.get(i).text(), 1, FilterChoice.first(rules.get(i), level).number(), Time.MIN_TIME, Time.MAX_TIME, false))
+                i ->
+                    new Member(
+                        i,
+                        rules.get(i).text(),
+                        1,
+                        FilterChoice.first(rules.get(i), level).number(),
+                        Time.MIN_TIME,
+                        Time.MAX_TIME,
+                        false))
             .toList());
   }
 

@@ -1,5 +1,4 @@
 package dev.insitu.rules.filters;
-import dev.insitu.rules.probability.Threshold;
 
 import static java.util.stream.Collectors.joining;
 
@@ -11,6 +10,7 @@ import dev.insitu.rules.Rule;
 import dev.insitu.rules.Unseen;
 import dev.insitu.rules.WorkBudget;
 import dev.insitu.rules.probability.ImpliedRules;
+import dev.insitu.rules.probability.Threshold;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -28,10 +28,10 @@ final class ImpliedFilter implements Filter {
   private final @Nullable Filter only;
 
   private final double lightest;
-private final Threshold threshold;
+  private final Threshold threshold;
 
-/** Whether a site's weight limits the chance that any of its events is a step of the pattern. */
-private final boolean limitsSteps;
+  /** Whether a site's weight limits the chance that any of its events is a step of the pattern. */
+  private final boolean limitsSteps;
 
   ImpliedFilter(Rule rule, Evaluator evaluator, List<Rule.Bound> bounds) {
     this.evaluator = evaluator;
@@ -45,10 +45,14 @@ private final boolean limitsSteps;
     // Where relevant events can weigh nothing, even the least room is worth having.
     lightest =
         only != null && ImpliedRules.countsAllEvents(rule.body(), bounds.get(0))
-            ? only.lightest() : 0;
-this.threshold = Threshold.of(rule);
-limitsSteps = rule.body() instanceof Rule.Sequence && ImpliedRules.countsAllEvents(rule.body(), bounds.get(0))
- && (bounds.get(0).demand().aggregate() == Rule.Aggregate.COUNT || mostAtOneSite() < Double.POSITIVE_INFINITY);
+            ? only.lightest()
+            : 0;
+    this.threshold = Threshold.of(rule);
+    limitsSteps =
+        rule.body() instanceof Rule.Sequence
+            && ImpliedRules.countsAllEvents(rule.body(), bounds.get(0))
+            && (bounds.get(0).demand().aggregate() == Rule.Aggregate.COUNT
+                || mostAtOneSite() < Double.POSITIVE_INFINITY);
   }
 
   @Override
@@ -107,13 +111,19 @@ limitsSteps = rule.body() instanceof Rule.Sequence && ImpliedRules.countsAllEven
   public boolean mayHit(List<Event> known, List<Unseen> unseen, WorkBudget work) {
     return unseen.isEmpty()
         ? evaluator.isHit(known, work)
-        : filters.stream().anyMatch(filter -> filter.mayHit(known, unseen, work)) && (!limitsSteps || mayComplete(known, unseen, work)); }
+        : filters.stream().anyMatch(filter -> filter.mayHit(known, unseen, work))
+            && (!limitsSteps || mayComplete(known, unseen, work));
+  }
 
-/** The bounds know nothing of order and comparisons. But a match is known, or has an unseen step. */
-private boolean mayComplete(List<Event> known, List<Unseen> unseen, WorkBudget work) {
-double anyUnseen = budget() * unseen.stream().mapToDouble(some -> some.sites() * some.weight()).sum();
-return anyUnseen >= threshold.lenient() || anyUnseen + (1 - anyUnseen) * evaluator.probability(known, work) >= threshold.lenient();
-}
+  /**
+   * The bounds know nothing of order and comparisons. But a match is known, or has an unseen step.
+   */
+  private boolean mayComplete(List<Event> known, List<Unseen> unseen, WorkBudget work) {
+    double anyUnseen =
+        budget() * unseen.stream().mapToDouble(some -> some.sites() * some.weight()).sum();
+    return anyUnseen >= threshold.lenient()
+        || anyUnseen + (1 - anyUnseen) * evaluator.probability(known, work) >= threshold.lenient();
+  }
 
   @Override
   public double headroom(List<Event> known, double unseenWeight, WorkBudget work) {
