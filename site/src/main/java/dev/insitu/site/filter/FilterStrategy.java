@@ -28,13 +28,16 @@ public final class FilterStrategy {
    */
   public record Unclaimed(double keys, double novel) {}
 
-  // Typical sizes in bytes. Only their ratios matter. An event is also copied into the alert log.
-  private static final double EVENT = 16;
+  // Typical sizes in bytes. Only their ratios matter.
+  private static final double EVENT = 7;
   private static final double CLAIM = 4;
   private static final double REQUEST = 5;
   private static final double REPLY = 5;
 
-  /** The frames of one urgent exchange, with their TLS and TCP/IP headers. */
+  /** The alert log's copies of a pushed event. */
+private static final double LOGGED = 9;
+
+/** The frames of one urgent exchange, with their TLS and TCP/IP headers. */
   private static final double EXCHANGE = 210;
 
   /** A standing claim is paid for again in each snapshot, and in the memory of a coordinator. */
@@ -44,10 +47,10 @@ public final class FilterStrategy {
   public static final long HORIZON_MS = 600_000;
 
   /** Filtering is given up once it has overspent this share of what pushing costs in a horizon. */
-  private static final double OVERDRAFT = 0.02;
+  private static final double OVERDRAFT = 0.04;
 
   /** A quiet site may overspend by up to as much again, for one window of one key. */
-  private static final double LEEWAY = 24 * EVENT;
+  private static final double LEEWAY = 48 * EVENT;
 
   /** However quiet a site is, it keeps this much of what it has saved, to pay for one fraud. */
   private static final double LEAST_SAVINGS = 128 * EVENT;
@@ -92,6 +95,9 @@ public final class FilterStrategy {
   private double recentSaid;
   private double recentLightClaims;
 
+/** What was said, with the requests for it and its copies in the alert log. */
+private double recentSpent;
+
   public FilterStrategy(Mode mode, long nowMs) {
     this(mode, 1, nowMs);
   }
@@ -134,12 +140,10 @@ public final class FilterStrategy {
     updatedMs = nowMs;
     recentIfPushed = recentIfPushed * fade + events * EVENT;
     recentSaid = recentSaid * fade + said;
-    recentLightClaims *= fade;
+    recentSpent = recentSpent * fade + said + pushes * LOGGED + requests * REQUEST;
+recentLightClaims *= fade;
 
-    credit =
-        Math.min(
-            credit + events * EVENT - said - owed - requests * REQUEST,
-            Math.max(recentIfPushed, LEAST_SAVINGS));
+    credit = Math.min(credit + events * EVENT - said - owed - requests * REQUEST, Math.max(recentIfPushed, LEAST_SAVINGS));
 
     if (mode == Mode.PUSHING && nowMs - changedMs > Math.max(pushingForMs, horizons * HORIZON_MS)) {
       change(Mode.CLAIMING, nowMs);
@@ -183,9 +187,10 @@ public final class FilterStrategy {
         && recentLightClaims > recentSaid / 2
         && (allowancePaid || nowMs - triedAllowanceMs > HORIZON_MS)) {
       mistaken = allowancePaid ? 2 * mistaken - credit : mistaken;
-      tryAllowance(nowMs);
-    } else {
-      boolean relapse = nowMs - changedMs < pushingForMs;
+      tryAllowance(nowMs); } else if (2 * recentSpent < recentIfPushed / EVENT * (EVENT + LOGGED)) {
+// The claims were not pulled after all. Even one for each event costs far less than pushing.
+credit = 0;
+} else { boolean relapse = nowMs - changedMs < pushingForMs;
       pushingForMs = relapse ? Math.min(2 * pushingForMs, LONGEST_PUSHING_MS) : SHORTEST_PUSHING_MS;
       change(Mode.PUSHING, nowMs);
     }
