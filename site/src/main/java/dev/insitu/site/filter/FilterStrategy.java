@@ -35,9 +35,9 @@ public final class FilterStrategy {
   private static final double REPLY = 5;
 
   /** The alert log's copies of a pushed event. */
-private static final double LOGGED = 9;
+  private static final double LOGGED = 9;
 
-/** The frames of one urgent exchange, with their TLS and TCP/IP headers. */
+  /** The frames of one urgent exchange, with their TLS and TCP/IP headers. */
   private static final double EXCHANGE = 210;
 
   /** A standing claim is paid for again in each snapshot, and in the memory of a coordinator. */
@@ -95,8 +95,8 @@ private static final double LOGGED = 9;
   private double recentSaid;
   private double recentLightClaims;
 
-/** What was said, with the requests for it and its copies in the alert log. */
-private double recentSpent;
+  /** What was said, with the requests for it and its copies in the alert log. */
+  private double recentSpent;
 
   public FilterStrategy(Mode mode, long nowMs) {
     this(mode, 1, nowMs);
@@ -141,9 +141,12 @@ private double recentSpent;
     recentIfPushed = recentIfPushed * fade + events * EVENT;
     recentSaid = recentSaid * fade + said;
     recentSpent = recentSpent * fade + said + pushes * LOGGED + requests * REQUEST;
-recentLightClaims *= fade;
+    recentLightClaims *= fade;
 
-    credit = Math.min(credit + events * EVENT - said - owed - requests * REQUEST, Math.max(recentIfPushed, LEAST_SAVINGS));
+    credit =
+        Math.min(
+            credit + events * EVENT - said - owed - requests * REQUEST,
+            Math.max(recentIfPushed, LEAST_SAVINGS));
 
     if (mode == Mode.PUSHING && nowMs - changedMs > Math.max(pushingForMs, horizons * HORIZON_MS)) {
       change(Mode.CLAIMING, nowMs);
@@ -187,10 +190,12 @@ recentLightClaims *= fade;
         && recentLightClaims > recentSaid / 2
         && (allowancePaid || nowMs - triedAllowanceMs > HORIZON_MS)) {
       mistaken = allowancePaid ? 2 * mistaken - credit : mistaken;
-      tryAllowance(nowMs); } else if (2 * recentSpent < recentIfPushed / EVENT * (EVENT + LOGGED)) {
-// The claims were not pulled after all. Even one for each event costs far less than pushing.
-credit = 0;
-} else { boolean relapse = nowMs - changedMs < pushingForMs;
+      tryAllowance(nowMs);
+    } else if (2 * recentSpent < recentIfPushed / EVENT * (EVENT + LOGGED)) {
+      // The claims were not pulled after all. Even one for each event costs far less than pushing.
+      credit = 0;
+    } else {
+      boolean relapse = nowMs - changedMs < pushingForMs;
       pushingForMs = relapse ? Math.min(2 * pushingForMs, LONGEST_PUSHING_MS) : SHORTEST_PUSHING_MS;
       change(Mode.PUSHING, nowMs);
     }

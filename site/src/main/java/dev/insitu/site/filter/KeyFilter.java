@@ -34,10 +34,12 @@ public final class KeyFilter {
 
   private static final int MANY_RULES = 16;
 
-  /** Certain events that weigh less say no more than their sum, and more of them are likely to come. */
-private static final double SMALL_PART = 0.13;
+  /**
+   * Certain events that weigh less say no more than their sum, and more of them are likely to come.
+   */
+  private static final double SMALL_PART = 0.13;
 
-/** Two such claims side by side call for no pull. */
+  /** Two such claims side by side call for no pull. */
   private static final double MOST_FOR_A_HABIT = 0.45;
 
   private final LaneCache cache;
@@ -353,7 +355,9 @@ private static final double SMALL_PART = 0.13;
             : WeightLevel.NONE;
     if (window.weight() > WeightLevel.weight(Math.max(level, ceiling))
         && (unsent.weight(window.heaviest()) < window.weight() / 4
-            || rule.rule().countsSites() || rule.rule().isCertain() && unsent.weight(window.heaviest()) < SMALL_PART || unsent.sentBefore(timeMs) >= MANY_PUSHES && !rule.rule().isNearHit(terms))) {
+            || rule.rule().countsSites()
+            || rule.rule().isCertain() && unsent.weight(window.heaviest()) < SMALL_PART
+            || unsent.sentBefore(timeMs) >= MANY_PUSHES && !rule.rule().isNearHit(terms))) {
       level = rule.roomFor(window.weight());
     } else if (isHabit(rule.rule(), unsent, index) && window.weight() < MOST_FOR_A_HABIT) {
       level = Math.max(level, rule.levelFor(window.weight()));
