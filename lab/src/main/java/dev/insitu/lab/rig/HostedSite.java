@@ -1,4 +1,5 @@
 package dev.insitu.lab.rig;
+import dev.insitu.protocol.proto.TokenSync;
 
 import dev.insitu.host.clock.MachineClocks;
 import dev.insitu.host.config.NodeConfig;
@@ -150,7 +151,11 @@ final class HostedSite implements Network {
     } else if (message instanceof Message.Envelope envelope
         && envelope.body().hasBacktestQuestion()) {
       backtests.receive(from, envelope.body().getBacktestQuestion());
-    } else if (!clock.receive(from, message, machine.monotonicMs())) {
+    } else if (message instanceof Message.Envelope envelope && envelope.body().hasTokenSync()) {
+// Coordinators offer their tokens every second until a member says that it has the same.
+TokenSync.Builder same = envelope.body().getTokenSync().toBuilder().clearFacts().setAnswer(true);
+links.send(from, new Message.Envelope(envelope.body().toBuilder().setTokenSync(same).build()));
+} else if (!clock.receive(from, message, machine.monotonicMs())) {
       site.receive(from, message);
     }
   }
