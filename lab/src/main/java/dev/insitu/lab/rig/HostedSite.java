@@ -1,5 +1,4 @@
 package dev.insitu.lab.rig;
-import dev.insitu.protocol.proto.TokenSync;
 
 import dev.insitu.host.clock.MachineClocks;
 import dev.insitu.host.config.NodeConfig;
@@ -8,6 +7,7 @@ import dev.insitu.protocol.clock.ClusterClock;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Network;
 import dev.insitu.protocol.message.Statement;
+import dev.insitu.protocol.proto.TokenSync;
 import dev.insitu.rules.Event;
 import dev.insitu.server.alertlog.WitnessFile;
 import dev.insitu.server.site.BacktestWorker;
@@ -152,10 +152,12 @@ final class HostedSite implements Network {
         && envelope.body().hasBacktestQuestion()) {
       backtests.receive(from, envelope.body().getBacktestQuestion());
     } else if (message instanceof Message.Envelope envelope && envelope.body().hasTokenSync()) {
-// Coordinators offer their tokens every second until a member says that it has the same.
-TokenSync.Builder same = envelope.body().getTokenSync().toBuilder().clearFacts().setAnswer(true);
-links.send(from, new Message.Envelope(envelope.body().toBuilder().setTokenSync(same).build()));
-} else if (!clock.receive(from, message, machine.monotonicMs())) {
+      // Coordinators offer their tokens every second until a member says that it has the same.
+      TokenSync.Builder same =
+          envelope.body().getTokenSync().toBuilder().clearFacts().setAnswer(true);
+      links.send(
+          from, new Message.Envelope(envelope.body().toBuilder().setTokenSync(same).build()));
+    } else if (!clock.receive(from, message, machine.monotonicMs())) {
       site.receive(from, message);
     }
   }
