@@ -10,15 +10,18 @@ import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.SiteIds;
 import dev.insitu.protocol.bounds.Steps;
 import dev.insitu.protocol.bounds.WeightLevel;
+import dev.insitu.protocol.catalog.FilterChoice;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Request;
 import dev.insitu.protocol.message.Statement;
-import java.util.Collection;
+import dev.insitu.rules.ColumnRange;
+import dev.insitu.rules.Filter;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -27,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 
@@ -38,7 +42,13 @@ public final class FilterPlanner {
   private static final double WORTHWHILE = 1.0 / 4;
 
   /** While the mean event weighs less than this, so few are pushed that there is little to gain. */
-  private static final double HEAVY = 1.0 / 500;
+  private static final double HEAVY = 1.0 / 4_000;
+
+  /** A filter under which the mean event weighs more than this rules out little by the way. */
+  private static final double COMMON = 1.0 / 32;
+
+  /** About the share of a key's events that are its first at some site. Only those add a site. */
+  private static final double MOVES = 1.0 / 64;
 
   /** Time for the sites to open a new filter before any event can be dated in its span. */
   private static final long NOTICE_MS = Time.EARLIEST_MS + 30_000;
@@ -51,7 +61,7 @@ public final class FilterPlanner {
   private final SiteIds sites;
   private final AlertLogStateMachine alertLog;
   private final AlertProposer proposer;
-  private final Map<RuleId, Map<SiteId, List<Integer>>> surveys = new HashMap<>();
+  private final Map<RuleId, Map<SiteId, Statement.Survey>> surveys = new HashMap<>();
   private final Map<RuleId, Long> talliedPulls = new HashMap<>();
 
   private long plannedMs = Time.MAX_TIME;
@@ -66,7 +76,7 @@ public final class FilterPlanner {
   public void take(SiteId site, Statement.Survey survey) {
     surveys
         .computeIfAbsent(new RuleId(survey.lane(), survey.rule()), unused -> new LinkedHashMap<>())
-        .put(site, survey.levels());
+        .put(site, survey);
   }
 
   /**
@@ -132,9 +142,9 @@ public final class FilterPlanner {
   /** Moves a rule to the filter under which the sites' traffic weighs least. */
   private void reconsider(EvaluationContext context, LaneRule rule, long nowMs) {
     int lane = context.lane().id();
-    Collection<List<Integer>> levels =
-        surveys.getOrDefault(new RuleId(lane, rule.id()), Map.of()).values();
-    if (2 * levels.size() <= context.covered().size()
+    Map<SiteId, Statement.Survey> bySite =
+        surveys.getOrDefault(new RuleId(lane, rule.id()), Map.of());
+    if (2 * bySite.size() <= context.covered().size()
         || nowMs - rule.fromMs() < LEAST_LIFE_MS && isSuccessor(rule)) {
       return;
     }
@@ -143,22 +153,61 @@ public final class FilterPlanner {
         && nowMs - Math.max(rule.fromMs(), alertLog.catalog().beganMs()) > Time.LATEST_MS) {
       return;
     }
-    IntToDoubleFunction weight =
-        filter ->
-            levels.stream()
-                .mapToDouble(
-                    survey -> filter < survey.size() ? WeightLevel.weight(survey.get(filter)) : 0)
-                .sum();
-    int lightest =
-        IntStream.range(0, rule.filters().size())
-            .boxed()
-            .min(Comparator.comparingDouble(weight::applyAsDouble))
-            .orElseThrow();
-    double now = weight.applyAsDouble(rule.spec().filter());
-    if (weight.applyAsDouble(lightest) < WORTHWHILE * now
-        && now > HEAVY * Statement.Survey.EVENTS * levels.size()) {
-      proposer.propose(new Command.Refilter(lane, rule.id(), lightest, nowMs + NOTICE_MS));
+    double[] weights = new double[rule.candidates().size()];
+    Map<String, List<ColumnRange>> sampled = new HashMap<>();
+    for (Map.Entry<SiteId, Statement.Survey> site : bySite.entrySet()) {
+      List<Integer> survey = site.getValue().levels();
+      if (!site.getValue().ranges().isEmpty()) {
+        sampled.put(site.getKey().name(), site.getValue().ranges());
+      }
+      for (int filter = 0; filter < survey.size(); filter++) {
+        weights[filter] +=
+            WeightLevel.weight(survey.get(filter)) / Statement.Survey.EVENTS / bySite.size();
+      }
     }
+    FilterChoice best = choose(rule, weights, alertLog.catalog().level());
+    Map<String, List<ColumnRange>> ranges = rule.spec().ranges();
+    if (best.inUse() != FilterChoice.of(rule.spec().filter()).inUse()) {
+      ranges = Map.of();
+    } else if (2 * sampled.size() > bySite.size()) {
+      ranges = RangePlanner.plan(ranges, sampled);
+    }
+    if (best.number() != rule.spec().filter() || !ranges.equals(rule.spec().ranges())) {
+      proposer.propose(
+          new Command.Refilter(lane, rule.id(), best.number(), ranges, nowMs + NOTICE_MS));
+    }
+  }
+
+  /** What the rule is to weigh by, given the mean event's weight under each of its candidates. */
+  static FilterChoice choose(LaneRule rule, double[] weights, FeatureLevel level) {
+    List<Filter> filters = rule.candidates();
+    IntPredicate countsSites = it -> filters.get(it).mostAtOneSite() < Double.POSITIVE_INFINITY;
+    IntToDoubleFunction cost =
+        it ->
+            rule.isCertain() && countsSites.test(it)
+                ? Math.min(weights[it], MOVES * filters.get(it).heaviest())
+                : weights[it];
+    FilterChoice now = FilterChoice.of(rule.spec().filter());
+    int lightest =
+        IntStream.range(0, weights.length)
+            .boxed()
+            .min(Comparator.comparingDouble(cost::applyAsDouble))
+            .orElseThrow();
+    double costNow = cost.applyAsDouble(now.inUse());
+    int next =
+        costNow > HEAVY && cost.applyAsDouble(lightest) < WORTHWHILE * costNow
+            ? lightest
+            : now.inUse();
+    IntPredicate isUseless =
+        it ->
+            level.allows(FeatureLevel.V10)
+                && it != next
+                && !countsSites.test(it)
+                && weights[it] > COMMON;
+    return next != now.inUse()
+            || IntStream.range(0, weights.length).filter(now::counts).anyMatch(isUseless)
+        ? FilterChoice.among(weights.length, next, isUseless)
+        : now;
   }
 
   private boolean isSuccessor(LaneRule member) {
