@@ -302,9 +302,9 @@ public final class PendingWindowScan {
       boolean isOverdue =
           key.any(it -> (it.ends != null || it == key.ofAllRules) && it.isOverdue(context.nowMs()))
               || isUnlisted
-                  && evaluator.lister.dueSinceMs(rule, key.state.key)
-                      < context.nowMs() - OVERDUE_MS && !listsEachEnd(rule, key, open);
- return open == null || !isOverdue && hasListedWindow(evaluator, rule, key.state.key)
+                  && evaluator.lister.dueSinceMs(rule, key.state.key) < context.nowMs() - OVERDUE_MS
+                  && !listsEachEnd(rule, key, open);
+      return open == null || !isOverdue && hasListedWindow(evaluator, rule, key.state.key)
           ? Time.MAX_TIME
           : firstEndMs(lane, rule, key.state.key, open);
     } else if (waiting == null) {
@@ -384,8 +384,11 @@ public final class PendingWindowScan {
     }
     Range all = rangeOf(rule.rule().name(), key.state.key);
     List<Long> listedMs =
-        listed.read(all.after(), all.last(), WINDOWS_PER_READ).stream().map(PendingWindow::endMs).toList();
-    List<PushedEvent> known = PushedEvent.between(key.state.events(), ends.firstMs(), ends.lastMs());
+        listed.read(all.after(), all.last(), WINDOWS_PER_READ).stream()
+            .map(PendingWindow::endMs)
+            .toList();
+    List<PushedEvent> known =
+        PushedEvent.between(key.state.events(), ends.firstMs(), ends.lastMs());
     return !known.isEmpty() && known.stream().map(PushedEvent::timeMs).allMatch(listedMs::contains);
   }
 
