@@ -1,4 +1,6 @@
 package dev.insitu.coordinator.catalog;
+import dev.insitu.protocol.catalog.Lane;
+import dev.insitu.protocol.catalog.LaneSpec;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -63,7 +65,15 @@ class FilterPlannerTest {
         .isEmpty();
   }
 
-  private static List<ColumnRange> range(long low, long high) {
+  @Test
+void aClaimSaysNothingOfAStepThatIsLeftOut() {
+Rule rule = rule("PATTERN (a b) DEFINE a AS x > 0, b AS x > 900");
+LaneRule member = new LaneRule(new LaneSpec.Member(0, rule.text(), 1, new FilterChoice(1, 0b1).number(), 0, 1, false), rule);
+
+assertThat(member.stepsUnder(Lane.STANDARD_CLAIM)).isInfinite();
+}
+
+private static List<ColumnRange> range(long low, long high) {
     return List.of(new ColumnRange(1, low, high));
   }
 
