@@ -1,11 +1,11 @@
 package dev.insitu.coordinator.catalog;
-import dev.insitu.protocol.catalog.Lane;
-import dev.insitu.protocol.catalog.LaneSpec;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.protocol.catalog.FilterChoice;
+import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
+import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.rules.ColumnRange;
 import dev.insitu.rules.Rule;
@@ -66,14 +66,17 @@ class FilterPlannerTest {
   }
 
   @Test
-void aClaimSaysNothingOfAStepThatIsLeftOut() {
-Rule rule = rule("PATTERN (a b) DEFINE a AS x > 0, b AS x > 900");
-LaneRule member = new LaneRule(new LaneSpec.Member(0, rule.text(), 1, new FilterChoice(1, 0b1).number(), 0, 1, false), rule);
+  void aClaimSaysNothingOfAStepThatIsLeftOut() {
+    Rule rule = rule("PATTERN (a b) DEFINE a AS x > 0, b AS x > 900");
+    LaneRule member =
+        new LaneRule(
+            new LaneSpec.Member(0, rule.text(), 1, new FilterChoice(1, 0b1).number(), 0, 1, false),
+            rule);
 
-assertThat(member.stepsUnder(Lane.STANDARD_CLAIM)).isInfinite();
-}
+    assertThat(member.stepsUnder(Lane.STANDARD_CLAIM)).isInfinite();
+  }
 
-private static List<ColumnRange> range(long low, long high) {
+  private static List<ColumnRange> range(long low, long high) {
     return List.of(new ColumnRange(1, low, high));
   }
 

@@ -316,7 +316,11 @@ public final class LaneRule {
 
   /**
    * The most steps of a pattern that a site's events under this ceiling are expected to satisfy.
-   * Each step has a filter that counts it, unless that is left out. */ public double stepsUnder(int level) { double steps = level == WeightLevel.NONE || filters.containsAll(candidates) ? 0 : Double.POSITIVE_INFINITY;
+   * Each step has a filter that counts it, unless that is left out.
+   */
+  public double stepsUnder(int level) {
+    double steps =
+        level == WeightLevel.NONE || filters.containsAll(candidates) ? 0 : Double.POSITIVE_INFINITY;
     for (int filter = 0; filter < shares.length; filter++) {
       double own =
           WeightLevel.weight(level) / shares[filter] / filters.get(filter).heaviest() / JUST_UNDER;
