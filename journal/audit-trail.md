@@ -20,3 +20,4 @@ A counter in the log would have given neater cursors and none of the rest. There
 
 An investigation logs its record while the sites are asked, and waits for both. A key's status is not recorded, since programs poll it, and each call would cost an entry across the locations.
 
+With 16,000 records and round trips of 80 ms, a page of 1,000 took 0.17 to 0.18 s, and a search that matched nothing 0.18 to 0.19 s.

@@ -32,13 +32,18 @@ A site must save while it is cut off, so the wait ends after 10 s. A node withou
 
 The first draft asked its peers only from level 10 on. A node on an empty disk learns the level only as it begins to serve, which left a revoked token of the deployment file a moment to work. Such a node now asks at once.
 
+Two more faults of that draft were found by reading. Facts went in any order, so a node whose wait ended halfway could hold a token without its revocation; revocations now go first.
+And members checked the signatures of a coordinator's facts too, so after a change of the authority a new member would have refused them all.
+
 ## Figures
 
 `IdentityTest` runs nine nodes and the bench on three cores, with round trips of 80 ms. From the start of `insitu token revoke` until all nine had refused the token took
 1.5 to 3.0 s, in 13 revocations. Of that, 1 s is the pause before the answer, which lets a script use a new token at once. After a cut of 40 s it took 0.2 and 0.3 s.
 `TokenExchangeTest` counts no message in a minute once all agree. Nothing was run at 400 sites.
 
+With 2,000 tokens and six nodes on the same cores, three revocations over HTTP held everywhere after 0.28 to 0.44 s, and the list took 0.2 s. On an empty disk, a member answered 503 for 4.9 s and a coordinator for 1.3 s.
+
 ## What is left
 
 - If all coordinators are restored, and the first member to answer has missed a revocation too, the token works until another member answers.
-- A fact under an authority that a peer no longer knows is offered again every second. Keep the old authority's certificate, as [for catalogs](new-authority.md).
+- A member's fact that its peer lacks, under an authority that the peer no longer knows, is offered again every second. Keep the old authority's certificate, as [for catalogs](new-authority.md).

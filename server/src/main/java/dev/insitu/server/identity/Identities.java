@@ -137,8 +137,10 @@ public final class Identities implements Authenticator, AutoCloseable {
     return true;
   }
 
-  private boolean isGenuine(SignedTokenFact signed) {
-    return signatures.isGenuine(TokenBook.contentOf(signed.getFact()), signed.getSignature());
+  /** A coordinator could sign anything anew, and its facts may be from an earlier authority. */
+  private boolean isGenuine(String from, SignedTokenFact signed) {
+    return runtime.topology().coordinators().contains(from)
+        || signatures.isGenuine(TokenBook.contentOf(signed.getFact()), signed.getSignature());
   }
 
   /** The log has every fact unless it was restored, and then the sites' members have the rest. */
@@ -164,13 +166,18 @@ public final class Identities implements Authenticator, AutoCloseable {
 
   @Override
   public Optional<Caller> identify(String token) {
-    if (isCatchingUp() && (token.startsWith(Secrets.NAMED_PREFIX) || !book().isEmpty())) {
+    if (hindrance().isPresent()) {
       throw Problem.unavailable(CATCHING_UP);
     }
     TokenBook book = book();
     String digest = Tokens.hexDigestOf(token);
     if (book.revocationOf(digest).isPresent()) {
       throw Problem.unauthorized("this token has been revoked");
+    } else if (!exchange.isCurrent()
+        && token.startsWith(Secrets.NAMED_PREFIX)
+        && book.additionOf(digest).isEmpty()
+        && deployed.identify(token).isEmpty()) {
+      throw Problem.unavailable(CATCHING_UP);
     }
     return book.additionOf(digest)
         .filter(fact -> deployed.takesThoseOf(fact.getSite()))

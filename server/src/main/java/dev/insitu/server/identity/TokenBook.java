@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -58,7 +59,7 @@ final class TokenBook {
     Map<String, TokenFact> allAdded = new HashMap<>(added);
     Map<String, TokenFact> allRevoked = new HashMap<>(revoked);
     for (SignedTokenFact signed : news) {
-      TokenFact fact = Protos.parse(TokenFact.parser(), signed.getFact().toByteArray());
+      TokenFact fact = read(signed);
       all.put(idOf(signed), signed);
       (fact.getRevoked() ? allRevoked : allAdded)
           .merge(
@@ -86,10 +87,19 @@ final class TokenBook {
     return byId.keySet();
   }
 
+  /** Revocations come first, so that a node which is halfway takes no revoked token. */
   Stream<SignedTokenFact> factsBut(Set<Long> ids) {
-    return byId.entrySet().stream()
-        .filter(it -> !ids.contains(it.getKey()))
-        .map(Map.Entry::getValue);
+    Map<Boolean, List<SignedTokenFact>> byIsRevocation =
+        byId.entrySet().stream()
+            .filter(it -> !ids.contains(it.getKey()))
+            .map(Map.Entry::getValue)
+            .collect(Collectors.partitioningBy(signed -> read(signed).getRevoked()));
+    return Stream.of(true, false)
+        .flatMap(ends -> byIsRevocation.getOrDefault(ends, List.of()).stream());
+  }
+
+  private static TokenFact read(SignedTokenFact signed) {
+    return Protos.parse(TokenFact.parser(), signed.getFact().toByteArray());
   }
 
   /** Revoked ones too. */

@@ -6,14 +6,15 @@ import dev.insitu.protocol.proto.SignedTokenFact;
 import dev.insitu.protocol.proto.TokenSync;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * Keeps a node's {@link TokenBook} equal to its peers'. A node makes offers to each peer until that
@@ -28,6 +29,9 @@ final class TokenExchange {
   /** About 10 kB, which is all that a report can find ahead of it on a line. */
   static final int FACTS_AN_OFFER = 16;
 
+  /** Far more than any book has. It bounds what a peer can make this node keep. */
+  private static final int MOST_IDS = 50_000;
+
   private static final class Peer {
     /** The ids that it has last shown, unless it may have changed since. */
     Optional<Set<Long>> holds = Optional.empty();
@@ -39,7 +43,7 @@ final class TokenExchange {
   }
 
   private final BiConsumer<String, Message> network;
-  private final Predicate<SignedTokenFact> isGenuine;
+  private final BiPredicate<String, SignedTokenFact> isGenuine;
   private final Predicate<String> isWitness;
   private final boolean pushes;
   private final Map<String, Peer> peers = new HashMap<>();
@@ -57,7 +61,7 @@ final class TokenExchange {
   TokenExchange(
       TokenBook book,
       BiConsumer<String, Message> network,
-      Predicate<SignedTokenFact> isGenuine,
+      BiPredicate<String, SignedTokenFact> isGenuine,
       Predicate<String> isWitness,
       boolean pushes) {
     this.book = book;
@@ -99,13 +103,16 @@ final class TokenExchange {
         sync.getFactsList().stream()
             .limit(FACTS_AN_OFFER)
             .filter(book::lacks)
-            .takeWhile(isGenuine)
+            .takeWhile(fact -> isGenuine.test(from, fact))
             .toList());
     boolean same = sync.getSum() == book.sum();
     Optional<Set<Long>> holds =
         same
             ? Optional.of(book.ids())
-            : sync.getAnswer() ? Optional.of(new HashSet<>(sync.getIdsList())) : Optional.empty();
+            : sync.getAnswer()
+                ? Optional.of(
+                    sync.getIdsList().stream().limit(MOST_IDS).collect(Collectors.toSet()))
+                : Optional.empty();
     if (!current && (sync.getCurrent() || isWitness.test(from))) {
       current = holds.filter(book.ids()::containsAll).isPresent();
     }

@@ -74,6 +74,25 @@ class TokenExchangeTest {
   }
 
   @Test
+  void aNodeThatIsHalfwayKnowsNoTokenWithoutItsRevocation() {
+    for (int number = 0; number < 100; number++) {
+      SignedTokenFact addition =
+          fact(number, "signed").toBuilder()
+              .setFact(TokenFact.newBuilder().setDigest("" + number).build().toByteString())
+              .build();
+      nodes.get("c0").learn(List.of(addition, fact(number, "signed")));
+    }
+    assertSilence();
+    start("m0", TokenBook.EMPTY);
+    for (int step = 0; step < 100; step++) {
+      run(STEP_MS);
+      TokenBook book = nodes.get("m0").book();
+      assertThat(book.added()).allMatch(fact -> book.revocationOf(fact.getDigest()).isPresent());
+    }
+    assertThat(nodes.get("m0").book().added()).hasSize(100);
+  }
+
+  @Test
   void aFactThatNoCoordinatorSignedSpreadsNowhereAndCausesNoRace() {
     start("m0", TokenBook.EMPTY.with(List.of(fact(1, "made up"))));
     run(3_000);
@@ -116,7 +135,7 @@ class TokenExchangeTest {
             (to, message) ->
                 onTheWay.add(
                     new Letter(name, to, ((Message.Envelope) message).body().getTokenSync())),
-            fact -> fact.getSignature().equals("signed"),
+            (from, fact) -> fact.getSignature().equals("signed"),
             peer -> coordinator && members.contains(peer),
             coordinator);
     node.follow(
