@@ -6,6 +6,7 @@ import dev.insitu.rules.Rule;
 import dev.insitu.rules.probability.ImpliedRules;
 import dev.insitu.rules.probability.Measure;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /** Derives a rule's filters. */
@@ -33,5 +34,14 @@ public final class Filters {
     return IntStream.range(0, measures.size())
         .<Filter>mapToObj(i -> new BudgetFilter(rule, evaluator, measures, i))
         .toList();
+  }
+
+  /** See {@link Filter#acrossSites}. */
+  public static Optional<Filter> acrossSites(Rule rule) {
+    return rule.body() instanceof Rule.Sequence sequence
+        ? ImpliedRules.pairsAcrossSites(sequence)
+            .filter(steps -> Filter.isCertain(rule))
+            .map(steps -> new SpreadFilter(rule, Evaluator.of(rule), steps))
+        : Optional.empty();
   }
 }

@@ -70,6 +70,11 @@ public final class CentralBaselineEstimator {
     return encoder.encode(report);
   }
 
+  /** The part of the last frame that is its events. */
+  int lastRecordBytes() {
+    return encoder.lastRecordBytes();
+  }
+
   /** Null if the event is relevant to no rule. */
   private @Nullable BitSet columnsNeeded(Event event) {
     BitSet needed = null;

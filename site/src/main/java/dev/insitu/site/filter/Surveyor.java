@@ -6,6 +6,7 @@ import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.message.Statement;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Filter;
+import dev.insitu.rules.filters.StepComparison;
 import dev.insitu.site.WorkSlice;
 import dev.insitu.site.log.SiteState;
 import java.util.ArrayList;
@@ -15,6 +16,7 @@ import java.util.Optional;
 /** Weighs a sample of the traffic under every filter, so that coordinators can pick the best. */
 final class Surveyor {
   private static final int SAMPLE = 1024;
+  private static final int LEAST_FOR_RANGES = 32;
   private static final long FIRST_MS = 30_000;
   private static final long LONGEST_MS = 1_800_000;
 
@@ -33,13 +35,16 @@ final class Surveyor {
     periodMs = Math.min(4 * periodMs, LONGEST_MS);
     dueMs = state.closedMs() + periodMs;
 
+    StepComparison comparison = rule.comparison();
     List<Event> sample = new ArrayList<>();
-    if (rule.filters().size() > 1) {
+    if (rule.candidates().size() > 1) {
       state
           .store()
           .scan(
               lane.stream(),
-              Math.max(surveyedSeq, state.closedSeq() - SAMPLE),
+              Math.max(
+                  comparison == null ? surveyedSeq : state.store().firstSeq(),
+                  state.closedSeq() - SAMPLE),
               state.closedSeq(),
               saved -> sample.add(saved.event()));
     }
@@ -50,13 +55,20 @@ final class Surveyor {
     sample.subList(affordable(sample, rule), sample.size()).clear();
     List<Integer> levels = new ArrayList<>();
     List<Event> relevant = sample.stream().filter(rule.evaluator()::isRelevant).toList();
-    for (Filter filter : rule.filters()) {
+    for (Filter filter : rule.candidates()) {
       double weight = relevant.stream().mapToDouble(filter::weight).sum() / sample.size();
       levels.add(
           Math.min(
               WeightLevel.atLeast(Statement.Survey.EVENTS * weight), WeightLevel.UNLIMITED - 1));
     }
-    return Optional.of(new Statement.Survey(lane.id(), rule.id(), levels));
+    return Optional.of(
+        new Statement.Survey(
+            lane.id(),
+            rule.id(),
+            levels,
+            comparison == null || relevant.size() < LEAST_FOR_RANGES
+                ? List.of()
+                : comparison.rangesOf(relevant)));
   }
 
   /** How many of the events can be weighed without holding up the site's thread. */
