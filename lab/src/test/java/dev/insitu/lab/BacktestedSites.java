@@ -1,19 +1,15 @@
 package dev.insitu.lab;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import dev.insitu.coordinator.backtest.Backtest;
 import dev.insitu.coordinator.backtest.BacktestReport;
 import dev.insitu.coordinator.backtest.BacktestSpec;
 import dev.insitu.coordinator.backtest.ListedAlerts;
 import dev.insitu.coordinator.backtest.TaskCourier;
 import dev.insitu.protocol.catalog.LaneSpec;
-import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.list.Change;
 import dev.insitu.protocol.list.ChangeWriter;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Message;
-import dev.insitu.protocol.message.Network;
 import dev.insitu.protocol.proto.BacktestResult;
 import dev.insitu.protocol.proto.BacktestTask;
 import dev.insitu.protocol.proto.CatalogExtras;
@@ -25,26 +21,17 @@ import dev.insitu.protocol.proto.ListVersion;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
-import dev.insitu.site.Site;
 import dev.insitu.site.backtest.BacktestServer;
 import dev.insitu.site.backtest.SiteAccess;
-import dev.insitu.site.log.Batch;
-import dev.insitu.site.log.BatchCodec;
 import dev.insitu.site.log.Entry;
 import dev.insitu.site.log.EntryCodec;
-import dev.insitu.site.log.Receipt;
 import dev.insitu.site.log.SiteState;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.PriorityQueue;
-import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
@@ -55,83 +42,40 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/**
- * Sites whose three members share one core, and two locations' couriers, of which c0 asks. Time is
- * simulated.
- */
-final class BacktestedSites {
+/** Each coordinator has a courier, and c0 asks. */
+final class BacktestedSites extends AskedSites {
   static final long START_MS = 100_000_000;
   private static final long STEP_MS = 25;
 
   record Outcome(BacktestReport report, List<Command.Alert> alerts) {}
 
-  private record Delivery(long atMs, String from, String to, Message.Envelope message) {}
-
-  final Set<String> dead = new HashSet<>();
   final List<Event> saved = new ArrayList<>();
   double lostShare;
   long siteMemoryBytes = 32 << 20;
   long memoryBytes = 32 << 20;
   int mostTasks = Integer.MAX_VALUE;
   Runnable onEachStep = () -> {};
-  long nowMs = START_MS;
   int tasks;
-  int largestMessageBytes;
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final List<Schema> streams;
-  private final Topology topology;
-  private final List<Site> sites = new ArrayList<>();
   private final Map<String, TaskCourier> couriers = new HashMap<>();
   private final Map<String, BacktestServer> servers = new HashMap<>();
-  private final Queue<Runnable> commits = new ArrayDeque<>();
-  private final Queue<Delivery> inFlight =
-      new PriorityQueue<>(Comparator.comparingLong(Delivery::atMs));
-  private long index;
 
   BacktestedSites(
       int count, List<Schema> streams, Map<String, Set<String>> lists, LaneSpec... lanes) {
+    super(count, List.of("c0", "c1"), List.of("c2"), START_MS, STEP_MS);
     this.streams = streams;
-    topology =
-        new Topology(
-            IntStream.range(0, count)
-                .mapToObj(i -> "s" + i)
-                .map(name -> new Topology.Group(name, List.of(name + "a", name + "b", name + "c")))
-                .toList(),
-            List.of(
-                new Topology.Group("west", List.of("c0", "c1")),
-                new Topology.Group("east", List.of("c2"))),
-            500);
     for (String name : topology.coordinators()) {
       couriers.put(name, new TaskCourier(name, () -> topology, networkOf(name), 0));
     }
-    topology.sites().forEach(group -> start(group.members().get(0)));
-    pass(100);
     CatalogExtras extras =
         CatalogExtras.newBuilder()
             .setLevel(9)
             .addAllFilledLists(new TreeSet<>(lists.keySet()))
             .build();
-    sites.forEach(
-        site ->
-            site.receive("c0", new Message.Catalog(1, 0, streams, List.of(lanes)).with(extras)));
-    pass(1_000);
+    begin(new Message.Catalog(1, 0, streams, List.of(lanes)).with(extras));
     lists.forEach(this::fill);
-  }
-
-  private void start(String member) {
-    int position = sites.size();
-    Site site =
-        new Site(
-            member,
-            topology,
-            Network.NOWHERE,
-            entry -> {
-              commits.add(() -> sites.get(position).apply(++index, entry));
-              return new CompletableFuture<>();
-            });
-    sites.add(site);
-    site.onLeadership(true);
   }
 
   private void fill(String list, Set<String> entries) {
@@ -148,7 +92,7 @@ final class BacktestedSites {
     for (ListUpdate.Builder update :
         List.of(ListUpdate.newBuilder().setPiece(piece), ListUpdate.newBuilder().setEdits(end))) {
       byte[] entry = EntryCodec.encode(new Entry.OfList(update.setList(list).build()));
-      sites.forEach(site -> site.apply(++index, entry));
+      applyAtAll(entry);
     }
   }
 
@@ -157,16 +101,7 @@ final class BacktestedSites {
     saved.addAll(events);
     events.stream()
         .collect(Collectors.groupingBy(Event::site))
-        .forEach(
-            (name, own) -> {
-              Site site = sites.get(Integer.parseInt(name.substring(1)));
-              byte[] batch = BatchCodec.encode(new Batch(stream, null, 0, own));
-              assertThat(
-                      BatchCodec.receipts(
-                          site.apply(++index, site.entryFor(List.of(batch), nowMs))))
-                  .singleElement()
-                  .isInstanceOf(Receipt.Saved.class);
-            });
+        .forEach((name, own) -> saveAt(Integer.parseInt(name.substring(1)), stream, own));
   }
 
   Outcome backtest(String text, long sinceMs, long untilMs) {
@@ -205,35 +140,29 @@ final class BacktestedSites {
     return results.join();
   }
 
-  void pass(long spanMs) {
-    for (long untilMs = nowMs + spanMs; nowMs < untilMs; ) {
-      nowMs += STEP_MS;
-      sites.forEach(site -> site.poll(nowMs));
-      while (!commits.isEmpty()) {
-        commits.remove().run();
-      }
-      while (!inFlight.isEmpty() && inFlight.element().atMs() <= nowMs) {
-        deliver(inFlight.remove());
-      }
-      servers.values().forEach(BacktestServer::poll);
-      couriers.get("c0").poll(Set::of, nowMs);
-    }
+  @Override
+  void poll() {
+    servers.values().forEach(BacktestServer::poll);
+    couriers.get("c0").poll(Set::of, nowMs);
   }
 
-  private void deliver(Delivery delivery) {
-    String to = delivery.to();
-    largestMessageBytes =
-        Math.max(largestMessageBytes, delivery.message().body().getSerializedSize());
-    if (dead.contains(to) || random.nextDouble() < lostShare) {
+  @Override
+  void deliver(String from, String to, Message.Envelope message) {
+    if (random.nextDouble() < lostShare) {
       return;
     } else if (couriers.containsKey(to)) {
-      couriers.get(to).receive(delivery.from(), delivery.message(), nowMs);
+      couriers.get(to).receive(from, message, nowMs);
       return;
     }
     servers
         .computeIfAbsent(to, this::serverOf)
-        .answer(delivery.message().body().getBacktestQuestion(), false)
-        .ifPresent(answer -> networkOf(to).send(delivery.from(), answer));
+        .answer(message.body().getBacktestQuestion(), false)
+        .ifPresent(answer -> networkOf(to).send(from, answer));
+  }
+
+  @Override
+  long tripMs(String from, String to) {
+    return random.nextInt(10, 75);
   }
 
   private BacktestServer serverOf(String member) {
@@ -244,7 +173,7 @@ final class BacktestedSites {
 
           @Override
           public <T> Optional<T> ask(Function<SiteState, Optional<T>> question) {
-            return sites.get(Topology.indexOf(topology.sites(), member)).inspect(question);
+            return siteOf(member).inspect(question);
           }
         };
     return new BacktestServer(
@@ -257,20 +186,5 @@ final class BacktestedSites {
   /** It cuts slices short at random places. */
   private long jitteryNanos() {
     return nowMs * 1_000_000 + random.nextInt(1_500_000);
-  }
-
-  private Network networkOf(String from) {
-    return new Network() {
-      @Override
-      public void send(String to, Message message) {
-        inFlight.add(
-            new Delivery(nowMs + random.nextInt(10, 75), from, to, (Message.Envelope) message));
-      }
-
-      @Override
-      public boolean isCongested(String node) {
-        return false;
-      }
-    };
   }
 }

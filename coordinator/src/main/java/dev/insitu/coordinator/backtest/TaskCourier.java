@@ -1,7 +1,8 @@
 package dev.insitu.coordinator.backtest;
 
 import com.google.protobuf.ByteString;
-import dev.insitu.coordinator.investigation.SitePaths;
+import dev.insitu.coordinator.investigation.QuestionPace;
+import dev.insitu.coordinator.investigation.SiteMessenger;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Network;
@@ -10,8 +11,11 @@ import dev.insitu.protocol.proto.BacktestQuestion;
 import dev.insitu.protocol.proto.BacktestResult;
 import dev.insitu.protocol.proto.BacktestTask;
 import dev.insitu.protocol.proto.MessageBody;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -28,19 +32,19 @@ public final class TaskCourier {
       CompletableFuture<Map<String, BacktestResult>> results,
       DoubleConsumer progress) {}
 
+  private record Due(long task, String site, Transfer transfer) {}
+
   private final String self;
-  private final Supplier<Topology> topology;
-  private final Network network;
+  private final QuestionPace pace = QuestionPace.patient();
+  private final SiteMessenger messenger;
   private final Map<Long, Errand> errands = new LinkedHashMap<>();
-  private SitePaths paths;
+
   private long lastId;
 
   /** The first id must be far from those of any other coordinator, or of this one's last run. */
   public TaskCourier(String self, Supplier<Topology> topology, Network network, long firstId) {
     this.self = self;
-    this.topology = topology;
-    this.network = network;
-    this.paths = new SitePaths(self, topology.get());
+    this.messenger = new SiteMessenger(self, topology, network, pace);
     this.lastId = firstId;
   }
 
@@ -64,6 +68,7 @@ public final class TaskCourier {
   /** Call it every few milliseconds. A site that is known to be away is given up sooner. */
   public void poll(Supplier<Set<String>> away, long nowMs) {
     errands.values().removeIf(errand -> errand.results().isDone());
+    List<Due> due = new ArrayList<>();
     errands.forEach(
         (id, errand) -> {
           Set<String> awayNow = away.get();
@@ -71,29 +76,31 @@ public final class TaskCourier {
               .bySite()
               .entrySet()
               .removeIf(site -> site.getValue().isHopeless(awayNow.contains(site.getKey())));
-          errand.bySite().forEach((site, transfer) -> ask(id, site, transfer, nowMs));
+          errand.bySite().entrySet().stream()
+              .filter(site -> site.getValue().isDue(nowMs))
+              .forEach(site -> due.add(new Due(id, site.getKey(), site.getValue())));
           report(errand);
         });
+    due.sort(Comparator.comparingLong(it -> it.transfer().askedMs()));
+    due.forEach(it -> ask(it.task(), it.site(), it.transfer(), nowMs));
   }
 
   private void ask(long id, String site, Transfer transfer, long nowMs) {
-    BacktestQuestion.Builder question = transfer.takeDue(nowMs);
-    if (question == null) {
+    if (!transfer.isUrgent(nowMs) && !pace.allows(nowMs)) {
       return;
     }
-    paths()
+    BacktestQuestion.Builder question = transfer.take(nowMs);
+    messenger
+        .paths()
         .wayTo(site, transfer.failures())
         .ifPresent(
             path -> {
               question.setAsker(self).setMember(path.member()).setTask(id);
-              String next = path.via().equals(self) ? path.member() : path.via();
-              if (network.isCongested(next)) {
+              if (messenger.isCongested(path)) {
                 question.clearTaskPart();
               }
-              network.send(
-                  next,
-                  new Message.Envelope(
-                      MessageBody.newBuilder().setBacktestQuestion(question).build()));
+              messenger.send(
+                  site, path, MessageBody.newBuilder().setBacktestQuestion(question), nowMs);
             });
   }
 
@@ -113,22 +120,12 @@ public final class TaskCourier {
 
   /** Takes a message that it {@link #handles}. */
   public void receive(String from, Message.Envelope message, long nowMs) {
-    if (message.body().hasBacktestQuestion()) {
-      BacktestQuestion question = message.body().getBacktestQuestion();
-      paths().passOnQuestion(from, question.getAsker(), question.getMember(), message, network);
-      return;
-    }
+    String site = messenger.receive(from, message, nowMs);
     BacktestAnswer answer = message.body().getBacktestAnswer();
-    String site = paths().takeAnswer(from, answer.getAsker(), answer.getMember(), message, network);
     Errand errand = errands.get(answer.getTask());
     Transfer transfer = site == null || errand == null ? null : errand.bySite().get(site);
     if (transfer != null) {
       transfer.receive(answer, nowMs);
     }
-  }
-
-  private SitePaths paths() {
-    paths = paths.under(topology.get());
-    return paths;
   }
 }

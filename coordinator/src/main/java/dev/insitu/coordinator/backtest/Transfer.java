@@ -20,6 +20,9 @@ final class Transfer {
 
   private static final long REPEAT_MS = 1_000;
 
+  /** A member keeps a task for 4 s, so one question may still be lost. */
+  private static final long LONGEST_PAUSE_MS = 1_800;
+
   /** After so long without an answer, the next way is tried. */
   private static final long SILENCE_MS = 2_500;
 
@@ -51,16 +54,29 @@ final class Transfer {
     this.idleMs = Math.max(ROUND_MS, Math.min(REPEAT_MS, 5L * sites));
   }
 
-  /** Gives the next question if one is due, and takes it to be asked. */
-  BacktestQuestion.@Nullable Builder takeDue(long nowMs) {
-    if (result != null) {
-      return null;
-    } else if (!isAnswered && nowMs - silentSinceMs >= SILENCE_MS) {
+  long askedMs() {
+    return askedMs;
+  }
+
+  boolean isDue(long nowMs) {
+    return result == null && (isSilent(nowMs) || nowMs - askedMs >= pauseMs());
+  }
+
+  /** Whether the member might drop its work, unless it is asked now. */
+  boolean isUrgent(long nowMs) {
+    return askedMs > Time.MIN_TIME && nowMs - askedMs >= LONGEST_PAUSE_MS;
+  }
+
+  private boolean isSilent(long nowMs) {
+    return !isAnswered && nowMs - silentSinceMs >= SILENCE_MS;
+  }
+
+  /** Gives the next question, and takes it to be asked. */
+  BacktestQuestion.Builder take(long nowMs) {
+    if (isSilent(nowMs)) {
       silentSinceMs = nowMs;
       failures++;
       failuresInARow++;
-    } else if (nowMs - askedMs < pauseMs()) {
-      return null;
     }
     silentSinceMs = isAnswered ? nowMs : silentSinceMs;
     askedMs = nowMs;

@@ -30,19 +30,17 @@ public final class Investigator {
   static final int MOST_OPEN = 32;
 
   private final String self;
-  private final Supplier<Topology> topology;
-  private final Network network;
+  private final QuestionPace pace = QuestionPace.urgent();
+  private final SiteMessenger messenger;
   private final Map<Integer, Investigation> open = new LinkedHashMap<>();
-  private SitePaths paths;
+
   private int lastId;
   private long roundMs = Time.MIN_TIME;
 
   /** The first id must differ from those of this node's last run, whose answers may yet come. */
   public Investigator(String self, Supplier<Topology> topology, Network network, int firstId) {
     this.self = self;
-    this.topology = topology;
-    this.network = network;
-    this.paths = new SitePaths(self, topology.get());
+    this.messenger = new SiteMessenger(self, topology, network, pace);
     this.lastId = firstId;
   }
 
@@ -56,7 +54,8 @@ public final class Investigator {
     if (open.size() >= MOST_OPEN) {
       return Optional.empty();
     }
-    Investigation investigation = new Investigation(++lastId, search, paths().sites(), nowMs);
+    Investigation investigation =
+        new Investigation(++lastId, search, messenger.paths().sites(), nowMs);
     open.put(lastId, investigation);
     return Optional.of(investigation.result);
   }
@@ -66,7 +65,7 @@ public final class Investigator {
     if (open.isEmpty()) {
       return;
     }
-    if (nowMs - roundMs >= ROUND_MS) {
+    if (nowMs - roundMs >= ROUND_MS && pace.allows(nowMs)) {
       sendRound(nowMs);
     }
     Set<String> awayNow = away.get();
@@ -77,7 +76,8 @@ public final class Investigator {
   private void sendRound(long nowMs) {
     Map<String, EventQuestions.Builder> round = new LinkedHashMap<>();
     for (Investigation investigation : open.values()) {
-      for (Investigation.Due due : investigation.takeDue(it -> paths().mayAsk(it, nowMs), nowMs)) {
+      for (Investigation.Due due :
+          investigation.takeDue(it -> messenger.paths().mayAsk(it, nowMs), nowMs)) {
         round
             .computeIfAbsent(due.site(), unused -> EventQuestions.newBuilder().setAsker(self))
             .addQuestions(due.question());
@@ -85,13 +85,12 @@ public final class Investigator {
     }
     round.forEach(
         (site, questions) -> {
-          for (SitePaths.Path path : paths().takeWaysTo(site, nowMs)) {
-            MessageBody body =
-                MessageBody.newBuilder()
-                    .setEventQuestions(questions.setMember(path.member()))
-                    .build();
-            network.send(
-                path.via().equals(self) ? path.member() : path.via(), new Message.Envelope(body));
+          for (SitePaths.Path path : messenger.paths().takeWaysTo(site, nowMs)) {
+            messenger.send(
+                site,
+                path,
+                MessageBody.newBuilder().setEventQuestions(questions.setMember(path.member())),
+                nowMs);
           }
         });
     roundMs = round.isEmpty() ? roundMs : nowMs;
@@ -99,16 +98,13 @@ public final class Investigator {
 
   /** Takes a message that it {@link #handles}. */
   public void receive(String from, Message.Envelope message, long nowMs) {
-    if (message.body().hasEventQuestions()) {
-      EventQuestions questions = message.body().getEventQuestions();
-      paths().passOnQuestion(from, questions.getAsker(), questions.getMember(), message, network);
-      return;
-    }
-    EventAnswers answers = message.body().getEventAnswers();
-    String member = answers.getMember();
-    String site = paths().takeAnswer(from, answers.getAsker(), member, message, network);
+    String site = messenger.receive(from, message, nowMs);
     if (site != null) {
-      paths().onAnswer(site, new SitePaths.Path(from.equals(member) ? self : from, member), nowMs);
+      EventAnswers answers = message.body().getEventAnswers();
+      String member = answers.getMember();
+      messenger
+          .paths()
+          .onAnswer(site, new SitePaths.Path(from.equals(member) ? self : from, member), nowMs);
       take(site, answers, nowMs);
     }
   }
@@ -124,10 +120,5 @@ public final class Investigator {
         // The site is asked again, and left out in the end.
       }
     }
-  }
-
-  private SitePaths paths() {
-    paths = paths.under(topology.get());
-    return paths;
   }
 }

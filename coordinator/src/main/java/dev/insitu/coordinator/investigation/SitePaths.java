@@ -1,8 +1,6 @@
 package dev.insitu.coordinator.investigation;
 
 import dev.insitu.protocol.cluster.Topology;
-import dev.insitu.protocol.message.Message;
-import dev.insitu.protocol.message.Network;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -43,7 +41,7 @@ public final class SitePaths {
   private final Map<String, Detour> detours = new HashMap<>();
   private final Map<String, Silence> silences = new HashMap<>();
 
-  public SitePaths(String self, Topology topology) {
+  SitePaths(String self, Topology topology) {
     this.self = self;
     this.topology = topology;
     this.coordinators = Set.copyOf(topology.coordinators());
@@ -66,34 +64,16 @@ public final class SitePaths {
   }
 
   /** These ways, or new ones if the cluster has changed. */
-  public SitePaths under(Topology current) {
+  SitePaths under(Topology current) {
     return current == topology ? this : new SitePaths(self, current);
   }
 
-  /** Sends another coordinator's question on to its member. */
-  public void passOnQuestion(
-      String from, String asker, String member, Message question, Network network) {
-    if (from.equals(asker) && coordinators.contains(from) && siteByMember.containsKey(member)) {
-      network.send(member, question);
-    }
+  @Nullable String siteOf(String member) {
+    return siteByMember.get(member);
   }
 
-  /**
-   * Gives the site of an answer that is for this coordinator, and sends any other on to its asker.
-   */
-  public @Nullable String takeAnswer(
-      String from, String asker, String member, Message answer, Network network) {
-    String site = siteByMember.get(member);
-    if (asker.equals(self)) {
-      return from.equals(member) || coordinators.contains(from) ? site : null;
-    }
-    if (site != null
-        && from.equals(member)
-        && coordinators.contains(asker)
-        && !network.isCongested(asker)) {
-      network.send(asker, answer);
-    }
-    return null;
+  boolean isCoordinator(String node) {
+    return node.equals(self) || coordinators.contains(node);
   }
 
   /** For an asker that stays with one way until it fails. The first is the usual one. */
