@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -74,10 +75,11 @@ public final class Investigator {
   }
 
   private void sendRound(long nowMs) {
-    Map<String, EventQuestions.Builder> round = new LinkedHashMap<>();
+    Predicate<String> askable = messenger.paths().askable(nowMs);
+Map<String, EventQuestions.Builder> round = new LinkedHashMap<>();
     for (Investigation investigation : open.values()) {
       for (Investigation.Due due :
-          investigation.takeDue(it -> messenger.paths().mayAsk(it, nowMs), nowMs)) {
+          investigation.takeDue(askable, nowMs)) {
         round
             .computeIfAbsent(due.site(), unused -> EventQuestions.newBuilder().setAsker(self))
             .addQuestions(due.question());

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +22,9 @@ public final class SitePaths {
   /** After so long, a way round a failure gives way to the usual one again. */
   private static final long DETOUR_MS = 60_000;
 
-  /** To a member of a site, by way of a coordinator that may be this one. */
+  private static final int MANY_SITES = 20;
+
+/** To a member of a site, by way of a coordinator that may be this one. */
   public record Path(String via, String member) {}
 
   /** How many messages in a row a site has not answered, and when the next may follow. */
@@ -88,10 +91,12 @@ public final class SitePaths {
             });
   }
 
-  boolean mayAsk(String name, long nowMs) {
-    Silence silence = silences.get(name);
-    return silence == null || nowMs >= silence.retryMs();
-  }
+  /** If most of many sites are silent, the cluster is slow, and asking every member would slow it more. */
+Predicate<String> askable(long nowMs) {
+ boolean allAreSlow = silences.size() > Math.max(MANY_SITES, sites.size() / 2);
+ long dueMs = allAreSlow ? nowMs - 2 * Investigation.RETRY_MS : nowMs;
+ return name -> { Silence silence = silences.get(name); return silence == null || dueMs >= silence.retryMs(); };
+}
 
   /** One way at first. A retry asks every member, each by another coordinator. */
   List<Path> takeWaysTo(String name, long nowMs) {
