@@ -35,6 +35,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 
@@ -45,7 +46,7 @@ public final class BackupPieces {
   private static final int ANNOTATED_A_PIECE = 500;
   private static final int ENTRIES_A_PIECE = 10_000;
   private static final int AUDIT_RECORDS_A_PIECE = 1000;
-  private static final int CASES_A_SCAN = 256;
+  private static final int CASES_A_SCAN = 200;
   private static final int ALERTS_A_CASE_PART = 500;
   private static final int EDITS_A_CASE_PART = 8;
 
@@ -162,12 +163,18 @@ public final class BackupPieces {
     SavedCases.Builder saved = SavedCases.newBuilder();
     CasePlace place = from;
     Deque<Case> ahead = new ArrayDeque<>();
+    Map<Long, List<CaseAlert>> readAhead = Map.of();
     for (int bytes = 0; bytes < PIECE_BYTES; ) {
-      if (ahead.isEmpty() && !ahead.addAll(cases.from(place.id, CASES_A_SCAN))) {
-        return BackupPiece.newBuilder().setCases(saved);
+      if (ahead.isEmpty()) {
+        if (!ahead.addAll(cases.from(place.id, CASES_A_SCAN))) {
+          return BackupPiece.newBuilder().setCases(saved);
+        }
+        readAhead = cases.alertsOfCasesFrom(place.id + 1, ALERTS_A_CASE_PART);
       }
       long id = ahead.element().getId();
-      List<CaseAlert> alerts = cases.alerts(id, place.beforeMs, ALERTS_A_CASE_PART);
+      List<CaseAlert> whole = readAhead.remove(id);
+      List<CaseAlert> alerts =
+          whole != null ? whole : cases.alerts(id, place.beforeMs, ALERTS_A_CASE_PART);
       List<CaseEdit> edits =
           ahead.element().getEditedMs() == 0
               ? List.of()

@@ -79,6 +79,11 @@ public final class CaseHandler implements StateHandler {
     }
   }
 
+  @Override
+  public void onCommandWritten() {
+    writer.onCommandWritten();
+  }
+
   public CaseRows rows() {
     return rows;
   }

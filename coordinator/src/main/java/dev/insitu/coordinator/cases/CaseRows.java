@@ -17,9 +17,12 @@ import dev.insitu.protocol.proto.SavedCase;
 import dev.insitu.rules.KeyedHash;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * The rows of the cases in the store. Any thread may read them. Ids and window ends are inverted in
@@ -114,18 +117,20 @@ public final class CaseRows {
 
   /** The case that the key's next alert joins. */
   public Optional<Case> openCaseOf(String key) {
-    return idsUnder(CaseTerms.ofKey(CaseStatus.CASE_OPEN, key), Long.MAX_VALUE, Integer.MAX_VALUE)
-        .stream()
-        .flatMap(id -> find(id).stream())
-        .filter(found -> found.getKey().equals(key))
-        .findFirst();
+    return having(key, idsOf(key).open()).findFirst();
   }
 
   /** The key's last thousand cases, newest first. */
   public List<Case> casesOf(String key) {
-    return new CaseSearch(CaseSearch.ANY_STATUS, Set.of(key), null, null, 0)
-        .page(this, Long.MAX_VALUE, 1000)
-        .cases();
+    return having(key, idsOf(key).all().limit(1000)).toList();
+  }
+
+  CasesOfKey idsOf(String key) {
+    return new CasesOfKey(store, key);
+  }
+
+  private Stream<Case> having(String key, Stream<Long> ids) {
+    return ids.flatMap(id -> find(id).stream()).filter(found -> found.getKey().equals(key));
   }
 
   /** The first cases from an id on. */
@@ -162,6 +167,23 @@ public final class CaseRows {
             (alerts.size() < limit || alerts.get(limit - 1).getEndMs() == alert.getEndMs())
                 && alerts.add(alert));
     return alerts;
+  }
+
+  /** By id, all the alerts of some first cases from this one on. It reads at most so many. */
+  public Map<Long, List<CaseAlert>> alertsOfCasesFrom(long id, int limit) {
+    NavigableMap<Long, List<CaseAlert>> byCase = new TreeMap<>();
+    int[] left = {limit};
+    store.scan(
+        STATE,
+        firstAlertKey(id),
+        firstAlertKey(Long.MAX_VALUE),
+        (key, row) -> {
+          byCase
+              .computeIfAbsent(Rows.number(key, 3), unseen -> new ArrayList<>())
+              .add(Protos.parse(CaseAlert.parser(), row));
+          return --left[0] > 0;
+        });
+    return left[0] > 0 ? byCase : byCase.headMap(byCase.lastKey());
   }
 
   /** A case's first edits after an instant. */

@@ -41,15 +41,12 @@ public record CaseSearch(
 
   /** The last matching cases before an id. */
   public Page page(CaseRows rows, long before, int limit) {
-    List<Long> terms = statuses.stream().flatMap(this::termsOf).toList();
     int idsAScan = Math.max(LEAST_IDS_A_SCAN, limit + 1);
     List<Case> found = new ArrayList<>();
     long next = before;
     for (int examined = 0; examined < MOST_EXAMINED; examined += idsAScan) {
-      long below = next;
       List<Long> ids =
-          terms.stream()
-              .flatMap(term -> rows.idsUnder(term, below, idsAScan).stream())
+          candidates(rows, next, idsAScan)
               .sorted(Comparator.reverseOrder())
               .limit(idsAScan)
               .toList();
@@ -68,16 +65,20 @@ public record CaseSearch(
     return new Page(found, OptionalLong.of(next));
   }
 
+  private Stream<Long> candidates(CaseRows rows, long before, int limit) {
+    return keys.isEmpty()
+        ? statuses.stream()
+            .flatMap(this::termsOf)
+            .flatMap(term -> rows.idsUnder(term, before, limit).stream())
+        : keys.stream().flatMap(key -> rows.idsOf(key).all()).filter(id -> id < before);
+  }
+
   private Stream<Long> termsOf(CaseStatus status) {
-    if (!keys.isEmpty()) {
-      return keys.stream().map(key -> CaseTerms.ofKey(status, key));
-    } else if (assignee != null && !assignee.isEmpty()) {
+    if (assignee != null && !assignee.isEmpty()) {
       return Stream.of(CaseTerms.ofAssignee(status, assignee));
-    } else if (rule != null) {
-      return Stream.of(CaseTerms.ofRule(status, rule));
     }
     return IntStream.rangeClosed(leastSeverity, Severity.values().length)
-        .mapToObj(severity -> CaseTerms.ofSeverity(status, severity));
+        .mapToObj(severity -> CaseTerms.ofRule(status, severity, rule == null ? "" : rule));
   }
 
   private boolean matches(Case one) {

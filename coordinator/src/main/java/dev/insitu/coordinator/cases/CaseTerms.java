@@ -16,29 +16,24 @@ final class CaseTerms {
   static Set<Long> of(Case filed) {
     CaseStatus status = filed.getStatus();
     Set<Long> terms = new TreeSet<>();
-    terms.add(ofKey(status, filed.getKey()));
-    terms.add(ofSeverity(status, filed.getSeverity()));
-    filed.getRulesList().forEach(rule -> terms.add(ofRule(status, rule.getName())));
+
+    terms.add(ofRule(status, filed.getSeverity(), ""));
+    filed
+        .getRulesList()
+        .forEach(rule -> terms.add(ofRule(status, filed.getSeverity(), rule.getName())));
     if (!filed.getAssignee().isEmpty()) {
       terms.add(ofAssignee(status, filed.getAssignee()));
     }
     return terms;
   }
 
-  static long ofKey(CaseStatus status, String key) {
-    return term(status, "key", key);
-  }
-
-  static long ofRule(CaseStatus status, String rule) {
-    return term(status, "rule", rule);
+  /** Every case has the rule with the empty name. */
+  static long ofRule(CaseStatus status, int severity, String rule) {
+    return term(status, "rule" + severity, rule);
   }
 
   static long ofAssignee(CaseStatus status, String assignee) {
     return term(status, "assignee", assignee);
-  }
-
-  static long ofSeverity(CaseStatus status, int severity) {
-    return term(status, "severity", Integer.toString(severity));
   }
 
   private static long term(CaseStatus status, String field, String value) {

@@ -35,6 +35,9 @@ final class CaseWriter {
   private final StateMap<CaseTally> tallies;
   private long nextId;
 
+  /** Those that the command under way has changed. */
+  private final Map<String, CasesOfKey> unwritten = new TreeMap<>();
+
   CaseWriter(KeyValueStore store, StateMaps maps, RecordLog records) {
 
     this.records = records;
@@ -42,7 +45,12 @@ final class CaseWriter {
     tallies = maps.ofRows("case tally", CaseTally.parser());
   }
 
+  void onCommandWritten() {
+    unwritten.clear();
+  }
+
   void load() {
+    unwritten.clear();
     nextId = rows.nextId();
   }
 
@@ -65,6 +73,9 @@ final class CaseWriter {
   void put(Batch batch, @Nullable Case old, Case next) {
     batch.put(STATE, CaseRows.caseKey(next.getId()), next.toByteArray());
     reindex(batch, next.getId(), old == null ? Set.of() : CaseTerms.of(old), CaseTerms.of(next));
+    if (old == null || old.getStatus() != next.getStatus()) {
+      unwritten.computeIfAbsent(next.getKey(), rows::idsOf).put(batch, next);
+    }
     if (old == null) {
       count(batch, next, 1);
     } else if (old.getStatus() != next.getStatus() || old.getRulesCount() != next.getRulesCount()) {
@@ -77,6 +88,7 @@ final class CaseWriter {
   void delete(Batch batch, Case old) {
     long id = old.getId();
     batch.delete(STATE, CaseRows.caseKey(id));
+    unwritten.computeIfAbsent(old.getKey(), rows::idsOf).remove(batch, id);
     reindex(batch, id, CaseTerms.of(old), Set.of());
     count(batch, old, -1);
     List<CaseAlert> alerts = rows.alerts(id, Long.MAX_VALUE, LEAST_ALERTS_OF_A_RANGE);

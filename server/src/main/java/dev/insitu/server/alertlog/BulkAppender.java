@@ -102,6 +102,7 @@ public final class BulkAppender {
 
   private void pauseOrGiveUp(long sinceMs, ExecutionException failure) throws InterruptedException {
     if (runtime.monotonicMs() - sinceMs > GIVE_UP_MS) {
+      inFlight.clear();
       throw new CompletionException(failure.getCause());
     }
     Thread.sleep(RETRY_PAUSE_MS);

@@ -111,12 +111,13 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
 
   private ColumnFamilyDescriptor describe(Table table, LRUCache cache) {
     BlockBasedTableConfig format = new BlockBasedTableConfig().setBlockCache(cache);
+    ColumnFamilyOptions family = own(new ColumnFamilyOptions());
     if (table == Table.ALERTED_ENDS || table == Table.UNREVISED || table == Table.MARKS) {
       format.setFilterPolicy(own(new BloomFilter(BLOOM_BITS_PER_KEY)));
+      family.setMemtableWholeKeyFiltering(true).setMemtablePrefixBloomSizeRatio(0.02);
     } else {
       format.setBlockSize(16 << 10);
     }
-    ColumnFamilyOptions family = own(new ColumnFamilyOptions());
 
     return new ColumnFamilyDescriptor(
         table == Table.STATE

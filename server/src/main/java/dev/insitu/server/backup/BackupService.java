@@ -46,6 +46,10 @@ public final class BackupService implements BackupsApi {
   private final NodeRuntime runtime;
   private final AlertLogService log;
   private final AuditService audit;
+
+  /** It keeps its pace from one piece to the next. */
+  private final BulkAppender appender;
+
   private final Semaphore room = new Semaphore(MOST_BACKUPS);
   private final Executor reader = SideThreads.of("backup", 1, 1024, "too many backups are waiting");
   private final Executor restorer = SideThreads.of("restore", 1, 4, "another restore is under way");
@@ -54,6 +58,7 @@ public final class BackupService implements BackupsApi {
     this.runtime = runtime;
     this.log = log;
     this.audit = audit;
+    appender = new BulkAppender(runtime);
   }
 
   @Override
@@ -79,7 +84,7 @@ public final class BackupService implements BackupsApi {
                       "restore",
                       "the backup of " + Instant.ofEpochMilli(head.getTakenMs()));
               try {
-                BulkAppender appender = new BulkAppender(runtime);
+
                 appender.addAll(
                     piece.hasHead() ? audit.recorded(planner.commands(), act) : planner.commands());
                 appender.drain();
