@@ -8,6 +8,7 @@ import dev.insitu.rules.filters.Filters;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,11 @@ public interface Filter {
   /** Every filter of the rule, the one that promises most without knowing the traffic first. */
   static List<Filter> of(Rule rule) {
     return Filters.of(rule);
+  }
+
+  /** One more, if the rule is a certain pattern with steps that must be at different sites. */
+  static Optional<Filter> acrossSites(Rule rule) {
+    return Filters.acrossSites(rule);
   }
 
   /** Whether the rule reads no uncertain column, so that every window's probability is 0 or 1. */

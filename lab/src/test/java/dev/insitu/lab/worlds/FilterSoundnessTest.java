@@ -4,6 +4,7 @@ import static dev.insitu.lab.worlds.Budgets.ample;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.protocol.bounds.WeightLevel;
+import dev.insitu.protocol.catalog.FilterChoice;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.clock.Time;
@@ -17,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import net.jqwik.api.Assume;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -33,7 +35,7 @@ class FilterSoundnessTest {
   void everyHitWeighsAtLeastOne(@ForAll long seed) {
     Trial trial = Trial.of(seed, 12);
     List<Event> window = trial.relevant();
-    for (Filter filter : Filter.of(barelyHit(trial, window))) {
+    for (Filter filter : filtersOf(barelyHit(trial, window))) {
       assertThat(weightsBySite(filter, window).values().stream().mapToDouble(it -> it).sum())
           .as("%s: %s on %s", trial.rule().text(), filter.describe(), window)
           .isGreaterThanOrEqualTo(1);
@@ -46,7 +48,7 @@ class FilterSoundnessTest {
   void aHitMayHitWhicheverOfItsEventsAreUnseen(@ForAll long seed) {
     Trial trial = Trial.of(seed, 12);
     List<Event> window = trial.relevant();
-    for (Filter filter : Filter.of(barelyHit(trial, window))) {
+    for (Filter filter : filtersOf(barelyHit(trial, window))) {
       for (double unseenShare : new double[] {0, 0.1, 0.2, 0.3, 0.5, 0.8, 1}) {
         List<Event> known = new ArrayList<>();
         List<Event> hidden = new ArrayList<>();
@@ -69,7 +71,7 @@ class FilterSoundnessTest {
   void theEventsThatCompleteAHitUseUpTheHeadroomOfTheOthers(@ForAll long seed) {
     Trial trial = Trial.of(seed, 12);
     List<Event> window = trial.relevant();
-    for (Filter filter : Filter.of(barelyHit(trial, window))) {
+    for (Filter filter : filtersOf(barelyHit(trial, window))) {
       for (int split = 0; split < 16; split++) {
         List<Event> known = new ArrayList<>();
         List<Event> hidden = new ArrayList<>();
@@ -95,7 +97,7 @@ class FilterSoundnessTest {
   void withNothingUnseenMayHitIsIsHit(@ForAll long seed) {
     Trial trial = Trial.of(seed, 12);
     List<Event> window = trial.relevant();
-    for (Filter filter : Filter.of(trial.rule())) {
+    for (Filter filter : filtersOf(trial.rule())) {
       assertThat(filter.mayHit(window, Map.of(), ample()))
           .isEqualTo(Evaluator.of(trial.rule()).isHit(window, ample()));
     }
@@ -113,7 +115,10 @@ class FilterSoundnessTest {
                 0,
                 hit.text(),
                 1,
-                trial.random().nextInt(Filter.of(hit).size()),
+                new FilterChoice(
+                        trial.random().nextInt(filtersOf(hit).size()),
+                        trial.random().nextBoolean() ? 0 : trial.random().nextInt(16))
+                    .number(),
                 Time.MIN_TIME,
                 Time.MAX_TIME,
                 false),
@@ -141,6 +146,10 @@ class FilterSoundnessTest {
                 + levels.values().stream().mapToDouble(rule::partOfHit).sum())
         .as("%s on %s and %s", hit.text(), known, levels)
         .isGreaterThanOrEqualTo(1);
+  }
+
+  private static List<Filter> filtersOf(Rule rule) {
+    return Stream.concat(Filter.of(rule).stream(), Filter.acrossSites(rule).stream()).toList();
   }
 
   static Map<String, Double> weightsBySite(Filter filter, List<Event> events) {

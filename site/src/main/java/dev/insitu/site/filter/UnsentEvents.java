@@ -3,12 +3,11 @@ package dev.insitu.site.filter;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.rules.Event;
+import dev.insitu.rules.Filter;
 import dev.insitu.site.lane.RuleState;
 import dev.insitu.site.store.SavedEvent;
 import it.unimi.dsi.fastutil.ints.IntHeapPriorityQueue;
 import it.unimi.dsi.fastutil.ints.IntPriorityQueue;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.objects.Object2IntMap;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2LongMap;
@@ -16,7 +15,6 @@ import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongPredicate;
@@ -32,7 +30,7 @@ public final class UnsentEvents {
 
   private final LaneRule rule;
   private final List<SavedEvent> events = new ArrayList<>();
-  private final LongList sentTimes = new LongArrayList(0);
+  private final List<SavedEvent> sent = new ArrayList<>(0);
 
   /** By filter and event. */
   private final double[][] weights;
@@ -41,6 +39,10 @@ public final class UnsentEvents {
   private final List<Object2IntMap<Object>> groupNumbers = new ArrayList<>();
 
   private final int[][] groups;
+
+  /** By filter, the most that all events of this site can weigh. */
+  private final double[] most;
+
   private final BitSet removed = new BitSet(0);
 
   /** Takes the events from an instant on, out of a list in time order. */
@@ -51,13 +53,14 @@ public final class UnsentEvents {
         continue;
       }
       if (isKnown.test(saved.seq())) {
-        sentTimes.add(saved.event().time());
+        sent.add(saved);
       } else {
         events.add(saved);
       }
     }
     weights = new double[rule.filters().size()][events.size()];
     groups = new int[weights.length][];
+    most = new double[weights.length];
     for (int filter = 0; filter < weights.length; filter++) {
       weigh(filter);
     }
@@ -66,6 +69,7 @@ public final class UnsentEvents {
   private void weigh(int filter) {
     Object2IntMap<Object> numbers = new Object2IntOpenHashMap<>(0);
     groupNumbers.add(numbers);
+    most[filter] = rule.filters().get(filter).mostAtOneSite() * rule.share(filter);
     groups[filter] = new int[events.size()];
     for (int i = 0; i < events.size(); i++) {
       Event event = events.get(i).event();
@@ -120,12 +124,16 @@ public final class UnsentEvents {
 
   /** How many relevant events the rule knew already in the window that ends at this instant. */
   int sentBefore(long endMs) {
-    return sentUpTo(endMs) - sentUpTo(endMs - rule.withinMs());
+    return indexOf(sent, endMs + 1) - indexOf(sent, endMs - rule.withinMs() + 1);
   }
 
-  private int sentUpTo(long timeMs) {
-    int found = Collections.binarySearch(sentTimes, timeMs);
-    return found >= 0 ? found + 1 : -found - 1;
+  /** Whether a distinct count takes an event for the same as one of the last few that were sent. */
+  boolean repeatsSentValue(int index) {
+    Filter inUse = rule.filters().get(rule.filterInUse());
+    Object value = inUse.group(get(index).event());
+    return value != null
+        && sent.subList(Math.max(0, sent.size() - MANY_EVENTS), sent.size()).stream()
+            .anyMatch(saved -> value.equals(inUse.group(saved.event())));
   }
 
   /** The most that a window weighs that ends in this span, or -1 if no event ends one. */
@@ -258,7 +266,7 @@ public final class UnsentEvents {
     }
 
     private double weight(int filter) {
-      return totals[filter] * (1 + ROUNDING) + ROUNDING;
+      return Math.min(totals[filter], most[filter]) * (1 + ROUNDING) + ROUNDING;
     }
 
     /** Takes out an event of the window, as it is pushed. */
