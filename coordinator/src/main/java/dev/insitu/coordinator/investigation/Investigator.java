@@ -13,8 +13,8 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -76,10 +76,9 @@ public final class Investigator {
 
   private void sendRound(long nowMs) {
     Predicate<String> askable = messenger.paths().askable(nowMs);
-Map<String, EventQuestions.Builder> round = new LinkedHashMap<>();
+    Map<String, EventQuestions.Builder> round = new LinkedHashMap<>();
     for (Investigation investigation : open.values()) {
-      for (Investigation.Due due :
-          investigation.takeDue(askable, nowMs)) {
+      for (Investigation.Due due : investigation.takeDue(askable, nowMs)) {
         round
             .computeIfAbsent(due.site(), unused -> EventQuestions.newBuilder().setAsker(self))
             .addQuestions(due.question());

@@ -24,7 +24,7 @@ public final class SitePaths {
 
   private static final int MANY_SITES = 20;
 
-/** To a member of a site, by way of a coordinator that may be this one. */
+  /** To a member of a site, by way of a coordinator that may be this one. */
   public record Path(String via, String member) {}
 
   /** How many messages in a row a site has not answered, and when the next may follow. */
@@ -91,12 +91,18 @@ public final class SitePaths {
             });
   }
 
-  /** If most of many sites are silent, the cluster is slow, and asking every member would slow it more. */
-Predicate<String> askable(long nowMs) {
- boolean allAreSlow = silences.size() > Math.max(MANY_SITES, sites.size() / 2);
- long dueMs = allAreSlow ? nowMs - 2 * Investigation.RETRY_MS : nowMs;
- return name -> { Silence silence = silences.get(name); return silence == null || dueMs >= silence.retryMs(); };
-}
+  /**
+   * If most of many sites are silent, the cluster is slow, and asking every member would slow it
+   * more.
+   */
+  Predicate<String> askable(long nowMs) {
+    boolean allAreSlow = silences.size() > Math.max(MANY_SITES, sites.size() / 2);
+    long dueMs = allAreSlow ? nowMs - 2 * Investigation.RETRY_MS : nowMs;
+    return name -> {
+      Silence silence = silences.get(name);
+      return silence == null || dueMs >= silence.retryMs();
+    };
+  }
 
   /** One way at first. A retry asks every member, each by another coordinator. */
   List<Path> takeWaysTo(String name, long nowMs) {
