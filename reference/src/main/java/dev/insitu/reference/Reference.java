@@ -40,9 +40,7 @@ public final class Reference {
     Rule.Judged judged = (Rule.Judged) body;
     Model envelope = modelOf(stream, judged.envelope());
     if (judged.exact() instanceof Exact.Steps steps) {
-      return steps.strict() || !steps.absences().isEmpty()
-          ? new StepsModel(envelope, steps)
-          : envelope;
+      return steps.isPlain() ? envelope : new StepsModel(envelope, steps);
     }
     return new TotalsModel(envelope, (Exact.Totals) judged.exact());
   }

@@ -10,6 +10,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinTask;
 import java.util.function.Consumer;
 
 /**
@@ -17,7 +19,7 @@ import java.util.function.Consumer;
  * each batch of events side by side. Matches come in the order of their ends, then of their rules.
  */
 public final class RulebookMatcher {
-  private static final int BATCH_EVENTS = 1 << 16;
+  private static final int BATCH_EVENTS = 1 << 14;
 
   private record Numbered(long seq, String stream, Event event) {}
 
@@ -27,7 +29,10 @@ public final class RulebookMatcher {
   private final Consumer<Match> matches;
   private final Lists lists;
   private final Map<String, Long> savedBySite = new HashMap<>();
-  private final List<Numbered> batch = new ArrayList<>();
+  private List<Numbered> batch = new ArrayList<>();
+
+  /** The work on the batch before, which goes on while this one is read. */
+  private ForkJoinTask<?> working = ForkJoinPool.commonPool().submit(() -> {});
 
   public RulebookMatcher(List<Rule> rules, Lists lists, Consumer<Match> matches) {
     this.lists = lists;
@@ -61,28 +66,35 @@ public final class RulebookMatcher {
   /** Gives the matches that are left, after the last event. */
   public void finish() {
     process(true);
+    giveMatches();
   }
 
   private void process(boolean last) {
-    workers.parallelStream()
-        .forEach(
-            worker -> {
-              batch.stream()
-                  .filter(next -> worker.stream().reads(next.stream()))
-                  .forEach(
-                      next ->
-                          worker
-                              .matcher()
-                              .accept(
-                                  next.seq(),
-                                  lists.rowOf(worker.stream(), next.stream(), next.event())));
-              if (last) {
-                worker.matcher().finish();
-              } else {
-                worker.matcher().advanceTo(batch.get(batch.size() - 1).event().time());
-              }
-            });
-    batch.clear();
+    giveMatches();
+    List<Numbered> full = batch;
+    batch = new ArrayList<>();
+    working =
+        ForkJoinPool.commonPool()
+            .submit(() -> workers.parallelStream().forEach(worker -> process(worker, full, last)));
+  }
+
+  private void process(Worker worker, List<Numbered> events, boolean last) {
+    for (Numbered next : events) {
+      if (worker.stream().reads(next.stream())) {
+        worker
+            .matcher()
+            .accept(next.seq(), lists.rowOf(worker.stream(), next.stream(), next.event()));
+      }
+    }
+    if (last) {
+      worker.matcher().finish();
+    } else {
+      worker.matcher().advanceTo(events.get(events.size() - 1).event().time());
+    }
+  }
+
+  private void giveMatches() {
+    working.join();
     workers.stream()
         .flatMap(worker -> worker.found().stream())
         .sorted(Comparator.comparingLong(Match::endMs))

@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A pattern whose partial matches can be ended, by a negated step or under STRICT by any event. It
@@ -37,7 +38,7 @@ final class StepsModel extends JudgedModel {
 
   private final Exact.Steps body;
   private final List<Rule.Step> steps;
-  private final List<Rule.Link> links;
+
   private final Worlds worlds;
 
   /** For each step and for the end, the number of steps in earlier stages. */
@@ -50,7 +51,7 @@ final class StepsModel extends JudgedModel {
     super(envelope, body);
     this.body = body;
     steps = body.sequence().steps();
-    links = body.links();
+
     worlds = new Worlds(new Predicate.Always(), body.operands());
     List<List<Rule.Step>> stages = body.sequence().stages();
     stages.forEach(
@@ -181,7 +182,9 @@ final class StepsModel extends JudgedModel {
           Exact.Absence absence = absences.get(partial.taken().cardinality());
           return absence != null
               && Worlds.holds(absence.step().predicate(), world)
-              && absence.link().stream().allMatch(link -> compares(link, partial, event));
+              && absence.link().stream()
+                  .allMatch(
+                      link -> compares(link, event, partial.remembered().get(link.earlier())));
         });
     Set<Partial> made = new HashSet<>(state.made());
     for (int step = 0; step < steps.size(); step++) {
@@ -195,25 +198,24 @@ final class StepsModel extends JudgedModel {
   }
 
   private void extend(Partial partial, int step, Event event, Set<Partial> made) {
-    if (!partial.taken().get(step)
-        && stepsBefore.get(step) == stage(partial)
-        && body.sequence().links().stream()
-            .allMatch(link -> link.step() != step || compares(link, partial, event))) {
+    if (partial.taken().get(step) || stepsBefore.get(step) != stage(partial)) {
+      return;
+    }
+    Map<Integer, Event> events = new HashMap<>(partial.remembered());
+    events.put(step, event);
+    if (body.sequence().links().stream()
+        .allMatch(link -> compares(link, events.get(link.step()), events.get(link.earlier())))) {
       BitSet taken = (BitSet) partial.taken().clone();
       taken.set(step);
-      Map<Integer, Event> remembered = new HashMap<>(partial.remembered());
-      remembered.put(step, event);
-      remembered
-          .keySet()
-          .removeIf(
-              it -> links.stream().noneMatch(link -> link.earlier() == it && link.step() > step));
-      made.add(new Partial(taken, remembered));
+      BitSet remembered = body.remembered(taken);
+      events.keySet().removeIf(it -> !remembered.get(it));
+      made.add(new Partial(taken, events));
     }
   }
 
-  private static boolean compares(Rule.Link link, Partial partial, Event event) {
-    Event earlier = partial.remembered().get(link.earlier());
-    return earlier != null && Worlds.holds(link.test(), new Row.Pair(event, earlier));
+  /** A link that lacks one of its events has been tested already, or is yet to be. */
+  private static boolean compares(Rule.Link link, @Nullable Event own, @Nullable Event earlier) {
+    return own == null || earlier == null || Worlds.holds(link.test(), new Row.Pair(own, earlier));
   }
 
   private boolean canEnd(Partial partial) {

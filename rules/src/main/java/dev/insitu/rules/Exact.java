@@ -1,5 +1,6 @@
 package dev.insitu.rules;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -31,7 +32,7 @@ public sealed interface Exact {
   }
 
   /**
-   * A pattern.
+   * A pattern. Here the steps of a PERMUTE may have links too, also with each other.
    *
    * @param strict whether no event may lie between two of its steps
    */
@@ -49,6 +50,28 @@ public sealed interface Exact {
     private Stream<Predicate> ownTests() {
       return Stream.concat(sequence.steps().stream(), absences.stream().map(Absence::step))
           .map(Rule.Step::predicate);
+    }
+
+    /** Whether it asks for no more than a {@link Rule.Sequence} can by itself. */
+    public boolean isPlain() {
+      return !strict
+          && absences.isEmpty()
+          && (sequence.links().isEmpty() || sequence.stages().size() == sequence.steps().size());
+    }
+
+    /** Those of the taken steps that have yet to be compared with another, by their positions. */
+    public BitSet remembered(BitSet taken) {
+      BitSet remembered = new BitSet();
+      for (Rule.Link link : sequence.links()) {
+        if (taken.get(link.earlier()) != taken.get(link.step())) {
+          remembered.set(taken.get(link.step()) ? link.step() : link.earlier());
+        }
+      }
+      absences.stream()
+          .flatMap(absence -> absence.link().stream())
+          .filter(link -> taken.get(link.earlier()) && taken.length() <= link.step())
+          .forEach(link -> remembered.set(link.earlier()));
+      return remembered;
     }
 
     /** Those of the negated steps too. */

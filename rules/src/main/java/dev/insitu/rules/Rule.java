@@ -132,7 +132,8 @@ public record Rule(
   public record Link(int earlier, int step, Predicate test) {}
 
   /**
-   * A body that a {@link Judge} decides: any with SETTLE, and arithmetic on aggregates.
+   * A body that a {@link Judge} decides: any with SETTLE, arithmetic on aggregates, and comparisons
+   * of steps beside a PERMUTE.
    *
    * @param envelope holds in every world in which the body does, and no further event can undo it.
    *     It gives the filters.

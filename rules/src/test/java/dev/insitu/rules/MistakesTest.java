@@ -114,7 +114,7 @@ class MistakesTest {
           (x x) DEFINE  | (y z x) DEFINE z AS u > ^y.n, | only on certain columns | AND
           (x x) DEFINE  | (y c z x) DEFINE z AS y.n > ^c.n, | only one earlier step | remove
           (x x) DEFINE  | (y c z d x) DEFINE z AS n > y.n, d AS n > ^c.n, | every combination | the one before it
-          (x x) DEFINE  | (y PERMUTE(z, x)) DEFINE z AS n > ^y.n, | with PERMUTE | each order
+          (x x) DEFINE  | (y PERMUTE(z, x)) DEFINE z AS n > ^y.n, | step x is uncertain | last step that compares
           (x x)         | (x^, x)                   | unexpected ,             | a name
           AS NOT b      | AS NOT b, ^y AS b         | y is never used          | remove
           AS NOT b      | AS NOT b, ^x AS b         | already a step x         | rename

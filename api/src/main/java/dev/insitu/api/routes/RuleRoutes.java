@@ -246,7 +246,8 @@ final class RuleRoutes {
                 Script.parseRule(
                     statement, StreamRoutes.known(coordinator), coordinator.listNames()));
     if (rule.body() instanceof Rule.Judged) {
-      coordinator.requireLevel(FeatureLevel.V10, "SETTLE and arithmetic on aggregates");
+      coordinator.requireLevel(
+          FeatureLevel.V10, "SETTLE, arithmetic on aggregates, and comparisons beside a PERMUTE");
     } else if (Script.needsLevel9(rule)) {
       coordinator.requireLevel(
           FeatureLevel.V9,

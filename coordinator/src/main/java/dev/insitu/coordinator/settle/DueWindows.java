@@ -1,9 +1,7 @@
 package dev.insitu.coordinator.settle;
 
 import dev.insitu.coordinator.evaluation.Decision;
-import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.shard.LaneState;
-import dev.insitu.coordinator.shard.RescanRequest;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.Command;
@@ -22,7 +20,7 @@ import java.util.stream.Stream;
  * beat.
  *
  * <p>A checkpoint names the keys that fall due within a minute, so a new owner has those at once.
- * It finds the others when it has loaded all keys, by a {@link #rescans rescan}.
+ * It finds the others among its {@link InheritedWindows}.
  */
 public final class DueWindows {
   private static final long NAMED_AHEAD_MS = 60_000;
@@ -63,25 +61,6 @@ public final class DueWindows {
 
   public DueWindows(LaneState lane) {
     this.lane = lane;
-  }
-
-  /**
-   * The passes that find the windows which fall due from one beat on. A replay of the sites'
-   * mentions needs them too, since a window falls due without a word from any site.
-   *
-   * @param sinceBeat a replay from this beat would ask for them again
-   */
-  public Stream<RescanRequest> rescans(long dueBeat, long sinceBeat) {
-    EvaluationContext context = lane.context();
-    long dueMs = Math.max(dueBeat, context.horizonMs() / context.beatMs() - 1) * context.beatMs();
-    return lane.lane().members().stream()
-        .filter(member -> member.rule().settles())
-        .map(
-            member ->
-                new RescanRequest(
-                    new RescanRequest.Scope(lane.id(), member.id()),
-                    dueMs - member.rule().settleMs(),
-                    sinceBeat));
   }
 
   public boolean isEmpty() {

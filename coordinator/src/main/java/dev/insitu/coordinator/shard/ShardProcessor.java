@@ -10,6 +10,7 @@ import dev.insitu.coordinator.revision.Revisions;
 import dev.insitu.coordinator.sent.AbsentKeyScan;
 import dev.insitu.coordinator.sent.SentRecorder;
 import dev.insitu.coordinator.sent.UnheardEvents;
+import dev.insitu.coordinator.settle.InheritedWindows;
 import dev.insitu.coordinator.state.KeyStateStore;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.Span;
@@ -52,7 +53,7 @@ final class ShardProcessor {
   private final int id;
   private final ShardEnvironment environment;
   private final Executor mailbox;
-  private final Command.Checkpoint start;
+  private final InheritedWindows inherited;
   private final KeyCoverage coverage;
   private final ShardProgress progress;
   private final Map<Integer, LaneState> lanes = new TreeMap<>();
@@ -101,7 +102,7 @@ final class ShardProcessor {
     this.id = id;
     this.environment = environment;
     this.mailbox = mailbox;
-    this.start = start;
+    this.inherited = new InheritedWindows(lanes.values(), environment, start);
     this.coverage = new KeyCoverage(environment.output());
     this.progress = new ShardProgress(id, environment, lanes.values(), start);
     this.recorder = new SentRecorder(id, environment, lanes.values(), start);
@@ -140,10 +141,7 @@ final class ShardProcessor {
     updateLanes(batch.contexts());
     boolean returned = progress.update(batch.sites());
     if (begins || returned || progress.hasAskedForReplay()) {
-      long owedBeat = start.laggards().values().stream().reduce(start.beat(), Math::min);
-      lanes.values().stream()
-          .flatMap(lane -> lane.due().rescans(owedBeat, begins ? start.beat() : owedBeat))
-          .forEach(this::rescan);
+      inherited.rescans(begins).forEach(this::rescan);
       owedReplay.onAsked(nowMs);
       coverage.forgetNames();
     }
@@ -342,6 +340,7 @@ final class ShardProcessor {
   }
 
   Command.Checkpoint checkpoint(Command.Checkpoint received) {
+    inherited.oweGapIfExpired(progress.absent(), !rescans.scopes().isEmpty());
     // If this owner fails, the next must be told again of the events that are lost with it.
     long unloggedSinceBeat = environment.proposer().outbox().sinceBeat(id);
     return progress.checkpoint(

@@ -4,9 +4,7 @@ import dev.insitu.rules.RuleException;
 import dev.insitu.rules.Script;
 import java.util.regex.Pattern;
 
-/**
- * Random rules that a late event can undo, and some with arithmetic on aggregates that none can.
- */
+/** Random rules that a late event can undo, and some others that need a judge. */
 public final class RandomSettled {
   private static final Pattern BODY =
       Pattern.compile("(?s)(WITHIN \\d+ MILLISECONDS\n).*?\n(WITH PROBABILITY >= [0-9.]+)?");
@@ -29,8 +27,10 @@ public final class RandomSettled {
       boolean settles = !rules.oneIn(8);
       String body =
           !settles
-              ? parts.rising()
-              : rules.oneIn(2) ? parts.pattern() : parts.where() + "HAVING " + parts.goal(2);
+              ? rules.oneIn(3) ? parts.permuted("") : parts.rising()
+              : rules.oneIn(12)
+                  ? parts.permuted(rules.oneOf(" NOT a", " NOT z b"))
+                  : rules.oneIn(2) ? parts.pattern() : parts.where() + "HAVING " + parts.goal(2);
       String clauses =
           body
               + "\nWITH PROBABILITY >= "
@@ -149,6 +149,16 @@ public final class RandomSettled {
 
   private String few() {
     return rules.oneOf("0", "1", "1.5", "2", "2", "3", "4", "-1");
+  }
+
+  /** Comparisons beside a PERMUTE, and within one. */
+  private String permuted(String rest) {
+    String any = rules.predicate(1);
+    rules.certain = true;
+    String steps =
+        rules.oneOf("a PERMUTE(b, z)", "PERMUTE(a, z) b", "PERMUTE(a, b, z)", "PERMUTE(a, b) z");
+    return "PATTERN (%s) DEFINE a AS %s, b AS %s, z AS %s"
+        .formatted(steps + rest, rules.predicate(1), any, rules.link("z", "a"));
   }
 
   private String pattern() {

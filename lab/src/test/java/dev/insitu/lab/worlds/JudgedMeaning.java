@@ -1,5 +1,7 @@
 package dev.insitu.lab.worlds;
 
+import net.jqwik.api.Assume;
+import dev.insitu.rules.RuleException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -90,13 +92,17 @@ final class JudgedMeaning {
   private static Predicate parse(String test, Schema stream) {
     String rule =
         "CREATE RULE r ON %s WITHIN 1 SECOND WHERE %s HAVING COUNT(*) > 0 WITH PROBABILITY >= 1";
-    return ((Rule.Having)
-            Script.parseRule(rule.formatted(stream.name(), test), List.of(stream)).body())
-        .where();
+    try {
+return ((Rule.Having) Script.parseRule(rule.formatted(stream.name(), test), List.of(stream)).body()).where();
+} catch (RuleException refusal) {
+// As a WHERE, an expression can cost more than it does in its own rule.
+Assume.that(!refusal.isTooCostly());
+throw refusal;
+}
   }
 
   private static boolean isText(String value, Schema stream) {
-    return catchThrowable(() -> parse(value + " = ''", stream)) == null;
+    return !(catchThrowable(() -> parse(value + " = ''", stream)) instanceof RuleException);
   }
 
   private static Value total(Aggregate aggregate, List<Event> world, boolean signed) {

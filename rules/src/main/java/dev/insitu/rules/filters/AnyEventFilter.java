@@ -1,13 +1,14 @@
 package dev.insitu.rules.filters;
 
+import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Filter;
 import dev.insitu.rules.Unseen;
 import dev.insitu.rules.WorkBudget;
 import java.util.List;
 
-/** For a rule whose demands can't fail. All that a hit needs then is an event to end its window. */
-final class AnyEventFilter implements Filter {
+/** For a rule without a lower bound that can fail. All that a hit surely needs is one event. */
+record AnyEventFilter(Evaluator evaluator) implements Filter {
   @Override
   public double weight(Event event) {
     return 1;
@@ -30,6 +31,9 @@ final class AnyEventFilter implements Filter {
 
   @Override
   public boolean mayHit(List<Event> known, List<Unseen> unseen, WorkBudget work) {
+    if (unseen.isEmpty()) {
+      return evaluator.isHit(known, work);
+    }
     return !known.isEmpty() || unseen.stream().anyMatch(some -> some.weight() >= 1);
   }
 

@@ -23,11 +23,11 @@ public final class Filters {
           ImpliedRules.of(rule.stream(), rule.body()).stream()
               .<Filter>map(bounds -> new ImpliedFilter(rule, evaluator, bounds))
               .toList();
-      return implied.isEmpty() ? List.of(new AnyEventFilter()) : implied;
+      return implied.isEmpty() ? List.of(new AnyEventFilter(evaluator)) : implied;
     }
     List<Measure> measures = Measure.of(rule);
     if (measures.isEmpty()) {
-      return List.of(new AnyEventFilter());
+      return List.of(new AnyEventFilter(Evaluator.of(rule)));
     }
     Evaluator evaluator = Evaluator.of(rule);
     return IntStream.range(0, measures.size())

@@ -56,11 +56,19 @@ final class PartialMatches {
 
   /** Whether an event compares as the test asks with the one that the partial match remembers. */
   boolean compares(int partial, StepGraph.Test test, Event event) {
-    if (test.link().isEmpty()) {
-      return true;
+    for (StepGraph.Comparison comparison : test.comparisons()) {
+      work.charge(comparison.units());
+      Event remembered = events.get(partial - firstOfNode(partial));
+      if (!comparison
+          .test()
+          .holds(
+              comparison.swapped()
+                  ? new Row.Pair(remembered, event)
+                  : new Row.Pair(event, remembered))) {
+        return false;
+      }
     }
-    work.charge(test.linkUnits());
-    return test.link().get().holds(new Row.Pair(event, events.get(partial - firstOfNode(partial))));
+    return true;
   }
 
   /** What it becomes when the event at a position makes a move. */

@@ -6,6 +6,7 @@ import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.probability.Condition;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 
@@ -18,9 +19,15 @@ final class StepGraph {
    * What an event must pass.
    *
    * @param own the position of a predicate among {@link #predicates}
-   * @param link how it must compare with the remembered event
    */
-  record Test(int own, Optional<Condition> link, long linkUnits) {}
+  record Test(int own, List<Comparison> comparisons) {}
+
+  /**
+   * How it must compare with the remembered event.
+   *
+   * @param swapped whether that one's step has the comparison, as can happen within a PERMUTE
+   */
+  record Comparison(Condition test, boolean swapped, long units) {}
 
   /**
    * Taking a step.
@@ -42,62 +49,73 @@ final class StepGraph {
   final List<Node> nodes = new ArrayList<>();
 
   private final Exact.Steps body;
-  private final List<Rule.Link> links;
 
   StepGraph(Exact.Steps body) {
     this.body = body;
-    links = body.links();
     int stage = 0;
-    int taken = 0;
+    BitSet before = new BitSet();
     for (List<Rule.Step> steps : body.sequence().stages()) {
       int first = nodes.size();
       for (int set = 0; set < (1 << steps.size()) - 1; set++) {
+        BitSet taken = (BitSet) before.clone();
+        for (int i = 0; i < steps.size(); i++) {
+          taken.set(before.length() + i, (set >> i & 1) == 1);
+        }
         List<Move> moves = new ArrayList<>();
         for (int i = 0; i < steps.size(); i++) {
           if ((set >> i & 1) == 0) {
-            moves.add(move(steps.get(i), taken + i, first + (set | 1 << i)));
+            moves.add(move(steps.get(i), before.length() + i, taken, first + (set | 1 << i)));
           }
         }
         nodes.add(
-            new Node(first, moves, set == 0 ? absent(stage) : Optional.empty(), remembers(taken)));
+            new Node(
+                first,
+                moves,
+                set == 0 ? absent(stage) : Optional.empty(),
+                !body.remembered(taken).isEmpty()));
       }
       stage++;
-      taken += steps.size();
+      before.set(0, before.length() + steps.size());
     }
-    nodes.add(new Node(nodes.size(), List.of(), absent(stage), remembers(taken)));
+    nodes.add(new Node(nodes.size(), List.of(), absent(stage), !body.remembered(before).isEmpty()));
   }
 
-  private Move move(Rule.Step step, int position, int target) {
-    Optional<Rule.Link> link =
-        body.sequence().links().stream().filter(it -> it.step() == position).findAny();
+  private Move move(Rule.Step step, int position, BitSet taken, int target) {
+    List<Comparison> comparisons =
+        body.sequence().links().stream()
+            .filter(
+                link ->
+                    link.step() == position
+                        ? taken.get(link.earlier())
+                        : link.earlier() == position && taken.get(link.step()))
+            .map(link -> comparison(link, link.step() != position))
+            .toList();
+    BitSet after = (BitSet) taken.clone();
+    after.set(position);
     return new Move(
-        step.name(),
-        test(step, link),
-        target,
-        links.stream().anyMatch(it -> it.earlier() == position));
+        step.name(), test(step, comparisons), target, body.remembered(after).get(position));
   }
 
   private Optional<Test> absent(int stage) {
     return body.absences().stream()
         .filter(it -> it.stage() == stage)
         .findAny()
-        .map(it -> test(it.step(), it.link()));
+        .map(
+            it ->
+                test(it.step(), it.link().stream().map(link -> comparison(link, false)).toList()));
   }
 
-  private boolean remembers(int taken) {
-    return links.stream().anyMatch(link -> link.earlier() < taken && taken <= link.step());
+  private static Comparison comparison(Rule.Link link, boolean swapped) {
+    return new Comparison(
+        Condition.of(link.test(), true),
+        swapped,
+        Expressions.operands(link.test()).mapToLong(it -> 15 + Expressions.units(it)).sum());
   }
 
-  private Test test(Rule.Step step, Optional<Rule.Link> link) {
+  private Test test(Rule.Step step, List<Comparison> comparisons) {
     if (!predicates.contains(step.predicate())) {
       predicates.add(step.predicate());
     }
-    return new Test(
-        predicates.indexOf(step.predicate()),
-        link.map(it -> Condition.of(it.test(), true)),
-        link.stream()
-            .flatMap(it -> Expressions.operands(it.test()))
-            .mapToLong(it -> 15 + Expressions.units(it))
-            .sum());
+    return new Test(predicates.indexOf(step.predicate()), comparisons);
   }
 }

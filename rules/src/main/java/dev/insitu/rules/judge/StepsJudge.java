@@ -44,9 +44,10 @@ public final class StepsJudge implements Judge {
     ways = new Ways(rule, new Predicate.Always(), List.of(), graph.predicates);
     predicates = graph.predicates.stream().map(it -> Condition.of(it, true)).toList();
     threshold = Threshold.of(rule);
-    plain = body.strict() || !body.absences().isEmpty() ? null : Judge.of(rule.envelope());
+    plain = body.isPlain() ? Judge.of(rule.envelope()) : null;
     triesEachStart =
-        !body.links().isEmpty()
+        body.endsInAbsence()
+            && !body.links().isEmpty()
             && Expressions.operands(graph.predicates.get(0))
                 .flatMapToInt(operand -> Expressions.columns(operand).stream())
                 .anyMatch(column -> !rule.stream().columns().get(column).type().isCertain());

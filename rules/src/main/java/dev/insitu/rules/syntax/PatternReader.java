@@ -14,6 +14,7 @@ import dev.insitu.rules.syntax.grammar.RulesParser.NameContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.PatternContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.StageContext;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,6 +23,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +40,10 @@ final class PatternReader {
   private record Definition(
       DefinitionContext place, Predicate own, @Nullable NameContext earlier, Predicate link) {}
 
+  private record Comparison(NameContext place, Link link, boolean negated) {}
+
   private final Scope scope;
+  private final List<Comparison> comparisons = new ArrayList<>();
   private final ExpressionReader expressions;
   private final PredicateReader predicates;
   private final Map<String, Definition> definitions = new LinkedHashMap<>();
@@ -91,16 +96,27 @@ final class PatternReader {
           }
         });
     boolean strict = pattern.STRICT() != null;
-    Rule.Sequence sequence =
-        new Rule.Sequence(List.copyOf(stages), links(strict || !absences.isEmpty()));
+    List<Link> links =
+        IntStream.range(0, steps.size())
+            .mapToObj(step -> link(steps.get(step), step, false))
+            .flatMap(Optional::stream)
+            .toList();
+    absences.replaceAll(
+        it ->
+            new Exact.Absence(
+                it.stage(), it.step(), link(it.step(), stepsBefore(it.stage()), true)));
+    Exact.Steps exact =
+        new Exact.Steps(
+            new Rule.Sequence(List.copyOf(stages), links), List.copyOf(absences), strict);
+    comparisons.forEach(comparison -> requireTractable(comparison, exact));
+    boolean permutes = stages.size() < steps.size();
     Rule.Body positive =
-        sequence.links().isEmpty() && stages.size() == steps.size()
+        links.isEmpty() && !permutes
             ? new Rule.Pattern(List.copyOf(steps))
-            : sequence;
-    if (settleMs.isEmpty()) {
+            : new Rule.Sequence(List.copyOf(stages), permutes ? List.of() : links);
+    if (settleMs.isEmpty() && exact.isPlain()) {
       return positive;
     }
-    Exact.Steps exact = new Exact.Steps(sequence, List.copyOf(absences), strict);
     if (fragileMatches(strict) > MOST_FRAGILE && !exact.operands().allMatch(scope::isCertain)) {
       throw Mistakes.at(
               pattern,
@@ -225,68 +241,59 @@ final class PatternReader {
     return new Step(name, definition == null ? new Predicate.Always() : definition.own());
   }
 
-  /**
-   * Returns the links of the positive steps, and gives the absences theirs.
-   *
-   * @param canBeUndone whether the pattern is strict or has absences
-   */
-  private List<Link> links(boolean canBeUndone) {
-    List<Link> all = new ArrayList<>();
-    List<Link> positive = new ArrayList<>();
-    for (int step = 0, next = 0; step <= steps.size(); step++) {
-      // Where there are links, each stage has one step.
-      if (next < absences.size() && absences.get(next).stage() == step) {
-        Step absent = absences.get(next).step();
-        absences.set(
-            next++, new Exact.Absence(step, absent, link(absent, step, true, canBeUndone, all)));
-      }
-      if (step < steps.size()) {
-        link(steps.get(step), step, false, canBeUndone, all).ifPresent(positive::add);
-      }
-    }
-    return List.copyOf(positive);
+  private int stepsBefore(int stage) {
+    return stages.subList(0, stage).stream().mapToInt(List::size).sum();
   }
 
-  /** The link of a step that follows so many others, if it has one. It joins those before it. */
-  private Optional<Link> link(
-      Step step, int position, boolean negated, boolean canBeUndone, List<Link> before) {
+  /** The stage of the step at a position. After the last step it is the number of stages. */
+  private int stageOf(int position) {
+    return (int)
+        IntStream.rangeClosed(1, stages.size())
+            .filter(stage -> stepsBefore(stage) <= position)
+            .count();
+  }
+
+  /** The link of a step that follows so many others, if it has one. */
+  private Optional<Link> link(Step step, int position, boolean negated) {
     Definition definition = definitions.get(step.name());
     NameContext name = definition == null ? null : definition.earlier();
     if (definition == null || name == null) {
       return Optional.empty();
     }
     Link link = new Link(earlier(name, position), position, definition.link());
-    requireOneRemembered(name, link, before);
-    if (canBeUndone
-        ? !onlyStartIsUncertain()
-        : UncertainPair.of(scope.stream(), List.of(), new Rule.Sequence(stages, List.of(link)))
-            .isEmpty()) {
-      requireCertain(name, steps.subList(0, position));
-      requireCertain(
-          name,
-          absences.stream()
-              .filter(it -> it.stage() < position + (negated ? 1 : 0))
-              .map(Exact.Absence::step)
-              .toList());
-    }
-    before.add(link);
+    comparisons.add(new Comparison(name, link, negated));
     return Optional.of(link);
+  }
+
+  private void requireTractable(Comparison comparison, Exact.Steps exact) {
+    requireOneRemembered(comparison, exact);
+    if (exact.isPlain()
+        ? UncertainPair.of(scope.stream(), List.of(), exact.sequence()).isPresent()
+        : onlyStartIsUncertain()) {
+      return;
+    }
+    int stage = stageOf(comparison.link().step());
+    boolean isLast = !comparison.negated() && stages.get(stage).size() == 1;
+    requireCertain(
+        comparison.place(),
+        steps.subList(0, stepsBefore(isLast || comparison.negated() ? stage : stage + 1)));
+    requireCertain(
+        comparison.place(),
+        absences.stream()
+            .filter(it -> it.stage() < (isLast ? stage : stage + 1))
+            .map(Exact.Absence::step)
+            .toList());
   }
 
   /** The few events at a window's start can then be tried one by one. */
   private boolean onlyStartIsUncertain() {
-    return absences.stream().anyMatch(it -> it.stage() == stages.size())
+    return stages.get(0).size() == 1
+        && absences.stream().anyMatch(it -> it.stage() == stages.size())
         && Stream.concat(steps.stream().skip(1), absences.stream().map(Exact.Absence::step))
             .allMatch(it -> scope.isCertain(it.predicate()));
   }
 
   private int earlier(NameContext name, int step) {
-    if (stages.size() < steps.size()) {
-      throw Mistakes.at(
-          name,
-          "steps can't yet be compared in a pattern with PERMUTE",
-          "write one rule for each order");
-    }
     List<Integer> positions = positionsOf(name.getText());
     if (positions.size() != 1 || positions.get(0) >= step) {
       throw Mistakes.at(
@@ -297,15 +304,32 @@ final class PatternReader {
     return positions.get(0);
   }
 
-  private static void requireOneRemembered(NameContext name, Link link, List<Link> before) {
-    if (before.stream()
-        .anyMatch(other -> other.earlier() != link.earlier() && other.step() > link.earlier())) {
+  /** No partial match that has just taken one of the two steps may remember another besides. */
+  private void requireOneRemembered(Comparison comparison, Exact.Steps exact) {
+    Link link = comparison.link();
+    NameContext name = comparison.place();
+    if (remembersTwo(link.earlier(), exact)
+        || (stageOf(link.step()) == stageOf(link.earlier()) && remembersTwo(link.step(), exact))) {
       throw Mistakes.at(
               name,
               "the events of two steps would have to be remembered in every combination",
               "compare each step with the one before it, or all with the same one")
           .asTooCostly();
     }
+  }
+
+  private boolean remembersTwo(int step, Exact.Steps exact) {
+    int first = stepsBefore(stageOf(step));
+    for (int set = 0; set < 1 << stages.get(stageOf(step)).size(); set++) {
+      BitSet taken = new BitSet();
+      taken.set(0, first);
+      taken.set(step);
+      BitSet.valueOf(new long[] {set}).stream().forEach(member -> taken.set(first + member));
+      if (exact.remembered(taken).cardinality() > 1) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void requireCertain(NameContext name, List<Step> some) {
