@@ -7,6 +7,7 @@ import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Random rules of the kinds that a carrier's fraud desk writes, on {@link Traffic#CALLS}. Their
@@ -26,6 +27,20 @@ public final class CarrierRules {
         // Five and twelve have no common factor.
         .mapToObj(i -> text("rule_" + i, (firstKind + 5 * i) % KINDS, dice.split()))
         .map(text -> Script.parseRule(text, List.of(Traffic.CALLS)))
+        .toList();
+  }
+
+  /** The same, but every other rule uses what goes beyond one total or a plain pattern. */
+  public static List<Rule> ofWholeLanguage(long seed, int count) {
+    SplittableRandom dice = new SplittableRandom(~seed);
+    return Stream.concat(
+            of(seed, count / 2).stream(),
+            IntStream.range(count / 2, count)
+                .mapToObj(
+                    i ->
+                        Script.parseRule(
+                            ElaborateRules.text("rule_" + i, i, dice.split()),
+                            List.of(Traffic.CALLS))))
         .toList();
   }
 
@@ -102,7 +117,7 @@ public final class CarrierRules {
         pick(dice, List.of(minutes, 60)));
   }
 
-  private static <T> T pick(SplittableRandom dice, List<T> choices) {
+  static <T> T pick(SplittableRandom dice, List<T> choices) {
     return choices.get(dice.nextInt(choices.size()));
   }
 }

@@ -34,6 +34,9 @@ public final class FilterStrategy {
   private static final double REQUEST = 5;
   private static final double REPLY = 5;
 
+  /** The alert log's copies of a pushed event. */
+  private static final double LOGGED = 9;
+
   /** The frames of one urgent exchange, with their TLS and TCP/IP headers. */
   private static final double EXCHANGE = 210;
 
@@ -48,6 +51,9 @@ public final class FilterStrategy {
 
   /** A quiet site may overspend by up to as much again, for one window of one key. */
   private static final double LEEWAY = 48 * EVENT;
+
+  /** However quiet a site is, it keeps this much of what it has saved, to pay for one fraud. */
+  private static final double LEAST_SAVINGS = 128 * EVENT;
 
   /** A new leader's first reports hold the pulls that waited for it, and few events to pay them. */
   private static final long SETTLING_MS = 5_000;
@@ -88,6 +94,9 @@ public final class FilterStrategy {
   private double recentIfPushed;
   private double recentSaid;
   private double recentLightClaims;
+
+  /** What was said, with the requests for it and its copies in the alert log. */
+  private double recentSpent;
 
   public FilterStrategy(Mode mode, long nowMs) {
     this(mode, 1, nowMs);
@@ -131,9 +140,13 @@ public final class FilterStrategy {
     updatedMs = nowMs;
     recentIfPushed = recentIfPushed * fade + events * EVENT;
     recentSaid = recentSaid * fade + said;
+    recentSpent = recentSpent * fade + said + pushes * LOGGED + requests * REQUEST;
     recentLightClaims *= fade;
 
-    credit = Math.min(credit + events * EVENT - said - owed - requests * REQUEST, recentIfPushed);
+    credit =
+        Math.min(
+            credit + events * EVENT - said - owed - requests * REQUEST,
+            Math.max(recentIfPushed, LEAST_SAVINGS));
 
     if (mode == Mode.PUSHING && nowMs - changedMs > Math.max(pushingForMs, horizons * HORIZON_MS)) {
       change(Mode.CLAIMING, nowMs);
@@ -178,6 +191,9 @@ public final class FilterStrategy {
         && (allowancePaid || nowMs - triedAllowanceMs > HORIZON_MS)) {
       mistaken = allowancePaid ? 2 * mistaken - credit : mistaken;
       tryAllowance(nowMs);
+    } else if (2 * recentSpent < recentIfPushed / EVENT * (EVENT + LOGGED)) {
+      // The claims were not pulled after all. Even one for each event costs far less than pushing.
+      credit = 0;
     } else {
       boolean relapse = nowMs - changedMs < pushingForMs;
       pushingForMs = relapse ? Math.min(2 * pushingForMs, LONGEST_PUSHING_MS) : SHORTEST_PUSHING_MS;
