@@ -1,7 +1,5 @@
 package dev.insitu.lab.worlds;
 
-import net.jqwik.api.Assume;
-import dev.insitu.rules.RuleException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -10,6 +8,7 @@ import dev.insitu.rules.Exact;
 import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Row;
 import dev.insitu.rules.Rule;
+import dev.insitu.rules.RuleException;
 import dev.insitu.rules.ScalarFunction;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
@@ -21,6 +20,7 @@ import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import net.jqwik.api.Assume;
 
 /**
  * What a {@link Rule.Judged} body means in one world. A HAVING is taken from the rule's text, so
@@ -93,12 +93,14 @@ final class JudgedMeaning {
     String rule =
         "CREATE RULE r ON %s WITHIN 1 SECOND WHERE %s HAVING COUNT(*) > 0 WITH PROBABILITY >= 1";
     try {
-return ((Rule.Having) Script.parseRule(rule.formatted(stream.name(), test), List.of(stream)).body()).where();
-} catch (RuleException refusal) {
-// As a WHERE, an expression can cost more than it does in its own rule.
-Assume.that(!refusal.isTooCostly());
-throw refusal;
-}
+      return ((Rule.Having)
+              Script.parseRule(rule.formatted(stream.name(), test), List.of(stream)).body())
+          .where();
+    } catch (RuleException refusal) {
+      // As a WHERE, an expression can cost more than it does in its own rule.
+      Assume.that(!refusal.isTooCostly());
+      throw refusal;
+    }
   }
 
   private static boolean isText(String value, Schema stream) {
