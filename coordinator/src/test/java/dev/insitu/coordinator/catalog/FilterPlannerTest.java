@@ -3,7 +3,9 @@ package dev.insitu.coordinator.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.protocol.catalog.FilterChoice;
+import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
+import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.rules.ColumnRange;
 import dev.insitu.rules.Rule;
@@ -61,6 +63,17 @@ class FilterPlannerTest {
   void aColumnThatIsAlikeAtAllSitesGetsNoRanges() {
     assertThat(RangePlanner.plan(Map.of(), Map.of("s0", range(0, 900), "s1", range(1, 4_000))))
         .isEmpty();
+  }
+
+  @Test
+  void aClaimSaysNothingOfAStepThatIsLeftOut() {
+    Rule rule = rule("PATTERN (a b) DEFINE a AS x > 0, b AS x > 900");
+    LaneRule member =
+        new LaneRule(
+            new LaneSpec.Member(0, rule.text(), 1, new FilterChoice(1, 0b1).number(), 0, 1, false),
+            rule);
+
+    assertThat(member.stepsUnder(Lane.STANDARD_CLAIM)).isInfinite();
   }
 
   private static List<ColumnRange> range(long low, long high) {
