@@ -8,6 +8,7 @@ import dev.insitu.rules.Exact;
 import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Row;
 import dev.insitu.rules.Rule;
+import dev.insitu.rules.RuleException;
 import dev.insitu.rules.ScalarFunction;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
@@ -19,6 +20,7 @@ import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import net.jqwik.api.Assume;
 
 /**
  * What a {@link Rule.Judged} body means in one world. A HAVING is taken from the rule's text, so
@@ -90,13 +92,19 @@ final class JudgedMeaning {
   private static Predicate parse(String test, Schema stream) {
     String rule =
         "CREATE RULE r ON %s WITHIN 1 SECOND WHERE %s HAVING COUNT(*) > 0 WITH PROBABILITY >= 1";
-    return ((Rule.Having)
-            Script.parseRule(rule.formatted(stream.name(), test), List.of(stream)).body())
-        .where();
+    try {
+      return ((Rule.Having)
+              Script.parseRule(rule.formatted(stream.name(), test), List.of(stream)).body())
+          .where();
+    } catch (RuleException refusal) {
+      // As a WHERE, an expression can cost more than it does in its own rule.
+      Assume.that(!refusal.isTooCostly());
+      throw refusal;
+    }
   }
 
   private static boolean isText(String value, Schema stream) {
-    return catchThrowable(() -> parse(value + " = ''", stream)) == null;
+    return !(catchThrowable(() -> parse(value + " = ''", stream)) instanceof RuleException);
   }
 
   private static Value total(Aggregate aggregate, List<Event> world, boolean signed) {
