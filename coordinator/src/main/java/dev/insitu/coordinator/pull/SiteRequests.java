@@ -7,6 +7,7 @@ import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.shard.LaneState;
 import dev.insitu.coordinator.shard.Obligation;
 import dev.insitu.coordinator.shard.OpenKey;
+import dev.insitu.coordinator.shard.PullPacer;
 import dev.insitu.coordinator.shard.ShardOutput;
 import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.coordinator.state.PushedEvent;
@@ -46,31 +47,44 @@ public final class SiteRequests {
     if (plan != null && key.backlog.beginFetching(plan, context)) {
       state.open().wake(owed);
     }
+    boolean settlesAll =
+        !decision.needsBeat() && decision.pending() == null && !key.hasProposed(rule);
     PullRound pull = owed.pull;
     if (plan != null && (pull == null || !pull.serves(plan, context))) {
-      pull = new PullRound(key.state, rule, plan, pull, context, output);
-      owed.pull = pull;
+      state.pacer().offer(owed, new PullPacer.Queued(rule, plan, settlesAll), this::send);
       // Claims alone call for pulls that allowances would have spared, and not spread.
       pulls.merge(
           rule.id(),
           input.key().events().size() > 1 && !plan.sparesUnlimited() ? 1L : 0,
           Long::sum);
-    } else if (plan == null && !decision.cutShort() && decision.exhibits().isEmpty()) {
+    } else {
+      owed.leaveLine();
       // An evaluation that goes on at once keeps its round, or each part would pull evidence anew.
-      owed.pull = null;
+      if (plan == null && !decision.cutShort() && decision.exhibits().isEmpty()) {
+        owed.pull = null;
+      } else if (pull != null) {
+        pull.settlesAll = settlesAll;
+      }
     }
     owed.noteExhibits(decision, context);
     askForExhibits(key, rule, decision.exhibits());
-    if (pull != null) {
-      pull.settlesAll =
-          !decision.needsBeat() && decision.pending() == null && !key.hasProposed(rule);
-    }
+
     if (!key.hasProposed(rule) && (plan == null || !plan.urgent())) {
       rebalancer.rest(key.state, rule, decision.quietUntilMs(), context);
     }
   }
 
-  /** The same for newest ends that overtake the others. Only what an alert waits for is asked. */
+  /** Begins the round of a pull that has had its turn. */
+  public void send(Obligation owed, PullPacer.Queued next) {
+    EvaluationContext context = state.contextOf(owed, next.rule());
+    owed.pull = new PullRound(owed.key.state, next.rule(), next.plan(), owed.pull, context, output);
+    owed.pull.settlesAll = next.settlesAll();
+  }
+
+  /**
+   * As {@link #follow}, for newest ends that overtake the others. Only what an alert waits for is
+   * asked.
+   */
   public void followNewest(Obligation owed, LaneRule rule, Decision decision) {
     PullPlan plan = decision.pull();
     PullRound last = owed.newestPull;

@@ -320,23 +320,19 @@ public final class WindowFetch {
                 && finding.counted().stream().anyMatch(sought))) {
       return finding;
     }
+    PullPlan plan = new PullPlan(span, WeightLevel.NONE, true);
     if (!mayGather(urgent)) {
       LargeKeyTransfer.oweGapIfExpiring(
           holdersOfFlood(), span.lastMs(), lane.context(), environment);
-    } else if (background == null) {
+    } else if (background == null
+        && (urgent || lane.pacer().tryAcquire(lane.peek(key), member, plan))) {
       if (pull != null) {
         // Even a pull that seems lost counts as a round, so that the next asks for more.
         unseen.forEach(pull.requests::answeredBy);
       }
       pulledFromMs = unseenFromMs();
       pull =
-          new PullRound(
-              lane.peek(key),
-              member,
-              new PullPlan(span, WeightLevel.NONE, true),
-              pull,
-              lane.context(),
-              environment.output());
+          new PullRound(lane.peek(key), member, plan, pull, lane.context(), environment.output());
     }
     return null;
   }

@@ -11,6 +11,7 @@ import dev.insitu.coordinator.pending.PendingLister;
 import dev.insitu.coordinator.pull.LargeKeyTransfer;
 import dev.insitu.coordinator.pull.RequestRound;
 import dev.insitu.coordinator.state.KeyState;
+import dev.insitu.coordinator.state.KeyWeigher;
 import dev.insitu.coordinator.state.Span;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
@@ -29,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * Gives the due keys of one lane in one shard their turns. A turn weighs the key under the rules,
  * has it looked up or fetched if need be, and hands each rule that is left in doubt to the {@link
  * RuleEvaluator} with a small budget.
+ *
+ * <p>Weighing costs far less than evaluating, and finds most matches. So while others wait, a key
+ * is evaluated at once only if its known events make a hit. Any other queues again.
  */
 public final class LaneEvaluator {
   /** However long the queue is, a key gets this share of the full budget. */
@@ -140,13 +144,21 @@ public final class LaneEvaluator {
     costly().forEach(Obligation::cancelBackground);
   }
 
+  void sendQueuedPulls() {
+    state.pacer().release(rules.requests::send);
+  }
+
   public boolean hasDue(WorkClass workClass) {
-    return open.table.next(workClass, mayWorkOff, false) != null;
+    return hasDue(workClass, true) || hasDue(workClass, false);
+  }
+
+  boolean hasDue(WorkClass workClass, boolean weighs) {
+    return open.table.next(workClass, weighs, mayWorkOff, false) != null;
   }
 
   /** Evaluates the key of the class's next obligation, if any, and returns the work that took. */
-  long evaluateNext(WorkClass workClass) {
-    Obligation next = open.table.next(workClass, mayWorkOff, true);
+  long evaluateNext(WorkClass workClass, boolean weighs) {
+    Obligation next = open.table.next(workClass, weighs, mayWorkOff, true);
     if (next == null) {
       return 0;
     }
@@ -163,7 +175,7 @@ public final class LaneEvaluator {
     floods.watch(key, environment.memory(), context.nowMs());
     oweGapIfExpired(key, context);
     key.forgetAnsweredProposals(alert -> isLogged(key, alert));
-    long units = evaluate(key, workClass, next.isPostponed(context));
+    long units = evaluate(key, workClass, weighs, next.isPostponed(context));
     file(key);
     return units;
   }
@@ -174,7 +186,7 @@ public final class LaneEvaluator {
    *
    * @param worksOff whether that includes those that are postponed
    */
-  private long evaluate(OpenKey key, WorkClass workClass, boolean worksOff) {
+  private long evaluate(OpenKey key, WorkClass workClass, boolean weighs, boolean worksOff) {
     EvaluationContext context = state.context();
     Span fresh = key.fresh;
     Span unweighed = Span.hull(fresh, key.ofAllRules.ends);
@@ -192,14 +204,20 @@ public final class LaneEvaluator {
       }
     }
     ends = unexpired(ends);
+    List<LaneRule> weighed = unweighed != null ? state.lane().members() : rulesOf(taken);
     if (ends != null && !state.coverage().require(key.state.key, key.isUrgent())) {
+      key.holdsHit = key.holdsHit || holdsHit(key, ends, weighed);
       awaitLookup(key, taken, ends);
       return UNITS_PER_KEY;
     }
-
-    List<LaneRule> weighed = unweighed != null ? state.lane().members() : rulesOf(taken);
+    boolean isWeighed = unweighed == null && taken.stream().allMatch(owed -> owed.isWeighed);
     List<LaneRule> doubted =
-        ends == null ? List.of() : state.rulesInDoubt(key.state, ends, weighed);
+        ends == null
+            ? List.of()
+            : isWeighed ? weighed : state.rulesInDoubt(key.state, ends, weighed);
+    if (unweighed != null) {
+      key.holdsHit = ends != null && holdsHit(key, ends, doubted);
+    }
     long units = UNITS_PER_KEY + UNITS_PER_RULE * weighed.size();
 
     for (Obligation owed : taken) {
@@ -210,11 +228,18 @@ public final class LaneEvaluator {
     rules.requests.pullOn(key);
     if (ends != null && !doubted.isEmpty()) {
       fetch(key, doubted, ends);
-      long budget = budget(doubted.size(), workClass);
       for (LaneRule member : doubted) {
         Obligation owed = key.owe(member.id());
         owed.sinceMs = Math.min(owed.sinceMs, sinceMs);
         joinBacklog(owed, member);
+      }
+      if (weighs && unweighed != null && mayQueueAgain(key, doubted) && hasDue(workClass)) {
+        queueAgain(key, doubted, unweighed);
+        return units;
+      }
+      long budget = budget(doubted.size(), workClass);
+      for (LaneRule member : doubted) {
+        Obligation owed = key.owe(member.id());
         Span wasInProgress = owed.ends;
         Span wasPending = owed.pending;
         units += rules.evaluate(owed, member, unweighed, fresh, worksOff, budget);
@@ -235,6 +260,54 @@ public final class LaneEvaluator {
       key.hasStatements = false;
     }
     return units;
+  }
+
+  /** What is under way goes on, and so does a key that a rule's backlog must not hold up. */
+  private boolean mayQueueAgain(OpenKey key, List<LaneRule> doubted) {
+    return !key.holdsHit
+        && key.fetch == null
+        && !key.any(owed -> owed.isInProgress() && owed.awaits != Blocker.TURN)
+        && !(key.isUrgent()
+            && doubted.stream().anyMatch(rule -> state.context().withoutLeftOut(rule) != null));
+  }
+
+  private void queueAgain(OpenKey key, List<LaneRule> doubted, Span unweighed) {
+    for (LaneRule member : doubted) {
+      Obligation owed = key.owe(member.id());
+      owed.ends = unweighed.hull(owed.ends);
+      owed.awaits = Blocker.TURN;
+      open.wake(owed);
+      owed.isWeighed = true;
+    }
+    // The windows of the other rules are listed after their evaluations.
+    key.hasStatements = true;
+    for (int rule : key.listedRules) {
+      if (doubted.stream().noneMatch(member -> member.id() == rule)) {
+        lister.onChanged(key, rule, unweighed);
+      }
+    }
+  }
+
+  private boolean holdsHit(OpenKey key, Span ends, List<LaneRule> members) {
+    for (LaneRule rule : members) {
+      if (!rule.isPreparing()
+          && KeyWeigher.holdsHit(
+              key.state,
+              rule,
+              ends.within(rule.fromMs(), rule.untilMs() - 1),
+              endMs -> isAlerted(rule, key.state.key, endMs))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Whether an alert in the log stands for the window with this end. */
+  private boolean isAlerted(LaneRule member, String key, long endMs) {
+    long quietMs = member.rule().quietMs();
+    Long nearMs =
+        environment.alertLog().alertedEnds(member.rule().name(), key).higher(endMs - quietMs);
+    return nearMs != null && nearMs - endMs < quietMs;
   }
 
   /** It shrinks while many keys wait, but not so far that an ordinary key would count as costly. */
@@ -275,6 +348,7 @@ public final class LaneEvaluator {
   /** Ends an obligation's waits, but for its work in the background. Returns the ends it had. */
   private @Nullable Span drop(Obligation owed) {
     open.table.take(owed);
+    owed.leaveLine();
     Span ends = owed.takeUndecided();
     owed.behindSinceMs = Time.MAX_TIME;
     if (owed.background == null || !owed.key.state.isPaged()) {
@@ -321,16 +395,10 @@ public final class LaneEvaluator {
 
   /** Whether a window that was listed has neither expired nor got an alert that stands for it. */
   public boolean isUndecided(LaneRule member, PendingWindow window) {
-    long quietMs = member.rule().quietMs();
-    Long nearMs =
-        environment
-            .alertLog()
-            .alertedEnds(window.rule(), window.key())
-            .higher(window.endMs() - quietMs);
     return !window.waitingFor().isEmpty()
         && !window.isListedByAnother(member.rule())
         && window.endMs() >= state.context().horizonMs()
-        && (nearMs == null || nearMs - window.endMs() >= quietMs);
+        && !isAlerted(member, window.key(), window.endMs());
   }
 
   /** What a replay reopens under a rule that the log shows lagging is the last owner's backlog. */
@@ -356,12 +424,13 @@ public final class LaneEvaluator {
       drop(owed);
     }
     all.ends = ends;
+    if (key.holdsHit) {
+      state.coverage().putFirst(key.state.key);
+    }
     if (!key.awaitsLookup()) {
       // Only its name is kept, since the key may be parked meanwhile.
       String name = key.state.key;
-      if (key.holdsHit) {
-        state.coverage().putFirst(name);
-      }
+
       state.coverage().corroborate(key);
       state.coverage().await(name, () -> onLookedUp(name));
     }
@@ -369,7 +438,7 @@ public final class LaneEvaluator {
         switch (key.origin) {
           case LIST -> Blocker.RELISTING;
           case REPLAY -> Blocker.REPLAY;
-          case BULK, SHORT_REPORT -> Blocker.LOOKUP;
+          case ANSWER, BULK, SHORT_REPORT -> Blocker.LOOKUP;
         };
   }
 

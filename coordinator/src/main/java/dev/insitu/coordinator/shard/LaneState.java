@@ -23,6 +23,7 @@ import dev.insitu.rules.WorkBudget;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +46,7 @@ public final class LaneState {
   private final OpenKeys open;
   private final ParkedKeys parked = new ParkedKeys(this);
   private final LeftoverEvictor leftovers;
+  private final PullPacer pacer = new PullPacer(this);
 
   private EvaluationContext context;
 
@@ -86,6 +88,11 @@ public final class LaneState {
     return context;
   }
 
+  /** The same, without the sites that the obligation goes on without. */
+  public EvaluationContext contextOf(Obligation owed, LaneRule rule) {
+    return Objects.requireNonNullElse(owed.goesOn ? context.withoutLeftOut(rule) : null, context);
+  }
+
   void update(EvaluationContext later) {
     Lane before = lane();
     if (!context.unheard().equals(later.unheard())) {
@@ -101,6 +108,10 @@ public final class LaneState {
 
   public ClaimRebalancer rebalancer() {
     return rebalancer;
+  }
+
+  public PullPacer pacer() {
+    return pacer;
   }
 
   LeftoverEvictor leftovers() {
@@ -236,6 +247,11 @@ public final class LaneState {
         } else if (from.kind() != ShardBatch.Kind.ANSWERS || key == null || !key.isWaiting()) {
           noteLateness(push.savedBeat() * context.beatMs() - push.timeMs());
         }
+      }
+    }
+    for (Statement.OfKey statement : own) {
+      if (statement instanceof Statement.Limit answer) {
+        pacer.onAnswer(from.site(), answer.rule(), state);
       }
     }
     if (isReopenedAlready(from, own)) {

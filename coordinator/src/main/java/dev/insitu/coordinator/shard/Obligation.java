@@ -83,6 +83,9 @@ public final class Obligation {
    */
   long behindSinceMs = Time.MAX_TIME;
 
+  /** Whether the key's weight has left its ends in doubt, and nothing has happened since. */
+  boolean isWeighed;
+
   /** Whether it goes on without the sites that are left out for its rule. */
   boolean goesOn;
 
@@ -90,6 +93,9 @@ public final class Obligation {
   int listedEpoch;
 
   public @Nullable PullRound pull;
+
+  /** The pull that is to follow that one, when the sites' lines have room for it. */
+  public PullPacer.@Nullable Queued queuedPull;
 
   /** For its newest ends, while those overtake the others. */
   public @Nullable PullRound newestPull;
@@ -108,6 +114,7 @@ public final class Obligation {
   SortedQueue.@Nullable Place<Obligation> byBeat;
   SortedQueue.@Nullable Place<Obligation> byTimer;
   SortedQueue.@Nullable Place<Obligation> byLag;
+  SortedQueue.@Nullable Place<Obligation> byLine;
 
   Obligation(OpenKey key, int rule) {
     this.key = key;
@@ -147,13 +154,22 @@ public final class Obligation {
   public boolean isPostponed(EvaluationContext context) {
     LaneRule member = rule == ALL_RULES || goesOn ? null : context.lane().member(rule);
     return member != null
-        && (member.isPreparing()
-            || behindSinceMs < Time.MAX_TIME && !key.holdsHit
-            || context.lags(member));
+        && (member.isPreparing() || behindSinceMs < Time.MAX_TIME || context.lags(member));
   }
 
   public boolean hasUrgentPull() {
-    return pull != null && pull.plan.urgent();
+    return queuedPull != null || pull != null && pull.plan.urgent();
+  }
+
+  /** Whether an alert that can still be on time may depend on it. */
+  boolean isLive(EvaluationContext context) {
+    return key.origin.compareTo(OpenKey.Origin.ANSWER) > 0 && !isPostponed(context);
+  }
+
+  /** Call it before its pull is planned anew, or if it needs none. */
+  public void leaveLine() {
+    queuedPull = null;
+    byLine = SortedQueue.move(byLine, null, 0, this);
   }
 
   /** Hands over the ends that an evaluation is to decide, and forgets what they waited for. */
@@ -194,7 +210,7 @@ public final class Obligation {
             ? Time.MAX_TIME
             : ends.firstMs() + nowMs - context.horizonMs() + 1;
     RequestRound round = key.fetch != null ? key.fetch : pull == null ? null : pull.requests;
-    if (round == null) {
+    if (round == null || key.fetch == null && queuedPull != null) {
       return expiryMs;
     } else if (round.isUnderWay(context)) {
       return Math.min(expiryMs, Math.max(nowMs + 1, round.timeoutMs(context)));
@@ -207,6 +223,7 @@ public final class Obligation {
   /** Whether nothing but the answers to its urgent pull can decide these new ends and its own. */
   boolean awaitsAnswers(@Nullable Span fresh, EvaluationContext context) {
     if (pull == null
+        || queuedPull != null
         || !pull.plan.urgent()
         || !pull.settlesAll
         || !pull.requests.isUnderWay(context)) {

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Those that wait for their turn queue in <em>flows</em>, which take turns within each {@link
  * WorkClass}. Each rule has its own flows, and so has the news that concerns all rules. So a rule
- * with very many keys delays no other, and nor does a {@link Kind} of key.
+ * with very many keys delays no other, and nor does a {@link Kind} of key. The keys that
+ * {@linkplain OpenKey#holdsHit hold a hit} have flows of their own too, which are short.
  */
 public final class Obligations {
   private enum Kind {
@@ -32,12 +33,11 @@ public final class Obligations {
     /** A flood fills one of these two, and so delays few keys but its own. */
     BULK_OF_SEVERAL_SITES,
     BULK_OF_ONE_SITE,
-    /** A site's return wakes all keys of a storm, and its known matches must not wait for them. */
-    HELD_HIT,
+
     POSTPONED
   }
 
-  private record Flow(int rule, Kind kind) {}
+  private record Flow(int rule, Kind kind, boolean ofHits) {}
 
   /** The obligations under one rule. */
   private static final class Rows {
@@ -79,10 +79,12 @@ public final class Obligations {
             ? context.nowMs()
             : owed.byTurn.at;
     owed.workClass = workClass;
+    owed.isWeighed = false;
     owed.sinceMs = Math.min(owed.sinceMs, wokenMs);
     SortedQueue<Obligation> flow =
         flowsOf(workClass)
-            .computeIfAbsent(new Flow(owed.rule, kind), unused -> new SortedQueue<>());
+            .computeIfAbsent(
+                new Flow(owed.rule, kind, owed.key.holdsHit), unused -> new SortedQueue<>());
     owed.byTurn = SortedQueue.move(owed.byTurn, flow, wokenMs, owed);
     index(owed, OpenKey.NO_BEAT, Time.MAX_TIME);
   }
@@ -104,6 +106,7 @@ public final class Obligations {
 
   void remove(Obligation owed) {
     take(owed);
+    owed.leaveLine();
     owed.byBlocker = SortedQueue.move(owed.byBlocker, null, 0, owed);
     owed.byBeat = SortedQueue.move(owed.byBeat, null, 0, owed);
     owed.byTimer = SortedQueue.move(owed.byTimer, null, 0, owed);
@@ -126,8 +129,7 @@ public final class Obligations {
     OpenKey key = owed.key;
     if (owed.isPostponed(context)) {
       return Kind.POSTPONED;
-    } else if (key.holdsHit) {
-      return Kind.HELD_HIT;
+
     } else if (key.origin != OpenKey.Origin.SHORT_REPORT) {
       return hasSeveralContributors(key.state) ? Kind.BULK_OF_SEVERAL_SITES : Kind.BULK_OF_ONE_SITE;
     }
@@ -142,9 +144,7 @@ public final class Obligations {
     // What only a site has held up has no running deadline until it is woken.
     boolean onlyPending =
         owed.pending != null && (owed.ends == null || owed.pull != null && !owed.hasUrgentPull());
-    return kind == Kind.HELD_HIT || owed.key.isUrgent() && !onlyPending
-        ? WorkClass.LIVE
-        : WorkClass.OVERDUE;
+    return owed.key.isUrgent() && !onlyPending ? WorkClass.LIVE : WorkClass.OVERDUE;
   }
 
   private static boolean hasSeveralContributors(KeyState state) {
@@ -201,10 +201,12 @@ public final class Obligations {
   /**
    * The first obligation of the class's next flow, if there is any.
    *
+   * @param weighs whether to take the flows of the keys that are yet to be weighed, or the others
    * @param mayWorkOff by the id of a rule, whether its backlog may have a turn
    * @param rotate whether all other flows are then to have a turn before that one's next
    */
-  @Nullable Obligation next(WorkClass workClass, IntPredicate mayWorkOff, boolean rotate) {
+  @Nullable Obligation next(
+      WorkClass workClass, boolean weighs, IntPredicate mayWorkOff, boolean rotate) {
     Map<Flow, SortedQueue<Obligation>> own = flowsOf(workClass);
     if (own.isEmpty()) {
       return null;
@@ -215,7 +217,8 @@ public final class Obligations {
       SortedQueue<Obligation> queue = next.getValue();
       if (queue.size() == 0) {
         each.remove();
-      } else if (flow.kind() != Kind.POSTPONED || mayWorkOff.test(flow.rule())) {
+      } else if (weighs == (flow.rule() == Obligation.ALL_RULES)
+          && (flow.kind() != Kind.POSTPONED || mayWorkOff.test(flow.rule()))) {
         if (rotate && each.hasNext()) {
           each.remove();
           own.put(flow, queue);
@@ -256,9 +259,9 @@ public final class Obligations {
   }
 
   /** Those of the rule's backlog or preparation that wait for their turn, by when they woke. */
-  SortedQueue<Obligation> postponed(LaneRule rule) {
+  SortedQueue<Obligation> postponed(LaneRule rule, boolean ofHits) {
     return flowsOf(rule.isPreparing() ? WorkClass.UPKEEP : WorkClass.OVERDUE)
-        .getOrDefault(new Flow(rule.id(), Kind.POSTPONED), new SortedQueue<>());
+        .getOrDefault(new Flow(rule.id(), Kind.POSTPONED, ofHits), new SortedQueue<>());
   }
 
   /** Since when the oldest verdict of the rule's backlog has been held up. */

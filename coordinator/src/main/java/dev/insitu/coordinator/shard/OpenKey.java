@@ -28,11 +28,15 @@ public final class OpenKey {
   public enum Origin {
     /** It has windows that are listed as pending already. */
     LIST,
-    /** A replay or a rescan has named it, so that no deadline depends on it. */
+    /**
+     * A replay, a rescan or an unheard site's backlog has named it. No live alert depends on it.
+     */
     REPLAY,
-    /** A site has spoken of it in a long report, or in an answer. */
+    /** A site has sent what was under its ceiling already, and so has room for more there. */
+    ANSWER,
+    /** A heard site has news of it in a long report. */
     BULK,
-    /** A site has spoken of it in a short report. */
+    /** A heard site has news of it in a short report. */
     SHORT_REPORT
   }
 
@@ -80,8 +84,8 @@ public final class OpenKey {
   long sinceBeat = NO_BEAT;
 
   /**
-   * Whether one of its pending windows has been listed with a probability that makes it a hit. Its
-   * alert is due when the sites have caught up, so it does not wait among a backlog.
+   * Whether its known events made a hit without an alert when it was last weighed. It then goes
+   * before the other keys of its class: for a lookup, for a turn, and on the sites' lines.
    */
   public boolean holdsHit;
 
@@ -156,7 +160,11 @@ public final class OpenKey {
 
   /** Whether a deadline may depend on it. */
   public boolean isUrgent() {
-    return origin == Origin.BULK || origin == Origin.SHORT_REPORT;
+    return origin.compareTo(Origin.REPLAY) > 0;
+  }
+
+  void noteCause(Origin cause) {
+    origin = cause.compareTo(origin) > 0 ? cause : origin;
   }
 
   /** Whether an evaluation has left ends in progress. */

@@ -85,15 +85,29 @@ public final class OpenKeys {
     } else if (kind != ShardBatch.Kind.RESTATED) {
       addNews(key, from, statement);
     }
-    // A short report that closes a beat also carries the answers to a flood's pulls.
-    boolean isShortNews =
-        kind == ShardBatch.Kind.NEWS && !from.inBulk() && !(statement instanceof Statement.Limit);
-    if (isShortNews || kind == ShardBatch.Kind.RECENT) {
-      key.origin = OpenKey.Origin.SHORT_REPORT;
-    } else if (kind != ShardBatch.Kind.REPLAYED && key.origin == OpenKey.Origin.REPLAY) {
-      key.origin = OpenKey.Origin.BULK;
-    }
+    key.noteCause(causeOf(from, statement));
     wake(key);
+  }
+
+  private OpenKey.Origin causeOf(ShardBatch.Statements from, Statement.OfKey statement) {
+    if (!lane.context().hears(from.site())) {
+      return OpenKey.Origin.REPLAY;
+    }
+    // A report that closes a beat carries answers too.
+    boolean isAnswer =
+        statement instanceof Statement.Push push
+            ? push.savedBeat() <= from.sinceBeat() && from.sinceBeat() != OpenKey.NO_BEAT
+            : statement.raisesFromMs() == Time.MAX_TIME;
+    return switch (from.kind()) {
+      case REPLAYED -> OpenKey.Origin.REPLAY;
+      case ANSWERS -> OpenKey.Origin.ANSWER;
+      case NEWS ->
+          isAnswer
+              ? OpenKey.Origin.ANSWER
+              : from.inBulk() ? OpenKey.Origin.BULK : OpenKey.Origin.SHORT_REPORT;
+      case RECENT -> OpenKey.Origin.SHORT_REPORT;
+      case RESTATED, LOADED, OUT_OF_TURN -> OpenKey.Origin.BULK;
+    };
   }
 
   private void addNews(OpenKey key, ShardBatch.Statements from, Statement.OfKey statement) {
@@ -141,8 +155,8 @@ public final class OpenKeys {
 
   /** The same under some rules, which leaves the key's other obligations at rest. */
   OpenKey reopen(String name, List<LaneRule> rules, Span ends, long sinceBeat) {
-    OpenKey key = open.get(name);
-    if (key == null || key.inProgressFromMs() < Time.MAX_TIME) {
+    OpenKey key = open(name, OpenKey.Origin.REPLAY);
+    if (key.inProgressFromMs() < Time.MAX_TIME) {
       return reopen(name, ends, sinceBeat);
     }
     key.sinceBeat = Math.min(key.sinceBeat, sinceBeat);
@@ -164,14 +178,14 @@ public final class OpenKeys {
 
   /** Makes a deadline depend on a key that is open. */
   void hurry(OpenKey key) {
-    key.origin = key.isUrgent() ? key.origin : OpenKey.Origin.BULK;
+    key.noteCause(OpenKey.Origin.BULK);
     wake(key);
   }
 
   private static void addFresh(OpenKey key, Span ends) {
     if (ends.firstMs() < Time.MAX_TIME) {
       key.fresh = ends.hull(key.fresh);
-      key.origin = key.origin == OpenKey.Origin.LIST ? OpenKey.Origin.REPLAY : key.origin;
+      key.noteCause(OpenKey.Origin.REPLAY);
     }
   }
 

@@ -49,11 +49,12 @@ public record OwedWork(long queuedKeys, long queuedMs, long lagMs, long lateKeys
               new OwedWork(0, 0, 0, 0, new Wait(Wait.Cause.OVERDUE_KEYS, nowMs - replaySinceMs)));
     }
     for (LaneRule rule : lane.lane().members()) {
-      SortedQueue<Obligation> queue = table.postponed(rule);
+
       long behindSinceMs = Math.min(table.behindSinceMs(rule), parked.behindSinceMs(rule));
       boolean lacksRoom = parked.hasKeysOf(rule) && forRoom.ms() > Timeouts.ALERT_DEADLINE_MS;
       OwedWork own =
-          new OwedWork(queue.size(), Math.max(0, nowMs - queue.firstAt()), 0, 0, Wait.NONE);
+          queued(table.postponed(rule, true), nowMs)
+              .plus(queued(table.postponed(rule, false), nowMs));
       if (!rule.isPreparing()) {
         long lagMs = Math.max(0, nowMs - behindSinceMs);
         own =
@@ -65,6 +66,10 @@ public record OwedWork(long queuedKeys, long queuedMs, long lagMs, long lateKeys
         byRule.merge(rule.rule().name(), own, OwedWork::plus);
       }
     }
+  }
+
+  private static OwedWork queued(SortedQueue<Obligation> queue, long nowMs) {
+    return new OwedWork(queue.size(), Math.max(0, nowMs - queue.firstAt()), 0, 0, Wait.NONE);
   }
 
   private static OwedWork waits(Obligations table, int rule, long nowMs) {

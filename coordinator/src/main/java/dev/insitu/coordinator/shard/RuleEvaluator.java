@@ -373,7 +373,7 @@ final class RuleEvaluator {
       owed.wakeBeat = polls ? Obligation.NEXT_MOVE : nextBeatOf(input);
     } else if (owed.key.hasProposed(rule) && !owed.hasUrgentPull()) {
       owed.awaits = Blocker.COMMIT;
-    } else if (owed.pull != null) {
+    } else if (owed.pull != null || owed.queuedPull != null) {
       owed.awaits = Blocker.ANSWER;
       owed.sinceMs = owed.hasUrgentPull() ? owed.sinceMs : Time.MAX_TIME;
     } else {

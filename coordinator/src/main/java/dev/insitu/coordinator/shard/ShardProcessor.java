@@ -222,7 +222,10 @@ final class ShardProcessor {
 
   private void addJobs() {
     for (WorkClass workClass : WorkClass.values()) {
-      scheduler.add(workClass, () -> hasDue(workClass), () -> evaluateNext(workClass));
+      for (boolean weighs : List.of(true, false)) {
+        scheduler.add(
+            workClass, () -> hasDue(workClass, weighs), () -> evaluateNext(workClass, weighs));
+      }
     }
     scheduler.add(WorkClass.LIVE, queries::hasDue, () -> STEP_UNITS * queries.advanceNext());
 
@@ -256,6 +259,7 @@ final class ShardProcessor {
       }
       evaluators.values().forEach(lane -> lane.onMoved(reconnectedMs > before));
     }
+    evaluators.values().forEach(LaneEvaluator::sendQueuedPulls);
     long applied = Math.min(mailboxUnits, environment.limits().mostTurnUnits());
     mailboxUnits = 0;
     return scheduler.run(turnUnits(), applied);
@@ -266,9 +270,9 @@ final class ShardProcessor {
     return STEP_UNITS;
   }
 
-  private boolean hasDue(WorkClass workClass) {
+  private boolean hasDue(WorkClass workClass, boolean weighs) {
     for (LaneEvaluator lane : evaluators.values()) {
-      if (lane.hasDue(workClass)) {
+      if (lane.hasDue(workClass, weighs)) {
         return true;
       }
     }
@@ -276,10 +280,10 @@ final class ShardProcessor {
   }
 
   /** Each lane evaluates one key. */
-  private long evaluateNext(WorkClass workClass) {
+  private long evaluateNext(WorkClass workClass, boolean weighs) {
     long units = 0;
     for (LaneEvaluator lane : evaluators.values()) {
-      units += lane.evaluateNext(workClass);
+      units += lane.evaluateNext(workClass, weighs);
     }
     return units;
   }

@@ -34,6 +34,7 @@ final class Wakeups {
     if (before.lane() != later.lane() || isSetBack) {
       open.all().forEach(key -> reconsider(key, before.lane()));
       open.table.forgetEndedRules();
+      state.pacer().forgetEndedRules();
     }
     if (isSetBack || !later.allowances().leavesOutSameSites(before.allowances())) {
       wakeInProgress();

@@ -175,6 +175,11 @@ public final class KeyState {
     return parties;
   }
 
+  /** As how many ordinary events those count that the site has pushed. */
+  public long eventsOf(SiteId site) {
+    return parties.stream().filter(it -> it.site.equals(site)).mapToLong(it -> it.eventUnits).sum();
+  }
+
   /** Whether something that the site has said of this instant or a later one must be fetched. */
   public boolean isMissing(SiteId site, long fromMs) {
     return parties.stream().anyMatch(party -> party.site.equals(site) && party.isMissing(fromMs));

@@ -4,8 +4,13 @@ import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.rules.Event;
 import dev.insitu.rules.WorkBudget;
+import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
+import it.unimi.dsi.fastutil.doubles.DoubleList;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Tells how near a key is to a hit, without an evaluation, and notes whether it is notable. */
@@ -48,6 +53,43 @@ public final class KeyWeigher {
     }
     key.notable |= claimed + known + lane.allowances() >= WHOLE;
     return isClear;
+  }
+
+  /**
+   * Whether the known events make a hit of a window with one of these ends that has no alert. It
+   * only orders the work, and gives up on a key for which it is costly.
+   */
+  public static boolean holdsHit(KeyState key, LaneRule rule, Span ends, LongPredicate isAlerted) {
+    if (ends.isEmpty() || key.isPaged()) {
+      return false;
+    }
+    Span span = ends.events(rule.withinMs());
+    List<PushedEvent> pushed =
+        PushedEvent.between(key.eventsFrom(span.firstMs()), span.firstMs(), span.lastMs());
+    WorkBudget work = WorkBudget.of(MOST_UNITS / 4);
+    List<Event> known = new ArrayList<>();
+    DoubleList partsBefore = DoubleArrayList.of(0);
+    try {
+      for (int i = 0, first = 0; i < pushed.size() && pushed.size() <= MOST_EVENTS; i++) {
+        if (pushed.get(i).countsFor(rule, work)) {
+          Event last = pushed.get(i).event();
+          partsBefore.add(partsBefore.getDouble(known.size()) + rule.partOfHit(last));
+          known.add(last);
+          while (known.get(first).time() <= last.time() - rule.withinMs()) {
+            first++;
+          }
+          if (last.time() >= ends.firstMs()
+              && partsBefore.getDouble(known.size()) - partsBefore.getDouble(first) >= WHOLE
+              && rule.mayHit(known.subList(first, known.size()), List.of(), work)
+              && !isAlerted.test(last.time())) {
+            return true;
+          }
+        }
+      }
+    } catch (WorkBudget.Exceeded overrun) {
+      return false;
+    }
+    return false;
   }
 
   /** Null if the events are too many. */
