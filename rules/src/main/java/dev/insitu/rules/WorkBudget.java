@@ -23,6 +23,7 @@ public final class WorkBudget {
   private final BooleanSupplier isCancelled;
   private long spent;
   private long nextCheck;
+  private boolean exceeded;
 
   /** The work was stopped, by its limit or because it was cancelled. It has no stack trace. */
   public static final class Exceeded extends RuntimeException {
@@ -71,9 +72,15 @@ public final class WorkBudget {
     if (overLimit || isCancelled.getAsBoolean()) {
       spent -= units;
       nextCheck = spent;
+      exceeded = true;
       throw new Exceeded(!overLimit);
     }
     nextCheck = Math.min(limit, spent + UNITS_PER_MILLISECOND);
+  }
+
+  /** Whether some step has been refused. */
+  public boolean wasExceeded() {
+    return exceeded;
   }
 
   /** The units of work done so far. A step that was refused is not among them. */

@@ -42,7 +42,7 @@ public final class RulePauser {
   private static final long MOST_POSTPONED_MS = 500;
 
   /**
-   * While a live rule lags, its ordinary traffic alone keeps a few keys waiting. A pause would not
+   * While a rule lags, its ordinary traffic alone keeps a few keys waiting. A pause would not
    * shorten that queue, and only keep the rule from catching up.
    */
   private static final long FEW_KEYS_PER_SHARD = 16;
@@ -93,7 +93,7 @@ public final class RulePauser {
         OwedWork own = postponed.getOrDefault(name, OwedWork.NONE);
         boolean behind =
             roundsBehind >= LASTING_ROUNDS
-                || (rule.isPreparing() || own.queuedKeys() > FEW_KEYS_PER_SHARD * stats.size())
+                || own.queuedKeys() > FEW_KEYS_PER_SHARD * stats.size()
                     && (own.queuedMs() > MOST_POSTPONED_MS
                         || overload.behind() && own.queuedKeys() >= meanQueued / 2);
         if (lags && manyOpen && !behind && !proposer.isFull(name)) {

@@ -1,5 +1,7 @@
 package dev.insitu.coordinator.pending;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeyEvaluation;
 import dev.insitu.coordinator.shard.BackgroundWork;
@@ -33,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PendingLister {
   private static final int WINDOWS_PER_STEP = 16;
+ 
 
   /** Removing a window costs little. */
   private static final int ROWS_PER_STEP = 256;
@@ -59,6 +62,9 @@ public final class PendingLister {
   /** The ends that have been evaluated since they were last listed, in the order of their turns. */
   private final Map<Subject, Change> changed = new LinkedHashMap<>();
 
+  /** Those of them whose keys hold a hit, and which have yet to have a turn. They go first. */
+  private final Set<Subject> hits = new LinkedHashSet<>();
+
   /**
    * By key and rule, the listed ends that wait for the key's next evaluation. The key may have been
    * closed and opened again since they were listed, and then knows nothing of them.
@@ -73,25 +79,28 @@ public final class PendingLister {
 
   /** Notes that the key's windows with these ends may have become pending, or ceased to be. */
   public void onEvaluated(OpenKey key, @Nullable Span ends) {
-    String name = key.state.key;
     if (ends != null) {
-      key.listedRules.forEach((int rule) -> noteChange(rule, name, ends));
+      key.listedRules.forEach((int rule) -> noteChange(rule, key, ends));
     }
-    Map<Integer, Span> earlier = awaited.remove(name);
+    Map<Integer, Span> earlier = awaited.remove(key.state.key);
     if (earlier != null) {
-      earlier.forEach((rule, listedEnds) -> noteChange(rule, name, listedEnds));
+      earlier.forEach((rule, listedEnds) -> noteChange(rule, key, listedEnds));
     }
   }
 
   /** The same under the rule with this id alone. */
   public void onChanged(OpenKey key, int rule, @Nullable Span ends) {
     if (ends != null && key.listedRules.contains(rule)) {
-      noteChange(rule, key.state.key, ends);
+      noteChange(rule, key, ends);
     }
   }
 
-  private void noteChange(int rule, String key, Span ends) {
-    changed.merge(new Subject(rule, key), new Change(ends, lane.context().nowMs()), Change::with);
+  private void noteChange(int rule, OpenKey key, Span ends) {
+    Subject subject = new Subject(rule, key.state.key);
+    changed.merge(subject, new Change(ends, lane.context().nowMs()), Change::with);
+    if (key.holdsHit) {
+      hits.add(subject);
+    }
   }
 
   private void awaitEvaluation(LaneRule rule, String key, Span ends) {
@@ -117,7 +126,7 @@ public final class PendingLister {
 
   /** Lists some windows of the next key, and returns the work that their probabilities took. */
   public long advanceNext() {
-    Subject subject = changed.keySet().iterator().next();
+    Subject subject = (hits.isEmpty() ? changed.keySet() : hits).iterator().next(); hits.remove(subject);
     Change change = Objects.requireNonNull(changed.remove(subject));
     Span ends = change.ends();
     LaneRule rule = lane.lane().member(subject.rule());
@@ -163,7 +172,8 @@ public final class PendingLister {
         return ends.lastMs();
       }
     }
-    long doneMs = found.isEmpty() ? lastMs : lastOf(found).endMs();
+    boolean areAll = found.size() < WINDOWS_PER_STEP && !work.wasExceeded();
+ long doneMs = areAll || found.isEmpty() ? lastMs : lastOf(found).endMs();
     Predicate<PendingWindow> isKept = window -> key != null && isInProgress(rule, key, window);
     List<PendingWindow> done = before.stream().filter(window -> window.endMs() <= doneMs).toList();
     replace(rule, done, found, isKept);

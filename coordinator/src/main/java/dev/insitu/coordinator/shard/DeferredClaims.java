@@ -84,8 +84,10 @@ final class DeferredClaims {
       return false;
     }
     sinceBeat = Math.min(sinceBeat, beat);
+    return true; }
+
+  void onSiteReturned() {
     followsReturn = true;
-    return true;
   }
 
   /** Nothing would log the gap of windows that expire meanwhile. */

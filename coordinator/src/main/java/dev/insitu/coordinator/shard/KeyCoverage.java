@@ -93,11 +93,11 @@ public final class KeyCoverage {
    * Notes that the replay names a key, and returns whether it has reopened those ends before. Each
    * of a key's sites names it in each pass, and one evaluation does for them all.
    */
-  boolean isNamedAgain(Statement.Claim mention) {
-    long hash = Shards.hash(mention.key()) + mention.lane();
-    long fromMs = named.getOrDefault(hash, Long.MAX_VALUE);
-    named.put(hash, Math.min(fromMs, mention.fromMs()));
-    return fromMs <= mention.fromMs();
+  boolean isNamedAgain(int lane, String key, long fromMs) {
+    long hash = Shards.hash(key) + lane;
+    long beforeMs = named.getOrDefault(hash, Long.MAX_VALUE);
+    named.put(hash, Math.min(beforeMs, fromMs));
+    return beforeMs <= fromMs;
   }
 
   void forgetNames() {

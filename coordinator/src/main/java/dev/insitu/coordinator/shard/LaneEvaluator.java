@@ -144,24 +144,35 @@ public final class LaneEvaluator {
     costly().forEach(Obligation::cancelBackground);
   }
 
-  void sendQueuedPulls() {
+  /** Asks for the lookups of the keys that are due, and sends the pulls that there is room for. */
+  void askSites() {
+    for (WorkClass workClass : WorkClass.values()) {
+      for (Obligation owed : open.table.due(workClass, Triage.INCOMPLETE)) {
+        if (owed.isDue() && state.coverage().isComplete(owed.key.state.key)) {
+          open.wake(owed);
+        } else if (owed.isDue()) {
+          takeTurn(owed, WorkClass.UPKEEP, Triage.INCOMPLETE);
+        }
+      }
+    }
     state.pacer().release(rules.requests::send);
   }
 
   public boolean hasDue(WorkClass workClass) {
-    return hasDue(workClass, true) || hasDue(workClass, false);
+    return Stream.of(Triage.values()).anyMatch(stage -> hasDue(workClass, stage));
   }
 
-  boolean hasDue(WorkClass workClass, boolean weighs) {
-    return open.table.next(workClass, weighs, mayWorkOff, false) != null;
+  boolean hasDue(WorkClass workClass, Triage stage) {
+    return open.table.next(workClass, stage, mayWorkOff, false) != null;
   }
 
   /** Evaluates the key of the class's next obligation, if any, and returns the work that took. */
-  long evaluateNext(WorkClass workClass, boolean weighs) {
-    Obligation next = open.table.next(workClass, weighs, mayWorkOff, true);
-    if (next == null) {
-      return 0;
-    }
+  long evaluateNext(WorkClass workClass, Triage stage) {
+    Obligation next = open.table.next(workClass, stage, mayWorkOff, true);
+    return next == null ? 0 : takeTurn(next, workClass, stage);
+  }
+
+  private long takeTurn(Obligation next, WorkClass workClass, Triage stage) {
     OpenKey key = next.key;
     EvaluationContext context = state.context();
     key.takeRecheckIfDue(context.nowMs());
@@ -175,7 +186,7 @@ public final class LaneEvaluator {
     floods.watch(key, environment.memory(), context.nowMs());
     oweGapIfExpired(key, context);
     key.forgetAnsweredProposals(alert -> isLogged(key, alert));
-    long units = evaluate(key, workClass, weighs, next.isPostponed(context));
+    long units = evaluate(key, workClass, stage);
     file(key);
     return units;
   }
@@ -183,10 +194,8 @@ public final class LaneEvaluator {
   /**
    * Evaluates the key's obligations that are due, and all of them if it has ends that are
    * unweighed.
-   *
-   * @param worksOff whether that includes those that are postponed
    */
-  private long evaluate(OpenKey key, WorkClass workClass, boolean weighs, boolean worksOff) {
+  private long evaluate(OpenKey key, WorkClass workClass, Triage stage) {
     EvaluationContext context = state.context();
     Span fresh = key.fresh;
     Span unweighed = Span.hull(fresh, key.ofAllRules.ends);
@@ -195,7 +204,7 @@ public final class LaneEvaluator {
     List<Obligation> taken = new ArrayList<>(key.obligations.size());
     Span ends = unweighed;
     for (Obligation owed : key.obligations) {
-      if (unweighed != null || owed.isDue() && (worksOff || !owed.isPostponed(context))) {
+      if (unweighed != null || owed.isDue() && owed.mayRunAs(workClass, context)) {
         taken.add(owed);
         ends = Span.hull(ends, Span.hull(owed.ends, owed.pending));
       }
@@ -215,10 +224,12 @@ public final class LaneEvaluator {
         ends == null
             ? List.of()
             : isWeighed ? weighed : state.rulesInDoubt(key.state, ends, weighed);
+    long units = (isWeighed ? 0 : UNITS_PER_KEY) + UNITS_PER_RULE * weighed.size();
     if (unweighed != null) {
       key.holdsHit = ends != null && holdsHit(key, ends, doubted);
+      // Finding one takes a read of the key's alerts.
+      units += key.holdsHit ? UNITS_PER_KEY : 0;
     }
-    long units = UNITS_PER_KEY + UNITS_PER_RULE * weighed.size();
 
     for (Obligation owed : taken) {
       if (!isAmong(owed, doubted)) {
@@ -233,7 +244,7 @@ public final class LaneEvaluator {
         owed.sinceMs = Math.min(owed.sinceMs, sinceMs);
         joinBacklog(owed, member);
       }
-      if (weighs && unweighed != null && mayQueueAgain(key, doubted) && hasDue(workClass)) {
+      if (stage == Triage.UNWEIGHED && unweighed != null && mayQueueAgain(key, doubted) && hasDue(workClass)) {
         queueAgain(key, doubted, unweighed);
         return units;
       }
@@ -242,7 +253,7 @@ public final class LaneEvaluator {
         Obligation owed = key.owe(member.id());
         Span wasInProgress = owed.ends;
         Span wasPending = owed.pending;
-        units += rules.evaluate(owed, member, unweighed, fresh, worksOff, budget);
+        units += rules.evaluate(owed, member, unweighed, fresh, workClass, budget);
         if (key.fetch != null) {
           continue;
         } else if (!isStillListed(owed, wasPending)) {
@@ -262,10 +273,9 @@ public final class LaneEvaluator {
     return units;
   }
 
-  /** What is under way goes on, and so does a key that a rule's backlog must not hold up. */
+  /** What is under way goes on. So does a key of which only a pull can tell anything, and one that a site's backlog must not hold up. */
   private boolean mayQueueAgain(OpenKey key, List<LaneRule> doubted) {
-    return !key.holdsHit
-        && key.fetch == null
+    return !key.holdsHit && key.state.heldEvents() > 0 && key.fetch == null
         && !key.any(owed -> owed.isInProgress() && owed.awaits != Blocker.TURN)
         && !(key.isUrgent()
             && doubted.stream().anyMatch(rule -> state.context().withoutLeftOut(rule) != null));

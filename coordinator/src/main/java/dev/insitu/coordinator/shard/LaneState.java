@@ -84,6 +84,16 @@ public final class LaneState {
     return context.lane();
   }
 
+  /** Whether none of its rules can raise an alert yet. */
+  boolean isPreparing() {
+    for (LaneRule rule : lane().members()) {
+      if (!rule.isPreparing()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   public EvaluationContext context() {
     return context;
   }
@@ -222,6 +232,10 @@ public final class LaneState {
       store.close(state, evictBeforeMs());
     } else if (key != null && isNew || head.changedFromMs() < Time.MAX_TIME) {
       open.onLoaded(site, head);
+      if (head.changedFromMs() < Time.MAX_TIME) {
+        // A lookup does for its keys what the replay would.
+        coverage.isNamedAgain(id(), head.key(), head.changedFromMs());
+      }
     } else if (key == null) {
       store.close(state, evictBeforeMs());
     }
@@ -271,9 +285,8 @@ public final class LaneState {
         && own.size() == 1
         && own.get(0) instanceof Statement.Claim mention
         && mention.level() == WeightLevel.NONE
-        && coverage.isNamedAgain(mention)) {
-      long sinceBeat = undecidedSinceBeat(mention.key());
-      return sinceBeat <= from.sinceBeat() || sinceBeat == OpenKey.NO_BEAT;
+        && coverage.isNamedAgain(id(), mention.key(), mention.fromMs())) {
+      return undecidedSinceBeat(mention.key()) <= from.sinceBeat() || undecidedFromMs(mention.key()) == Time.MAX_TIME;
     }
     return false;
   }

@@ -152,9 +152,21 @@ public final class Obligation {
 
   /** Whether it belongs to a rule's backlog or preparation, which must not delay live verdicts. */
   public boolean isPostponed(EvaluationContext context) {
+    return highestClass(context) != WorkClass.LIVE;
+  }
+
+  /** The first class in whose turns it may be evaluated. */
+  WorkClass highestClass(EvaluationContext context) {
     LaneRule member = rule == ALL_RULES || goesOn ? null : context.lane().member(rule);
-    return member != null
-        && (member.isPreparing() || behindSinceMs < Time.MAX_TIME || context.lags(member));
+    if (member != null && member.isPreparing()) {
+      return WorkClass.UPKEEP;
+    }
+    boolean isBehind = behindSinceMs < Time.MAX_TIME && key.origin != OpenKey.Origin.SHORT_REPORT;
+    return member != null && (isBehind || context.lags(member)) ? WorkClass.OVERDUE : WorkClass.LIVE;
+  }
+
+  boolean mayRunAs(WorkClass turn, EvaluationContext context) {
+    return highestClass(context).compareTo(turn) <= 0;
   }
 
   public boolean hasUrgentPull() {
@@ -163,7 +175,7 @@ public final class Obligation {
 
   /** Whether an alert that can still be on time may depend on it. */
   boolean isLive(EvaluationContext context) {
-    return key.origin.compareTo(OpenKey.Origin.ANSWER) > 0 && !isPostponed(context);
+    return key.hasNews() && !isPostponed(context);
   }
 
   /** Call it before its pull is planned anew, or if it needs none. */

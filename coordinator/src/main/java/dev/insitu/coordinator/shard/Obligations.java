@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.shard;
 
+import java.util.Objects;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.protocol.catalog.LaneRule;
@@ -22,8 +23,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Those that wait for their turn queue in <em>flows</em>, which take turns within each {@link
  * WorkClass}. Each rule has its own flows, and so has the news that concerns all rules. So a rule
- * with very many keys delays no other, and nor does a {@link Kind} of key. The keys that
- * {@linkplain OpenKey#holdsHit hold a hit} have flows of their own too, which are short.
+ * with very many keys delays no other, and nor does a {@link Kind} of key.
  */
 public final class Obligations {
   private enum Kind {
@@ -37,7 +37,7 @@ public final class Obligations {
     POSTPONED
   }
 
-  private record Flow(int rule, Kind kind, boolean ofHits) {}
+  private record Flow(int rule, Kind kind) {}
 
   /** The obligations under one rule. */
   private static final class Rows {
@@ -52,14 +52,16 @@ public final class Obligations {
     }
   }
 
-  private final LaneState lane;
+  private static final List<Triage> STAGES = List.of(Triage.values());
+
+ private final LaneState lane;
   private final Int2ObjectMap<Rows> byRule = new Int2ObjectLinkedOpenHashMap<>();
   private final SortedQueue<Obligation> timers = new SortedQueue<>();
 
-  /** By class, in the order of their next turns. Each is sorted by when its obligations woke. */
+  /** By class and stage, in the order of their next turns. Each is sorted by when its obligations woke. */
   private final List<Map<Flow, SortedQueue<Obligation>>> flows =
       Stream.<Map<Flow, SortedQueue<Obligation>>>generate(LinkedHashMap::new)
-          .limit(WorkClass.values().length)
+          .limit((long) WorkClass.values().length * STAGES.size())
           .toList();
 
   Obligations(LaneState lane) {
@@ -79,12 +81,10 @@ public final class Obligations {
             ? context.nowMs()
             : owed.byTurn.at;
     owed.workClass = workClass;
-    owed.isWeighed = false;
+    
     owed.sinceMs = Math.min(owed.sinceMs, wokenMs);
     SortedQueue<Obligation> flow =
-        flowsOf(workClass)
-            .computeIfAbsent(
-                new Flow(owed.rule, kind, owed.key.holdsHit), unused -> new SortedQueue<>());
+        flowsOf(workClass, stageOf(owed)).computeIfAbsent(new Flow(owed.rule, kind), unused -> new SortedQueue<>());
     owed.byTurn = SortedQueue.move(owed.byTurn, flow, wokenMs, owed);
     index(owed, OpenKey.NO_BEAT, Time.MAX_TIME);
   }
@@ -125,6 +125,15 @@ public final class Obligations {
         SortedQueue.move(owed.byLag, lagMs < Time.MAX_TIME ? rows.byLag : null, lagMs, owed);
   }
 
+  private Triage stageOf(Obligation owed) {
+    if (!lane.coverage().isComplete(owed.key.state.key)) {
+      return Triage.INCOMPLETE;
+    } else if (owed.key.holdsHit) {
+      return Triage.HIT;
+    }
+    return owed.rule == Obligation.ALL_RULES ? Triage.UNWEIGHED : Triage.DOUBTFUL;
+  }
+
   private static Kind kindOf(Obligation owed, EvaluationContext context) {
     OpenKey key = owed.key;
     if (owed.isPostponed(context)) {
@@ -138,8 +147,7 @@ public final class Obligations {
 
   private static WorkClass classOf(Obligation owed, Kind kind, EvaluationContext context) {
     if (kind == Kind.POSTPONED) {
-      LaneRule rule = context.lane().member(owed.rule);
-      return rule != null && rule.isPreparing() ? WorkClass.UPKEEP : WorkClass.OVERDUE;
+      return owed.highestClass(context);
     }
     // What only a site has held up has no running deadline until it is woken.
     boolean onlyPending =
@@ -201,13 +209,12 @@ public final class Obligations {
   /**
    * The first obligation of the class's next flow, if there is any.
    *
-   * @param weighs whether to take the flows of the keys that are yet to be weighed, or the others
+   
    * @param mayWorkOff by the id of a rule, whether its backlog may have a turn
    * @param rotate whether all other flows are then to have a turn before that one's next
    */
-  @Nullable Obligation next(
-      WorkClass workClass, boolean weighs, IntPredicate mayWorkOff, boolean rotate) {
-    Map<Flow, SortedQueue<Obligation>> own = flowsOf(workClass);
+  @Nullable Obligation next(WorkClass workClass, Triage stage, IntPredicate mayWorkOff, boolean rotate) {
+    Map<Flow, SortedQueue<Obligation>> own = flowsOf(workClass, stage);
     if (own.isEmpty()) {
       return null;
     }
@@ -217,8 +224,7 @@ public final class Obligations {
       SortedQueue<Obligation> queue = next.getValue();
       if (queue.size() == 0) {
         each.remove();
-      } else if (weighs == (flow.rule() == Obligation.ALL_RULES)
-          && (flow.kind() != Kind.POSTPONED || mayWorkOff.test(flow.rule()))) {
+      } else if (flow.kind() != Kind.POSTPONED || mayWorkOff.test(flow.rule())) {
         if (rotate && each.hasNext()) {
           each.remove();
           own.put(flow, queue);
@@ -234,34 +240,40 @@ public final class Obligations {
   /** How many of a class wait for their turn. */
   public int due(WorkClass workClass) {
     int count = 0;
-    for (SortedQueue<Obligation> flow : flowsOf(workClass).values()) {
-      count += flow.size();
-    }
+    for (Triage stage : STAGES) { for (SortedQueue<Obligation> flow : flowsOf(workClass, stage).values()) { count += flow.size(); } }
     return count;
+  }
+
+  /** Those of a class that wait for their turn at a stage. */
+  List<Obligation> due(WorkClass workClass, Triage stage) {
+    Map<Flow, SortedQueue<Obligation>> own = flowsOf(workClass, stage);
+    own.values().removeIf(flow -> flow.size() == 0);
+    return own.isEmpty() ? List.of() : own.values().stream().flatMap(SortedQueue::all).toList();
   }
 
   /** Whether some key of a class waits for a turn in which it is weighed under all rules. */
   boolean hasUnweighed(WorkClass workClass) {
-    return flowsOf(workClass).entrySet().stream()
-        .anyMatch(it -> it.getKey().rule() == Obligation.ALL_RULES && it.getValue().size() > 0);
+    return next(workClass, Triage.INCOMPLETE, any -> true, false) != null
+        || next(workClass, Triage.UNWEIGHED, any -> true, false) != null;
   }
 
   /** Since when the first live one has waited for its turn, or {@link Time#MAX_TIME}. */
   long liveSinceMs(boolean countsBulk) {
     long sinceMs = Time.MAX_TIME;
-    for (Map.Entry<Flow, SortedQueue<Obligation>> flow : flowsOf(WorkClass.LIVE).entrySet()) {
+    for (Triage stage : STAGES) { for (var flow : flowsOf(WorkClass.LIVE, stage).entrySet()) {
       Kind kind = flow.getKey().kind();
       if (countsBulk || kind == Kind.SHORT_REPORT || kind == Kind.URGENT_PULL) {
-        sinceMs = Math.min(sinceMs, flow.getValue().firstAt());
-      }
-    }
+        sinceMs = Math.min(sinceMs, flow.getValue().firstAt()); } } }
     return sinceMs;
   }
 
   /** Those of the rule's backlog or preparation that wait for their turn, by when they woke. */
-  SortedQueue<Obligation> postponed(LaneRule rule, boolean ofHits) {
-    return flowsOf(rule.isPreparing() ? WorkClass.UPKEEP : WorkClass.OVERDUE)
-        .getOrDefault(new Flow(rule.id(), Kind.POSTPONED, ofHits), new SortedQueue<>());
+  List<SortedQueue<Obligation>> postponed(LaneRule rule) {
+    WorkClass workClass = rule.isPreparing() ? WorkClass.UPKEEP : WorkClass.OVERDUE;
+    return STAGES.stream()
+        .map(stage -> flowsOf(workClass, stage).get(new Flow(rule.id(), Kind.POSTPONED)))
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   /** Since when the oldest verdict of the rule's backlog has been held up. */
@@ -287,7 +299,6 @@ public final class Obligations {
     return byRule.computeIfAbsent(rule, unused -> new Rows());
   }
 
-  private Map<Flow, SortedQueue<Obligation>> flowsOf(WorkClass workClass) {
-    return flows.get(workClass.ordinal());
+  private Map<Flow, SortedQueue<Obligation>> flowsOf(WorkClass workClass, Triage stage) { return flows.get(workClass.ordinal() * STAGES.size() + stage.ordinal());
   }
 }

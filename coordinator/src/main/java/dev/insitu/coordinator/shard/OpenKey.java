@@ -163,6 +163,11 @@ public final class OpenKey {
     return origin.compareTo(Origin.REPLAY) > 0;
   }
 
+  /** Whether a heard site has told of a new event since the key last rested. */
+  public boolean hasNews() {
+    return origin.compareTo(Origin.ANSWER) > 0;
+  }
+
   void noteCause(Origin cause) {
     origin = cause.compareTo(origin) > 0 ? cause : origin;
   }

@@ -90,7 +90,7 @@ public final class OpenKeys {
   }
 
   private OpenKey.Origin causeOf(ShardBatch.Statements from, Statement.OfKey statement) {
-    if (!lane.context().hears(from.site())) {
+    if (!lane.context().hears(from.site()) || lane.isPreparing()) {
       return OpenKey.Origin.REPLAY;
     }
     // A report that closes a beat carries answers too.
@@ -215,8 +215,7 @@ public final class OpenKeys {
     boolean any = false;
     for (Obligation owed : key.obligations) {
       if (owed.isInProgress() || owed.pending != null) {
-        table.wake(owed);
-        any = true;
+        wake(owed); any = true;
       }
     }
     if (!any || key.fresh != null || key.recheck != null) {
@@ -226,7 +225,7 @@ public final class OpenKeys {
   }
 
   /** Has one obligation of an open key evaluated. */
-  public void wake(Obligation owed) {
+  public void wake(Obligation owed) { owed.isWeighed = false;
     table.wake(owed);
     place(owed.key, inProgress);
   }

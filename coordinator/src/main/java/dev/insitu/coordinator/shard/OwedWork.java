@@ -52,9 +52,10 @@ public record OwedWork(long queuedKeys, long queuedMs, long lagMs, long lateKeys
 
       long behindSinceMs = Math.min(table.behindSinceMs(rule), parked.behindSinceMs(rule));
       boolean lacksRoom = parked.hasKeysOf(rule) && forRoom.ms() > Timeouts.ALERT_DEADLINE_MS;
-      OwedWork own =
-          queued(table.postponed(rule, true), nowMs)
-              .plus(queued(table.postponed(rule, false), nowMs));
+      OwedWork own = NONE;
+      for (SortedQueue<Obligation> queue : table.postponed(rule)) {
+        own = own.plus(new OwedWork(queue.size(), Math.max(0, nowMs - queue.firstAt()), 0, 0, Wait.NONE));
+      }
       if (!rule.isPreparing()) {
         long lagMs = Math.max(0, nowMs - behindSinceMs);
         own =
@@ -68,9 +69,7 @@ public record OwedWork(long queuedKeys, long queuedMs, long lagMs, long lateKeys
     }
   }
 
-  private static OwedWork queued(SortedQueue<Obligation> queue, long nowMs) {
-    return new OwedWork(queue.size(), Math.max(0, nowMs - queue.firstAt()), 0, 0, Wait.NONE);
-  }
+  
 
   private static OwedWork waits(Obligations table, int rule, long nowMs) {
     Wait longest = Wait.NONE;

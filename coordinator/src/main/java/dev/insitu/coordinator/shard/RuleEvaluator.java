@@ -60,9 +60,9 @@ final class RuleEvaluator {
       LaneRule member,
       @Nullable Span unweighed,
       @Nullable Span fresh,
-      boolean worksOff,
+      WorkClass turn,
       long budget) {
-    return evaluateInOrder(owed, member, unweighed, fresh, worksOff, budget)
+    return evaluateInOrder(owed, member, unweighed, fresh, turn, budget)
         + overtake(owed, member, budget);
   }
 
@@ -106,7 +106,7 @@ final class RuleEvaluator {
       LaneRule member,
       @Nullable Span unweighed,
       @Nullable Span fresh,
-      boolean worksOff,
+      WorkClass turn,
       long budget) {
     EvaluationContext context = state.context();
     Span all = lane.unexpired(Span.hull(unweighed, owed.takeUndecided()));
@@ -126,7 +126,7 @@ final class RuleEvaluator {
     } else if (owed.awaitsAnswers(fresh, context)) {
       awaitAnswers(owed, ends);
       return extra.spent();
-    } else if (!worksOff && owed.isPostponed(context)) {
+    } else if (!owed.mayRunAs(turn, context)) {
       owed.ends = ends;
       open.wake(owed);
       return extra.spent();

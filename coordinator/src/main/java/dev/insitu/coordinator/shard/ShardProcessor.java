@@ -135,18 +135,18 @@ final class ShardProcessor {
   void apply(ShardBatch batch) {
     Set<String> unheardBefore = unheard;
     boolean begins = nowMs == Time.MAX_TIME;
-    updateLanes(batch.contexts());
     boolean returned = progress.update(batch.sites());
+    if (returned) {
+      coverage.forgetPartialLookups();
+      coverage.setLoading(true); coverage.deferred().onSiteReturned();
+    }
+    updateLanes(batch.contexts());
     if (begins || returned || progress.hasAskedForReplay()) {
       owedReplay.onAsked(nowMs);
       coverage.forgetNames();
     }
     if (!unheardBefore.containsAll(unheard) || !progress.hasAbsentSite()) {
       absentScan.restart(progress.absent());
-    }
-    if (returned) {
-      coverage.forgetPartialLookups();
-      coverage.setLoading(true);
     }
     coverage.deferred().setHasNearKeys(!Shards.contains(batch.sites().lackingNearKeys(), id));
     StatementPrefetcher.forEach(batch.statements(), lanes.values(), this::apply);
@@ -222,9 +222,9 @@ final class ShardProcessor {
 
   private void addJobs() {
     for (WorkClass workClass : WorkClass.values()) {
-      for (boolean weighs : List.of(true, false)) {
+      for (Triage stage : Triage.values()) {
         scheduler.add(
-            workClass, () -> hasDue(workClass, weighs), () -> evaluateNext(workClass, weighs));
+            workClass, () -> hasDue(workClass, stage), () -> evaluateNext(workClass, stage));
       }
     }
     scheduler.add(WorkClass.LIVE, queries::hasDue, () -> STEP_UNITS * queries.advanceNext());
@@ -258,7 +258,7 @@ final class ShardProcessor {
       }
       evaluators.values().forEach(lane -> lane.onMoved(reconnectedMs > before));
     }
-    evaluators.values().forEach(LaneEvaluator::sendQueuedPulls);
+    evaluators.values().forEach(LaneEvaluator::askSites);
     long applied = Math.min(mailboxUnits, environment.limits().mostTurnUnits());
     mailboxUnits = 0;
     return scheduler.run(turnUnits(), applied);
@@ -269,9 +269,9 @@ final class ShardProcessor {
     return STEP_UNITS;
   }
 
-  private boolean hasDue(WorkClass workClass, boolean weighs) {
+  private boolean hasDue(WorkClass workClass, Triage stage) {
     for (LaneEvaluator lane : evaluators.values()) {
-      if (lane.hasDue(workClass, weighs)) {
+      if (lane.hasDue(workClass, stage)) {
         return true;
       }
     }
@@ -279,10 +279,10 @@ final class ShardProcessor {
   }
 
   /** Each lane evaluates one key. */
-  private long evaluateNext(WorkClass workClass, boolean weighs) {
+  private long evaluateNext(WorkClass workClass, Triage stage) {
     long units = 0;
     for (LaneEvaluator lane : evaluators.values()) {
-      units += lane.evaluateNext(workClass, weighs);
+      units += lane.evaluateNext(workClass, stage);
     }
     return units;
   }
