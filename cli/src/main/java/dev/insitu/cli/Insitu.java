@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.insitu.cli.alerts.AlertCommand;
 import dev.insitu.cli.alerts.AlertsCommand;
+import dev.insitu.cli.cases.CasesCommand;
 import dev.insitu.cli.events.EventsCommand;
 import dev.insitu.cli.events.SendCommand;
 import dev.insitu.cli.lab.BenchCommand;
@@ -53,6 +54,7 @@ import picocli.CommandLine.ScopeType;
       AlertsCommand.class,
       AlertCommand.class,
       EventsCommand.class,
+      CasesCommand.class,
       SendCommand.class,
       RulesCommand.class,
       StreamsCommand.class,

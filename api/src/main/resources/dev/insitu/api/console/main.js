@@ -1,6 +1,6 @@
 // Signs in, and shows the page that the address names.
 
-import { get, token } from "./api.js";
+import { get, me, token } from "./api.js";
 import { byId, html, show } from "./dom.js";
 import { zone } from "./format.js";
 import { pages } from "./pages.js";
@@ -38,6 +38,7 @@ async function signIn() {
   try {
     const { streams } = await get("v1/streams");
     await get("v1/alerts?limit=1");
+    Object.assign(me, await get("v1/me"));
     start(streams);
   } catch (problem) {
     if (problem instanceof Error) reportError(problem);

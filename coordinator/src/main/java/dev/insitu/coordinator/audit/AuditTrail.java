@@ -4,6 +4,7 @@ import static dev.insitu.coordinator.log.KeyValueStore.Table.STATE;
 
 import dev.insitu.coordinator.log.CommandRouter;
 import dev.insitu.coordinator.log.KeyValueStore;
+import dev.insitu.coordinator.log.KeyValueStore.Batch;
 import dev.insitu.coordinator.log.Rows;
 import dev.insitu.coordinator.log.StateHandler;
 import dev.insitu.protocol.codec.Protos;
@@ -45,12 +46,11 @@ public final class AuditTrail implements StateHandler {
 
   @Override
   public void register(CommandRouter router) {
-    router.on(
-        CommandBody.KindCase.AUDIT,
-        (batch, body) -> {
-          AuditRecord record = body.getAudit();
-          batch.put(STATE, row(record.getAtMs(), record.getSerial()), record.toByteArray());
-        });
+    router.on(CommandBody.KindCase.AUDIT, (batch, body) -> add(batch, body.getAudit()));
+  }
+
+  public static void add(Batch batch, AuditRecord record) {
+    batch.put(STATE, row(record.getAtMs(), record.getSerial()), record.toByteArray());
   }
 
   public Page search(Search search) {

@@ -104,6 +104,7 @@ public final class LaneEvaluator {
   }
 
   void onMoved(boolean hasReconnected) {
+    state.due().openDue();
     wakeups.onMoved(hasReconnected);
   }
 
