@@ -365,7 +365,7 @@ public final class RecoveryScheduler {
     long longAgoBeat = topology.beatOf(dispatcher.acquiredMs() - LONG_REPLAY_MS);
     BulkScans.Needs needs =
         new BulkScans.Needs(
-            catchingUp && (weighing || overdue.hasWaiting(1) && !listWaits),
+            catchingUp && !listWaits && (weighing || overdue.hasWaiting(1)),
             defersTooMany(),
             !catchingUp
                 && sites.stream()

@@ -198,14 +198,14 @@ public final class LaneEvaluator {
    */
   private long evaluate(OpenKey key, WorkClass workClass, Triage stage) {
     EvaluationContext context = state.context();
-    Span fresh = key.fresh;
+    WorkClass turn = stage == Triage.UNWEIGHED ? WorkClass.LIVE : workClass; Span fresh = key.fresh;
     Span unweighed = Span.hull(fresh, key.ofAllRules.ends);
     long sinceMs = Math.min(key.ofAllRules.sinceMs, context.nowMs());
     key.fresh = null;
     List<Obligation> taken = new ArrayList<>(key.obligations.size());
     Span ends = unweighed;
     for (Obligation owed : key.obligations) {
-      if (unweighed != null || owed.isDue() && owed.mayRunAs(workClass, context)) {
+      if (unweighed != null || owed.isDue() && owed.mayRunAs(turn, context)) {
         taken.add(owed);
         ends = Span.hull(ends, Span.hull(owed.ends, owed.pending));
       }
@@ -249,12 +249,12 @@ public final class LaneEvaluator {
         queueAgain(key, doubted, unweighed);
         return units;
       }
-      long budget = budget(doubted.size(), workClass);
+      long budget = key.holdsHit ? BackgroundWork.INLINE_UNITS : budget(doubted.size(), workClass);
       for (LaneRule member : doubted) {
         Obligation owed = key.owe(member.id());
         Span wasInProgress = owed.ends;
         Span wasPending = owed.pending;
-        units += rules.evaluate(owed, member, unweighed, fresh, workClass, budget);
+        units += rules.evaluate(owed, member, unweighed, fresh, turn, budget);
         if (key.fetch != null) {
           continue;
         } else if (!isStillListed(owed, wasPending)) {

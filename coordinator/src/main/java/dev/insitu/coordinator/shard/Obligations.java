@@ -152,7 +152,7 @@ public final class Obligations {
     // What only a site has held up has no running deadline until it is woken.
     boolean onlyPending =
         owed.pending != null && (owed.ends == null || owed.pull != null && !owed.hasUrgentPull());
-    return owed.key.isUrgent() && !onlyPending ? WorkClass.LIVE : WorkClass.OVERDUE;
+    return owed.key.holdsHit || owed.key.isUrgent() && !onlyPending ? WorkClass.LIVE : WorkClass.OVERDUE;
   }
 
   private static boolean hasSeveralContributors(KeyState state) {

@@ -90,7 +90,9 @@ public final class OpenKeys {
   }
 
   private OpenKey.Origin causeOf(ShardBatch.Statements from, Statement.OfKey statement) {
-    if (!lane.context().hears(from.site()) || lane.isPreparing()) {
+    EvaluationContext context = lane.context();
+    // The end of a site's backlog comes in the batch that makes it heard.
+    if (!context.hears(from.site()) || context.positionOf(from.site()).changedMs() == context.nowMs() || lane.isPreparing()) {
       return OpenKey.Origin.REPLAY;
     }
     // A report that closes a beat carries answers too.
@@ -106,7 +108,7 @@ public final class OpenKeys {
               ? OpenKey.Origin.ANSWER
               : from.inBulk() ? OpenKey.Origin.BULK : OpenKey.Origin.SHORT_REPORT;
       case RECENT -> OpenKey.Origin.SHORT_REPORT;
-      case RESTATED, LOADED, OUT_OF_TURN -> OpenKey.Origin.BULK;
+      case RESTATED, LOADED, OUT_OF_TURN -> from.sinceBeat() == OpenKey.NO_BEAT ? OpenKey.Origin.ANSWER : OpenKey.Origin.BULK;
     };
   }
 

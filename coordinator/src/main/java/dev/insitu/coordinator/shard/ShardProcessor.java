@@ -229,8 +229,9 @@ final class ShardProcessor {
   private void addJobs() {
     for (WorkClass workClass : WorkClass.values()) {
       for (Triage stage : Triage.values()) {
-        scheduler.add(
-            workClass, () -> hasDue(workClass, stage), () -> evaluateNext(workClass, stage));
+        // Weighing finds the matches that an outage has held back, and those have a deadline.
+        boolean isTriage = workClass == WorkClass.OVERDUE && stage == Triage.UNWEIGHED;
+        scheduler.add(isTriage ? WorkClass.LIVE : workClass, () -> hasDue(workClass, stage), () -> evaluateNext(workClass, stage));
       }
     }
     scheduler.add(WorkClass.LIVE, queries::hasDue, () -> STEP_UNITS * queries.advanceNext());

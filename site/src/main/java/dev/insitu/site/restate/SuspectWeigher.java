@@ -27,8 +27,11 @@ final class SuspectWeigher {
   private static final long UNITS_PER_READ = 1_000;
   private static final long UNITS_PER_KEY = WorkBudget.UNITS_PER_MILLISECOND / 4;
 
-  /** A key that may have no unsent event was near a hit by the events of other sites. */
-  private static final double WATCHED_WEIGHT = 0.6;
+  /**
+   * A key that may have no unsent event was near a hit by the events of other sites. Each of its
+   * sites says so, and their sum must not pass for a hit.
+   */
+  private static final double WATCHED_WEIGHT = 0.25;
 
   private final int sites;
   private long units;
