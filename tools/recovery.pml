@@ -12,8 +12,8 @@
  * One that arrives late is the same to its readers as if the later ones had not been written.
  * A scan's request and its answer are one step, since a lost one is only asked again. An alert is
  * in the log at once, since its key stays open until then. Windows, allowances and deadlines are
- * not modelled. Nor is the scan of the last few beats, which only does some of the replay's work
- * sooner.
+ * not modelled. Nor are the scan of the last few beats and a returned site's own replay, which
+ * only do some of a replay's work sooner.
  */
 #ifndef SITES
 #define SITES 2
@@ -58,6 +58,8 @@ typedef Owner {
   /* ShardProgress */
   byte absent;
   byte owed[SITES] = NONE;
+  byte causes;                /* The sites for whose return all replay. */
+  byte bystanders;
   /* LaneState */
   byte known[SITES];          /* How many events it knows of at each site. */
   byte open = NONE            /* The beat since which the key is open. */
@@ -70,7 +72,7 @@ bit alerted;
 Checkpoint logged;
 Owner owners[OWNERS];
 byte faults;
-hidden byte i, sum, since, returned;
+hidden byte i, sum, since, returned, busy;
 
 #define me owners[_pid]
 #define HIT (now == EVENTS)
@@ -123,9 +125,15 @@ inline beginBatch() {
   owe(me.deferred);
 #endif
   since = NONE;
+  busy = me.snapshot & me.heard;
+  EACH(i) { busy = busy || HAS(me.heard, i) && me.replay[i] != NONE }
+  me.causes = (busy -> me.causes : 0);
+  me.bystanders = (busy -> me.bystanders : 0);
   EACH(i) {
     if
-    :: HAS(me.heard, i) && me.missed[i] == NONE -> since = MIN(since, me.owed[i]); me.owed[i] = NONE
+    :: HAS(me.heard, i) && me.missed[i] == NONE && me.owed[i] != NONE && !busy ->
+       since = MIN(since, me.owed[i]); me.owed[i] = NONE;
+       me.causes = me.causes | 1 << i; me.bystanders = me.heard
     :: else
     fi
   }
@@ -216,7 +224,7 @@ inline restart() {
     me.owed[i] = logged.laggard[i]; me.known[i] = 0
   }
   me.snapshot = ALL; me.absent = 0; me.loading = 1; me.lookedUp = 0; me.open = logged.listed;
-  me.deferred = NONE;
+  me.deferred = NONE; me.causes = 0; me.bystanders = 0;
   endRound(); beginBatch(); endBatch(false)
 }
 
@@ -254,8 +262,10 @@ inline takeMissed(s) {
 }
 
 inline takeReplay(s, isClaim) {
+  countKnown(me.causes);
   if
-  :: MENTIONED(s, me.replay[s]) -> mention(me.replay[s], isClaim)
+  :: MENTIONED(s, me.replay[s]) && (!HAS(me.bystanders & ~me.causes, s) || !COMPLETE || sum > 0) ->
+     mention(me.replay[s], isClaim)
   :: else
   fi;
   me.replay[s] = NONE

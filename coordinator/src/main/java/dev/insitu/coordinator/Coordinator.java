@@ -568,7 +568,7 @@ public final class Coordinator {
       recovery.putFirst(held.slot());
     } else if (output instanceof ShardOutput.Replay replay) {
       checkpointer.abandon();
-      recovery.replay(Shards.only(replay.shard()) & dispatcher.owned(), replay.sinceBeat());
+      recovery.replay(Shards.only(replay.shard()) & dispatcher.owned(), replay.sinceBeat(), replay.site());
     } else {
       checkpointer.take((ShardOutput.Checkpointed) output);
     }

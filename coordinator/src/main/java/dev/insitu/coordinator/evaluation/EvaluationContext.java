@@ -103,6 +103,11 @@ public record EvaluationContext(
     return rest.keepsUp(rule) ? rest : null;
   }
 
+  /** The context in which just these sites are unheard. */
+  public EvaluationContext without(Set<SiteId> sites) {
+    return asOf(asOfBeat, sites);
+  }
+
   /** Whether some heard site has a backlog for the rule. */
   public boolean lags(LaneRule rule) {
     return allowances.laggingBeat(rule, unheard) < Long.MAX_VALUE;

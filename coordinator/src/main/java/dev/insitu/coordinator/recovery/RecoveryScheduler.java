@@ -1,5 +1,8 @@
 package dev.insitu.coordinator.recovery;
 
+import java.util.LinkedHashMap;
+import java.util.HashMap;
+import org.jspecify.annotations.Nullable;
 import dev.insitu.coordinator.gateway.SiteSubscription;
 import dev.insitu.coordinator.ingress.ShardDispatcher;
 import dev.insitu.coordinator.ingress.SiteStream;
@@ -99,11 +102,11 @@ public final class RecoveryScheduler {
   private final BulkPace pace;
   private final BulkScans bulk;
 
-  /** By shard, the beats of the replays that the next poll begins. */
-  private final Map<Integer, Long> dueReplays = new TreeMap<>();
+  /** By site and shard, the beats of the replays that the next poll begins. */
+  private final Map<SiteStream, Map<Integer, Long>> dueReplays = new LinkedHashMap<>();
 
-  /** Lookups bring what it takes to evaluate the keys that were mentioned since this beat. */
-  private long replayBeat;
+  /** A site's lookups bring what it takes to evaluate what it has mentioned since this beat. */
+  private final Map<SiteStream, Long> replayBeats = new HashMap<>();
 
   private PieceLimits limits = PieceLimits.USUAL;
   private long loading;
@@ -159,13 +162,16 @@ public final class RecoveryScheduler {
     }
     lookups.forEach(queue -> queue.retain(owned));
     overdue.retain(owned);
-    dueReplays.keySet().removeIf(shard -> !Shards.contains(owned, shard));
+    dueReplays.values().forEach(due -> due.keySet().removeIf(shard -> !Shards.contains(owned, shard)));
     List<Command.Checkpoint> starts = new ArrayList<>();
     long acquired = owned & ~dispatcher.owned();
     Shards.forEach(acquired, shard -> starts.add(alertLog.checkpointOf(shard)));
-    starts.forEach(start -> replay(start.shards(), replayBeatOf(start)));
-    Map<Integer, Long> beats = new TreeMap<>(dueReplays);
-    beats.keySet().removeIf(shard -> !Shards.contains(acquired, shard));
+    Map<Integer, Long> beats = new TreeMap<>();
+    for (Command.Checkpoint start : starts) {
+      long beat = replayBeatOf(start);
+      replay(start.shards(), beat, null);
+      Shards.forEach(start.shards(), shard -> beats.put(shard, beat));
+    }
     beginReplays();
     for (SiteStream stream : streams.all()) {
       stream.recent.add(acquired, Scan.Scope.MENTIONS, topology.beatOf(nowMs - RECENT_MS));
@@ -199,25 +205,25 @@ public final class RecoveryScheduler {
     return removed.values().stream().reduce(start.beat(), Math::min);
   }
 
-  /** Reopens the keys that any site has mentioned since this beat. */
-  public void replay(long shards, long sinceBeat) {
-    replayBeat = loading == Shards.NONE ? sinceBeat : Math.min(replayBeat, sinceBeat);
-    loading |= shards;
-
-    Shards.forEach(shards, shard -> dueReplays.merge(shard, sinceBeat, Math::min));
+  /** Reopens the keys that a site has mentioned since this beat, or any if none is given. */
+  public void replay(long shards, long sinceBeat, @Nullable SiteId site) {
+    boolean wasLoading = loading != Shards.NONE; loading |= shards;
+    for (SiteStream stream : site == null ? streams.all() : List.of(streams.of(site))) {
+      replayBeats.merge(stream, sinceBeat, (old, later) -> wasLoading ? Math.min(old, later) : later);
+      Map<Integer, Long> due = dueReplays.computeIfAbsent(stream, unused -> new TreeMap<>());
+      Shards.forEach(shards, shard -> due.merge(shard, sinceBeat, Math::min));
+    }
+    Shards.forEach(site == null ? shards : Shards.NONE, overdue::forgetWeights);
   }
 
   private void beginReplays() {
-    if (dueReplays.isEmpty()) {
-      return;
-    }
-    for (SiteStream stream : streams.all()) {
-      stream.suspects.queue(dueReplays);
-      stream.heavySuspects.queue(dueReplays);
-      stream.replay.queue(dueReplays);
-      stream.replaysFirstClaims = false;
-    }
-    dueReplays.keySet().forEach(overdue::forgetWeights);
+    dueReplays.forEach(
+        (stream, beats) -> {
+          stream.suspects.queue(beats);
+          stream.heavySuspects.queue(beats);
+          stream.replay.queue(beats);
+          stream.replaysFirstClaims = false;
+        });
     dueReplays.clear();
   }
 
@@ -423,7 +429,7 @@ public final class RecoveryScheduler {
           // A site that was away for long must not hold itself up with all that it has said since.
           case MENTIONS -> cursor == stream.recent ? recentBeat : cursor.sinceBeat();
           case MISSED, SUSPECTS, HEAVY_SUSPECTS -> cursor.sinceBeat();
-          case LOOKUP -> replayBeat;
+          case LOOKUP -> replayBeats.getOrDefault(stream, recentBeat);
           case SNAPSHOT, NEAR, EVENTS -> recentBeat;
           case CLAIMS -> Math.min(stream.nearKeysBeat, recentBeat);
         };

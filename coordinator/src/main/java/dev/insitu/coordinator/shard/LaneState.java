@@ -405,6 +405,31 @@ public final class LaneState {
     return unheardEvents.waitsForAllSites(rule, span, context) || isMarked(key, rule, span);
   }
 
+  /**
+   * Whether the windows that a mention bears on may have gone undecided while these sites were
+   * unheard.
+   */
+  boolean mayInvolve(Set<SiteId> sites, Statement.OfKey mention) {
+    KeyState state = peek(mention.key());
+    if (!coverage.isComplete(state.key)
+        || state.parties().stream().anyMatch(party -> sites.contains(party.site))) {
+      return true;
+    }
+    EvaluationContext then = context.without(sites);
+    for (LaneRule rule : lane().members()) {
+      Span span = endsOf(mention).events(rule.withinMs());
+      if (!context.keepsUp(rule)
+          || unheardEvents.waitsForAllSites(rule, span, then)
+          || unheardEvents.isMarked(state.key, rule, span, then)
+          || sites.stream()
+              .map(site -> context.allowances().of(rule, site))
+              .anyMatch(it -> it != null && it.highest(span.firstMs(), span.lastMs()) > WeightLevel.NONE)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Whether an unheard site has sent an event of the key in this span that the rule reads. */
   private boolean isMarked(String key, LaneRule rule, Span span) {
     return unheardEvents.isMarked(key, rule, span, context);

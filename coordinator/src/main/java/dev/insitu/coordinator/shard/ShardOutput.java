@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.shard;
 
+import org.jspecify.annotations.Nullable;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Request;
@@ -37,8 +38,12 @@ public sealed interface ShardOutput {
    */
   record Corroborated(int slot) implements ShardOutput {}
 
-  /** A site is back without which the keys that were mentioned since this beat were evaluated. */
-  record Replay(int shard, long sinceBeat) implements ShardOutput {}
+  /**
+   * The keys that were mentioned since this beat are to be named again.
+   *
+   * @param site the only one that is to name them, or null for all
+   */
+  record Replay(int shard, long sinceBeat, @Nullable SiteId site) implements ShardOutput {}
 
   /** A site has been asked again and again since this instant, and a verdict still waits for it. */
   record Unanswered(SiteId site, long sinceMs) implements ShardOutput {}

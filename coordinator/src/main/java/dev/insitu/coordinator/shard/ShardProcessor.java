@@ -136,7 +136,7 @@ final class ShardProcessor {
 
   void apply(ShardBatch batch) {
     Set<String> unheardBefore = unheard;
-    boolean begins = nowMs == Time.MAX_TIME;
+    positions = batch.sites().positions(); boolean begins = nowMs == Time.MAX_TIME;
     boolean returned = progress.update(batch.sites());
     if (returned) {
       coverage.forgetPartialLookups();
@@ -182,7 +182,7 @@ final class ShardProcessor {
     progress.onOpened(rescans.sinceBeat());
     if (batch.moved()) {
       moved = true;
-      positions = batch.sites().positions();
+      
       revisions.wake();
       listed.retry();
     }
@@ -194,6 +194,7 @@ final class ShardProcessor {
     List<Statement.OfKey> list = statements.list();
     mailboxUnits += UNITS_PER_STATEMENT * list.size();
 
+    Set<SiteId> causes = statements.kind() == ShardBatch.Kind.REPLAYED ? progress.causesOfReplayBy(statements.site()) : Set.of();
     for (int first = 0, end; first < list.size(); first = end) {
       Statement.OfKey head = list.get(first);
       end = first + 1;
@@ -203,7 +204,7 @@ final class ShardProcessor {
         end++;
       }
       LaneState lane = lanes.get(head.lane());
-      if (lane != null && lane.lane().covers(statements.site().name())) {
+      if (lane != null && lane.lane().covers(statements.site().name()) && (causes.isEmpty() || lane.mayInvolve(causes, head))) {
         lane.apply(statements, list.subList(first, end));
       }
     }
@@ -339,7 +340,10 @@ final class ShardProcessor {
     lanes.values().forEach(lane -> lane.unheardEvents().tick(lane.context()));
     evaluators.values().forEach(LaneEvaluator::tick);
     evictor.tick();
-    owedReplay.tick(hasAllKeys(), nowMs);
+    owedReplay.tick(hasAllKeys() && !progress.owesReplay(positions), nowMs);
+    if (owedReplay.sinceMs() == Time.MAX_TIME) {
+      progress.forgetCauses();
+    }
     listedScan.tick(
         unheard.isEmpty()
             && evaluators.values().stream().noneMatch(lane -> lane.hasDue(WorkClass.OVERDUE))

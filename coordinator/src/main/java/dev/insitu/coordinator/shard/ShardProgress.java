@@ -1,5 +1,7 @@
 package dev.insitu.coordinator.shard;
 
+import java.util.LinkedHashSet;
+import org.jspecify.annotations.Nullable;
 import dev.insitu.coordinator.evaluation.SitePosition;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.protocol.clock.Time;
@@ -24,6 +26,9 @@ import java.util.stream.Stream;
  * evaluated then may be ruled out only for lack of what that site had said. So the site is owed a
  * replay of all sites' mentions, from the oldest that was evaluated without it. As a rule only a
  * later owner needs that, since this one knows which keys those were ({@link DeferredClaims}).
+ *
+ * <p>A site that returns replays its own mentions at once. The others' wait for its snapshot, which
+ * tells the few of them that it bears on from all the rest.
  */
 final class ShardProgress {
   /** The keys in a shard's checkpoint take about so many bytes. More would hold its beat back. */
@@ -36,6 +41,12 @@ final class ShardProgress {
   private final Collection<LaneState> lanes;
   private final Map<SiteId, Long> owedSinceBeat = new LinkedHashMap<>();
   private final Set<SiteId> inherited = new HashSet<>();
+  /** The sites for whose return all others are to replay, or are replaying. */
+  private final Set<SiteId> returned = new LinkedHashSet<>();
+
+  /** The sites that replay for no other reason. */
+  private final Set<SiteId> bystanders = new HashSet<>();
+
   private List<SiteId> absent = List.of();
   private boolean hasAskedForReplay;
 
@@ -74,18 +85,53 @@ final class ShardProgress {
       lanes.forEach(lane -> onOpened(lane.parked().sinceBeat()));
       lanes.forEach(lane -> onOpened(lane.coverage().deferred().sinceBeat()));
     }
-    for (var each = owedSinceBeat.entrySet().iterator(); each.hasNext(); ) {
-      Map.Entry<SiteId, Long> owed = each.next();
-      SitePosition position = sites.positions().get(owed.getKey().seat());
-      if (position.heard() && !Shards.contains(position.recovering(), shard)) {
-        if (inherited.remove(owed.getKey()) || !leaveToSnapshot(owed.getValue())) {
-          environment.output().accept(new ShardOutput.Replay(shard, owed.getValue()));
-          hasAskedForReplay = true;
-        }
-        each.remove();
-      }
-    }
+    owedSinceBeat.entrySet().removeIf(owed -> pay(owed.getKey(), owed.getValue(), sites));
     return !isSame && !absent.containsAll(before);
+  }
+
+  /** Returns whether the site is owed nothing more. */
+  private boolean pay(SiteId site, long sinceBeat, ShardBatch.Sites sites) {
+    SitePosition position = sites.positions().get(site.seat());
+    if (!position.heard() || Shards.contains(position.recovering(), shard)) {
+      return false;
+    } else if (inherited.remove(site)) {
+      returned.add(site);
+      askForReplay(sinceBeat, site);
+      return false;
+    } else if (!returned.contains(site) && leaveToSnapshot(sinceBeat)) {
+      return true;
+    }
+    returned.add(site);
+    if (Shards.contains(sites.loading() | sites.replaying(), shard)) {
+      return false;
+    }
+    askForReplay(sinceBeat, null);
+    environment.sites().all().stream()
+        .filter(other -> sites.positions().get(other.seat()).heard())
+        .forEach(bystanders::add);
+    return true;
+  }
+
+  private void askForReplay(long sinceBeat, @Nullable SiteId site) {
+    environment.output().accept(new ShardOutput.Replay(shard, sinceBeat, site));
+    hasAskedForReplay = true;
+  }
+
+  /** Whether all sites have yet to be asked to replay for one that is heard again. */
+  boolean owesReplay(List<SitePosition> positions) {
+    return returned.stream()
+        .anyMatch(site -> owedSinceBeat.containsKey(site) && positions.get(site.seat()).heard());
+  }
+
+  /** The sites for whose sake alone this one replays. There are none if it has reasons of its own. */
+  Set<SiteId> causesOfReplayBy(SiteId site) {
+    return bystanders.contains(site) && !returned.contains(site) ? new LinkedHashSet<>(returned) : Set.of();
+  }
+
+  /** No replay is under way. */
+  void forgetCauses() {
+    returned.retainAll(owedSinceBeat.keySet());
+    bystanders.clear();
   }
 
   private boolean leaveToSnapshot(long sinceBeat) {

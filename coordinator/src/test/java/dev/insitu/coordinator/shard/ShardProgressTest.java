@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.shard;
 
+import dev.insitu.coordinator.state.SiteId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.coordinator.evaluation.EvaluationContext;
@@ -42,7 +43,9 @@ class ShardProgressTest {
   private static final SiteIds SITES = new SiteIds(TOPOLOGY);
   private static final Checkpoint RECEIVED = new Checkpoint(Shards.ALL, 1000, Map.of(), List.of());
   private static final ShardBatch.Sites HEARD = sites(true, Shards.ALL);
-  private static final ShardBatch.Sites ABSENT = sites(false, Shards.ALL);
+  private static final ShardBatch.Sites LOADED = sites(true, Shards.NONE);
+ private static final SiteId SITE = SITES.all().get(0);
+ private static final ShardBatch.Sites ABSENT = sites(false, Shards.ALL);
 
   private final List<ShardOutput> output = new ArrayList<>();
   private final ShardEnvironment environment = newEnvironment();
@@ -86,8 +89,7 @@ class ShardProgressTest {
     assertThat(checkpoint.beat()).isEqualTo(1000);
     assertThat(checkpoint.openKeys().get(0).key()).isEqualTo("busy");
     long firstUnlisted = checkpoint.openKeys().size() - 1;
-    startFrom(checkpoint).update(HEARD);
-    assertThat(output).containsExactly(new ShardOutput.Replay(0, firstUnlisted));
+    assertTheNextOwnerReplaysFrom(firstUnlisted);
   }
 
   @Test
@@ -121,7 +123,10 @@ class ShardProgressTest {
 
     assertThat(progress.update(HEARD)).isTrue();
     assertThat(progress.update(HEARD)).isFalse();
-    assertThat(output).containsExactly(new ShardOutput.Replay(0, 40));
+    assertThat(checkpoint().laggards()).isEqualTo(Map.of("s0", 40L));
+    progress.update(LOADED);
+    progress.update(LOADED);
+    assertThat(output).containsExactly(new ShardOutput.Replay(0, 40, null));
   }
 
   @Test
@@ -130,9 +135,7 @@ class ShardProgressTest {
     progress.update(ABSENT);
     assertThat(checkpoint().laggards()).isEqualTo(Map.of("s0", 40L));
 
-    progress = startFrom(checkpoint());
-    progress.update(HEARD);
-    assertThat(output).containsExactly(new ShardOutput.Replay(0, 40));
+    assertTheNextOwnerReplaysFrom(40);
   }
 
   @Test
@@ -142,6 +145,20 @@ class ShardProgressTest {
 
     assertThat(progress.update(sites(true, Shards.NONE))).isFalse();
     assertThat(output).isEmpty();
+  }
+
+  /** The site does at once, and stays a laggard until all have been asked. */
+  private void assertTheNextOwnerReplaysFrom(long beat) {
+    progress = startFrom(checkpoint());
+    progress.update(HEARD);
+    progress.update(HEARD);
+    assertThat(output).containsExactly(new ShardOutput.Replay(0, beat, SITE));
+    assertThat(checkpoint().laggards()).isEqualTo(Map.of("s0", beat));
+
+    output.clear();
+    progress.update(LOADED);
+    progress.update(LOADED);
+    assertThat(output).containsExactly(new ShardOutput.Replay(0, beat, null));
   }
 
   private Checkpoint checkpoint() {
