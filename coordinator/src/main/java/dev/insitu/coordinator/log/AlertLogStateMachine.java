@@ -8,6 +8,7 @@ import dev.insitu.coordinator.alerts.RecordLog;
 import dev.insitu.coordinator.alerts.WebhookHandler;
 import dev.insitu.coordinator.audit.AuditTrail;
 import dev.insitu.coordinator.audit.TokenFacts;
+import dev.insitu.coordinator.backup.RestoreHandler;
 import dev.insitu.coordinator.cases.CaseHandler;
 import dev.insitu.coordinator.catalog.CatalogHandler;
 import dev.insitu.coordinator.catalog.CatalogState;
@@ -34,6 +35,7 @@ import dev.insitu.protocol.codec.UnknownFormatException;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.rules.Rule;
+import dev.insitu.rules.Shadow;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -108,6 +110,7 @@ public final class AlertLogStateMachine {
     webhook = add(new WebhookHandler(maps));
     audit = add(new AuditTrail(store));
     tokens = add(new TokenFacts(maps));
+    add(new RestoreHandler(records, alerts, cases, rules, gaps));
     add(new SiteHandler(topology, records, sites, settled, gaps, rules));
     add(new SettleHandler(settled, sent.format8(), gaps, rules, handlers));
     load();
@@ -191,6 +194,15 @@ public final class AlertLogStateMachine {
 
   public Optional<Rule> ruleOf(Command.Alert alert) {
     return alerts.ruleOf(alert);
+  }
+
+  /** The same for a record, which may have come from another cluster's backup. */
+  public Optional<Rule> ruleOf(long offset, Command.Alert alert) {
+    return ruleSet()
+        .history()
+        .foreignRule(alert.rule(), alert.version())
+        .filter(foreign -> records.of(Shadow.isShadow(alert.rule())).isRestored(offset))
+        .or(() -> ruleOf(alert));
   }
 
   public AlertedEnds alertedEnds(String rule, String key) {

@@ -11,6 +11,7 @@ import dev.insitu.api.http.Problem;
 import dev.insitu.api.routes.Api;
 import dev.insitu.api.routes.AuditApi;
 import dev.insitu.api.routes.BacktestsApi;
+import dev.insitu.api.routes.BackupsApi;
 import dev.insitu.api.routes.CasesApi;
 import dev.insitu.api.routes.CoordinatorApi;
 import dev.insitu.api.routes.CoordinatorApi.Asked;
@@ -18,6 +19,7 @@ import dev.insitu.api.routes.CoordinatorApi.Deletion;
 import dev.insitu.api.routes.KeySpelling;
 import dev.insitu.api.routes.ListsApi;
 import dev.insitu.api.routes.Seen;
+import dev.insitu.api.routes.TokensApi;
 import dev.insitu.connectors.Connector;
 import dev.insitu.connectors.KafkaSink;
 import dev.insitu.connectors.Webhook;
@@ -31,6 +33,7 @@ import dev.insitu.coordinator.catalog.HeldRules;
 import dev.insitu.coordinator.catalog.RuleHistory;
 import dev.insitu.coordinator.catalog.RuleSet;
 import dev.insitu.coordinator.catalog.RuleStatus;
+import dev.insitu.coordinator.ingress.Progress;
 import dev.insitu.coordinator.investigation.EventSearch;
 import dev.insitu.coordinator.investigation.Findings;
 import dev.insitu.coordinator.investigation.Investigator;
@@ -61,7 +64,9 @@ import dev.insitu.rules.Severity;
 import dev.insitu.rules.Shadow;
 import dev.insitu.server.alertlog.AlertLogService;
 import dev.insitu.server.audit.AuditService;
+import dev.insitu.server.backup.BackupService;
 import dev.insitu.server.cases.CaseService;
+import dev.insitu.server.identity.TokenService;
 import dev.insitu.server.list.ListService;
 import dev.insitu.server.runtime.CoreThread;
 import dev.insitu.server.runtime.NodeMetrics;
@@ -100,8 +105,10 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   private final AlertLogService logService;
   private final RuleChanges ruleChanges;
   private final ListService lists;
+  private final BackupService backups;
   private final CaseService cases;
   private final AuditService audit;
+  private final TokenService tokens;
   private final OverviewCollector overviews;
   private final InvestigationService investigations;
   private final BacktestService backtests;
@@ -111,6 +118,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   private final CoreThread livenessThread;
   private final Coordinator coordinator;
   private final LagMonitor lags;
+  private final DetectionMetrics detection;
   private OptionalLong lossFoundMs = OptionalLong.empty();
   private SiteList sites;
   private boolean tracking;
@@ -144,8 +152,10 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
     backtests = new BacktestService(runtime, () -> Set.copyOf(view().unheard()));
 
     audit = new AuditService(runtime, logService.state());
+    tokens = new TokenService(runtime, logService.state(), audit);
     ruleChanges = new RuleChanges(runtime, this::alertLog, audit);
     lists = new ListService(runtime, this::alertLog, audit);
+    backups = new BackupService(runtime, logService, audit);
     cases = new CaseService(runtime, logService.state(), audit);
     CostMonitor costs =
         new CostMonitor(runtime.config().name(), runtime.metrics().registry(), LOG::warn);
@@ -171,6 +181,7 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
         () -> active ? 1 : 0);
     lags = new LagMonitor(runtime.topology().beatMs(), metrics.registry());
     coordinator.onAlert(lags::onAlert);
+    detection = new DetectionMetrics(metrics, runtime::monotonicMs);
     metrics.onCopy(this::sampleLags);
     ShardMetrics.describe(metrics, coordinator, BUDGET_BYTES);
     metrics.coreGauge(
@@ -187,7 +198,13 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
             .map(it -> it.rule().name())
             .filter(name -> !Shadow.isShadow(name))
             .toList();
-    lags.sample(coordinator.progress(nowMs), coordinator.stats(), rules, nowMs);
+    Progress progress = coordinator.progress(nowMs);
+    lags.sample(progress, coordinator.stats(), rules, nowMs);
+    boolean fit =
+        hindrance().isEmpty()
+            && runtime.log().unavailability().isEmpty()
+            && view().unheard().size() < sites.names().size();
+    detection.sample(fit, coordinator.ownedShards(), progress, rules, nowMs);
   }
 
   private Coordinator newCoordinator() throws IOException {
@@ -318,6 +335,10 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
     noteChanges(caughtUp && coordinator.isActive(), coordinator.unreachable());
     runtime.clock().followLead(coordinator.liveness().view().assignment().lead(), monotonicMs());
     ready = caughtUp && runtime.clock().isSet() && coordinator.isReady();
+    if (ready && !begun) {
+      // What the log has replayed until now is no news.
+      logService.state().records().onAppend(detection::count);
+    }
     begun |= ready;
     overviews.poll(runtime.nowMs());
   }
@@ -485,6 +506,11 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   }
 
   @Override
+  public TokensApi tokens() {
+    return tokens;
+  }
+
+  @Override
   public CasesApi cases() {
     return cases;
   }
@@ -492,6 +518,16 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   @Override
   public AuditApi audit() {
     return audit;
+  }
+
+  @Override
+  public BackupsApi backups() {
+    return backups;
+  }
+
+  @Override
+  public boolean isRestored(long offset) {
+    return logService.state().records().isRestored(offset);
   }
 
   @Override
@@ -679,8 +715,8 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
   }
 
   @Override
-  public CompletableFuture<Rule> ruleOf(Command.Alert alert) {
-    return completedFuture(logService.state().ruleOf(alert))
+  public CompletableFuture<Rule> ruleOf(long offset, Command.Alert alert) {
+    return completedFuture(logService.state().ruleOf(offset, alert))
         .thenApply(
             rule ->
                 rule.orElseThrow(() -> Problem.notFound("the alert's rule is no longer known")));

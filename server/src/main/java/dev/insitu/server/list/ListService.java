@@ -19,6 +19,7 @@ import dev.insitu.protocol.proto.ListEntry;
 import dev.insitu.protocol.proto.ListHead;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
+import dev.insitu.server.alertlog.BulkAppender;
 import dev.insitu.server.audit.AuditService;
 import dev.insitu.server.runtime.NodeRuntime;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -43,9 +44,6 @@ import java.util.function.Supplier;
  * up the core.
  */
 public final class ListService implements ListsApi, AutoCloseable {
-  static final String UNCONFIRMED =
-      "the coordinators' log did not confirm the change, which may yet take effect";
-
   /** Each takes a thread, 8 MB of the heap, and up to twice its size on the disk. */
   private static final int MOST_UPLOADS = 4;
 
@@ -199,7 +197,7 @@ public final class ListService implements ListsApi, AutoCloseable {
 
   private CompletableFuture<Status> change(String list, Command command, Act act) {
     return runtime
-        .forClient(audit.append(List.of(command), act), UNCONFIRMED)
+        .forClient(audit.append(List.of(command), act), BulkAppender.UNCONFIRMED)
         .thenCompose(appended -> read(() -> status(rowsOf(list).head())));
   }
 
