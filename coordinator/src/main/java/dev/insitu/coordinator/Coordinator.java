@@ -562,13 +562,12 @@ public final class Coordinator {
       recovery.lookUp(lookup.slot(), lookup.urgent());
     } else if (output instanceof ShardOutput.Deferred claim) {
       recovery.lookUpIfRoom(claim.slot(), claim.urgent());
-    } else if (output instanceof ShardOutput.Corroborated key) {
-      recovery.favour(key.slot());
-    } else if (output instanceof ShardOutput.HeldHit held) {
-      recovery.putFirst(held.slot());
+    } else if (output instanceof ShardOutput.Suspect key) {
+      recovery.suspect(key.slot(), key.weight());
     } else if (output instanceof ShardOutput.Replay replay) {
       checkpointer.abandon();
-      recovery.replay(Shards.only(replay.shard()) & dispatcher.owned(), replay.sinceBeat(), replay.site());
+      recovery.replay(
+          Shards.only(replay.shard()) & dispatcher.owned(), replay.sinceBeat(), replay.site());
     } else {
       checkpointer.take((ShardOutput.Checkpointed) output);
     }

@@ -452,11 +452,7 @@ public final class ReportReceiver implements SiteGateway.Owner {
     if (scan.scope() == Scan.Scope.LOOKUP || scan.scope().isOfSnapshot()) {
       dispatch(stream.site, restated.statements(), Long.MAX_VALUE, ShardBatch.Kind.LOADED);
     } else if (scan.scope().isOfSuspects()) {
-      dispatch(
-          stream.site,
-          recovery.onSuspects(restated.statements()),
-          sinceBeat,
-          ShardBatch.Kind.REPLAYED);
+      dispatch(stream.site, restated.statements(), sinceBeat, ShardBatch.Kind.SUSPECTED);
     } else {
       dispatch(
           stream.site,

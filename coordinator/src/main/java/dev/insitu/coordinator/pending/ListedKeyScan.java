@@ -108,7 +108,6 @@ public final class ListedKeyScan {
     if (key != null) {
       key.holdsHit = true;
       lane.open().wake(key);
-      coverage.putFirst(key.state.key);
     }
   }
 

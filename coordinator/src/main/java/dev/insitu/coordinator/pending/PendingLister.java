@@ -1,7 +1,5 @@
 package dev.insitu.coordinator.pending;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeyEvaluation;
 import dev.insitu.coordinator.shard.BackgroundWork;
@@ -21,9 +19,11 @@ import dev.insitu.rules.WorkBudget;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -35,7 +35,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PendingLister {
   private static final int WINDOWS_PER_STEP = 16;
- 
 
   /** Removing a window costs little. */
   private static final int ROWS_PER_STEP = 256;
@@ -126,7 +125,8 @@ public final class PendingLister {
 
   /** Lists some windows of the next key, and returns the work that their probabilities took. */
   public long advanceNext() {
-    Subject subject = (hits.isEmpty() ? changed.keySet() : hits).iterator().next(); hits.remove(subject);
+    Subject subject = (hits.isEmpty() ? changed.keySet() : hits).iterator().next();
+    hits.remove(subject);
     Change change = Objects.requireNonNull(changed.remove(subject));
     Span ends = change.ends();
     LaneRule rule = lane.lane().member(subject.rule());
@@ -173,7 +173,7 @@ public final class PendingLister {
       }
     }
     boolean areAll = found.size() < WINDOWS_PER_STEP && !work.wasExceeded();
- long doneMs = areAll || found.isEmpty() ? lastMs : lastOf(found).endMs();
+    long doneMs = areAll || found.isEmpty() ? lastMs : lastOf(found).endMs();
     Predicate<PendingWindow> isKept = window -> key != null && isInProgress(rule, key, window);
     List<PendingWindow> done = before.stream().filter(window -> window.endMs() <= doneMs).toList();
     replace(rule, done, found, isKept);

@@ -297,9 +297,15 @@ public final class PendingWindowScan {
     }
     Span waiting = key.inProgressUnder(rule);
     if (isUnlisted || awaitsTurn(lane, key, owed)) {
-      // The page can't wait for its turn. The windows that it has listed will do for a moment, and for as long as it has no news.
+      // The page can't wait for its turn. The windows that it has listed will do for a moment, and
+      // for as long as it has no news.
       Span open = Span.hull(waiting, key.pendingUnder(rule));
-      boolean isOverdue = key.hasNews() && key.any(it -> (it.ends != null || it == key.ofAllRules) && it.isOverdue(context.nowMs()))
+      boolean isOverdue =
+          key.hasNews()
+                  && key.any(
+                      it ->
+                          (it.ends != null || it == key.ofAllRules)
+                              && it.isOverdue(context.nowMs()))
               || isUnlisted
                   && evaluator.lister.dueSinceMs(rule, key.state.key)
                       < context.nowMs() - OVERDUE_MS;

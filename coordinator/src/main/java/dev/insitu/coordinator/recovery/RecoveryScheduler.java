@@ -1,8 +1,5 @@
 package dev.insitu.coordinator.recovery;
 
-import java.util.LinkedHashMap;
-import java.util.HashMap;
-import org.jspecify.annotations.Nullable;
 import dev.insitu.coordinator.gateway.SiteSubscription;
 import dev.insitu.coordinator.ingress.ShardDispatcher;
 import dev.insitu.coordinator.ingress.SiteStream;
@@ -11,7 +8,6 @@ import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.coordinator.shard.PieceLimits;
 import dev.insitu.coordinator.state.SiteId;
-import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Shards;
@@ -21,14 +17,16 @@ import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.LineBytes;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Message.Scan;
-import dev.insitu.protocol.message.Statement;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Has the sites say again what the shards lack. An owner starts with nothing but the checkpoint in
@@ -78,8 +76,8 @@ public final class RecoveryScheduler {
   /** The matches that an outage has held back are due so long after it. */
   private static final long CATCH_UP_MS = 5_000;
 
-  /** What it adds to the weight of a named key that another site has restated it. */
-  private static final double CORROBORATION = 0.5;
+  /** What a key is taken to weigh, if all that is known is that it has a pushed event. */
+  private static final double WEIGHT_OF_A_PUSH = 0.5;
 
   /**
    * If a page has more, the other suspects do not hide them, and they need no pass of their own.
@@ -162,7 +160,9 @@ public final class RecoveryScheduler {
     }
     lookups.forEach(queue -> queue.retain(owned));
     overdue.retain(owned);
-    dueReplays.values().forEach(due -> due.keySet().removeIf(shard -> !Shards.contains(owned, shard)));
+    dueReplays
+        .values()
+        .forEach(due -> due.keySet().removeIf(shard -> !Shards.contains(owned, shard)));
     List<Command.Checkpoint> starts = new ArrayList<>();
     long acquired = owned & ~dispatcher.owned();
     Shards.forEach(acquired, shard -> starts.add(alertLog.checkpointOf(shard)));
@@ -207,13 +207,14 @@ public final class RecoveryScheduler {
 
   /** Reopens the keys that a site has mentioned since this beat, or any if none is given. */
   public void replay(long shards, long sinceBeat, @Nullable SiteId site) {
-    boolean wasLoading = loading != Shards.NONE; loading |= shards;
+    boolean wasLoading = loading != Shards.NONE;
+    loading |= shards;
     for (SiteStream stream : site == null ? streams.all() : List.of(streams.of(site))) {
-      replayBeats.merge(stream, sinceBeat, (old, later) -> wasLoading ? Math.min(old, later) : later);
+      replayBeats.merge(
+          stream, sinceBeat, (old, later) -> wasLoading ? Math.min(old, later) : later);
       Map<Integer, Long> due = dueReplays.computeIfAbsent(stream, unused -> new TreeMap<>());
       Shards.forEach(shards, shard -> due.merge(shard, sinceBeat, Math::min));
     }
-    Shards.forEach(site == null ? shards : Shards.NONE, overdue::forgetWeights);
   }
 
   private void beginReplays() {
@@ -251,8 +252,8 @@ public final class RecoveryScheduler {
     if (urgent && !defersTooManyFor(mayBeNear ? FEW_SITES : streams.all().size())) {
       lookUp(slot, true);
     } else if (mayBeNear) {
-      favour(slot);
       lookUp(slot, false);
+      suspect(slot, WEIGHT_OF_A_PUSH);
     }
   }
 
@@ -268,32 +269,11 @@ public final class RecoveryScheduler {
             / Math.max(FEW_SITES, sites);
   }
 
-  /** Makes the heaviest of suspects of a slot that is known to hold a match. */
-  public void putFirst(int slot) {
+  /** Moves the lookup of a slot forward, by how much of a hit one of its keys may hold. */
+  public void suspect(int slot, double weight) {
     if (Shards.contains(dispatcher.owned(), Slots.shardOf(slot))) {
-      overdue.noteHit(slot);
+      overdue.raise(slot, weight);
     }
-  }
-
-  /** Counts a slot as named by one more site. */
-  public void favour(int slot) {
-    if (Shards.contains(dispatcher.owned(), Slots.shardOf(slot))) {
-      overdue.weigh(slot, CORROBORATION);
-    }
-  }
-
-  /** Notes the weights in a page of suspects, and returns their mere mentions. */
-  public List<Statement> onSuspects(List<Statement> page) {
-    List<Statement> mentions = new ArrayList<>(page.size());
-    for (Statement statement : page) {
-      if (statement instanceof Statement.Claim claim) {
-        overdue.weigh(Slots.of(claim.key()), WeightLevel.weight(claim.level()));
-        mentions.add(
-            new Statement.Claim(
-                claim.lane(), claim.key(), Statement.ALL_RULES, claim.fromMs(), WeightLevel.NONE));
-      }
-    }
-    return mentions;
   }
 
   /** Tells the shards which keys have become complete. Call it before they get their batches. */

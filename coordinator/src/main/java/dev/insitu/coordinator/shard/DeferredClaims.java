@@ -84,7 +84,8 @@ final class DeferredClaims {
       return false;
     }
     sinceBeat = Math.min(sinceBeat, beat);
-    return true; }
+    return true;
+  }
 
   void onSiteReturned() {
     followsReturn = true;

@@ -2,7 +2,6 @@ package dev.insitu.coordinator.shard;
 
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.cluster.Slots;
-import dev.insitu.protocol.message.Statement;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
@@ -121,19 +120,10 @@ public final class KeyCoverage {
     return false;
   }
 
-  /** Has the key looked up before all others that are not urgent, once it is required. */
-  public void putFirst(String key) {
-    if (!isComplete(key)) {
-      output.accept(new ShardOutput.HeldHit(Slots.of(key)));
-    }
-  }
-
-  /** Moves a key of a replay forward, if a site has restated it that is not its only one. */
-  void corroborate(OpenKey key) {
-    if (key.origin == OpenKey.Origin.REPLAY
-        && key.state.parties().size() > 1
-        && key.state.heldEvents() > 0) {
-      output.accept(new ShardOutput.Corroborated(Slots.of(key.state.key)));
+  /** Moves a key's lookup forward, by how much of a hit it is guessed to hold. */
+  void suspect(String key, double weight) {
+    if (weight > 0) {
+      output.accept(new ShardOutput.Suspect(Slots.of(key), weight));
     }
   }
 

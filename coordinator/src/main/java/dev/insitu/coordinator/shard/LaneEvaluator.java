@@ -43,6 +43,9 @@ public final class LaneEvaluator {
 
   private static final long UNITS_PER_RULE = 200;
 
+  /** What it costs to propose an alert, and to find it in the log. */
+  private static final long UNITS_PER_ALERT = 25_000;
+
   /** What each site's allowance can add to the evaluation of an ordinary key. */
   private static final long UNITS_PER_SITE = 4_000;
 
@@ -187,7 +190,9 @@ public final class LaneEvaluator {
     floods.watch(key, environment.memory(), context.nowMs());
     oweGapIfExpired(key, context);
     key.forgetAnsweredProposals(alert -> isLogged(key, alert));
-    long units = evaluate(key, workClass, stage);
+    int proposed = key.proposed.size();
+    long units =
+        evaluate(key, workClass, stage) + UNITS_PER_ALERT * (key.proposed.size() - proposed);
     file(key);
     return units;
   }
@@ -198,7 +203,8 @@ public final class LaneEvaluator {
    */
   private long evaluate(OpenKey key, WorkClass workClass, Triage stage) {
     EvaluationContext context = state.context();
-    WorkClass turn = stage == Triage.UNWEIGHED ? WorkClass.LIVE : workClass; Span fresh = key.fresh;
+    WorkClass turn = stage == Triage.UNWEIGHED ? WorkClass.LIVE : workClass;
+    Span fresh = key.fresh;
     Span unweighed = Span.hull(fresh, key.ofAllRules.ends);
     long sinceMs = Math.min(key.ofAllRules.sinceMs, context.nowMs());
     key.fresh = null;
@@ -216,8 +222,12 @@ public final class LaneEvaluator {
     ends = unexpired(ends);
     List<LaneRule> weighed = unweighed != null ? state.lane().members() : rulesOf(taken);
     if (ends != null && !state.coverage().require(key.state.key, key.isUrgent())) {
-      key.holdsHit = key.holdsHit || holdsHit(key, ends, weighed);
       awaitLookup(key, taken, ends);
+      if (!key.isUrgent()) {
+        double known = key.holdsHit ? Double.POSITIVE_INFINITY : nearness(key, ends, weighed);
+        key.holdsHit = Double.isInfinite(known);
+        state.coverage().suspect(key.state.key, key.holdsHit ? known : key.suspicion(known));
+      }
       return UNITS_PER_KEY;
     }
     boolean isWeighed = unweighed == null && taken.stream().allMatch(owed -> owed.isWeighed);
@@ -227,7 +237,7 @@ public final class LaneEvaluator {
             : isWeighed ? weighed : state.rulesInDoubt(key.state, ends, weighed);
     long units = (isWeighed ? 0 : UNITS_PER_KEY) + UNITS_PER_RULE * weighed.size();
     if (unweighed != null) {
-      key.holdsHit = ends != null && holdsHit(key, ends, doubted);
+      key.holdsHit = ends != null && Double.isInfinite(nearness(key, ends, doubted));
       // Finding one takes a read of the key's alerts.
       units += key.holdsHit ? UNITS_PER_KEY : 0;
     }
@@ -245,7 +255,10 @@ public final class LaneEvaluator {
         owed.sinceMs = Math.min(owed.sinceMs, sinceMs);
         joinBacklog(owed, member);
       }
-      if (stage == Triage.UNWEIGHED && unweighed != null && mayQueueAgain(key, doubted) && hasDue(workClass)) {
+      if (stage == Triage.UNWEIGHED
+          && unweighed != null
+          && mayQueueAgain(key, doubted)
+          && hasDue(workClass)) {
         queueAgain(key, doubted, unweighed);
         return units;
       }
@@ -274,9 +287,14 @@ public final class LaneEvaluator {
     return units;
   }
 
-  /** What is under way goes on. So does a key of which only a pull can tell anything, and one that a site's backlog must not hold up. */
+  /**
+   * What is under way goes on. So does a key of which only a pull can tell anything, and one that a
+   * site's backlog must not hold up.
+   */
   private boolean mayQueueAgain(OpenKey key, List<LaneRule> doubted) {
-    return !key.holdsHit && key.state.heldEvents() > 0 && key.fetch == null
+    return !key.holdsHit
+        && key.state.heldEvents() > 0
+        && key.fetch == null
         && !key.any(owed -> owed.isInProgress() && owed.awaits != Blocker.TURN)
         && !(key.isUrgent()
             && doubted.stream().anyMatch(rule -> state.context().withoutLeftOut(rule) != null));
@@ -299,18 +317,19 @@ public final class LaneEvaluator {
     }
   }
 
-  private boolean holdsHit(OpenKey key, Span ends, List<LaneRule> members) {
+  private double nearness(OpenKey key, Span ends, List<LaneRule> members) {
+    double most = 0;
     for (LaneRule rule : members) {
-      if (!rule.isPreparing()
-          && KeyWeigher.holdsHit(
-              key.state,
-              rule,
-              ends.within(rule.fromMs(), rule.untilMs() - 1),
-              endMs -> isAlerted(rule, key.state.key, endMs))) {
-        return true;
+      if (!rule.isPreparing() && Double.isFinite(most)) {
+        Span own = ends.within(rule.fromMs(), rule.untilMs() - 1);
+        most =
+            Math.max(
+                most,
+                KeyWeigher.nearness(
+                    key.state, rule, own, endMs -> isAlerted(rule, key.state.key, endMs)));
       }
     }
-    return false;
+    return most;
   }
 
   /** Whether an alert in the log stands for the window with this end. */
@@ -422,6 +441,11 @@ public final class LaneEvaluator {
     if (context.lags(rule)) {
       owed.joinBacklog(
           rule, context.allowances().laggingBeat(rule, context.unheard()) * context.beatMs());
+    } else if (owed.key.holdsHit
+        && owed.key.state.hasSeveralContributors()
+        && mayWorkOff.test(rule.id())) {
+      // It may have been held back for one of those sites, and then has a deadline of its own.
+      owed.behindSinceMs = Time.MAX_TIME;
     } else if (loggedLagMs > 0) {
       owed.joinBacklog(rule, context.nowMs() - Timeouts.ALERT_DEADLINE_MS);
     }
@@ -435,14 +459,11 @@ public final class LaneEvaluator {
       drop(owed);
     }
     all.ends = ends;
-    if (key.holdsHit) {
-      state.coverage().putFirst(key.state.key);
-    }
+
     if (!key.awaitsLookup()) {
       // Only its name is kept, since the key may be parked meanwhile.
       String name = key.state.key;
 
-      state.coverage().corroborate(key);
       state.coverage().await(name, () -> onLookedUp(name));
     }
     all.awaits =

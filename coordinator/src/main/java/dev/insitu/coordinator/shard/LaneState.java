@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -198,6 +199,10 @@ public final class LaneState {
 
   /** Takes those of a site's statements that are on one key. */
   void apply(ShardBatch.Statements from, List<Statement.OfKey> own) {
+    if (from.kind() == ShardBatch.Kind.SUSPECTED) {
+      own.forEach(statement -> suspect(from, statement));
+      return;
+    }
     recorder.take(this, from, own);
     if (from.kind() == ShardBatch.Kind.OUT_OF_TURN) {
       return;
@@ -205,6 +210,24 @@ public final class LaneState {
       take(from, own);
     } else if (!coverage.wasLookedUp(own.get(0).key())) {
       load(from.site(), own);
+    }
+  }
+
+  private void suspect(ShardBatch.Statements from, Statement.OfKey statement) {
+    if (statement instanceof Statement.Claim guess) {
+      List<Statement.OfKey> mention =
+          List.of(
+              new Statement.Claim(
+                  id(), guess.key(), Statement.ALL_RULES, guess.fromMs(), WeightLevel.NONE));
+      apply(
+          new ShardBatch.Statements(
+              from.site(), ShardBatch.Kind.REPLAYED, from.inBulk(), from.sinceBeat(), mention),
+          mention);
+      OpenKey key = open.get(guess.key());
+      if (key != null && !coverage.isComplete(guess.key()) && !isPreparing()) {
+        key.guesses.put(from.site(), WeightLevel.weight(guess.level()));
+        open.wake(key);
+      }
     }
   }
 
@@ -292,7 +315,8 @@ public final class LaneState {
         && own.get(0) instanceof Statement.Claim mention
         && mention.level() == WeightLevel.NONE
         && coverage.isNamedAgain(id(), mention.key(), mention.fromMs())) {
-      return undecidedSinceBeat(mention.key()) <= from.sinceBeat() || undecidedFromMs(mention.key()) == Time.MAX_TIME;
+      return undecidedSinceBeat(mention.key()) <= from.sinceBeat()
+          || undecidedFromMs(mention.key()) == Time.MAX_TIME;
     }
     return false;
   }
@@ -423,7 +447,9 @@ public final class LaneState {
           || unheardEvents.isMarked(state.key, rule, span, then)
           || sites.stream()
               .map(site -> context.allowances().of(rule, site))
-              .anyMatch(it -> it != null && it.highest(span.firstMs(), span.lastMs()) > WeightLevel.NONE)) {
+              .anyMatch(
+                  it ->
+                      it != null && it.highest(span.firstMs(), span.lastMs()) > WeightLevel.NONE)) {
         return true;
       }
     }

@@ -162,7 +162,9 @@ public final class Obligation {
       return WorkClass.UPKEEP;
     }
     boolean isBehind = behindSinceMs < Time.MAX_TIME && key.origin != OpenKey.Origin.SHORT_REPORT;
-    return member != null && (isBehind || context.lags(member)) ? WorkClass.OVERDUE : WorkClass.LIVE;
+    return member != null && (isBehind || context.lags(member))
+        ? WorkClass.OVERDUE
+        : WorkClass.LIVE;
   }
 
   boolean mayRunAs(WorkClass turn, EvaluationContext context) {

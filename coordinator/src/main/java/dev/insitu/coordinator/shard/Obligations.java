@@ -1,8 +1,6 @@
 package dev.insitu.coordinator.shard;
 
-import java.util.Objects;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
-import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -12,6 +10,7 @@ import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
@@ -54,11 +53,14 @@ public final class Obligations {
 
   private static final List<Triage> STAGES = List.of(Triage.values());
 
- private final LaneState lane;
+  private final LaneState lane;
   private final Int2ObjectMap<Rows> byRule = new Int2ObjectLinkedOpenHashMap<>();
   private final SortedQueue<Obligation> timers = new SortedQueue<>();
 
-  /** By class and stage, in the order of their next turns. Each is sorted by when its obligations woke. */
+  /**
+   * By class and stage, in the order of their next turns. Each is sorted by when its obligations
+   * woke.
+   */
   private final List<Map<Flow, SortedQueue<Obligation>>> flows =
       Stream.<Map<Flow, SortedQueue<Obligation>>>generate(LinkedHashMap::new)
           .limit((long) WorkClass.values().length * STAGES.size())
@@ -81,10 +83,11 @@ public final class Obligations {
             ? context.nowMs()
             : owed.byTurn.at;
     owed.workClass = workClass;
-    
+
     owed.sinceMs = Math.min(owed.sinceMs, wokenMs);
     SortedQueue<Obligation> flow =
-        flowsOf(workClass, stageOf(owed)).computeIfAbsent(new Flow(owed.rule, kind), unused -> new SortedQueue<>());
+        flowsOf(workClass, stageOf(owed))
+            .computeIfAbsent(new Flow(owed.rule, kind), unused -> new SortedQueue<>());
     owed.byTurn = SortedQueue.move(owed.byTurn, flow, wokenMs, owed);
     index(owed, OpenKey.NO_BEAT, Time.MAX_TIME);
   }
@@ -140,7 +143,9 @@ public final class Obligations {
       return Kind.POSTPONED;
 
     } else if (key.origin != OpenKey.Origin.SHORT_REPORT) {
-      return hasSeveralContributors(key.state) ? Kind.BULK_OF_SEVERAL_SITES : Kind.BULK_OF_ONE_SITE;
+      return key.state.hasSeveralContributors()
+          ? Kind.BULK_OF_SEVERAL_SITES
+          : Kind.BULK_OF_ONE_SITE;
     }
     return owed.hasUrgentPull() ? Kind.URGENT_PULL : Kind.SHORT_REPORT;
   }
@@ -152,15 +157,9 @@ public final class Obligations {
     // What only a site has held up has no running deadline until it is woken.
     boolean onlyPending =
         owed.pending != null && (owed.ends == null || owed.pull != null && !owed.hasUrgentPull());
-    return owed.key.holdsHit || owed.key.isUrgent() && !onlyPending ? WorkClass.LIVE : WorkClass.OVERDUE;
-  }
-
-  private static boolean hasSeveralContributors(KeyState state) {
-    int contributors = 0;
-    for (int i = 0; i < state.parties().size() && contributors < 2; i++) {
-      contributors += state.parties().get(i).contributes() ? 1 : 0;
-    }
-    return contributors > 1;
+    return owed.key.holdsHit || owed.key.isUrgent() && !onlyPending
+        ? WorkClass.LIVE
+        : WorkClass.OVERDUE;
   }
 
   // What ends a wait.
@@ -209,11 +208,11 @@ public final class Obligations {
   /**
    * The first obligation of the class's next flow, if there is any.
    *
-   
    * @param mayWorkOff by the id of a rule, whether its backlog may have a turn
    * @param rotate whether all other flows are then to have a turn before that one's next
    */
-  @Nullable Obligation next(WorkClass workClass, Triage stage, IntPredicate mayWorkOff, boolean rotate) {
+  @Nullable Obligation next(
+      WorkClass workClass, Triage stage, IntPredicate mayWorkOff, boolean rotate) {
     Map<Flow, SortedQueue<Obligation>> own = flowsOf(workClass, stage);
     if (own.isEmpty()) {
       return null;
@@ -240,7 +239,11 @@ public final class Obligations {
   /** How many of a class wait for their turn. */
   public int due(WorkClass workClass) {
     int count = 0;
-    for (Triage stage : STAGES) { for (SortedQueue<Obligation> flow : flowsOf(workClass, stage).values()) { count += flow.size(); } }
+    for (Triage stage : STAGES) {
+      for (SortedQueue<Obligation> flow : flowsOf(workClass, stage).values()) {
+        count += flow.size();
+      }
+    }
     return count;
   }
 
@@ -260,10 +263,14 @@ public final class Obligations {
   /** Since when the first live one has waited for its turn, or {@link Time#MAX_TIME}. */
   long liveSinceMs(boolean countsBulk) {
     long sinceMs = Time.MAX_TIME;
-    for (Triage stage : STAGES) { for (var flow : flowsOf(WorkClass.LIVE, stage).entrySet()) {
-      Kind kind = flow.getKey().kind();
-      if (countsBulk || kind == Kind.SHORT_REPORT || kind == Kind.URGENT_PULL) {
-        sinceMs = Math.min(sinceMs, flow.getValue().firstAt()); } } }
+    for (Triage stage : STAGES) {
+      for (var flow : flowsOf(WorkClass.LIVE, stage).entrySet()) {
+        Kind kind = flow.getKey().kind();
+        if (countsBulk || kind == Kind.SHORT_REPORT || kind == Kind.URGENT_PULL) {
+          sinceMs = Math.min(sinceMs, flow.getValue().firstAt());
+        }
+      }
+    }
     return sinceMs;
   }
 
@@ -299,6 +306,7 @@ public final class Obligations {
     return byRule.computeIfAbsent(rule, unused -> new Rows());
   }
 
-  private Map<Flow, SortedQueue<Obligation>> flowsOf(WorkClass workClass, Triage stage) { return flows.get(workClass.ordinal() * STAGES.size() + stage.ordinal());
+  private Map<Flow, SortedQueue<Obligation>> flowsOf(WorkClass workClass, Triage stage) {
+    return flows.get(workClass.ordinal() * STAGES.size() + stage.ordinal());
   }
 }

@@ -13,6 +13,8 @@ import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.Request;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.objects.Object2DoubleArrayMap;
+import it.unimi.dsi.fastutil.objects.Object2DoubleMap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -47,6 +49,8 @@ public final class OpenKey {
 
   public static final long NO_BEAT = Long.MAX_VALUE;
 
+  private static final double NEARLY_A_HIT = 0.9;
+
   public final KeyState state;
   public final LargeKeyTransfer backlog;
 
@@ -60,6 +64,9 @@ public final class OpenKey {
 
   /** The sites whose lookup or snapshot of the key has come since it was opened. */
   public final List<SiteId> loaded = new ArrayList<>(0);
+
+  /** What the sites that have named it as a suspect guess that they hold of a hit. */
+  final Object2DoubleMap<SiteId> guesses = new Object2DoubleArrayMap<>();
 
   /** The ids of the members under which it may have {@link ListedWindows}. */
   public final IntSet listedRules = new IntArraySet(0);
@@ -166,6 +173,19 @@ public final class OpenKey {
   /** Whether a heard site has told of a new event since the key last rested. */
   public boolean hasNews() {
     return origin.compareTo(Origin.ANSWER) > 0;
+  }
+
+  /** How much of a hit it may hold, if its known events give so much and are no hit. */
+  double suspicion(double known) {
+    double all = 0;
+    double beyondKnown = Math.min(known, NEARLY_A_HIT);
+    for (Object2DoubleMap.Entry<SiteId> guess : guesses.object2DoubleEntrySet()) {
+      // One site must not push all that the others name aside.
+      double weight = Math.min(2, guess.getDoubleValue());
+      all += weight;
+      beyondKnown += state.eventsOf(guess.getKey()) == 0 ? weight : 0;
+    }
+    return Math.max(all, beyondKnown);
   }
 
   void noteCause(Origin cause) {

@@ -93,7 +93,9 @@ public final class OpenKeys {
   private OpenKey.Origin causeOf(ShardBatch.Statements from, Statement.OfKey statement) {
     EvaluationContext context = lane.context();
     // The end of a site's backlog comes in the batch that makes it heard.
-    if (!context.hears(from.site()) || context.positionOf(from.site()).changedMs() == context.nowMs() || lane.isPreparing()) {
+    if (!context.hears(from.site())
+        || context.positionOf(from.site()).changedMs() == context.nowMs()
+        || lane.isPreparing()) {
       return OpenKey.Origin.REPLAY;
     }
     // A report that closes a beat carries answers too.
@@ -102,14 +104,15 @@ public final class OpenKeys {
             ? push.savedBeat() <= from.sinceBeat() && from.sinceBeat() != OpenKey.NO_BEAT
             : statement.raisesFromMs() == Time.MAX_TIME;
     return switch (from.kind()) {
-      case REPLAYED -> OpenKey.Origin.REPLAY;
+      case REPLAYED, SUSPECTED -> OpenKey.Origin.REPLAY;
       case ANSWERS -> OpenKey.Origin.ANSWER;
       case NEWS ->
           isAnswer
               ? OpenKey.Origin.ANSWER
               : from.inBulk() ? OpenKey.Origin.BULK : OpenKey.Origin.SHORT_REPORT;
       case RECENT -> OpenKey.Origin.SHORT_REPORT;
-      case RESTATED, LOADED, OUT_OF_TURN -> from.sinceBeat() == OpenKey.NO_BEAT ? OpenKey.Origin.ANSWER : OpenKey.Origin.BULK;
+      case RESTATED, LOADED, OUT_OF_TURN ->
+          from.sinceBeat() == OpenKey.NO_BEAT ? OpenKey.Origin.ANSWER : OpenKey.Origin.BULK;
     };
   }
 
@@ -136,10 +139,8 @@ public final class OpenKeys {
   void onLoaded(SiteId site, Statement.Resend head) {
     OpenKey key = open(head.key(), OpenKey.Origin.REPLAY);
     addFresh(key, Span.from(head.changedFromMs()));
-    if (!key.awaitsLookup()) {
+    if (!key.awaitsLookup() || !key.isUrgent()) {
       wake(key);
-    } else if (key.loaded.isEmpty()) {
-      lane.coverage().corroborate(key);
     }
     key.hasStatements = true;
     if (!key.loaded.contains(site)) {
@@ -231,7 +232,8 @@ public final class OpenKeys {
     boolean any = false;
     for (Obligation owed : key.obligations) {
       if (owed.isInProgress() || owed.pending != null) {
-        wake(owed); any = true;
+        wake(owed);
+        any = true;
       }
     }
     if (!any || key.fresh != null || key.recheck != null) {
@@ -241,7 +243,8 @@ public final class OpenKeys {
   }
 
   /** Has one obligation of an open key evaluated. */
-  public void wake(Obligation owed) { owed.isWeighed = false;
+  public void wake(Obligation owed) {
+    owed.isWeighed = false;
     table.wake(owed);
     place(owed.key, inProgress);
   }

@@ -54,7 +54,9 @@ public record OwedWork(long queuedKeys, long queuedMs, long lagMs, long lateKeys
       boolean lacksRoom = parked.hasKeysOf(rule) && forRoom.ms() > Timeouts.ALERT_DEADLINE_MS;
       OwedWork own = NONE;
       for (SortedQueue<Obligation> queue : table.postponed(rule)) {
-        own = own.plus(new OwedWork(queue.size(), Math.max(0, nowMs - queue.firstAt()), 0, 0, Wait.NONE));
+        own =
+            own.plus(
+                new OwedWork(queue.size(), Math.max(0, nowMs - queue.firstAt()), 0, 0, Wait.NONE));
       }
       if (!rule.isPreparing()) {
         long lagMs = Math.max(0, nowMs - behindSinceMs);
@@ -68,8 +70,6 @@ public record OwedWork(long queuedKeys, long queuedMs, long lagMs, long lateKeys
       }
     }
   }
-
-  
 
   private static OwedWork waits(Obligations table, int rule, long nowMs) {
     Wait longest = Wait.NONE;

@@ -31,6 +31,8 @@ public record ShardBatch(
     RECENT,
     /** They name the keys that it has mentioned since a checkpoint. No deadline depends on them. */
     REPLAYED,
+    /** The same, by claims whose levels promise nothing, and only guess at the site's part. */
+    SUSPECTED,
     /** They are said again, and a {@link Statement.Resend} tells what of them is news. */
     RESTATED,
     /**

@@ -1,9 +1,9 @@
 package dev.insitu.coordinator.shard;
 
-import org.jspecify.annotations.Nullable;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Request;
+import org.jspecify.annotations.Nullable;
 
 /** What a shard has for the thread that talks to other nodes. */
 public sealed interface ShardOutput {
@@ -30,13 +30,8 @@ public sealed interface ShardOutput {
   /** A first claim in this slot is worth a lookup, but may also wait for the snapshots. */
   record Deferred(int slot, boolean urgent) implements ShardOutput {}
 
-  /** A key in this slot has a pending window that is a hit, so its lookup is to go first. */
-  record HeldHit(int slot) implements ShardOutput {}
-
-  /**
-   * Another site's snapshot has brought a key that a replay has named, so it is a likelier match.
-   */
-  record Corroborated(int slot) implements ShardOutput {}
+  /** A key in this slot waits for its lookup, and is guessed to hold so much of a hit. */
+  record Suspect(int slot, double weight) implements ShardOutput {}
 
   /**
    * The keys that were mentioned since this beat are to be named again.

@@ -136,11 +136,13 @@ final class ShardProcessor {
 
   void apply(ShardBatch batch) {
     Set<String> unheardBefore = unheard;
-    positions = batch.sites().positions(); boolean begins = nowMs == Time.MAX_TIME;
+    positions = batch.sites().positions();
+    boolean begins = nowMs == Time.MAX_TIME;
     boolean returned = progress.update(batch.sites());
     if (returned) {
       coverage.forgetPartialLookups();
-      coverage.setLoading(true); coverage.deferred().onSiteReturned();
+      coverage.setLoading(true);
+      coverage.deferred().onSiteReturned();
     }
     updateLanes(batch.contexts());
     if (begins || returned || progress.hasAskedForReplay()) {
@@ -182,7 +184,7 @@ final class ShardProcessor {
     progress.onOpened(rescans.sinceBeat());
     if (batch.moved()) {
       moved = true;
-      
+
       revisions.wake();
       listed.retry();
     }
@@ -194,7 +196,11 @@ final class ShardProcessor {
     List<Statement.OfKey> list = statements.list();
     mailboxUnits += UNITS_PER_STATEMENT * list.size();
 
-    Set<SiteId> causes = statements.kind() == ShardBatch.Kind.REPLAYED ? progress.causesOfReplayBy(statements.site()) : Set.of();
+    Set<SiteId> causes =
+        statements.kind() == ShardBatch.Kind.REPLAYED
+                || statements.kind() == ShardBatch.Kind.SUSPECTED
+            ? progress.causesOfReplayBy(statements.site())
+            : Set.of();
     for (int first = 0, end; first < list.size(); first = end) {
       Statement.OfKey head = list.get(first);
       end = first + 1;
@@ -204,7 +210,9 @@ final class ShardProcessor {
         end++;
       }
       LaneState lane = lanes.get(head.lane());
-      if (lane != null && lane.lane().covers(statements.site().name()) && (causes.isEmpty() || lane.mayInvolve(causes, head))) {
+      if (lane != null
+          && lane.lane().covers(statements.site().name())
+          && (causes.isEmpty() || lane.mayInvolve(causes, head))) {
         lane.apply(statements, list.subList(first, end));
       }
     }
@@ -232,7 +240,10 @@ final class ShardProcessor {
       for (Triage stage : Triage.values()) {
         // Weighing finds the matches that an outage has held back, and those have a deadline.
         boolean isTriage = workClass == WorkClass.OVERDUE && stage == Triage.UNWEIGHED;
-        scheduler.add(isTriage ? WorkClass.LIVE : workClass, () -> hasDue(workClass, stage), () -> evaluateNext(workClass, stage));
+        scheduler.add(
+            isTriage ? WorkClass.LIVE : workClass,
+            () -> hasDue(workClass, stage),
+            () -> evaluateNext(workClass, stage));
       }
     }
     scheduler.add(WorkClass.LIVE, queries::hasDue, () -> STEP_UNITS * queries.advanceNext());

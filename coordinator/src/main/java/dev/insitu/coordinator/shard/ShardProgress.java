@@ -1,7 +1,5 @@
 package dev.insitu.coordinator.shard;
 
-import java.util.LinkedHashSet;
-import org.jspecify.annotations.Nullable;
 import dev.insitu.coordinator.evaluation.SitePosition;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.protocol.clock.Time;
@@ -12,11 +10,13 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps track of what a shard has yet to decide, in terms that a replay can reopen. That is what
@@ -41,6 +41,7 @@ final class ShardProgress {
   private final Collection<LaneState> lanes;
   private final Map<SiteId, Long> owedSinceBeat = new LinkedHashMap<>();
   private final Set<SiteId> inherited = new HashSet<>();
+
   /** The sites for whose return all others are to replay, or are replaying. */
   private final Set<SiteId> returned = new LinkedHashSet<>();
 
@@ -123,9 +124,13 @@ final class ShardProgress {
         .anyMatch(site -> owedSinceBeat.containsKey(site) && positions.get(site.seat()).heard());
   }
 
-  /** The sites for whose sake alone this one replays. There are none if it has reasons of its own. */
+  /**
+   * The sites for whose sake alone this one replays. There are none if it has reasons of its own.
+   */
   Set<SiteId> causesOfReplayBy(SiteId site) {
-    return bystanders.contains(site) && !returned.contains(site) ? new LinkedHashSet<>(returned) : Set.of();
+    return bystanders.contains(site) && !returned.contains(site)
+        ? new LinkedHashSet<>(returned)
+        : Set.of();
   }
 
   /** No replay is under way. */

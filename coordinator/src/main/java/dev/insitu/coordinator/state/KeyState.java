@@ -175,9 +175,23 @@ public final class KeyState {
     return parties;
   }
 
+  /** Whether more than one site has pushed an event or raised its ceiling. */
+  public boolean hasSeveralContributors() {
+    int contributors = 0;
+    for (int i = 0; i < parties.size() && contributors < 2; i++) {
+      contributors += parties.get(i).contributes ? 1 : 0;
+    }
+    return contributors > 1;
+  }
+
   /** As how many ordinary events those count that the site has pushed. */
   public long eventsOf(SiteId site) {
-    return parties.stream().filter(it -> it.site.equals(site)).mapToLong(it -> it.eventUnits).sum();
+    for (Party party : parties) {
+      if (party.site.seat() == site.seat()) {
+        return party.eventUnits;
+      }
+    }
+    return 0;
   }
 
   /** Whether something that the site has said of this instant or a later one must be fetched. */

@@ -56,12 +56,13 @@ public final class KeyWeigher {
   }
 
   /**
-   * Whether the known events make a hit of a window with one of these ends that has no alert. It
-   * only orders the work, and gives up on a key for which it is costly.
+   * The most that the known events give toward a hit, in a window with one of these ends. It is
+   * infinite if they make a hit that has no alert. It only orders the work, so it gives up on a
+   * costly key.
    */
-  public static boolean holdsHit(KeyState key, LaneRule rule, Span ends, LongPredicate isAlerted) {
-    if (ends.isEmpty() || key.isPaged()) {
-      return false;
+  public static double nearness(KeyState key, LaneRule rule, Span ends, LongPredicate isAlerted) {
+    if (ends.isEmpty() || key.isPaged() || !key.hasEvents()) {
+      return 0;
     }
     Span span = ends.events(rule.withinMs());
     List<PushedEvent> pushed =
@@ -69,6 +70,7 @@ public final class KeyWeigher {
     WorkBudget work = WorkBudget.of(MOST_UNITS / 4);
     List<Event> known = new ArrayList<>();
     DoubleList partsBefore = DoubleArrayList.of(0);
+    double most = 0;
     try {
       for (int i = 0, first = 0; i < pushed.size() && pushed.size() <= MOST_EVENTS; i++) {
         if (pushed.get(i).countsFor(rule, work)) {
@@ -78,18 +80,20 @@ public final class KeyWeigher {
           while (known.get(first).time() <= last.time() - rule.withinMs()) {
             first++;
           }
-          if (last.time() >= ends.firstMs()
-              && partsBefore.getDouble(known.size()) - partsBefore.getDouble(first) >= WHOLE
+          double part = partsBefore.getDouble(known.size()) - partsBefore.getDouble(first);
+          if (part >= WHOLE
+              && last.time() >= ends.firstMs()
               && rule.mayHit(known.subList(first, known.size()), List.of(), work)
               && !isAlerted.test(last.time())) {
-            return true;
+            return Double.POSITIVE_INFINITY;
           }
+          most = Math.max(most, Math.min(1, part));
         }
       }
     } catch (WorkBudget.Exceeded overrun) {
-      return false;
+      return most;
     }
-    return false;
+    return most;
   }
 
   /** Null if the events are too many. */

@@ -1,6 +1,5 @@
 package dev.insitu.coordinator.shard;
 
-import dev.insitu.coordinator.state.SiteId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.coordinator.evaluation.EvaluationContext;
@@ -13,6 +12,7 @@ import dev.insitu.coordinator.log.InMemoryStore;
 import dev.insitu.coordinator.memory.MemoryBudget;
 import dev.insitu.coordinator.sent.SentRecorder;
 import dev.insitu.coordinator.sent.UnheardEvents;
+import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.SiteIds;
 import dev.insitu.coordinator.state.Span;
 import dev.insitu.protocol.catalog.Plan;
@@ -44,8 +44,8 @@ class ShardProgressTest {
   private static final Checkpoint RECEIVED = new Checkpoint(Shards.ALL, 1000, Map.of(), List.of());
   private static final ShardBatch.Sites HEARD = sites(true, Shards.ALL);
   private static final ShardBatch.Sites LOADED = sites(true, Shards.NONE);
- private static final SiteId SITE = SITES.all().get(0);
- private static final ShardBatch.Sites ABSENT = sites(false, Shards.ALL);
+  private static final SiteId SITE = SITES.all().get(0);
+  private static final ShardBatch.Sites ABSENT = sites(false, Shards.ALL);
 
   private final List<ShardOutput> output = new ArrayList<>();
   private final ShardEnvironment environment = newEnvironment();

@@ -1,17 +1,17 @@
 package dev.insitu.lab.promises.deadline;
 
-import dev.insitu.protocol.catalog.Plan;
-import dev.insitu.rules.Event;
-import dev.insitu.site.log.BatchCodec;
-import dev.insitu.site.log.Batch;
-import java.util.function.DoubleSupplier;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.lab.promises.Stage;
 import dev.insitu.lab.simulator.Hardware;
+import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.rules.Event;
+import dev.insitu.site.log.Batch;
+import dev.insitu.site.log.BatchCodec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.DoubleSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -40,7 +40,10 @@ class NeighbourOfAReturningSiteTest {
     for (int call = 0; call < LIGHT_CALLS + 2; call++) {
       for (int first = 0; first < COMMUTERS; first += 1_000) {
         boolean isLight = call < LIGHT_CALLS;
-        save(isLight ? "s1" : "s0", commuters.subList(first, first + 1_000), () -> isLight ? random.nextDouble(0.002, 0.004) : 0.774);
+        save(
+            isLight ? "s1" : "s0",
+            commuters.subList(first, first + 1_000),
+            () -> isLight ? random.nextDouble(0.002, 0.004) : 0.774);
         stage.pass(1_000);
       }
     }
@@ -58,13 +61,26 @@ class NeighbourOfAReturningSiteTest {
         .filteredOn(alert -> alert.key().startsWith("+9"))
         .map(alert -> stage.servedMs(alert) - alert.endMs())
         .allMatch(delayMs -> delayMs <= 2_000);
-    System.out.println("DELAYS " + stage.alerts().stream().filter(a -> a.key().startsWith("+9")).map(a -> stage.servedMs(a) - a.endMs()).toList() + " " + stage.alerts().stream().filter(a -> a.key().startsWith("+3")).mapToLong(stage::servedMs).summaryStatistics());
+    System.out.println(
+        "DELAYS "
+            + stage.alerts().stream()
+                .filter(a -> a.key().startsWith("+9"))
+                .map(a -> stage.servedMs(a) - a.endMs())
+                .toList()
+            + " "
+            + stage.alerts().stream()
+                .filter(a -> a.key().startsWith("+3"))
+                .mapToLong(stage::servedMs)
+                .summaryStatistics());
   }
 
   private void save(String site, List<String> callers, DoubleSupplier premium) {
     List<Event> events = new ArrayList<>();
     for (String caller : callers) {
-      events.addAll(stage.batch(site, List.of(caller), premium.getAsDouble(), stage.world.timeline.nowMs()).events());
+      events.addAll(
+          stage
+              .batch(site, List.of(caller), premium.getAsDouble(), stage.world.timeline.nowMs())
+              .events());
     }
     Batch batch = new Batch(stage.world.script.streams().get(0), null, 0, events);
     stage.world.sites.get(site).get(0).save(BatchCodec.encode(batch));
