@@ -171,12 +171,16 @@ public final class LaneEvaluator {
   }
 
   /** Evaluates the key of the class's next obligation, if any, and returns the work that took. */
+
   long evaluateNext(WorkClass workClass, Triage stage) {
+    // No window may be alerted ahead of an earlier one that has fallen due since the last move.
+    state.due().openDue();
     Obligation next = open.table.next(workClass, stage, mayWorkOff, true);
     return next == null ? 0 : takeTurn(next, workClass, stage);
   }
 
   private long takeTurn(Obligation next, WorkClass workClass, Triage stage) {
+
     OpenKey key = next.key;
     EvaluationContext context = state.context();
     key.takeRecheckIfDue(context.nowMs());
