@@ -255,6 +255,7 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 
 **Late answers**
 - [Held matches came late after a takeover](held-matches-after-a-takeover.md)
+- [Hits first, and a window for the pulls that can wait](hits-first.md)
 - [The snapshot of one large site crawled](lone-snapshot-crawls.md)
 - [A revision came 20 s late](pull-that-was-overwritten.md)
 - [A match waited for the snapshots when an allowance rose](allowance-that-rises-during-a-load.md)

@@ -56,22 +56,12 @@ class NeighbourOfAReturningSiteTest {
     }
     stage.pass(30_000);
 
-    assertThat(stage.alerts().size()).isEqualTo(COMMUTERS + LIVE_MATCHES);
+    assertThat(stage.alerts()).hasSize(COMMUTERS + LIVE_MATCHES);
     assertThat(stage.alerts())
         .filteredOn(alert -> alert.key().startsWith("+9"))
         .map(alert -> stage.servedMs(alert) - alert.endMs())
         .allMatch(delayMs -> delayMs <= 2_000);
-    System.out.println(
-        "DELAYS "
-            + stage.alerts().stream()
-                .filter(a -> a.key().startsWith("+9"))
-                .map(a -> stage.servedMs(a) - a.endMs())
-                .toList()
-            + " "
-            + stage.alerts().stream()
-                .filter(a -> a.key().startsWith("+3"))
-                .mapToLong(stage::servedMs)
-                .summaryStatistics());
+    
   }
 
   private void save(String site, List<String> callers, DoubleSupplier premium) {
