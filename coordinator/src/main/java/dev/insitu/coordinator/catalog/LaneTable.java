@@ -3,6 +3,7 @@ package dev.insitu.coordinator.catalog;
 import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.rules.ColumnRange;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -67,7 +68,12 @@ final class LaneTable {
     return nextLane++;
   }
 
-  void add(int lane, RuleVersion rule, int filter, boolean preparing) {
+  void add(
+      int lane,
+      RuleVersion rule,
+      int filter,
+      Map<String, List<ColumnRange>> ranges,
+      boolean preparing) {
     LaneSpec spec = Objects.requireNonNull(lanes.get(lane));
     List<LaneSpec.Member> members = new ArrayList<>(spec.members());
     members.add(
@@ -78,7 +84,8 @@ final class LaneTable {
             filter,
             rule.fromMs(),
             Time.MAX_TIME,
-            preparing));
+            preparing,
+            ranges));
     lanes.put(lane, spec.with(List.copyOf(members)));
   }
 

@@ -62,7 +62,7 @@ public final class Rulebook {
   /** Starts from what the store holds. */
   public Rulebook(KeyValueStore store) {
     history = new RuleHistory(store);
-    rules = new RuleTable(history, lanes, this::parse, () -> plan, () -> extras.getLevel() > 0);
+    rules = new RuleTable(history, lanes, this::parse, () -> plan, this::level);
     StoredRulebook.read(store, history).ifPresent(this::restore);
   }
 
@@ -377,7 +377,7 @@ public final class Rulebook {
         && rules.held().refusal(rules.ruleOf(old), Time.MIN_TIME).isEmpty()) {
       lanes.change(old::equals, member -> member.endingBy(change.fromMs()));
       RuleVersion successor = new RuleVersion(rules.ruleOf(old), old.version(), change.fromMs());
-      lanes.add(change.lane(), successor, change.filter(), false);
+      lanes.add(change.lane(), successor, change.filter(), change.ranges(), false);
       publish(catalog.changedMs());
     }
   }
@@ -398,6 +398,11 @@ public final class Rulebook {
       setLevel(level);
       publish(catalog.changedMs());
     }
+  }
+
+  /** The catalog has it only once the command in hand is published. */
+  private FeatureLevel level() {
+    return extras.getLevel() == 0 ? FeatureLevel.V8 : FeatureLevel.of(extras.getLevel());
   }
 
   private void setLevel(FeatureLevel level) {

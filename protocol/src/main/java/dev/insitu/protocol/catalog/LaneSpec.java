@@ -1,8 +1,11 @@
 package dev.insitu.protocol.catalog;
 
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.FeatureLevel;
+import dev.insitu.rules.ColumnRange;
 import dev.insitu.rules.Rule;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,27 +35,49 @@ public record LaneSpec(int id, Plan plan, List<Member> members, @Nullable Keep k
    *
    * @param id what statements and requests call it; never used again in the lane
    * @param text its CREATE RULE statement, which a {@link CatalogDelta} may leave out
-   * @param filter the position of the filter in use, among those derived from it
+   * @param filter the number of its {@link FilterChoice}
    * @param preparing whether it is filtered and evaluated, but answers for no window yet. Its span
    *     then begins when it was put, and it may leave the lane at any moment.
+   * @param ranges by site, where the numbers lie that its steps compare. An unsent event may lie
+   *     outside them only under a high ceiling. A delta leaves them out with the text.
    */
   public record Member(
-      int id, String text, int version, int filter, long fromMs, long untilMs, boolean preparing) {
+      int id,
+      String text,
+      int version,
+      int filter,
+      long fromMs,
+      long untilMs,
+      boolean preparing,
+      Map<String, List<ColumnRange>> ranges) {
+    public Member(
+        int id,
+        String text,
+        int version,
+        int filter,
+        long fromMs,
+        long untilMs,
+        boolean preparing) {
+      this(id, text, version, filter, fromMs, untilMs, preparing, Map.of());
+    }
+
     public Member endingBy(long endMs) {
-      return new Member(id, text, version, filter, fromMs, Math.min(untilMs, endMs), preparing);
+      return new Member(
+          id, text, version, filter, fromMs, Math.min(untilMs, endMs), preparing, ranges);
     }
 
     /** The member once it is activated. Its span may only shrink. */
     public Member liveFrom(long liveFromMs) {
-      return new Member(id, text, version, filter, Math.max(fromMs, liveFromMs), untilMs, false);
+      return new Member(
+          id, text, version, filter, Math.max(fromMs, liveFromMs), untilMs, false, ranges);
     }
 
     public Member withVersion(int other) {
-      return new Member(id, text, other, filter, fromMs, untilMs, preparing);
+      return new Member(id, text, other, filter, fromMs, untilMs, preparing, ranges);
     }
 
-    Member withText(String other) {
-      return new Member(id, other, version, filter, fromMs, untilMs, preparing);
+    Member with(String otherText, Map<String, List<ColumnRange>> otherRanges) {
+      return new Member(id, otherText, version, filter, fromMs, untilMs, preparing, otherRanges);
     }
   }
 
@@ -71,12 +96,25 @@ public record LaneSpec(int id, Plan plan, List<Member> members, @Nullable Keep k
 
   /** A lane in which these rules have always run. */
   public static LaneSpec of(int id, Plan plan, List<Rule> rules) {
+    return of(id, plan, rules, FeatureLevel.OLDEST);
+  }
+
+  /** The same with the filters that they start with at a level. */
+  public static LaneSpec of(int id, Plan plan, List<Rule> rules, FeatureLevel level) {
     return new LaneSpec(
         id,
         plan,
         IntStream.range(0, rules.size())
             .mapToObj(
-                i -> new Member(i, rules.get(i).text(), 1, 0, Time.MIN_TIME, Time.MAX_TIME, false))
+                i ->
+                    new Member(
+                        i,
+                        rules.get(i).text(),
+                        1,
+                        FilterChoice.first(rules.get(i), level).number(),
+                        Time.MIN_TIME,
+                        Time.MAX_TIME,
+                        false))
             .toList());
   }
 

@@ -6,6 +6,7 @@ import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.cluster.SiteList;
 import dev.insitu.protocol.proto.CommandBody;
+import dev.insitu.rules.ColumnRange;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.KeyedHash;
 import dev.insitu.rules.Schema;
@@ -323,7 +324,13 @@ public sealed interface Command {
   }
 
   /** Ends a member of a lane, and starts another with the same rule and this filter. */
-  record Refilter(int lane, int rule, int filter, long fromMs) implements Command {}
+  record Refilter(
+      int lane, int rule, int filter, Map<String, List<ColumnRange>> ranges, long fromMs)
+      implements Command {
+    public Refilter(int lane, int rule, int filter, long fromMs) {
+      this(lane, rule, filter, Map.of(), fromMs);
+    }
+  }
 
   /** Windows that end from this instant on wait for a site, until it is settled again. */
   record Owed(String site, long fromMs) implements Command {}
@@ -394,6 +401,10 @@ public sealed interface Command {
   record Block(long beat, boolean keptLong, List<SentEvent> events, List<Mark> marks)
       implements Command {
     public static final Block EMPTY = new Block(0, false, List.of(), List.of());
+
+    /** Events are cheapest to send if their sites are in this order. */
+    public static final Comparator<String> SITE_ORDER =
+        Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder());
 
     /** An empty one whose lists can be added to. */
     public static Block growing(long beat, boolean keptLong) {
