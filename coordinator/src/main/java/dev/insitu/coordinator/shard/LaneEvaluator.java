@@ -171,7 +171,6 @@ public final class LaneEvaluator {
   }
 
   /** Evaluates the key of the class's next obligation, if any, and returns the work that took. */
-
   long evaluateNext(WorkClass workClass, Triage stage) {
     // No window may be alerted ahead of an earlier one that has fallen due since the last move.
     state.due().openDue();

@@ -61,7 +61,6 @@ class NeighbourOfAReturningSiteTest {
         .filteredOn(alert -> alert.key().startsWith("+9"))
         .map(alert -> stage.servedMs(alert) - alert.endMs())
         .allMatch(delayMs -> delayMs <= 2_000);
-    
   }
 
   private void save(String site, List<String> callers, DoubleSupplier premium) {
