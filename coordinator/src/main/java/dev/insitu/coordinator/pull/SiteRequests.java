@@ -76,7 +76,7 @@ public final class SiteRequests {
     if (decision.isUrgent() && (plan == null || plan.level() == WeightLevel.NONE)) {
       tellOfLikelyHit(key.state, input, context);
     }
-    
+
     if (!key.hasProposed(rule) && (plan == null || !plan.urgent())) {
       rebalancer.rest(key.state, rule, decision.quietUntilMs(), context);
     }

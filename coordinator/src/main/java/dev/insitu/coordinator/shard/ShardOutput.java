@@ -3,12 +3,9 @@ package dev.insitu.coordinator.shard;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Request;
-
-import org.jspecify.annotations.Nullable;
-
 import java.util.List;
 import java.util.Set;
-
+import org.jspecify.annotations.Nullable;
 
 /** What a shard has for the thread that talks to other nodes. */
 public sealed interface ShardOutput {
