@@ -38,7 +38,7 @@ And members checked the signatures of a coordinator's facts too, so after a chan
 ## Figures
 
 `IdentityTest` runs nine nodes and the bench on three cores, with round trips of 80 ms. From the start of `insitu token revoke` until all nine had refused the token took
-1.5 to 3.0 s, in 13 revocations. Of that, 1 s is the pause before the answer, which lets a script use a new token at once. After a cut of 40 s it took 0.2 and 0.3 s.
+1.4 to 3.0 s, in 27 revocations. Of that, 1 s is the pause before the answer, which lets a script use a new token at once. After a cut of 40 s it took 0.16 to 0.33 s.
 `TokenExchangeTest` counts no message in a minute once all agree. Nothing was run at 400 sites.
 
 With 2,000 tokens and six nodes on the same cores, three revocations over HTTP held everywhere after 0.28 to 0.44 s, and the list took 0.2 s. On an empty disk, a member answered 503 for 4.9 s and a coordinator for 1.3 s.
