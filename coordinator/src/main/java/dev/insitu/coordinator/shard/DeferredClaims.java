@@ -84,8 +84,11 @@ final class DeferredClaims {
       return false;
     }
     sinceBeat = Math.min(sinceBeat, beat);
-    followsReturn = true;
     return true;
+  }
+
+  void onSiteReturned() {
+    followsReturn = true;
   }
 
   /** Nothing would log the gap of windows that expire meanwhile. */

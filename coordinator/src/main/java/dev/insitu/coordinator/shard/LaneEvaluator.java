@@ -11,6 +11,7 @@ import dev.insitu.coordinator.pending.PendingLister;
 import dev.insitu.coordinator.pull.LargeKeyTransfer;
 import dev.insitu.coordinator.pull.RequestRound;
 import dev.insitu.coordinator.state.KeyState;
+import dev.insitu.coordinator.state.KeyWeigher;
 import dev.insitu.coordinator.state.Span;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
@@ -29,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * Gives the due keys of one lane in one shard their turns. A turn weighs the key under the rules,
  * has it looked up or fetched if need be, and hands each rule that is left in doubt to the {@link
  * RuleEvaluator} with a small budget.
+ *
+ * <p>Weighing costs far less than evaluating, and finds most matches. So while others wait, a key
+ * is evaluated at once only if its known events make a hit. Any other queues again.
  */
 public final class LaneEvaluator {
   /** However long the queue is, a key gets this share of the full budget. */
@@ -38,6 +42,9 @@ public final class LaneEvaluator {
   private static final long UNITS_PER_KEY = 4_000;
 
   private static final long UNITS_PER_RULE = 200;
+
+  /** What it costs to propose an alert, and to find it in the log. */
+  private static final long UNITS_PER_ALERT = 25_000;
 
   /** What each site's allowance can add to the evaluation of an ordinary key. */
   private static final long UNITS_PER_SITE = 4_000;
@@ -141,18 +148,38 @@ public final class LaneEvaluator {
     costly().forEach(Obligation::cancelBackground);
   }
 
+  /** Asks for the lookups of the keys that are due, and sends the pulls that there is room for. */
+  void askSites() {
+    for (WorkClass workClass : WorkClass.values()) {
+      for (Obligation owed : open.table.due(workClass, Triage.INCOMPLETE)) {
+        if (owed.isDue() && state.coverage().isComplete(owed.key.state.key)) {
+          open.wake(owed);
+        } else if (owed.isDue()) {
+          takeTurn(owed, WorkClass.UPKEEP, Triage.INCOMPLETE);
+        }
+      }
+    }
+    state.pacer().release(rules.requests::send);
+  }
+
   public boolean hasDue(WorkClass workClass) {
-    return open.table.next(workClass, mayWorkOff, false) != null;
+    return Stream.of(Triage.values()).anyMatch(stage -> hasDue(workClass, stage));
+  }
+
+  boolean hasDue(WorkClass workClass, Triage stage) {
+    return open.table.next(workClass, stage, mayWorkOff, false) != null;
   }
 
   /** Evaluates the key of the class's next obligation, if any, and returns the work that took. */
-  long evaluateNext(WorkClass workClass) {
+  long evaluateNext(WorkClass workClass, Triage stage) {
     // No window may be alerted ahead of an earlier one that has fallen due since the last move.
     state.due().openDue();
-    Obligation next = open.table.next(workClass, mayWorkOff, true);
-    if (next == null) {
-      return 0;
-    }
+    Obligation next = open.table.next(workClass, stage, mayWorkOff, true);
+    return next == null ? 0 : takeTurn(next, workClass, stage);
+  }
+
+  private long takeTurn(Obligation next, WorkClass workClass, Triage stage) {
+
     OpenKey key = next.key;
     EvaluationContext context = state.context();
     key.takeRecheckIfDue(context.nowMs());
@@ -166,7 +193,9 @@ public final class LaneEvaluator {
     floods.watch(key, environment.memory(), context.nowMs());
     oweGapIfExpired(key, context);
     key.forgetAnsweredProposals(alert -> isLogged(key, alert));
-    long units = evaluate(key, workClass, next.isPostponed(context));
+    int proposed = key.proposed.size();
+    long units =
+        evaluate(key, workClass, stage) + UNITS_PER_ALERT * (key.proposed.size() - proposed);
     file(key);
     return units;
   }
@@ -174,11 +203,10 @@ public final class LaneEvaluator {
   /**
    * Evaluates the key's obligations that are due, and all of them if it has ends that are
    * unweighed.
-   *
-   * @param worksOff whether that includes those that are postponed
    */
-  private long evaluate(OpenKey key, WorkClass workClass, boolean worksOff) {
+  private long evaluate(OpenKey key, WorkClass workClass, Triage stage) {
     EvaluationContext context = state.context();
+    WorkClass turn = stage == Triage.UNWEIGHED ? WorkClass.LIVE : workClass;
     Span fresh = key.fresh;
     Span unweighed = Span.hull(fresh, key.ofAllRules.ends);
     long sinceMs = Math.min(key.ofAllRules.sinceMs, context.nowMs());
@@ -186,7 +214,7 @@ public final class LaneEvaluator {
     List<Obligation> taken = new ArrayList<>(key.obligations.size());
     Span ends = unweighed;
     for (Obligation owed : key.obligations) {
-      if (unweighed != null || owed.isDue() && (worksOff || !owed.isPostponed(context))) {
+      if (unweighed != null || owed.isDue() && owed.mayRunAs(turn, context)) {
         taken.add(owed);
         ends = Span.hull(ends, Span.hull(owed.ends, owed.pending));
       }
@@ -195,15 +223,27 @@ public final class LaneEvaluator {
       }
     }
     ends = unexpired(ends);
+    List<LaneRule> weighed = unweighed != null ? state.lane().members() : rulesOf(taken);
     if (ends != null && !state.coverage().require(key.state.key, key.isUrgent())) {
       awaitLookup(key, taken, ends);
+      if (!key.isUrgent()) {
+        double known = key.holdsHit ? Double.POSITIVE_INFINITY : nearness(key, ends, weighed);
+        key.holdsHit = Double.isInfinite(known);
+        state.coverage().suspect(key.state.key, key.holdsHit ? known : key.suspicion(known));
+      }
       return UNITS_PER_KEY;
     }
-
-    List<LaneRule> weighed = unweighed != null ? state.lane().members() : rulesOf(taken);
+    boolean isWeighed = unweighed == null && taken.stream().allMatch(owed -> owed.isWeighed);
     List<LaneRule> doubted =
-        ends == null ? List.of() : state.rulesInDoubt(key.state, ends, weighed);
-    long units = UNITS_PER_KEY + UNITS_PER_RULE * weighed.size();
+        ends == null
+            ? List.of()
+            : isWeighed ? weighed : state.rulesInDoubt(key.state, ends, weighed);
+    long units = (isWeighed ? 0 : UNITS_PER_KEY) + UNITS_PER_RULE * weighed.size();
+    if (unweighed != null) {
+      key.holdsHit = ends != null && Double.isInfinite(nearness(key, ends, doubted));
+      // Finding one takes a read of the key's alerts.
+      units += key.holdsHit ? UNITS_PER_KEY : 0;
+    }
 
     for (Obligation owed : taken) {
       if (!isAmong(owed, doubted)) {
@@ -213,14 +253,24 @@ public final class LaneEvaluator {
     rules.requests.pullOn(key);
     if (ends != null && !doubted.isEmpty()) {
       fetch(key, doubted, ends);
-      long budget = budget(doubted.size(), workClass);
       for (LaneRule member : doubted) {
         Obligation owed = key.owe(member.id());
         owed.sinceMs = Math.min(owed.sinceMs, sinceMs);
         joinBacklog(owed, member);
+      }
+      if (stage == Triage.UNWEIGHED
+          && unweighed != null
+          && mayQueueAgain(key, doubted)
+          && hasDue(workClass)) {
+        queueAgain(key, doubted, unweighed);
+        return units;
+      }
+      long budget = key.holdsHit ? BackgroundWork.INLINE_UNITS : budget(doubted.size(), workClass);
+      for (LaneRule member : doubted) {
+        Obligation owed = key.owe(member.id());
         Span wasInProgress = owed.ends;
         Span wasPending = owed.pending;
-        units += rules.evaluate(owed, member, unweighed, fresh, worksOff, budget);
+        units += rules.evaluate(owed, member, unweighed, fresh, turn, budget);
         if (key.fetch != null) {
           continue;
         } else if (!isStillListed(owed, wasPending)) {
@@ -238,6 +288,59 @@ public final class LaneEvaluator {
       key.hasStatements = false;
     }
     return units;
+  }
+
+  /**
+   * What is under way goes on. So does a key of which only a pull can tell anything, and one that a
+   * site's backlog must not hold up.
+   */
+  private boolean mayQueueAgain(OpenKey key, List<LaneRule> doubted) {
+    return !key.holdsHit
+        && key.state.heldEvents() > 0
+        && key.fetch == null
+        && !key.any(owed -> owed.isInProgress() && owed.awaits != Blocker.TURN)
+        && !(key.isUrgent()
+            && doubted.stream().anyMatch(rule -> state.context().withoutLeftOut(rule) != null));
+  }
+
+  private void queueAgain(OpenKey key, List<LaneRule> doubted, Span unweighed) {
+    for (LaneRule member : doubted) {
+      Obligation owed = key.owe(member.id());
+      owed.ends = unweighed.hull(owed.ends);
+      owed.awaits = Blocker.TURN;
+      open.wake(owed);
+      owed.isWeighed = true;
+    }
+    // The windows of the other rules are listed after their evaluations.
+    key.hasStatements = true;
+    for (int rule : key.listedRules) {
+      if (doubted.stream().noneMatch(member -> member.id() == rule)) {
+        lister.onChanged(key, rule, unweighed);
+      }
+    }
+  }
+
+  private double nearness(OpenKey key, Span ends, List<LaneRule> members) {
+    double most = 0;
+    for (LaneRule rule : members) {
+      if (!rule.isPreparing() && Double.isFinite(most)) {
+        Span own = ends.within(rule.fromMs(), rule.untilMs() - 1);
+        most =
+            Math.max(
+                most,
+                KeyWeigher.nearness(
+                    key.state, rule, own, endMs -> isAlerted(rule, key.state.key, endMs)));
+      }
+    }
+    return most;
+  }
+
+  /** Whether an alert in the log stands for the window with this end. */
+  private boolean isAlerted(LaneRule member, String key, long endMs) {
+    long quietMs = member.rule().quietMs();
+    Long nearMs =
+        environment.alertLog().alertedEnds(member.rule().name(), key).higher(endMs - quietMs);
+    return nearMs != null && nearMs - endMs < quietMs;
   }
 
   /** It shrinks while many keys wait, but not so far that an ordinary key would count as costly. */
@@ -278,6 +381,7 @@ public final class LaneEvaluator {
   /** Ends an obligation's waits, but for its work in the background. Returns the ends it had. */
   private @Nullable Span drop(Obligation owed) {
     open.table.take(owed);
+    owed.leaveLine();
     Span ends = owed.takeUndecided();
     owed.behindSinceMs = Time.MAX_TIME;
     if (owed.background == null || !owed.key.state.isPaged()) {
@@ -324,16 +428,10 @@ public final class LaneEvaluator {
 
   /** Whether a window that was listed has neither expired nor got an alert that stands for it. */
   public boolean isUndecided(LaneRule member, PendingWindow window) {
-    long quietMs = member.rule().quietMs();
-    Long nearMs =
-        environment
-            .alertLog()
-            .alertedEnds(window.rule(), window.key())
-            .higher(window.endMs() - quietMs);
     return !window.waitingFor().isEmpty()
         && !window.isListedByAnother(member.rule())
         && window.endMs() >= state.context().horizonMs()
-        && (nearMs == null || nearMs - window.endMs() >= quietMs);
+        && !isAlerted(member, window.key(), window.endMs());
   }
 
   /** What a replay reopens under a rule that the log shows lagging is the last owner's backlog. */
@@ -346,6 +444,11 @@ public final class LaneEvaluator {
     if (context.lags(rule)) {
       owed.joinBacklog(
           rule, context.allowances().laggingBeat(rule, context.unheard()) * context.beatMs());
+    } else if (owed.key.holdsHit
+        && owed.key.state.hasSeveralContributors()
+        && mayWorkOff.test(rule.id())) {
+      // It may have been held back for one of those sites, and then has a deadline of its own.
+      owed.behindSinceMs = Time.MAX_TIME;
     } else if (loggedLagMs > 0) {
       owed.joinBacklog(rule, context.nowMs() - Timeouts.ALERT_DEADLINE_MS);
     }
@@ -359,20 +462,18 @@ public final class LaneEvaluator {
       drop(owed);
     }
     all.ends = ends;
+
     if (!key.awaitsLookup()) {
       // Only its name is kept, since the key may be parked meanwhile.
       String name = key.state.key;
-      if (key.holdsHit) {
-        state.coverage().putFirst(name);
-      }
-      state.coverage().corroborate(key);
+
       state.coverage().await(name, () -> onLookedUp(name));
     }
     all.awaits =
         switch (key.origin) {
           case LIST -> Blocker.RELISTING;
           case REPLAY -> Blocker.REPLAY;
-          case BULK, SHORT_REPORT -> Blocker.LOOKUP;
+          case ANSWER, BULK, SHORT_REPORT -> Blocker.LOOKUP;
         };
   }
 

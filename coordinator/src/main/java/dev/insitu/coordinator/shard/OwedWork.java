@@ -49,11 +49,15 @@ public record OwedWork(long queuedKeys, long queuedMs, long lagMs, long lateKeys
               new OwedWork(0, 0, 0, 0, new Wait(Wait.Cause.OVERDUE_KEYS, nowMs - replaySinceMs)));
     }
     for (LaneRule rule : lane.lane().members()) {
-      SortedQueue<Obligation> queue = table.postponed(rule);
+
       long behindSinceMs = Math.min(table.behindSinceMs(rule), parked.behindSinceMs(rule));
       boolean lacksRoom = parked.hasKeysOf(rule) && forRoom.ms() > Timeouts.ALERT_DEADLINE_MS;
-      OwedWork own =
-          new OwedWork(queue.size(), Math.max(0, nowMs - queue.firstAt()), 0, 0, Wait.NONE);
+      OwedWork own = NONE;
+      for (SortedQueue<Obligation> queue : table.postponed(rule)) {
+        own =
+            own.plus(
+                new OwedWork(queue.size(), Math.max(0, nowMs - queue.firstAt()), 0, 0, Wait.NONE));
+      }
       if (!rule.isPreparing()) {
         long lagMs = Math.max(0, nowMs - behindSinceMs);
         own =

@@ -60,9 +60,9 @@ final class RuleEvaluator {
       LaneRule member,
       @Nullable Span unweighed,
       @Nullable Span fresh,
-      boolean worksOff,
+      WorkClass turn,
       long budget) {
-    return evaluateInOrder(owed, member, unweighed, fresh, worksOff, budget)
+    return evaluateInOrder(owed, member, unweighed, fresh, turn, budget)
         + overtake(owed, member, budget);
   }
 
@@ -106,7 +106,7 @@ final class RuleEvaluator {
       LaneRule member,
       @Nullable Span unweighed,
       @Nullable Span fresh,
-      boolean worksOff,
+      WorkClass turn,
       long budget) {
     EvaluationContext context = state.context();
     Span all = lane.unexpired(Span.hull(unweighed, owed.takeUndecided()));
@@ -126,7 +126,7 @@ final class RuleEvaluator {
     } else if (owed.awaitsAnswers(fresh, context)) {
       awaitAnswers(owed, ends);
       return extra.spent();
-    } else if (!worksOff && owed.isPostponed(context)) {
+    } else if (!owed.mayRunAs(turn, context)) {
       owed.ends = ends;
       open.wake(owed);
       return extra.spent();
@@ -376,7 +376,7 @@ final class RuleEvaluator {
       owed.wakeBeat = polls ? Obligation.NEXT_MOVE : nextBeatOf(input);
     } else if (owed.key.hasProposed(rule) && !owed.hasUrgentPull()) {
       owed.awaits = Blocker.COMMIT;
-    } else if (owed.pull != null) {
+    } else if (owed.pull != null || owed.queuedPull != null) {
       owed.awaits = Blocker.ANSWER;
       owed.sinceMs = owed.hasUrgentPull() ? owed.sinceMs : Time.MAX_TIME;
     } else {

@@ -3,6 +3,9 @@ package dev.insitu.coordinator.shard;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Request;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** What a shard has for the thread that talks to other nodes. */
 public sealed interface ShardOutput {
@@ -29,19 +32,25 @@ public sealed interface ShardOutput {
   /** A first claim in this slot is worth a lookup, but may also wait for the snapshots. */
   record Deferred(int slot, boolean urgent) implements ShardOutput {}
 
-  /** A key in this slot has a pending window that is a hit, so its lookup is to go first. */
-  record HeldHit(int slot) implements ShardOutput {}
+  /** A key in this slot waits for its lookup, and is guessed to hold so much of a hit. */
+  record Suspect(int slot, double weight) implements ShardOutput {}
 
   /**
-   * Another site's snapshot has brought a key that a replay has named, so it is a likelier match.
+   * The keys that were mentioned since this beat are to be named again.
+   *
+   * @param site the only one that is to name them, or null for all
    */
-  record Corroborated(int slot) implements ShardOutput {}
-
-  /** A site is back without which the keys that were mentioned since this beat were evaluated. */
-  record Replay(int shard, long sinceBeat) implements ShardOutput {}
+  record Replay(int shard, long sinceBeat, @Nullable SiteId site) implements ShardOutput {}
 
   /** A site has been asked again and again since this instant, and a verdict still waits for it. */
   record Unanswered(SiteId site, long sinceMs) implements ShardOutput {}
+
+  /**
+   * A likely hit waits for all sites that its rule covers to close this beat.
+   *
+   * @param parties those that have a part in it, and which it can't do without
+   */
+  record HitWaits(long beat, List<SiteId> covered, Set<SiteId> parties) implements ShardOutput {}
 
   /** An alert has reached the log, at most so long after the last of its events was saved. */
   record Alerted(String rule, String key, long latencyMs) implements ShardOutput {}
