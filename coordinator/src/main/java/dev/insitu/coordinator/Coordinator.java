@@ -10,6 +10,7 @@ import dev.insitu.coordinator.gateway.IncarnationCheck;
 import dev.insitu.coordinator.gateway.SiteGateway;
 import dev.insitu.coordinator.gateway.SiteListing;
 import dev.insitu.coordinator.gateway.SiteRouter;
+import dev.insitu.coordinator.ingress.Frontiers;
 import dev.insitu.coordinator.ingress.Progress;
 import dev.insitu.coordinator.ingress.ReportReceiver;
 import dev.insitu.coordinator.ingress.ShardDispatcher;
@@ -18,7 +19,6 @@ import dev.insitu.coordinator.list.ListSender;
 import dev.insitu.coordinator.liveness.Assignment;
 import dev.insitu.coordinator.liveness.ClusterView;
 import dev.insitu.coordinator.liveness.LivenessTracker;
-import dev.insitu.coordinator.liveness.StalledRules;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.coordinator.log.AlertProposer;
@@ -105,7 +105,7 @@ public final class Coordinator {
   private SiteRouter router;
   private OverloadDetector overload;
   private RulePauser pauser;
-  private StalledRules stalledRules;
+  private Frontiers frontiers;
   private RecoveryScheduler recovery;
   private Checkpointer checkpointer;
   private QueryServer queryServer;
@@ -165,7 +165,6 @@ public final class Coordinator {
     supervisor = new RuleSupervisor(alertLog, proposer, dispatcher);
     overload = new OverloadDetector(memory.bytes(), topology, sites);
     pauser = new RulePauser(proposer);
-    stalledRules = new StalledRules(topology, streams);
     recovery =
         new RecoveryScheduler(
             node, topology, alertLog, streams, dispatcher, (site, scan) -> router.send(site, scan));
@@ -173,6 +172,7 @@ public final class Coordinator {
     receiver =
         new ReportReceiver(
             topology, alertLog, streams, dispatcher, recovery, gaps, planner, overload);
+    frontiers = receiver.frontiers();
     gateway =
         new SiteGateway(
             node,
@@ -342,7 +342,7 @@ public final class Coordinator {
         router.route(from, message, nowMs);
       }
     } else if (message instanceof Message.Requests ofTeammate) {
-      ofTeammate.requests().forEach(stalledRules::onRequest);
+      ofTeammate.requests().forEach(frontiers::onRequest);
     } else if (message instanceof Message.KeyAnswer answer) {
       queryClient.receive(answer);
     } else if (message instanceof Message.PendingAnswer answer) {
@@ -379,10 +379,10 @@ public final class Coordinator {
     dispatcher.followCatalog();
     followView(nowMs);
     gateway.setReached(liveness.reachedSites());
+    gateway.setMissed(liveness.missedSites());
     gateway.poll(nowMs);
-    receiver.leaveOutStalledSites(view.assignment());
-
-    receiver.updateHeard(gateway.unreachable(), view.unheard());
+    frontiers.poll(view.assignment(), site -> router.send(site, new Message.Probe()), nowMs);
+    frontiers.follow(gateway.unreachable(), view.unheard(), nowMs);
     receiver.poll(router::send);
     recovery.passOnProgress(nowMs);
     overload.onDelay(dispatcher.delayMs(nowMs));
@@ -457,7 +457,7 @@ public final class Coordinator {
     makeParts(liveness.topology());
     gateway.follow(idle);
     receiver.setTime(nowMs);
-    receiver.updateHeard(gateway.unreachable(), idle.unheard());
+    frontiers.follow(gateway.unreachable(), idle.unheard(), nowMs);
   }
 
   private void followView(long nowMs) {
@@ -530,7 +530,6 @@ public final class Coordinator {
     OverloadDetector.Overload load =
         overload.endRound(dispatcher.stats(), alertsWait, nowMs, router::send);
     pauseRules(load, nowMs);
-    stalledRules.endRound(dispatcher, nowMs);
   }
 
   /** All owners are told, so that none takes a site that is paused for stalled. */
@@ -563,7 +562,9 @@ public final class Coordinator {
         gaps.onPending(pending, nowMs);
       }
     } else if (output instanceof ShardOutput.Unanswered owed) {
-      receiver.onUnanswered(owed.site(), owed.sinceMs());
+      frontiers.onUnanswered(owed.site(), owed.sinceMs());
+    } else if (output instanceof ShardOutput.HitWaits hit) {
+      frontiers.onHitWaits(hit);
     } else if (output instanceof ShardOutput.Alerted alerted) {
       alertLatencies.accept(alerted.latencyMs());
       supervisor.onAlert(alerted, nowMs);
@@ -571,13 +572,12 @@ public final class Coordinator {
       recovery.lookUp(lookup.slot(), lookup.urgent());
     } else if (output instanceof ShardOutput.Deferred claim) {
       recovery.lookUpIfRoom(claim.slot(), claim.urgent());
-    } else if (output instanceof ShardOutput.Corroborated key) {
-      recovery.favour(key.slot());
-    } else if (output instanceof ShardOutput.HeldHit held) {
-      recovery.putFirst(held.slot());
+    } else if (output instanceof ShardOutput.Suspect key) {
+      recovery.suspect(key.slot(), key.weight());
     } else if (output instanceof ShardOutput.Replay replay) {
       checkpointer.abandon();
-      recovery.replay(Shards.only(replay.shard()) & dispatcher.owned(), replay.sinceBeat());
+      recovery.replay(
+          Shards.only(replay.shard()) & dispatcher.owned(), replay.sinceBeat(), replay.site());
     } else {
       checkpointer.take((ShardOutput.Checkpointed) output);
     }

@@ -1,7 +1,6 @@
 package dev.insitu.coordinator.shard;
 
 import dev.insitu.coordinator.evaluation.EvaluationContext;
-import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -11,6 +10,7 @@ import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
@@ -32,8 +32,7 @@ public final class Obligations {
     /** A flood fills one of these two, and so delays few keys but its own. */
     BULK_OF_SEVERAL_SITES,
     BULK_OF_ONE_SITE,
-    /** A site's return wakes all keys of a storm, and its known matches must not wait for them. */
-    HELD_HIT,
+
     POSTPONED
   }
 
@@ -52,14 +51,19 @@ public final class Obligations {
     }
   }
 
+  private static final List<Triage> STAGES = List.of(Triage.values());
+
   private final LaneState lane;
   private final Int2ObjectMap<Rows> byRule = new Int2ObjectLinkedOpenHashMap<>();
   private final SortedQueue<Obligation> timers = new SortedQueue<>();
 
-  /** By class, in the order of their next turns. Each is sorted by when its obligations woke. */
+  /**
+   * By class and stage, in the order of their next turns. Each is sorted by when its obligations
+   * woke.
+   */
   private final List<Map<Flow, SortedQueue<Obligation>>> flows =
       Stream.<Map<Flow, SortedQueue<Obligation>>>generate(LinkedHashMap::new)
-          .limit(WorkClass.values().length)
+          .limit((long) WorkClass.values().length * STAGES.size())
           .toList();
 
   Obligations(LaneState lane) {
@@ -79,9 +83,10 @@ public final class Obligations {
             ? context.nowMs()
             : owed.byTurn.at;
     owed.workClass = workClass;
+
     owed.sinceMs = Math.min(owed.sinceMs, wokenMs);
     SortedQueue<Obligation> flow =
-        flowsOf(workClass)
+        flowsOf(workClass, stageOf(owed))
             .computeIfAbsent(new Flow(owed.rule, kind), unused -> new SortedQueue<>());
     owed.byTurn = SortedQueue.move(owed.byTurn, flow, wokenMs, owed);
     index(owed, OpenKey.NO_BEAT, Time.MAX_TIME);
@@ -104,6 +109,7 @@ public final class Obligations {
 
   void remove(Obligation owed) {
     take(owed);
+    owed.leaveLine();
     owed.byBlocker = SortedQueue.move(owed.byBlocker, null, 0, owed);
     owed.byBeat = SortedQueue.move(owed.byBeat, null, 0, owed);
     owed.byTimer = SortedQueue.move(owed.byTimer, null, 0, owed);
@@ -122,37 +128,38 @@ public final class Obligations {
         SortedQueue.move(owed.byLag, lagMs < Time.MAX_TIME ? rows.byLag : null, lagMs, owed);
   }
 
+  private Triage stageOf(Obligation owed) {
+    if (!lane.coverage().isComplete(owed.key.state.key)) {
+      return Triage.INCOMPLETE;
+    } else if (owed.key.holdsHit) {
+      return Triage.HIT;
+    }
+    return owed.rule == Obligation.ALL_RULES ? Triage.UNWEIGHED : Triage.DOUBTFUL;
+  }
+
   private static Kind kindOf(Obligation owed, EvaluationContext context) {
     OpenKey key = owed.key;
     if (owed.isPostponed(context)) {
       return Kind.POSTPONED;
-    } else if (key.holdsHit) {
-      return Kind.HELD_HIT;
+
     } else if (key.origin != OpenKey.Origin.SHORT_REPORT) {
-      return hasSeveralContributors(key.state) ? Kind.BULK_OF_SEVERAL_SITES : Kind.BULK_OF_ONE_SITE;
+      return key.state.hasSeveralContributors()
+          ? Kind.BULK_OF_SEVERAL_SITES
+          : Kind.BULK_OF_ONE_SITE;
     }
     return owed.hasUrgentPull() ? Kind.URGENT_PULL : Kind.SHORT_REPORT;
   }
 
   private static WorkClass classOf(Obligation owed, Kind kind, EvaluationContext context) {
     if (kind == Kind.POSTPONED) {
-      LaneRule rule = context.lane().member(owed.rule);
-      return rule != null && rule.isPreparing() ? WorkClass.UPKEEP : WorkClass.OVERDUE;
+      return owed.highestClass(context);
     }
     // What only a site has held up has no running deadline until it is woken.
     boolean onlyPending =
         owed.pending != null && (owed.ends == null || owed.pull != null && !owed.hasUrgentPull());
-    return kind == Kind.HELD_HIT || owed.key.isUrgent() && !onlyPending
+    return owed.key.holdsHit || owed.key.isUrgent() && !onlyPending
         ? WorkClass.LIVE
         : WorkClass.OVERDUE;
-  }
-
-  private static boolean hasSeveralContributors(KeyState state) {
-    int contributors = 0;
-    for (int i = 0; i < state.parties().size() && contributors < 2; i++) {
-      contributors += state.parties().get(i).contributes() ? 1 : 0;
-    }
-    return contributors > 1;
   }
 
   // What ends a wait.
@@ -204,8 +211,9 @@ public final class Obligations {
    * @param mayWorkOff by the id of a rule, whether its backlog may have a turn
    * @param rotate whether all other flows are then to have a turn before that one's next
    */
-  @Nullable Obligation next(WorkClass workClass, IntPredicate mayWorkOff, boolean rotate) {
-    Map<Flow, SortedQueue<Obligation>> own = flowsOf(workClass);
+  @Nullable Obligation next(
+      WorkClass workClass, Triage stage, IntPredicate mayWorkOff, boolean rotate) {
+    Map<Flow, SortedQueue<Obligation>> own = flowsOf(workClass, stage);
     if (own.isEmpty()) {
       return null;
     }
@@ -231,34 +239,48 @@ public final class Obligations {
   /** How many of a class wait for their turn. */
   public int due(WorkClass workClass) {
     int count = 0;
-    for (SortedQueue<Obligation> flow : flowsOf(workClass).values()) {
-      count += flow.size();
+    for (Triage stage : STAGES) {
+      for (SortedQueue<Obligation> flow : flowsOf(workClass, stage).values()) {
+        count += flow.size();
+      }
     }
     return count;
   }
 
+  /** Those of a class that wait for their turn at a stage. */
+  List<Obligation> due(WorkClass workClass, Triage stage) {
+    Map<Flow, SortedQueue<Obligation>> own = flowsOf(workClass, stage);
+    own.values().removeIf(flow -> flow.size() == 0);
+    return own.isEmpty() ? List.of() : own.values().stream().flatMap(SortedQueue::all).toList();
+  }
+
   /** Whether some key of a class waits for a turn in which it is weighed under all rules. */
   boolean hasUnweighed(WorkClass workClass) {
-    return flowsOf(workClass).entrySet().stream()
-        .anyMatch(it -> it.getKey().rule() == Obligation.ALL_RULES && it.getValue().size() > 0);
+    return next(workClass, Triage.INCOMPLETE, any -> true, false) != null
+        || next(workClass, Triage.UNWEIGHED, any -> true, false) != null;
   }
 
   /** Since when the first live one has waited for its turn, or {@link Time#MAX_TIME}. */
   long liveSinceMs(boolean countsBulk) {
     long sinceMs = Time.MAX_TIME;
-    for (Map.Entry<Flow, SortedQueue<Obligation>> flow : flowsOf(WorkClass.LIVE).entrySet()) {
-      Kind kind = flow.getKey().kind();
-      if (countsBulk || kind == Kind.SHORT_REPORT || kind == Kind.URGENT_PULL) {
-        sinceMs = Math.min(sinceMs, flow.getValue().firstAt());
+    for (Triage stage : STAGES) {
+      for (var flow : flowsOf(WorkClass.LIVE, stage).entrySet()) {
+        Kind kind = flow.getKey().kind();
+        if (countsBulk || kind == Kind.SHORT_REPORT || kind == Kind.URGENT_PULL) {
+          sinceMs = Math.min(sinceMs, flow.getValue().firstAt());
+        }
       }
     }
     return sinceMs;
   }
 
   /** Those of the rule's backlog or preparation that wait for their turn, by when they woke. */
-  SortedQueue<Obligation> postponed(LaneRule rule) {
-    return flowsOf(rule.isPreparing() ? WorkClass.UPKEEP : WorkClass.OVERDUE)
-        .getOrDefault(new Flow(rule.id(), Kind.POSTPONED), new SortedQueue<>());
+  List<SortedQueue<Obligation>> postponed(LaneRule rule) {
+    WorkClass workClass = rule.isPreparing() ? WorkClass.UPKEEP : WorkClass.OVERDUE;
+    return STAGES.stream()
+        .map(stage -> flowsOf(workClass, stage).get(new Flow(rule.id(), Kind.POSTPONED)))
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   /** Since when the oldest verdict of the rule's backlog has been held up. */
@@ -284,7 +306,7 @@ public final class Obligations {
     return byRule.computeIfAbsent(rule, unused -> new Rows());
   }
 
-  private Map<Flow, SortedQueue<Obligation>> flowsOf(WorkClass workClass) {
-    return flows.get(workClass.ordinal());
+  private Map<Flow, SortedQueue<Obligation>> flowsOf(WorkClass workClass, Triage stage) {
+    return flows.get(workClass.ordinal() * STAGES.size() + stage.ordinal());
   }
 }

@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.shard;
 
+import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.memory.HeapUse;
 import dev.insitu.coordinator.state.KeyStateStore;
 import dev.insitu.coordinator.state.SiteId;
@@ -85,15 +86,34 @@ public final class OpenKeys {
     } else if (kind != ShardBatch.Kind.RESTATED) {
       addNews(key, from, statement);
     }
-    // A short report that closes a beat also carries the answers to a flood's pulls.
-    boolean isShortNews =
-        kind == ShardBatch.Kind.NEWS && !from.inBulk() && !(statement instanceof Statement.Limit);
-    if (isShortNews || kind == ShardBatch.Kind.RECENT) {
-      key.origin = OpenKey.Origin.SHORT_REPORT;
-    } else if (kind != ShardBatch.Kind.REPLAYED && key.origin == OpenKey.Origin.REPLAY) {
-      key.origin = OpenKey.Origin.BULK;
-    }
+    key.noteCause(causeOf(from, statement));
     wake(key);
+  }
+
+  private OpenKey.Origin causeOf(ShardBatch.Statements from, Statement.OfKey statement) {
+    EvaluationContext context = lane.context();
+    // The end of a site's backlog comes in the batch that makes it heard.
+    if (!context.hears(from.site())
+        || context.positionOf(from.site()).changedMs() == context.nowMs()
+        || lane.isPreparing()) {
+      return OpenKey.Origin.REPLAY;
+    }
+    // A report that closes a beat carries answers too.
+    boolean isAnswer =
+        statement instanceof Statement.Push push
+            ? push.savedBeat() <= from.sinceBeat() && from.sinceBeat() != OpenKey.NO_BEAT
+            : statement.raisesFromMs() == Time.MAX_TIME;
+    return switch (from.kind()) {
+      case REPLAYED, SUSPECTED -> OpenKey.Origin.REPLAY;
+      case ANSWERS -> OpenKey.Origin.ANSWER;
+      case NEWS ->
+          isAnswer
+              ? OpenKey.Origin.ANSWER
+              : from.inBulk() ? OpenKey.Origin.BULK : OpenKey.Origin.SHORT_REPORT;
+      case RECENT -> OpenKey.Origin.SHORT_REPORT;
+      case RESTATED, LOADED, OUT_OF_TURN ->
+          from.sinceBeat() == OpenKey.NO_BEAT ? OpenKey.Origin.ANSWER : OpenKey.Origin.BULK;
+    };
   }
 
   private void addNews(OpenKey key, ShardBatch.Statements from, Statement.OfKey statement) {
@@ -119,10 +139,8 @@ public final class OpenKeys {
   void onLoaded(SiteId site, Statement.Resend head) {
     OpenKey key = open(head.key(), OpenKey.Origin.REPLAY);
     addFresh(key, Span.from(head.changedFromMs()));
-    if (!key.awaitsLookup()) {
+    if (!key.awaitsLookup() || !key.isUrgent()) {
       wake(key);
-    } else if (key.loaded.isEmpty()) {
-      lane.coverage().corroborate(key);
     }
     key.hasStatements = true;
     if (!key.loaded.contains(site)) {
@@ -141,8 +159,8 @@ public final class OpenKeys {
 
   /** The same under some rules, which leaves the key's other obligations at rest. */
   OpenKey reopen(String name, List<LaneRule> rules, Span ends, long sinceBeat) {
-    OpenKey key = open.get(name);
-    if (key == null || key.inProgressFromMs() < Time.MAX_TIME) {
+    OpenKey key = open(name, OpenKey.Origin.REPLAY);
+    if (key.inProgressFromMs() < Time.MAX_TIME) {
       return reopen(name, ends, sinceBeat);
     }
     key.sinceBeat = Math.min(key.sinceBeat, sinceBeat);
@@ -177,14 +195,14 @@ public final class OpenKeys {
 
   /** Makes a deadline depend on a key that is open. */
   void hurry(OpenKey key) {
-    key.origin = key.isUrgent() ? key.origin : OpenKey.Origin.BULK;
+    key.noteCause(OpenKey.Origin.BULK);
     wake(key);
   }
 
   private static void addFresh(OpenKey key, Span ends) {
     if (ends.firstMs() < Time.MAX_TIME) {
       key.fresh = ends.hull(key.fresh);
-      key.origin = key.origin == OpenKey.Origin.LIST ? OpenKey.Origin.REPLAY : key.origin;
+      key.noteCause(OpenKey.Origin.REPLAY);
     }
   }
 
@@ -214,7 +232,7 @@ public final class OpenKeys {
     boolean any = false;
     for (Obligation owed : key.obligations) {
       if (owed.isInProgress() || owed.pending != null) {
-        table.wake(owed);
+        wake(owed);
         any = true;
       }
     }
@@ -226,6 +244,7 @@ public final class OpenKeys {
 
   /** Has one obligation of an open key evaluated. */
   public void wake(Obligation owed) {
+    owed.isWeighed = false;
     table.wake(owed);
     place(owed.key, inProgress);
   }

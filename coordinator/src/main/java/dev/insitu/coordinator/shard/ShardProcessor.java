@@ -137,9 +137,15 @@ final class ShardProcessor {
 
   void apply(ShardBatch batch) {
     Set<String> unheardBefore = unheard;
+    positions = batch.sites().positions();
     boolean begins = nowMs == Time.MAX_TIME;
-    updateLanes(batch.contexts());
     boolean returned = progress.update(batch.sites());
+    if (returned) {
+      coverage.forgetPartialLookups();
+      coverage.setLoading(true);
+      coverage.deferred().onSiteReturned();
+    }
+    updateLanes(batch.contexts());
     if (begins || returned || progress.hasAskedForReplay()) {
       inherited.rescans(begins).forEach(this::rescan);
       owedReplay.onAsked(nowMs);
@@ -147,10 +153,6 @@ final class ShardProcessor {
     }
     if (!unheardBefore.containsAll(unheard) || !progress.hasAbsentSite()) {
       absentScan.restart(progress.absent());
-    }
-    if (returned) {
-      coverage.forgetPartialLookups();
-      coverage.setLoading(true);
     }
     coverage.deferred().setHasNearKeys(!Shards.contains(batch.sites().lackingNearKeys(), id));
     StatementPrefetcher.forEach(batch.statements(), lanes.values(), this::apply);
@@ -180,7 +182,7 @@ final class ShardProcessor {
     progress.onOpened(rescans.sinceBeat());
     if (batch.moved()) {
       moved = true;
-      positions = batch.sites().positions();
+
       revisions.wake();
       listed.retry();
     }
@@ -192,6 +194,11 @@ final class ShardProcessor {
     List<Statement.OfKey> list = statements.list();
     mailboxUnits += UNITS_PER_STATEMENT * list.size();
 
+    Set<SiteId> causes =
+        statements.kind() == ShardBatch.Kind.REPLAYED
+                || statements.kind() == ShardBatch.Kind.SUSPECTED
+            ? progress.causesOfReplayBy(statements.site())
+            : Set.of();
     for (int first = 0, end; first < list.size(); first = end) {
       Statement.OfKey head = list.get(first);
       end = first + 1;
@@ -201,7 +208,9 @@ final class ShardProcessor {
         end++;
       }
       LaneState lane = lanes.get(head.lane());
-      if (lane != null && lane.lane().covers(statements.site().name())) {
+      if (lane != null
+          && lane.lane().covers(statements.site().name())
+          && (causes.isEmpty() || lane.mayInvolve(causes, head))) {
         lane.apply(statements, list.subList(first, end));
       }
     }
@@ -226,7 +235,14 @@ final class ShardProcessor {
 
   private void addJobs() {
     for (WorkClass workClass : WorkClass.values()) {
-      scheduler.add(workClass, () -> hasDue(workClass), () -> evaluateNext(workClass));
+      for (Triage stage : Triage.values()) {
+        // Weighing finds the matches that an outage has held back, and those have a deadline.
+        boolean isTriage = workClass == WorkClass.OVERDUE && stage == Triage.UNWEIGHED;
+        scheduler.add(
+            isTriage ? WorkClass.LIVE : workClass,
+            () -> hasDue(workClass, stage),
+            () -> evaluateNext(workClass, stage));
+      }
     }
     scheduler.add(WorkClass.LIVE, queries::hasDue, () -> STEP_UNITS * queries.advanceNext());
 
@@ -259,6 +275,7 @@ final class ShardProcessor {
       }
       evaluators.values().forEach(lane -> lane.onMoved(reconnectedMs > before));
     }
+    evaluators.values().forEach(LaneEvaluator::askSites);
     long applied = Math.min(mailboxUnits, environment.limits().mostTurnUnits());
     mailboxUnits = 0;
     return scheduler.run(turnUnits(), applied);
@@ -269,9 +286,9 @@ final class ShardProcessor {
     return STEP_UNITS;
   }
 
-  private boolean hasDue(WorkClass workClass) {
+  private boolean hasDue(WorkClass workClass, Triage stage) {
     for (LaneEvaluator lane : evaluators.values()) {
-      if (lane.hasDue(workClass)) {
+      if (lane.hasDue(workClass, stage)) {
         return true;
       }
     }
@@ -279,10 +296,10 @@ final class ShardProcessor {
   }
 
   /** Each lane evaluates one key. */
-  private long evaluateNext(WorkClass workClass) {
+  private long evaluateNext(WorkClass workClass, Triage stage) {
     long units = 0;
     for (LaneEvaluator lane : evaluators.values()) {
-      units += lane.evaluateNext(workClass);
+      units += lane.evaluateNext(workClass, stage);
     }
     return units;
   }
@@ -332,7 +349,10 @@ final class ShardProcessor {
     lanes.values().forEach(lane -> lane.unheardEvents().tick(lane.context()));
     evaluators.values().forEach(LaneEvaluator::tick);
     evictor.tick();
-    owedReplay.tick(hasAllKeys(), nowMs);
+    owedReplay.tick(hasAllKeys() && !progress.owesReplay(positions), nowMs);
+    if (owedReplay.sinceMs() == Time.MAX_TIME) {
+      progress.forgetCauses();
+    }
     listedScan.tick(
         unheard.isEmpty()
             && evaluators.values().stream().noneMatch(lane -> lane.hasDue(WorkClass.OVERDUE))
