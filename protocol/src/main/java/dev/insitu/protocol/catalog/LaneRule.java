@@ -40,8 +40,8 @@ public final class LaneRule {
   /** Keeps a site's presence under the standard claim, whatever the rounding. */
   private static final double JUST_UNDER = 1 - 1e-6;
 
-  /** What an event outside its site's ranges weighs: more than the standard claim holds. */
-  private static final double OUTLIER = 1.0 / 7;
+  /** What an event outside its site's ranges weighs: more than any shared claim holds. */
+  private static final double OUTLIER = 2.0 / 7;
 
   private final LaneSpec.Member spec;
   private final Rule rule;
