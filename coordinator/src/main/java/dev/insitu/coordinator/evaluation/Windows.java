@@ -159,14 +159,7 @@ public final class Windows {
             .sum();
   }
 
-  /** What a window would weigh if it were all like its last quarter before this instant. */
-public double pace(long endMs) {
-double known = 0; double recent = 0;
-for (PushedEvent pushed : window(endMs)) { double weight = pushed.weight(member, work); known += weight; recent += pushed.timeMs() > endMs - withinMs / 4 ? weight : 0; }
-return weight(endMs) - known + 4 * recent;
-}
-
-/** The known events of the window that ends at this instant. */
+  /** The known events of the window that ends at this instant. */
   public List<PushedEvent> window(long endMs) {
     return PushedEvent.between(known, endMs - withinMs + 1, endMs);
   }

@@ -29,9 +29,6 @@ public final class PullPlanner {
   private static final int RUSH_EVENTS = 2_048;
   private static final double RUSH_WEIGHT = 0.25;
 
-/** A key that stays short of a hit must not be pulled for ever because it once was. */
-private static final double RUSH_PACE = 0.9;
-
   private final Lane lane;
   private final LaneRule member;
   private final Rule rule;
@@ -175,7 +172,7 @@ private static final double RUSH_PACE = 0.9;
    * lower ceilings would put off thousands of events to the moment at which the alert is due.
    */
   private boolean isRush(long endMs) {
-    return heard.window(endMs).size() > RUSH_EVENTS && heard.weight(endMs) > RUSH_WEIGHT && heard.pace(Math.min(endMs, context.nowMs())) > RUSH_PACE;
+    return heard.window(endMs).size() > RUSH_EVENTS && heard.weight(endMs) > RUSH_WEIGHT;
   }
 
   /**
