@@ -63,6 +63,8 @@ One file for each key decision: the problem, the options with their numbers, and
 
 **The language**
 - [Filters for a larger language](implied-filters.md), from the simple rules that a rule implies.
+- [Bytes for rules that nobody tuned for](rules-that-nobody-tuned-for.md), and why a pair does not share its caller's lane.
+- [Comparing steps across sites](comparing-steps-across-sites.md), by the ranges of each site's numbers.
 - [Evidence that shows each step of a pattern](pattern-evidence.md).
 - [Lists](lists.md), [several streams](several-streams.md), [windows of days](windows-of-days.md) and [two uncertain steps](two-uncertain-steps.md).
 
