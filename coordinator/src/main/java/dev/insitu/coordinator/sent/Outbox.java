@@ -38,6 +38,9 @@ public final class Outbox {
   private static final int MANY_BYTES = 1 << 20;
 
   /** An entry stays small enough to be compressed on its way. */
+private static final int BULK_ENTRY_BYTES = 10 << 10;
+
+/** So much of a key goes along with its alert. */
   private static final int ENTRY_BYTES = 4 << 10;
 
   /** Waiting for more would save nothing, and make a burst that alerts wait behind. */
@@ -239,7 +242,7 @@ public final class Outbox {
   /** The next entry's worth of what is due, unless so many bytes are in flight already. */
   public synchronized Taken takeNext(int mostInFlight) {
     List<Part> taken = new ArrayList<>(0);
-    long untilBytes = bytesInFlight < mostInFlight ? bytesInFlight + ENTRY_BYTES : 0;
+    long untilBytes = bytesInFlight < mostInFlight ? bytesInFlight + BULK_ENTRY_BYTES : 0;
     while (!due.isEmpty() && bytesInFlight < untilBytes) {
       take(due.remove(), taken);
     }

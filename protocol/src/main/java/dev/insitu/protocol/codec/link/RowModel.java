@@ -30,7 +30,7 @@ final class RowModel {
 
   private static final int VALUE_BYTES = 32;
   private static final int NUMBER_BITS = 16;
-  private static final int SIZES = NUMBER_BITS / 2 + 1;
+  static final int SIZES = NUMBER_BITS / 2 + 1;
   private static final int PLACES = 4;
   private static final int NEAR_NUMERALS = 1 << 10;
   private static final long LEAST_NUMERAL = Numeral.codeOf("0");
@@ -81,7 +81,7 @@ final class RowModel {
         value = near != null ? near : column.values.code(row * SIZES + size, value);
         known.set(i);
         values.set(i, value);
-        size = (NumberModel.width(numberOf(value)) + 1) / 2;
+        size = sizeOf(value);
         if (value instanceof Value.Text text && !hasText) {
           hasText = true;
           trail.numeral = Numeral.codeOf(text.text());
@@ -116,13 +116,17 @@ final class RowModel {
     long code = given instanceof Value.Text text ? Numeral.codeOf(text.text()) : Numeral.NO_CODE;
     if (last == Numeral.NO_CODE
         || !column.isNearNumeral.code(
-            0, code != Numeral.NO_CODE && Math.abs(code - last) < NEAR_NUMERALS)) {
+            0, areNear(last, code))) {
       return null;
     }
     return textOf(column.distances.near(0, last, code));
   }
 
-  static Value textOf(long code) {
+  static int sizeOf(Value value) { return (NumberModel.width(numberOf(value)) + 1) / 2; }
+
+static boolean areNear(long numeral, long other) { return Math.min(numeral, other) != Numeral.NO_CODE && Math.abs(numeral - other) < NEAR_NUMERALS; }
+
+static Value textOf(long code) {
     require(code >= LEAST_NUMERAL, "a number is garbled");
     return new Value.Text(Numeral.ofCode(code).text());
   }
