@@ -4,6 +4,7 @@ import dev.insitu.protocol.bounds.Terms;
 import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.Projection;
+import dev.insitu.protocol.message.Statement;
 import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Filter;
@@ -12,10 +13,13 @@ import dev.insitu.rules.Rule;
 import dev.insitu.rules.Shadow;
 import dev.insitu.rules.Unseen;
 import dev.insitu.rules.WorkBudget;
+import dev.insitu.rules.filters.StepComparison;
 import dev.insitu.rules.probability.PatternEvidence;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +40,9 @@ public final class LaneRule {
   /** Keeps a site's presence under the standard claim, whatever the rounding. */
   private static final double JUST_UNDER = 1 - 1e-6;
 
+  /** What an event outside its site's ranges weighs: more than the standard claim holds. */
+  private static final double OUTLIER = 1.0 / 7;
+
   private final LaneSpec.Member spec;
   private final Rule rule;
   private final long triedSinceMs;
@@ -43,6 +50,8 @@ public final class LaneRule {
   private final Evaluator evaluator;
   private final CompiledRule compiled;
   private final List<Filter> filters;
+  private final List<Filter> candidates;
+  private final int inUse;
   private final double[] shares;
   private final Projection columns;
   private final boolean certain;
@@ -60,12 +69,24 @@ public final class LaneRule {
     this.reachMs = rule.reachMs();
     this.compiled = compiled;
     this.evaluator = compiled.evaluator;
-    this.filters = compiled.filters;
+    FilterChoice choice = FilterChoice.of(spec.filter());
+    this.candidates =
+        choice.inUse() < compiled.filters.size() ? compiled.filters : compiled.allFilters;
+    this.filters =
+        Stream.concat(
+                IntStream.range(0, candidates.size())
+                    .filter(choice::counts)
+                    .mapToObj(candidates::get),
+                spec.ranges().isEmpty()
+                    ? Stream.empty()
+                    : Stream.of(StepComparison.outliers(spec.ranges(), OUTLIER / SIDE_SHARE)))
+            .toList();
+    this.inUse = filters.indexOf(candidates.get(choice.inUse()));
     this.certain = Filter.isCertain(rule, evaluator);
     this.shares = new double[filters.size()];
     Arrays.fill(shares, SIDE_SHARE);
     // Where merely being at a site is what counts, the standard claim says just that.
-    shares[spec.filter()] =
+    shares[inUse] =
         certain && countsSites()
             ? Math.min(1, JUST_UNDER * WeightLevel.weight(Lane.STANDARD_CLAIM) / inUse().heaviest())
             : 1;
@@ -153,6 +174,17 @@ public final class LaneRule {
     return compiled.summarizer();
   }
 
+  /** The filters that a {@link FilterChoice} picks from. */
+  public List<Filter> candidates() {
+    return candidates;
+  }
+
+  /** The position among the {@link #filters} of the one in use. */
+  public int filterInUse() {
+    return inUse;
+  }
+
+  /** The filters that events are weighed by. */
   public List<Filter> filters() {
     return filters;
   }
@@ -264,14 +296,14 @@ public final class LaneRule {
 
   /** The most that one event can weigh. */
   public double heaviest() {
-    return inUse().heaviest() * shares[spec.filter()];
+    return inUse().heaviest() * shares[inUse];
   }
 
   /**
    * A ceiling under this weight holds no event at all. It is 0 unless the rule is a certain count.
    */
   public double lightest() {
-    return inUse().lightest() * shares[spec.filter()];
+    return inUse().lightest() * shares[inUse];
   }
 
   /** The most that a site's events under this ceiling give toward a hit, which needs 1. */
@@ -279,7 +311,7 @@ public final class LaneRule {
     double weight = WeightLevel.weight(level);
     return weight < JUST_UNDER * lightest()
         ? 0
-        : Math.min(weight / shares[spec.filter()], inUse().mostAtOneSite());
+        : Math.min(weight / shares[inUse], inUse().mostAtOneSite());
   }
 
   /**
@@ -315,13 +347,36 @@ public final class LaneRule {
   public boolean mayHit(List<Event> known, List<Unseen> unseen, WorkBudget work) {
     int tried = unseen.isEmpty() ? 1 : filters.size();
     for (int i = 0; i < tried; i++) {
-      int filter = (spec.filter() + i) % filters.size();
+      int filter = (inUse + i) % filters.size();
       List<Unseen> scaled = shares[filter] == 1 ? unseen : scaled(unseen, shares[filter]);
       if (!filters.get(filter).mayHit(known, scaled, work)) {
         return false;
       }
     }
     return true;
+  }
+
+  /** Null unless its filter in use is across sites, for a pattern of two steps. */
+  public @Nullable StepComparison comparison() {
+    return candidates.size() > compiled.filters.size() ? compiled.comparison : null;
+  }
+
+  /** Whether a site's survey speaks only of filters and columns that the rule has. */
+  public boolean fits(Statement.Survey survey) {
+    StepComparison comparison = comparison();
+    return survey.levels().size() <= candidates.size()
+        && (comparison == null ? survey.ranges().isEmpty() : comparison.compares(survey.ranges()));
+  }
+
+  /** What the unsent events of a site are like in a span, in which it has this ceiling. */
+  public StepComparison.Box unseenAt(String site, long firstMs, long lastMs, int level) {
+    return new StepComparison.Box(
+        site,
+        firstMs,
+        lastMs,
+        WeightLevel.weight(level) < OUTLIER
+            ? spec.ranges().getOrDefault(site, List.of())
+            : List.of());
   }
 
   private static List<Unseen> scaled(List<Unseen> unseen, double share) {
@@ -331,6 +386,6 @@ public final class LaneRule {
   }
 
   private Filter inUse() {
-    return filters.get(spec.filter());
+    return filters.get(inUse);
   }
 }
