@@ -38,9 +38,9 @@ public final class Outbox {
   private static final int MANY_BYTES = 1 << 20;
 
   /** An entry stays small enough to be compressed on its way. */
-private static final int BULK_ENTRY_BYTES = 10 << 10;
+  private static final int BULK_ENTRY_BYTES = 10 << 10;
 
-/** So much of a key goes along with its alert. */
+  /** So much of a key goes along with its alert. */
   private static final int ENTRY_BYTES = 4 << 10;
 
   /** Waiting for more would save nothing, and make a burst that alerts wait behind. */

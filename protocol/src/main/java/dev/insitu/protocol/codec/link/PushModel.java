@@ -1,8 +1,9 @@
 package dev.insitu.protocol.codec.link;
-import dev.insitu.protocol.codec.Numeral;
-import dev.insitu.protocol.cluster.FeatureLevel;
+
 import static dev.insitu.protocol.codec.WireException.require;
 
+import dev.insitu.protocol.cluster.FeatureLevel;
+import dev.insitu.protocol.codec.Numeral;
 import dev.insitu.protocol.codec.coding.Coder;
 import dev.insitu.protocol.codec.coding.FlagModel;
 import dev.insitu.protocol.codec.coding.NumberModel;
@@ -24,14 +25,17 @@ final class PushModel {
 
   private static final int VALUE_BYTES = 32;
 
-  /** On a link that has carried so many, it pays to learn a number apart for each kind of push, and each size of the number before it. */
-private static final int MANY_PUSHES = 1_000;
+  /**
+   * On a link that has carried so many, it pays to learn a number apart for each kind of push, and
+   * each size of the number before it.
+   */
+  private static final int MANY_PUSHES = 1_000;
 
-private static final int KINDS = 4;
-private static final int MOST_PARTS = 16;
-private static final int MOST_KEY_CHARS = 256;
+  private static final int KINDS = 4;
+  private static final int MOST_PARTS = 16;
+  private static final int MOST_KEY_CHARS = 256;
 
-// A push is coded against its report, or against the push of the same key before it.
+  // A push is coded against its report, or against the push of the same key before it.
   private static final int FIRST = 0;
   private static final int FOLLOWING = 1;
 
@@ -53,15 +57,18 @@ private static final int MOST_KEY_CHARS = 256;
   private final SteadyModel widths;
   private final List<ColumnModel> columns = new ArrayList<>();
   private final boolean isFormat18;
-private final NumberModel textSources;
-private final NumberModel numerals;
-private @Nullable Numbering numbering;
-private long pushes;
-private long lastSeq;
+  private final NumberModel textSources;
+  private final NumberModel numerals;
+  private @Nullable Numbering numbering;
+  private long pushes;
+  private long lastSeq;
 
   PushModel(Coder coder, int beatMs) {
     this.coder = coder;
-    this.beatMs = beatMs; this.isFormat18 = coder.format() >= FeatureLevel.V10.linkFormat(); this.textSources = new NumberModel(coder, MAX_COLUMNS); this.numerals = new NumberModel(coder, 1);
+    this.beatMs = beatMs;
+    this.isFormat18 = coder.format() >= FeatureLevel.V10.linkFormat();
+    this.textSources = new NumberModel(coder, MAX_COLUMNS);
+    this.numerals = new NumberModel(coder, 1);
     this.isRepeat = new FlagModel(coder, 2);
     this.sameColumns = new FlagModel(coder, REPLACED + 1);
     this.carries = new FlagModel(coder, MAX_COLUMNS);
@@ -83,10 +90,21 @@ private long lastSeq;
             : times.near(FIRST, savedBeat * beatMs, given.timeMs());
     int exhibitContext = before == null ? 0 : before.seq() == Push.NO_SEQ ? 1 : 2;
     boolean exhibit = isExhibit.code(exhibitContext, given.seq() != Push.NO_SEQ);
-    if (exhibit) { long savedMs = Math.max(timeMs, (savedBeat - 1) * beatMs);
-      lastSeq = numbering == null ? seqs.near(before == null ? FIRST : FOLLOWING, lastSeq, given.seq())
- : seqs.near(savedBeat == closedBeat ? FIRST : FOLLOWING, numbering.guessSeq(savedMs), given.seq());
-if (isFormat18) { numbering = numbering == null ? new Numbering(savedMs, lastSeq, savedMs, lastSeq) : numbering.with(savedMs, lastSeq); }
+    if (exhibit) {
+      long savedMs = Math.max(timeMs, (savedBeat - 1) * beatMs);
+      lastSeq =
+          numbering == null
+              ? seqs.near(before == null ? FIRST : FOLLOWING, lastSeq, given.seq())
+              : seqs.near(
+                  savedBeat == closedBeat ? FIRST : FOLLOWING,
+                  numbering.guessSeq(savedMs),
+                  given.seq());
+      if (isFormat18) {
+        numbering =
+            numbering == null
+                ? new Numbering(savedMs, lastSeq, savedMs, lastSeq)
+                : numbering.with(savedMs, lastSeq);
+      }
     }
     int laneContext = BatchModel.contextOf(lane);
     int width = coder.allocate(widths.code(laneContext, given.values().size()), VALUE_BYTES);
@@ -96,20 +114,24 @@ if (isFormat18) { numbering = numbering == null ? new Numbering(savedMs, lastSeq
             ? projection(REPLACED, width, Objects.requireNonNullElse(given.replaces(), carried))
             : null;
     List<Value> values = new ArrayList<>(width);
-    int kind = before == null || exhibit ? carried.columns().cardinality() % (KINDS - 1) : KINDS - 1;
-boolean isBusy = isFormat18 && ++pushes > MANY_PUSHES;
-for (int i = 0, size = 0; i < width; i++) {
- Value value = Value.ABSENT;
- if (carried.columns().get(i)) {
-  value = i < given.values().size() ? given.values().get(i) : Value.ABSENT;
-  Value known = isFormat18 ? knownText(i, key, before, value) : null;
-  value = known != null ? known : column(i).code(isBusy ? kind * RowModel.SIZES + size : 0, value);
-  size = isBusy ? RowModel.sizeOf(value) : 0;
- }
- values.add(value);
-}
+    int kind =
+        before == null || exhibit ? carried.columns().cardinality() % (KINDS - 1) : KINDS - 1;
+    boolean isBusy = isFormat18 && ++pushes > MANY_PUSHES;
+    for (int i = 0, size = 0; i < width; i++) {
+      Value value = Value.ABSENT;
+      if (carried.columns().get(i)) {
+        value = i < given.values().size() ? given.values().get(i) : Value.ABSENT;
+        Value known = isFormat18 ? knownText(i, key, before, value) : null;
+        value =
+            known != null
+                ? known
+                : column(i).code(isBusy ? kind * RowModel.SIZES + size : 0, value);
+        size = isBusy ? RowModel.sizeOf(value) : 0;
+      }
+      values.add(value);
+    }
 
-return new Push(
+    return new Push(
         lane,
         key,
         timeMs,
@@ -120,23 +142,43 @@ return new Push(
         replaces);
   }
 
-  /** Null unless the value is a text in a key of several parts, or a number near the one in the key's last push. */
-private @Nullable Value knownText(int column, String key, @Nullable Push before, Value given) {
- long last = before != null && column < before.values().size() && before.values().get(column) instanceof Value.Text text ? Numeral.codeOf(text.text()) : Numeral.NO_CODE;
- List<String> parts = key.startsWith("[") && key.length() <= MOST_KEY_CHARS ? List.of(key.split("\"", MOST_PARTS)) : List.of();
- if (last == Numeral.NO_CODE && parts.isEmpty()) { return null; }
- String text = given instanceof Value.Text it ? it.text() : "";
- long code = Numeral.codeOf(text);
- int part = given instanceof Value.Text ? parts.indexOf(text) + 1 : 0;
- long source = textSources.code(Math.min(column, MAX_COLUMNS - 1), part == 0 && RowModel.areNear(last, code) ? -1 : part);
- require(source <= parts.size(), "a key has no such part");
- if (source < 0) { return RowModel.textOf(numerals.near(0, last, code)); }
- if (source == 0) { return null; }
- coder.allocate(parts.get((int) source - 1).length(), 1);
- return new Value.Text(parts.get((int) source - 1));
-}
+  /**
+   * Null unless the value is a text in a key of several parts, or a number near the one in the
+   * key's last push.
+   */
+  private @Nullable Value knownText(int column, String key, @Nullable Push before, Value given) {
+    long last =
+        before != null
+                && column < before.values().size()
+                && before.values().get(column) instanceof Value.Text text
+            ? Numeral.codeOf(text.text())
+            : Numeral.NO_CODE;
+    List<String> parts =
+        key.startsWith("[") && key.length() <= MOST_KEY_CHARS
+            ? List.of(key.split("\"", MOST_PARTS))
+            : List.of();
+    if (last == Numeral.NO_CODE && parts.isEmpty()) {
+      return null;
+    }
+    String text = given instanceof Value.Text it ? it.text() : "";
+    long code = Numeral.codeOf(text);
+    int part = given instanceof Value.Text ? parts.indexOf(text) + 1 : 0;
+    long source =
+        textSources.code(
+            Math.min(column, MAX_COLUMNS - 1),
+            part == 0 && RowModel.areNear(last, code) ? -1 : part);
+    require(source <= parts.size(), "a key has no such part");
+    if (source < 0) {
+      return RowModel.textOf(numerals.near(0, last, code));
+    }
+    if (source == 0) {
+      return null;
+    }
+    coder.allocate(parts.get((int) source - 1).length(), 1);
+    return new Value.Text(parts.get((int) source - 1));
+  }
 
-/** Returns the same object for as long as the columns stay the same, as coordinators keep it. */
+  /** Returns the same object for as long as the columns stay the same, as coordinators keep it. */
   private Projection projection(int context, int width, Projection given) {
     Projection last = projections[context];
     if (last == null || !sameColumns.code(context, last.equals(given))) {

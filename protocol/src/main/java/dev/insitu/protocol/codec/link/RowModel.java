@@ -114,19 +114,21 @@ final class RowModel {
 
   private static @Nullable Value nearNumeral(Column column, long last, Value given) {
     long code = given instanceof Value.Text text ? Numeral.codeOf(text.text()) : Numeral.NO_CODE;
-    if (last == Numeral.NO_CODE
-        || !column.isNearNumeral.code(
-            0, areNear(last, code))) {
+    if (last == Numeral.NO_CODE || !column.isNearNumeral.code(0, areNear(last, code))) {
       return null;
     }
     return textOf(column.distances.near(0, last, code));
   }
 
-  static int sizeOf(Value value) { return (NumberModel.width(numberOf(value)) + 1) / 2; }
+  static int sizeOf(Value value) {
+    return (NumberModel.width(numberOf(value)) + 1) / 2;
+  }
 
-static boolean areNear(long numeral, long other) { return Math.min(numeral, other) != Numeral.NO_CODE && Math.abs(numeral - other) < NEAR_NUMERALS; }
+  static boolean areNear(long numeral, long other) {
+    return Math.min(numeral, other) != Numeral.NO_CODE && Math.abs(numeral - other) < NEAR_NUMERALS;
+  }
 
-static Value textOf(long code) {
+  static Value textOf(long code) {
     require(code >= LEAST_NUMERAL, "a number is garbled");
     return new Value.Text(Numeral.ofCode(code).text());
   }
