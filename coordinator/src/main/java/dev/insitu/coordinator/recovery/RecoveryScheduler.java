@@ -73,9 +73,6 @@ public final class RecoveryScheduler {
   /** What all sites' answers for one slot count for in the {@link BulkPace}. */
   private static final int BYTES_PER_SLOT = 64;
 
-  /** The matches that an outage has held back are due so long after it. */
-  private static final long CATCH_UP_MS = 5_000;
-
   /** What a key is taken to weigh, if all that is known is that it has a pushed event. */
   private static final double WEIGHT_OF_A_PUSH = 0.5;
 
@@ -342,7 +339,8 @@ public final class RecoveryScheduler {
    */
   private void askForBulk(List<SiteStream> sites) {
     long backMs = Math.max(dispatcher.acquiredMs(), dispatcher.sitesChangedMs());
-    boolean catchingUp = Math.abs(nowMs - backMs) < CATCH_UP_MS + Timeouts.ALERT_DEADLINE_MS;
+    boolean catchingUp =
+        Math.abs(nowMs - backMs) < Timeouts.CATCH_UP_MS + Timeouts.ALERT_DEADLINE_MS;
     boolean weighing =
         sites.stream().anyMatch(site -> !site.suspects.isDone() && bulk.mayName(site));
     boolean listWaits = !streams.unheard().isEmpty() && sites.stream().anyMatch(bulk::mayName);

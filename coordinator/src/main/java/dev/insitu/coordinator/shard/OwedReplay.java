@@ -10,8 +10,6 @@ import java.util.Collection;
  * list without them would be wrong, and there may be too many keys to list them all.
  */
 final class OwedReplay {
-  /** The matches that an outage has held back are due so long after it. */
-  private static final long CATCH_UP_MS = 5_000;
 
   private final Collection<LaneState> lanes;
   private long sinceMs = Time.MAX_TIME;
@@ -46,7 +44,7 @@ final class OwedReplay {
   }
 
   boolean isOverdue(long nowMs) {
-    return sinceMs < nowMs - CATCH_UP_MS;
+    return sinceMs < nowMs - Timeouts.CATCH_UP_MS;
   }
 
   private static boolean awaitsLookups(LaneState lane) {

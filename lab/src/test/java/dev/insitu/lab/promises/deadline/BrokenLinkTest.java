@@ -243,6 +243,17 @@ class BrokenLinkTest {
     assertNoWorkMovesFor(10_000);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void norIsOneWhenTheActiveCoordinatorHasJustGoneDeaf(long network) {
+    seed = network;
+    start("1 1 1");
+    Machine victim = activeVoter();
+    cut(victim, it -> it != victim, Ways.IN);
+
+    assertMatchesAreAlerted(2_000);
+  }
+
   /** A lost alert must fail even a test that is expected to. */
   private void requireAllAlerts() {
     if (alerts.size() != batches * KEYS) {

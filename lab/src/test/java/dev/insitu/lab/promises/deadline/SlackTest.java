@@ -1,0 +1,68 @@
+package dev.insitu.lab.promises.deadline;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.insitu.lab.promises.Stage;
+import dev.insitu.lab.simulator.Hardware;
+import dev.insitu.lab.simulator.Machine;
+import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.protocol.cluster.Shards;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/**
+ * One fault strikes at each moment of an alert's way, with round trips of 150 ms everywhere. The
+ * match is completed just after a beat, and needs a pull. docs/timing.md adds up the times.
+ */
+class SlackTest {
+  enum Fault {
+    NONE,
+    OWNER,
+    LOCATION,
+    SITE_LEADER,
+    OTHER_SITE,
+    LOG_LEADER
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void anAlertHasTimeToSpare(Fault fault) {
+    List<Long> tookMs =
+        LongStream.range(0, 25).map(step -> timeAlert(fault, 5 + 40 * step)).boxed().toList();
+    System.out.println("DBG " + fault + tookMs);
+
+    assertThat(tookMs).allMatch(ms -> ms <= 2_000);
+  }
+
+  private static long timeAlert(Fault fault, long afterMs) {
+    Hardware far = new Hardware(1, 100, List.of(150), 4, 1, false, true);
+    Stage stage = new Stage(Stage.RULES, 2, Plan.ADAPTIVE, far, world -> {});
+    stage.call("s0", 3, 0.001);
+    stage.pass(2_010);
+    long savedMs = stage.active().nowMs();
+    stage.call("s0", 1, 0.9);
+    stage.call("s1", 1, 0.9);
+    stage.pass(afterMs);
+    victims(stage, fault).forEach(Machine::pause);
+    stage.pass(3_000 - afterMs);
+    assertThat(stage.alerts()).hasSize(1);
+    return stage.servedMs(stage.alerts().get(0)) - savedMs;
+  }
+
+  private static List<? extends Machine> victims(Stage stage, Fault fault) {
+    return switch (fault) {
+      case NONE -> List.of();
+      case OWNER ->
+          stage.world.coordinators.stream()
+              .filter(it -> Shards.contains(it.coordinator().ownedShards(), Shards.of("+1")))
+              .toList();
+      case LOCATION ->
+          stage.world.coordinators.stream().filter(it -> it.coordinator().isActive()).toList();
+      case SITE_LEADER -> List.of(stage.world.sites.get("s0").get(0).log.leader());
+      case OTHER_SITE -> stage.world.sites.get("s2");
+      case LOG_LEADER -> List.of(stage.world.alertLog.leader());
+    };
+  }
+}
