@@ -31,7 +31,6 @@ class SlackTest {
   void anAlertHasTimeToSpare(Fault fault) {
     List<Long> tookMs =
         LongStream.range(0, 25).map(step -> timeAlert(fault, 5 + 40 * step)).boxed().toList();
-    System.out.println("DBG " + fault + tookMs);
 
     assertThat(tookMs).allMatch(ms -> ms <= 2_000);
   }
