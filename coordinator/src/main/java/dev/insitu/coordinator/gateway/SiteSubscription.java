@@ -47,6 +47,9 @@ public final class SiteSubscription implements ListSender.Line {
   /** When it last had reports or restatements to pass on, or else when it began. */
   long sharedMs;
 
+  /** An owner has said that a likely hit waits for this beat. */
+  long neededBeat = Long.MIN_VALUE;
+
   /** The last beat that any gateway is known to have had from the site. */
   LongSupplier witnessedBeat = () -> Subscribe.NEVER;
 
@@ -90,6 +93,14 @@ public final class SiteSubscription implements ListSender.Line {
 
   /** Until when the site's line may be taken up by a message that it has announced. */
   private long busyUntilMs = Time.MIN_TIME;
+
+  /** Until when its reports may be late because they have filled its line, or lacked credit. */
+  private long fullUntilMs = Time.MIN_TIME;
+
+  /** How much longer it waits before it tries other paths, as of the last try that was needless. */
+  private long hesitationMs;
+
+  private long needlessTryMs = Time.MIN_TIME;
 
   private List<Request> requests = new ArrayList<>();
   private long gatheringSinceMs;
@@ -184,6 +195,11 @@ public final class SiteSubscription implements ListSender.Line {
     return path.equals(node) && !leader.isEmpty() && network.hasInputFrom(leader);
   }
 
+  /** Whether a report would have come at once, had the site sent one. */
+  boolean hasIdleLine(long nowMs) {
+    return hasLeader() && nowMs >= Math.max(fullUntilMs, sparedUntilMs) && !hasUnreadInput();
+  }
+
   /** For how long an announced message may take up the line. */
   static long busyMs(int bytes) {
     return Math.min(lineMs(bytes), MOST_BUSY_MS);
@@ -192,6 +208,15 @@ public final class SiteSubscription implements ListSender.Line {
   /** How long the slowest line that is planned for takes for so many bytes. */
   public static long lineMs(int bytes) {
     return bytes / LINE_BYTES_PER_MILLISECOND;
+  }
+
+  /**
+   * A try has a site send its reports three times, and be asked everything again. One that is
+   * merely slow would never catch up. So each needless try doubles this, and calm time wears it
+   * off.
+   */
+  long hesitationMs(long nowMs) {
+    return Math.max(0, hesitationMs - (nowMs - needlessTryMs) / 16);
   }
 
   /** Subscribes by these carriers and directly, unless the last try may still be answered. */
@@ -257,6 +282,11 @@ public final class SiteSubscription implements ListSender.Line {
         // The probers have yet to hear this leader, and still call the site silent.
         sparedUntilMs = Math.max(sparedUntilMs, nowMs + Timeouts.SESSION_TIMEOUT_MS);
       }
+      if (!confirmed && from.equals(leader)) {
+        hesitationMs =
+            Math.min(2 * hesitationMs(nowMs) + Timeouts.ROUND_TRIP_MS, Timeouts.ALERT_DEADLINE_MS);
+        needlessTryMs = nowMs;
+      }
       firstTry = false;
       confirm(from, via);
     } else if (nowMs - subscribedMs >= Timeouts.ROUND_TRIP_MS
@@ -291,6 +321,7 @@ public final class SiteSubscription implements ListSender.Line {
   boolean onOutOfCredit(String from, String via, long beat, long nowMs) {
     if (credit.isWithheld(nowMs)) {
       sharedMs = nowMs;
+      fullUntilMs = Math.max(fullUntilMs, nowMs + Timeouts.ALERT_DEADLINE_MS);
       heardBeat = Math.max(heardBeat, beat);
       reportDueMs = Math.max(reportDueMs, nowMs + Message.OutOfCredit.EVERY_MS);
       askedMs = Math.max(askedMs, reportDueMs);
@@ -307,6 +338,7 @@ public final class SiteSubscription implements ListSender.Line {
   /** Allows the time that the slowest line which is planned for needs for a large message. */
   void onAnnouncement(int bytes, long nowMs) {
     busyUntilMs = nowMs + busyMs(bytes);
+    fullUntilMs = Math.min(Math.max(fullUntilMs, nowMs) + 4 * lineMs(bytes), nowMs + MOST_BUSY_MS);
     reportDueMs = Math.max(reportDueMs, busyUntilMs);
     askedMs = askedMs == Time.MAX_TIME ? askedMs : Math.max(askedMs, busyUntilMs);
   }

@@ -13,6 +13,8 @@ import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.Request;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.objects.Object2DoubleArrayMap;
+import it.unimi.dsi.fastutil.objects.Object2DoubleMap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -28,11 +30,15 @@ public final class OpenKey {
   public enum Origin {
     /** It has windows that are listed as pending already. */
     LIST,
-    /** A replay or a rescan has named it, so that no deadline depends on it. */
+    /**
+     * A replay, a rescan or an unheard site's backlog has named it. No live alert depends on it.
+     */
     REPLAY,
-    /** A site has spoken of it in a long report, or in an answer. */
+    /** A site has sent what was under its ceiling already, and so has room for more there. */
+    ANSWER,
+    /** A heard site has news of it in a long report. */
     BULK,
-    /** A site has spoken of it in a short report. */
+    /** A heard site has news of it in a short report. */
     SHORT_REPORT
   }
 
@@ -42,6 +48,8 @@ public final class OpenKey {
   record Proposed(String rule, long endMs, AlertProposer.Ticket ticket) {}
 
   public static final long NO_BEAT = Long.MAX_VALUE;
+
+  private static final double NEARLY_A_HIT = 0.9;
 
   public final KeyState state;
   public final LargeKeyTransfer backlog;
@@ -56,6 +64,9 @@ public final class OpenKey {
 
   /** The sites whose lookup or snapshot of the key has come since it was opened. */
   public final List<SiteId> loaded = new ArrayList<>(0);
+
+  /** What the sites that have named it as a suspect guess that they hold of a hit. */
+  final Object2DoubleMap<SiteId> guesses = new Object2DoubleArrayMap<>();
 
   /** The ids of the members under which it may have {@link ListedWindows}. */
   public final IntSet listedRules = new IntArraySet(0);
@@ -80,8 +91,8 @@ public final class OpenKey {
   long sinceBeat = NO_BEAT;
 
   /**
-   * Whether one of its pending windows has been listed with a probability that makes it a hit. Its
-   * alert is due when the sites have caught up, so it does not wait among a backlog.
+   * Whether its known events made a hit without an alert when it was last weighed. It then goes
+   * before the other keys of its class: for a lookup, for a turn, and on the sites' lines.
    */
   public boolean holdsHit;
 
@@ -156,7 +167,29 @@ public final class OpenKey {
 
   /** Whether a deadline may depend on it. */
   public boolean isUrgent() {
-    return origin == Origin.BULK || origin == Origin.SHORT_REPORT;
+    return origin.compareTo(Origin.REPLAY) > 0;
+  }
+
+  /** Whether a heard site has told of a new event since the key last rested. */
+  public boolean hasNews() {
+    return origin.compareTo(Origin.ANSWER) > 0;
+  }
+
+  /** How much of a hit it may hold, if its known events give so much and are no hit. */
+  double suspicion(double known) {
+    double all = 0;
+    double beyondKnown = Math.min(known, NEARLY_A_HIT);
+    for (Object2DoubleMap.Entry<SiteId> guess : guesses.object2DoubleEntrySet()) {
+      // One site must not push all that the others name aside.
+      double weight = Math.min(2, guess.getDoubleValue());
+      all += weight;
+      beyondKnown += state.eventsOf(guess.getKey()) == 0 ? weight : 0;
+    }
+    return Math.max(all, beyondKnown);
+  }
+
+  void noteCause(Origin cause) {
+    origin = cause.compareTo(origin) > 0 ? cause : origin;
   }
 
   /** Whether an evaluation has left ends in progress. */
