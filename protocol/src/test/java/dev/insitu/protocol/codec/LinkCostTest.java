@@ -4,10 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.codec.link.LinkDecoder;
 import dev.insitu.protocol.codec.link.LinkEncoder;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Request;
+import dev.insitu.protocol.message.Statement;
+import dev.insitu.rules.Value;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -90,5 +95,31 @@ class LinkCostTest {
       records += encoder.lastRecords();
     }
     return bytes / records;
+  }
+
+  @Test
+  void aPushDoesNotRepeatTheTextsOfItsKey() {
+    Random random = new Random(1);
+    List<Statement> bare = new ArrayList<>();
+    List<Statement> whole = new ArrayList<>();
+    for (int i = 0; i < 200; i++) {
+      String caller = "+3859" + random.nextInt(10_000_000, 40_000_000);
+      String callee = "+3851" + random.nextInt(10_000_000, 40_000_000);
+      String key = "[\"%s\",\"%s\"]".formatted(caller, callee);
+      bare.add(new Statement.Push(0, key, i, 1, -1, List.of(Value.ABSENT, Value.ABSENT)));
+      whole.add(
+          new Statement.Push(
+              0, key, i, 1, -1, List.of(new Value.Text(caller), new Value.Text(callee))));
+    }
+    byte[] coded = encodeAlone(whole);
+
+    assertThat(coded.length - encodeAlone(bare).length).isLessThan(whole.size() / 4);
+    assertThat(((Message.Reports) new LinkDecoder(500).decode(coded)).statements())
+        .containsExactlyInAnyOrderElementsOf(whole);
+  }
+
+  private static byte[] encodeAlone(List<Statement> statements) {
+    return new LinkEncoder(500)
+        .encode(new Message.Reports(-1, false, 0, 1, 1, 0, 1, false, statements));
   }
 }

@@ -1,6 +1,7 @@
 package dev.insitu.protocol.codec.coding;
 
 import dev.insitu.protocol.codec.Decimal;
+import org.jspecify.annotations.Nullable;
 
 /** Codes doubles exactly, and cheaply if they are decimals of a few places. */
 public final class DoubleModel {
@@ -15,7 +16,11 @@ public final class DoubleModel {
 
   private final Coder coder;
   private final SymbolModel forms;
-  private final NumberModel numbers;
+
+  /** By form. A source mostly has just one. */
+  private final @Nullable NumberModel[] numbers = new NumberModel[RAW + 1];
+
+  private final int contexts;
 
   // The two ends may differ in these: they only guide the choice of a form, which is then coded.
   private int usualPlaces;
@@ -28,7 +33,7 @@ public final class DoubleModel {
   public DoubleModel(Coder coder, int contexts) {
     this.coder = coder;
     this.forms = new SymbolModel(coder, NumberModel.width(RAW), 1);
-    this.numbers = new NumberModel(coder, contexts * (RAW + 1));
+    this.contexts = contexts;
   }
 
   public double code(double given) {
@@ -37,13 +42,14 @@ public final class DoubleModel {
 
   public double code(int context, double given) {
     int form = forms.code(0, chooseForm(given));
+    NumberModel own = numbers[form];
+    own = own == null ? new NumberModel(coder, contexts) : own;
+    numbers[form] = own;
     if (form != RAW) {
-      return new Decimal(
-              numbers.code(context * (RAW + 1) + form, Decimal.at(given, form).digits()), form)
-          .value();
+      return new Decimal(own.code(context, Decimal.at(given, form).digits()), form).value();
     }
     long bits = Double.doubleToRawLongBits(given);
-    long exponent = numbers.near(RAW, EXPONENT_OF_ONE, bits >>> FRACTION_BITS);
+    long exponent = own.near(0, EXPONENT_OF_ONE, bits >>> FRACTION_BITS);
     return Double.longBitsToDouble(exponent << FRACTION_BITS | coder.raw(FRACTION_BITS, bits));
   }
 
