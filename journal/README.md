@@ -45,6 +45,9 @@ One file for each key decision: the problem, the options with their numbers, and
 - [What a deleted rule may cost](retired-rules.md), and the failures that nobody heard of.
 - [An earlier hit that came along with an answer](earliest-hit-in-an-answer.md).
 - [One source of truth on who is alive](liveness.md).
+- [Frontiers, and sites that are slow](frontiers.md).
+- [One scheduler for a site's line](one-scheduler-for-a-line.md).
+- [Winning back time for an alert](slack.md).
 - The collapse at full size: [what a statement costs](cost-of-a-statement.md), [loading at the speed of the lines](loading-at-the-speed-of-the-lines.md), [pacing a load](pacing-a-load.md), [a key's newest windows](newest-windows-first.md), and [a slow coordinator that made more work for itself](slow-coordinator-makes-more-work.md).
 - [A sent event holds the windows of every rule](sent-events-hold-every-rule.md).
 - [One record of what the sites have sent](one-record-of-what-was-sent.md), and [a warm or a cold successor](warm-or-cold-successor.md).
