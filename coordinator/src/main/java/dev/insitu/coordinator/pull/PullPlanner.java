@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 public final class PullPlanner {
 
   /** Levels are dealt this many steps below the highest that would do, to leave room for change. */
-  private static final int MARGIN_LEVELS = 1;
+  private static final int MARGIN_LEVELS = Integer.getInteger("margin", 1);
+  private static final int FIXED = Integer.getInteger("fixed", 0);
 
   /**
    * Below this share of one event's weight, a ceiling would hold back too little to be worth it.
@@ -196,7 +197,10 @@ public final class PullPlanner {
 
   /** A level that rules out these ends if every site keeps under it, or none. */
   private int levelFor(Span ends) {
-    int low = WeightLevel.atLeast(LEAST_USEFUL * member.heaviest()) + MARGIN_LEVELS;
+    int low = WeightLevel.atLeast(LEAST_USEFUL * member.heaviest()) + 1;
+    if (FIXED > 0 && !member.isTight()) {
+      return highestAllowance() > 1 ? Math.min(FIXED, highestAllowance() - 1) : FIXED;
+    }
     if (heard.under(low).firstOpen(ends) != null) {
       return WeightLevel.NONE;
     }
@@ -208,6 +212,6 @@ public final class PullPlanner {
         high = middle;
       }
     }
-    return low - MARGIN_LEVELS;
+    return Math.max(1, low - MARGIN_LEVELS);
   }
 }

@@ -42,6 +42,10 @@ public final class Responder {
   /** All other keys wait behind an answer, so a large key is sent in several rounds. */
   private static final int MOST_PER_ANSWER = 8_192;
 
+  private static final boolean TIGHT = Boolean.getBoolean("tight");
+  private static final double FINE = 1.0 / Integer.getInteger("fine", 256);
+  private static final double ROOM = Integer.getInteger("room", 200) / 100.0;
+
   private final LaneCache cache;
   private final List<RuleFilter> rules;
   private final KeyFilter filter;
@@ -94,7 +98,17 @@ public final class Responder {
 
   private void lower(RuleFilter rule, Request.Pull pull, UnsentEvents unsent) {
     double need = unsent.peak(pull.fromMs(), Time.MAX_TIME);
-    if (pull.untilMs() > pull.fromMs()
+    if (TIGHT && !rule.rule().isTight() && !rule.rule().countsSites()) {
+      double asked = WeightLevel.weight(pull.level());
+      for (SavedEvent heavy : unsent.removeOver(FINE, asked, pull.fromMs())) {
+        filter.pushes().add(rule, heavy, false);
+      }
+      need = unsent.peak(pull.fromMs(), Time.MAX_TIME);
+      int level = need <= asked ? pull.level() : rule.levelFor(ROOM * need);
+      boolean binds = rule.allowance().highest(pull.fromMs(), pull.untilMs()) > level;
+      limit(rule, pull.fromMs(), binds ? pull.untilMs() : pull.fromMs(), level);
+      return;
+    } else if (pull.untilMs() > pull.fromMs()
         && (need <= WeightLevel.weight(pull.level()) || fitsAfterFewPushes(pull, unsent))) {
       limit(rule, pull.fromMs(), pull.untilMs(), pull.level());
       if (!rule.rule().countsSites()) {
