@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.insitu.cli.alerts.AlertCommand;
 import dev.insitu.cli.alerts.AlertsCommand;
+import dev.insitu.cli.backup.BackupCommand;
+import dev.insitu.cli.backup.RestoreCommand;
 import dev.insitu.cli.cases.CasesCommand;
 import dev.insitu.cli.events.EventsCommand;
 import dev.insitu.cli.events.SendCommand;
@@ -19,14 +21,17 @@ import dev.insitu.cli.lab.SimulateCommand;
 import dev.insitu.cli.lab.SweepCommand;
 import dev.insitu.cli.lab.TrafficCommand;
 import dev.insitu.cli.operations.AuditCommand;
+import dev.insitu.cli.operations.CertsCommand;
 import dev.insitu.cli.operations.ClusterCommand;
 import dev.insitu.cli.operations.CoordinatorCommand;
 import dev.insitu.cli.operations.DeployCommand;
 import dev.insitu.cli.operations.ForceVoteCommand;
+import dev.insitu.cli.operations.LoginCommand;
 import dev.insitu.cli.operations.NodeCommand;
 import dev.insitu.cli.operations.ReplaceCommand;
 import dev.insitu.cli.operations.SiteCommand;
 import dev.insitu.cli.operations.StatusCommand;
+import dev.insitu.cli.operations.TokenCommand;
 import dev.insitu.cli.operations.UpgradeCommand;
 import dev.insitu.cli.rules.CostsCommand;
 import dev.insitu.cli.rules.ExplainCommand;
@@ -66,8 +71,14 @@ import picocli.CommandLine.ScopeType;
       ReplaceCommand.class,
       SiteCommand.class,
       CoordinatorCommand.class,
+      LoginCommand.class,
+      LoginCommand.Logout.class,
+      TokenCommand.class,
       AuditCommand.class,
+      CertsCommand.class,
       UpgradeCommand.class,
+      BackupCommand.class,
+      RestoreCommand.class,
       ForceVoteCommand.class,
       ReferenceCommand.class,
       SimulateCommand.class,

@@ -2,8 +2,8 @@ package dev.insitu.reference;
 
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Rule;
+import java.util.ArrayDeque;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 
@@ -15,8 +15,10 @@ public final class Matcher {
   private final Map<String, SlidingWindow> windows = new HashMap<>();
   private final Map<String, Long> alertedMs = new HashMap<>();
 
-  /** Windows that end now. They wait, since more events of the same instant may follow. */
-  private Map<String, SlidingWindow> ending = new LinkedHashMap<>();
+  private record Open(String key, SlidingWindow window, long endMs) {}
+
+  /** The windows that further events may yet lie in, by their ends. */
+  private final ArrayDeque<Open> open = new ArrayDeque<>();
 
   private long nowMs = Long.MIN_VALUE;
   private long nextSweepMs = Long.MIN_VALUE;
@@ -28,37 +30,50 @@ public final class Matcher {
   }
 
   public void accept(long seq, Event event) {
-    if (event.time() < nowMs) {
-      throw new IllegalArgumentException("time falls from " + nowMs + " to " + event.time());
-    }
-    if (event.time() > nowMs) {
-      finish();
-      nowMs = event.time();
-      sweep();
-    }
+    advanceTo(event.time());
     if (reference.isRelevant(event)) {
       String key = rule.keyOf(event);
       SlidingWindow window = windows.computeIfAbsent(key, unused -> new SlidingWindow(reference));
       window.add(seq, event);
       window.endAt(nowMs);
-      ending.put(key, window);
+      if (window.madeMs != nowMs && reference.model.makesWindow(event)) {
+        window.madeMs = nowMs;
+        open.add(new Open(key, window, nowMs + rule.leadMs()));
+      }
     }
   }
 
-  /** Judges the windows that end at the last event's time. */
+  /** Judges the windows that no event from this instant on can lie in. */
+  public void advanceTo(long timeMs) {
+    if (timeMs < nowMs) {
+      throw new IllegalArgumentException("time falls from " + nowMs + " to " + timeMs);
+    }
+    if (timeMs > nowMs) {
+      judgeBefore(timeMs);
+      nowMs = timeMs;
+      sweep();
+    }
+  }
+
+  /** Judges the windows that are left, after the last event. */
   public void finish() {
-    if (!ending.isEmpty()) {
-      ending.forEach(this::judge);
-      ending = new LinkedHashMap<>();
+    judgeBefore(Long.MAX_VALUE);
+  }
+
+  private void judgeBefore(long timeMs) {
+    while (!open.isEmpty() && rule.lastMs(open.element().endMs()) < timeMs) {
+      Open next = open.remove();
+      judge(next.key(), next.window(), next.endMs());
     }
   }
 
-  private void judge(String key, SlidingWindow window) {
+  private void judge(String key, SlidingWindow window, long endMs) {
+    window.endAt(rule.lastMs(endMs));
     Long lastMs = alertedMs.get(key);
-    if ((lastMs == null || nowMs - lastMs >= rule.quietMs()) && window.isHit()) {
-      alertedMs.put(key, nowMs);
+    if ((lastMs == null || endMs - lastMs >= rule.quietMs()) && window.isHit()) {
+      alertedMs.put(key, endMs);
       double probability = reference.model.probability(window.events());
-      matches.accept(new Match(rule, key, nowMs, probability, window.exhibits()));
+      matches.accept(new Match(rule, key, endMs, probability, window.exhibits()));
     }
   }
 

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 
 /**
@@ -48,6 +49,22 @@ final class RulesUpdate {
     return listed.has("preparing")
         ? listed.at("/preparing/text").asText()
         : listed.hasNonNull("live_from") ? listed.get("text").asText() : "";
+  }
+
+  Set<String> names() {
+    return before.keySet();
+  }
+
+  /** Whether this very text is in force or preparing. */
+  boolean has(Rule rule) {
+    return wantedText(listed(rule)).equals(rule.text());
+  }
+
+  /**
+   * Whether a rule of this name was put, as against read from the file that the cluster began with.
+   */
+  boolean hasPutAnother(Rule rule) {
+    return listed(rule).has("preparing") || listed(rule).path("live_from").asLong() > 0;
   }
 
   /** Refuses to replace a rule that has changed since the file's copy of it had this tag. */
