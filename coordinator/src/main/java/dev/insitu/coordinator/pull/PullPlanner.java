@@ -112,7 +112,7 @@ public final class PullPlanner {
     int level =
         sure != null
                 || (plan != null && plan.level() == WeightLevel.NONE)
-                || (urgent && input.answeredRounds() > 0)
+                || (urgent && input.answeredRounds() > Integer.getInteger("rounds", 0))
                 || (!urgent && wasDeclined(doubted))
                 || (urgent && isRush(firstMs))
                 || lane.plan() != Plan.ADAPTIVE
@@ -218,6 +218,6 @@ public final class PullPlanner {
         high = middle;
       }
     }
-    return Math.max(1, low - MARGIN_LEVELS);
+    return member.isTight() ? low - 1 : Math.min(Integer.getInteger("cap", 63), Math.max(1, low - MARGIN_LEVELS));
   }
 }

@@ -249,7 +249,9 @@ public final class LaneState {
         store.close(state, evictBeforeMs());
       }
     } else if (key == null && areHarmless(state, own, from)) {
-      rebalancer.shrinkClaims(state, context);
+      if (own.get(own.size() - 1) instanceof Statement.Claim) {
+        rebalancer.shrinkClaims(state, context);
+      }
       store.close(state, evictBeforeMs());
     } else {
       own.forEach(statement -> open.onStatement(from, statement));

@@ -141,7 +141,7 @@ public final class UnsentEvents {
 
   public List<SavedEvent> removeOver(double least, double asked, long firstEndMs) {
     List<SavedEvent> taken = new ArrayList<>();
-    for (int index : IntStream.range(0, size()).filter(it -> weight(it) > least).boxed()
+    for (int index : IntStream.range(asked < -1 ? indexOf(firstEndMs) : 0, size()).filter(it -> weight(it) > least).boxed()
         .sorted(Comparator.comparingDouble(it -> -weight(it))).limit(16).toList()) {
       if (peak(firstEndMs, Time.MAX_TIME) <= asked) {
         break;

@@ -82,6 +82,9 @@ public final class Responder {
       long untilMs = withinQuota(rule.rule(), pull, unsent);
       limit(rule, pull.fromMs(), untilMs, WeightLevel.NONE);
       filter.pushes().exhibit(rule.rule(), pull.fromMs(), untilMs);
+      if (!empty && Boolean.getBoolean("pastall") && !rule.rule().isTight() && untilMs == pull.untilMs()) {
+        trimPast(rule, pull);
+      }
       filter.pushes().markPulled(rule.rule());
     } else if (stray && pull.untilMs() > pull.fromMs()) {
       // It costs nothing to promise all, and spares the site the next round.
@@ -112,6 +115,17 @@ public final class Responder {
         && (need <= WeightLevel.weight(pull.level()) || fitsAfterFewPushes(pull, unsent))) {
       limit(rule, pull.fromMs(), pull.untilMs(), pull.level());
       if (!rule.rule().countsSites()) {
+        int trim = Integer.getInteger("trim", 0);
+        if (trim > 0 && !rule.rule().isTight()) {
+          UnsentEvents rest = filter.unsent(rule.rule(), pull.fromMs());
+          List<SavedEvent> heavies = rest.removeOver(1.0 / trim, -2, pull.fromMs());
+          heavies.forEach(heavy -> filter.pushes().add(rule, heavy, false));
+          int level = Math.max(Integer.getInteger("least", 25), rule.levelFor(ROOM * Math.max(0, rest.peak(pull.fromMs(), Time.MAX_TIME))));
+          int past = heavies.isEmpty() && need <= WeightLevel.weight(pull.level()) ? 63 : trimPast(rule, pull);
+          if (level < Math.min(past, pull.level())) {
+            limit(rule, pull.fromMs(), pull.fromMs(), level);
+          }
+        }
         return;
       }
     } else {
@@ -131,6 +145,19 @@ public final class Responder {
     } else if (need >= 0 && lastMs < nowMs - Math.min(LEFT_AFTER_MS, rule.rule().withinMs() / 2)) {
       limit(rule, Time.ceil(lastMs + 1), Time.ceil(lastMs + 1), WeightLevel.NONE);
     }
+  }
+
+  private int trimPast(RuleFilter rule, Request.Pull pull) {
+    if (!Boolean.getBoolean("past")) {
+      return 63;
+    }
+    long fromMs = Time.floor(pull.fromMs() - rule.rule().withinMs());
+    double need = filter.unsent(rule.rule(), fromMs).peak(fromMs, pull.level() == 0 ? pull.fromMs() - 1 : Time.MAX_TIME);
+    int level = Math.max(Integer.getInteger("least", 25), rule.levelFor(ROOM * Math.max(0, need)));
+    if (level < filter.terms().of(rule.id()).claimed().highest(fromMs, Time.MAX_TIME)) {
+      limit(rule, fromMs, fromMs, level);
+    }
+    return level;
   }
 
   private static boolean fitsAfterFewPushes(Request.Pull pull, UnsentEvents unsent) {
