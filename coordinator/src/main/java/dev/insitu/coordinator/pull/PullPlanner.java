@@ -18,8 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class PullPlanner {
 
   /** Levels are dealt this many steps below the highest that would do, to leave room for change. */
-  private static final int MARGIN_LEVELS = Integer.getInteger("margin", 1);
-  private static final int FIXED = Integer.getInteger("fixed", 0);
+  private static final int MARGIN_LEVELS = 1;
 
   /**
    * Below this share of one event's weight, a ceiling would hold back too little to be worth it.
@@ -112,7 +111,7 @@ public final class PullPlanner {
     int level =
         sure != null
                 || (plan != null && plan.level() == WeightLevel.NONE)
-                || (urgent && input.answeredRounds() > Integer.getInteger("rounds", 0))
+                || (urgent && input.answeredRounds() > 0)
                 || (!urgent && wasDeclined(doubted))
                 || (urgent && isRush(firstMs))
                 || lane.plan() != Plan.ADAPTIVE
@@ -203,10 +202,7 @@ public final class PullPlanner {
 
   /** A level that rules out these ends if every site keeps under it, or none. */
   private int levelFor(Span ends) {
-    int low = WeightLevel.atLeast(LEAST_USEFUL * member.heaviest()) + 1;
-    if (FIXED > 0 && !member.isTight()) {
-      return highestAllowance() > 1 ? Math.min(FIXED, highestAllowance() - 1) : FIXED;
-    }
+    int low = WeightLevel.atLeast(LEAST_USEFUL * member.heaviest()) + MARGIN_LEVELS;
     if (heard.under(low).firstOpen(ends) != null) {
       return WeightLevel.NONE;
     }
@@ -218,6 +214,6 @@ public final class PullPlanner {
         high = middle;
       }
     }
-    return member.isTight() ? low - 1 : Math.min(Integer.getInteger("cap", 63), Math.max(1, low - MARGIN_LEVELS));
+    return low - MARGIN_LEVELS;
   }
 }

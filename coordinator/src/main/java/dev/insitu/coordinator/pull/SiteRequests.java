@@ -118,6 +118,6 @@ public final class SiteRequests {
   }
 
   public void onDecided(OpenKey key) {
-    if (Boolean.getBoolean("decided")) {rebalancer.shrinkClaims(key.state, state.context());}
+    rebalancer.shrinkClaims(key.state, state.context());
   }
 }

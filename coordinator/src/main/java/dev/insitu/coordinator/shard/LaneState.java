@@ -249,9 +249,7 @@ public final class LaneState {
         store.close(state, evictBeforeMs());
       }
     } else if (key == null && areHarmless(state, own, from)) {
-      if (own.get(own.size() - 1) instanceof Statement.Claim) {
-        rebalancer.shrinkClaims(state, context);
-      }
+      rebalancer.shrinkClaims(state, context);
       store.close(state, evictBeforeMs());
     } else {
       own.forEach(statement -> open.onStatement(from, statement));

@@ -33,11 +33,6 @@ public final class KeyFilter {
   private static final int MANY_PUSHES = 6;
 
   private static final int MANY_RULES = 16;
-  private static final int WIDE = Integer.getInteger("wide", 37);
-  private static final boolean TIGHT = Boolean.getBoolean("tight");
-  private static final boolean UNNAMED = Boolean.getBoolean("unnamed");
-  private static final double FINE = 1.0 / Integer.getInteger("fine", 256);
-  private static final int HOTFIRST = Integer.getInteger("hotfirst", 0);
 
   private final LaneCache cache;
   private final Lane lane;
@@ -345,38 +340,16 @@ public final class KeyFilter {
       return;
     }
     int first = rule.firstClaim(timeMs);
-    boolean near = TIGHT && !rule.rule().isTight() && !rule.rule().countsSites()
-        && (own.claimed().at(timeMs) < terms.shared().at(timeMs) || own.limit().size() > 1
-           || HOTFIRST > 0 && unsent.sentBefore(timeMs) >= HOTFIRST);
-    if (near && history.newestSentMs > timeMs - 2 * rule.rule().withinMs()) {
-      first = Math.min(first, WeightLevel.atMost(FINE));
-    }
     int level =
         own.claimed().at(timeMs) == WeightLevel.NONE
                 && unsent.weight(index) <= WeightLevel.weight(first)
             ? first
             : WeightLevel.NONE;
-    if (!near && window.weight() > WeightLevel.weight(Math.max(level, ceiling))
+    if (window.weight() > WeightLevel.weight(Math.max(level, ceiling))
         && (unsent.weight(window.heaviest()) < window.weight() / 4
             || rule.rule().countsSites()
             || unsent.sentBefore(timeMs) >= MANY_PUSHES && !rule.rule().isNearHit(terms))) {
       level = rule.roomFor(window.weight());
-    }
-    if (near && window.weight() > WeightLevel.weight(Math.max(level, ceiling)) && unsent.weight(window.heaviest()) < FINE) {
-      level = rule.roomFor(window.weight());
-    }
-    if (first == Lane.STANDARD_CLAIM
-        && WIDE > first
-        && (ceiling > WeightLevel.NONE || Boolean.getBoolean("strangers"))
-        && !rule.rule().isTight()
-        && own.claimed().at(timeMs) == terms.shared().at(timeMs)
-        && window.weight() > WeightLevel.weight(Math.max(level, ceiling))
-        && window.weight() <= WeightLevel.weight(WIDE)
-        && limit == WeightLevel.UNLIMITED
-        && unsent.sentBefore(timeMs) == 0) {
-      say(new Statement.Claim(lane.id(), history.key, Statement.ALL_RULES, claimedFromMs(timeMs, nowMs), window.weight() <= WeightLevel.weight(first) ? first : WIDE));
-      addClaimant(rule, window.weight());
-      return;
     }
     level = Math.min(level, limit);
     if (level <= ceiling) {
@@ -391,7 +364,7 @@ public final class KeyFilter {
       say(new Statement.Claim(lane.id(), history.key, Statement.ALL_RULES, fromMs, shared));
     }
     if (terms.of(rule.id()).claimed().at(timeMs) < level) {
-      say(new Statement.Claim(lane.id(), history.key, rule.id(), fromMs, level, UNNAMED && level <= WIDE ? Statement.Raise.NO_VIOLATION : timeMs));
+      say(new Statement.Claim(lane.id(), history.key, rule.id(), fromMs, level, timeMs));
     }
     addClaimant(rule, window.weight());
   }

@@ -139,19 +139,6 @@ public final class UnsentEvents {
     return peak;
   }
 
-  public List<SavedEvent> removeOver(double least, double asked, long firstEndMs) {
-    List<SavedEvent> taken = new ArrayList<>();
-    for (int index : IntStream.range(asked < -1 ? indexOf(firstEndMs) : 0, size()).filter(it -> weight(it) > least).boxed()
-        .sorted(Comparator.comparingDouble(it -> -weight(it))).limit(16).toList()) {
-      if (peak(firstEndMs, Time.MAX_TIME) <= asked) {
-        break;
-      }
-      removed.set(index);
-      taken.add(get(index));
-    }
-    return taken;
-  }
-
   /** Takes out so many of the heaviest events from this instant on. */
   public void removeHeaviest(long fromMs, int count) {
     IntStream.range(indexOf(fromMs), size())

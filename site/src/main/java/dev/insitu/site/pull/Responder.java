@@ -42,10 +42,6 @@ public final class Responder {
   /** All other keys wait behind an answer, so a large key is sent in several rounds. */
   private static final int MOST_PER_ANSWER = 8_192;
 
-  private static final boolean TIGHT = Boolean.getBoolean("tight");
-  private static final double FINE = 1.0 / Integer.getInteger("fine", 256);
-  private static final double ROOM = Integer.getInteger("room", 200) / 100.0;
-
   private final LaneCache cache;
   private final List<RuleFilter> rules;
   private final KeyFilter filter;
@@ -82,9 +78,6 @@ public final class Responder {
       long untilMs = withinQuota(rule.rule(), pull, unsent);
       limit(rule, pull.fromMs(), untilMs, WeightLevel.NONE);
       filter.pushes().exhibit(rule.rule(), pull.fromMs(), untilMs);
-      if (!empty && Boolean.getBoolean("pastall") && !rule.rule().isTight() && untilMs == pull.untilMs()) {
-        trimPast(rule, pull);
-      }
       filter.pushes().markPulled(rule.rule());
     } else if (stray && pull.untilMs() > pull.fromMs()) {
       // It costs nothing to promise all, and spares the site the next round.
@@ -101,31 +94,10 @@ public final class Responder {
 
   private void lower(RuleFilter rule, Request.Pull pull, UnsentEvents unsent) {
     double need = unsent.peak(pull.fromMs(), Time.MAX_TIME);
-    if (TIGHT && !rule.rule().isTight() && !rule.rule().countsSites()) {
-      double asked = WeightLevel.weight(pull.level());
-      for (SavedEvent heavy : unsent.removeOver(FINE, asked, pull.fromMs())) {
-        filter.pushes().add(rule, heavy, false);
-      }
-      need = unsent.peak(pull.fromMs(), Time.MAX_TIME);
-      int level = need <= asked ? pull.level() : rule.levelFor(ROOM * need);
-      boolean binds = rule.allowance().highest(pull.fromMs(), pull.untilMs()) > level;
-      limit(rule, pull.fromMs(), binds ? pull.untilMs() : pull.fromMs(), level);
-      return;
-    } else if (pull.untilMs() > pull.fromMs()
+    if (pull.untilMs() > pull.fromMs()
         && (need <= WeightLevel.weight(pull.level()) || fitsAfterFewPushes(pull, unsent))) {
       limit(rule, pull.fromMs(), pull.untilMs(), pull.level());
       if (!rule.rule().countsSites()) {
-        int trim = Integer.getInteger("trim", 0);
-        if (trim > 0 && !rule.rule().isTight()) {
-          UnsentEvents rest = filter.unsent(rule.rule(), pull.fromMs());
-          List<SavedEvent> heavies = rest.removeOver(1.0 / trim, -2, pull.fromMs());
-          heavies.forEach(heavy -> filter.pushes().add(rule, heavy, false));
-          int level = Math.max(Integer.getInteger("least", 25), rule.levelFor(ROOM * Math.max(0, rest.peak(pull.fromMs(), Time.MAX_TIME))));
-          int past = heavies.isEmpty() && need <= WeightLevel.weight(pull.level()) ? 63 : trimPast(rule, pull);
-          if (level < Math.min(past, pull.level())) {
-            limit(rule, pull.fromMs(), pull.fromMs(), level);
-          }
-        }
         return;
       }
     } else {
@@ -145,19 +117,6 @@ public final class Responder {
     } else if (need >= 0 && lastMs < nowMs - Math.min(LEFT_AFTER_MS, rule.rule().withinMs() / 2)) {
       limit(rule, Time.ceil(lastMs + 1), Time.ceil(lastMs + 1), WeightLevel.NONE);
     }
-  }
-
-  private int trimPast(RuleFilter rule, Request.Pull pull) {
-    if (!Boolean.getBoolean("past")) {
-      return 63;
-    }
-    long fromMs = Time.floor(pull.fromMs() - rule.rule().withinMs());
-    double need = filter.unsent(rule.rule(), fromMs).peak(fromMs, pull.level() == 0 ? pull.fromMs() - 1 : Time.MAX_TIME);
-    int level = Math.max(Integer.getInteger("least", 25), rule.levelFor(ROOM * Math.max(0, need)));
-    if (level < filter.terms().of(rule.id()).claimed().highest(fromMs, Time.MAX_TIME)) {
-      limit(rule, fromMs, fromMs, level);
-    }
-    return level;
   }
 
   private static boolean fitsAfterFewPushes(Request.Pull pull, UnsentEvents unsent) {
