@@ -2,25 +2,44 @@ package dev.insitu.protocol.codec;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.codec.coding.RangeDecoder;
 import dev.insitu.protocol.codec.coding.RangeEncoder;
 import dev.insitu.protocol.codec.link.EntryModel;
+import dev.insitu.protocol.codec.link.LinkEncoder;
 import dev.insitu.protocol.message.AlertSummary;
 import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.message.Projection;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Value;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class EntryModelTest {
   /** Both ends of one direction of a connection. */
   static final class Pipe {
-    private final RangeEncoder encoder = new RangeEncoder();
-    private final RangeDecoder decoder = new RangeDecoder();
-    private final EntryModel sending = new EntryModel(encoder);
-    private final EntryModel receiving = new EntryModel(decoder);
+    private final RangeEncoder encoder;
+    private final RangeDecoder decoder;
+    private final EntryModel sending;
+    private final EntryModel receiving;
+
+    Pipe() {
+      this(LinkEncoder.VERSION);
+    }
+
+    Pipe(int format) {
+      encoder = new RangeEncoder(format);
+      decoder = new RangeDecoder(format);
+      sending = new EntryModel(encoder);
+      receiving = new EntryModel(decoder);
+    }
 
     byte[] encode(byte[] entry) {
       encoder.begin();
@@ -45,8 +64,10 @@ class EntryModelTest {
 
   private final Pipe pipe = new Pipe();
 
-  @Test
-  void everyEntryArrivesAsTheSameBytesEvenIfItIsMalformed() {
+  @ParameterizedTest
+  @EnumSource
+  void everyEntryArrivesAsTheSameBytesEvenIfItIsMalformed(FeatureLevel level) {
+    Pipe pipe = new Pipe(level.linkFormat());
     Random random = new Random(1);
     for (int seed = 0; seed < 2000; seed++) {
       byte[] entry = CommandCodec.encode(Samples.many(seed % 5, new Samples(seed)::command));
@@ -88,6 +109,78 @@ class EntryModelTest {
       proposedBytes += other.assertCarries(CommandCodec.encode(List.of(proposed)));
     }
     assertThat((proposedBytes - bareBytes) / 500).isLessThan(24);
+  }
+
+  /** Each phone goes round a few sites, with calls that resemble its last. */
+  @Test
+  void keysThatComeAgainCostAThirdLessThanInFormat17() {
+    Random random = new Random(1);
+    Pipe earlier = new Pipe(FeatureLevel.V9.linkFormat());
+    int[] turns = new int[20_000];
+    long bytes = 0;
+    long earlierBytes = 0;
+    for (int beat = 0; beat < 1_000; beat++) {
+      List<Event> events = new ArrayList<>();
+      for (int phone : random.ints(200, 0, turns.length).toArray()) {
+        List<Value> values =
+            List.of(
+                new Value.Text("+3859" + (10_000_000 + 1_499 * phone)),
+                new Value.Int(300 + phone % 500 + random.nextInt(20)),
+                new Value.Chance((4_000 + phone % 5_000 + random.nextInt(200)) / 1e4));
+        events.add(
+            new Event(
+                500L * beat - random.nextInt(500),
+                "s" + (phone + turns[phone]++ % 4) % 40,
+                values));
+      }
+      events.sort(
+          Comparator.comparing(Event::site, Command.Block.SITE_ORDER)
+              .thenComparingLong(Event::time));
+      List<Command.SentEvent> sent =
+          events.stream()
+              .map(it -> new Command.SentEvent("calls", it, Projection.of(it.values())))
+              .toList();
+      byte[] entry = CommandCodec.encode(List.of(new Command.Block(beat, false, sent, List.of())));
+      int counts = beat < 500 ? 0 : 1;
+      bytes += (long) counts * pipe.assertCarries(entry);
+      earlierBytes += (long) counts * earlier.assertCarries(entry);
+    }
+    assertThat(bytes).isLessThan(earlierBytes * 2 / 3);
+  }
+
+  @Test
+  void theBeatsOfManySitesTakeAFewBytes() {
+    int bytes = 0;
+    for (long beat = 0; beat < 50; beat++) {
+      Map<String, Long> beats = new TreeMap<>();
+      for (int site = 0; site < 400; site++) {
+        beats.put("s" + site, 3_598_000_000L + beat);
+      }
+      bytes = pipe.assertCarries(CommandCodec.encode(List.of(new Command.Heard(beats))));
+    }
+    assertThat(bytes).isLessThan(8);
+  }
+
+  @Test
+  void countedEventsThatTheirAlertShowsAreSentOnce() {
+    Random random = new Random(1);
+    Pipe other = new Pipe();
+    long aloneBytes = 0;
+    long bothBytes = 0;
+    for (int beat = 0; beat < 500; beat++) {
+      Command.Alert alert = alert(1_799_000_000_000L + 500L * beat, random);
+      List<Command.CountedEvent> events =
+          alert.evidence().stream()
+              .map(
+                  it -> new Command.CountedEvent(it.seq(), it.event().time() / 500 + 1, it.event()))
+              .toList();
+      aloneBytes += pipe.assertCarries(CommandCodec.encode(List.of(alert)));
+      bothBytes +=
+          other.assertCarries(
+              CommandCodec.encode(
+                  List.of(new Command.Counted(alert.withoutEvidence(), 0, 1, events), alert)));
+    }
+    assertThat(bothBytes).isLessThan(aloneBytes * 5 / 4);
   }
 
   private static Command.Alert alert(long asOfMs, Random random) {
