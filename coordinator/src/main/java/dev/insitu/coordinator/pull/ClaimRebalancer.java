@@ -47,7 +47,7 @@ public final class ClaimRebalancer {
     if (untilMs - fromMs < 4 * Request.LINGER_MS
         || lane.plan() != Plan.ADAPTIVE
         || PushedEvent.between(state.events(), nowMs - rule.withinMs(), Time.MAX_TIME).size()
-            < (rule.heaviest() * HOT < 8 ? HOT : 8 * HOT)
+            < hotFrom(rule, untilMs - fromMs)
         || isRecent(restedMs, rule.id() + " " + state.key, 2L * context.beatMs(), nowMs)) {
       return;
     }
@@ -64,7 +64,15 @@ public final class ClaimRebalancer {
     }
   }
 
-  /** Asks all but the newest of a crowd of claimants to make room. */
+  /** Far fewer events will do if the alert stands for several windows. */
+  private static int hotFrom(LaneRule rule, long quietMs) {
+    if (quietMs > 2 * rule.withinMs()) {
+      return HOT / 16;
+    }
+    return rule.heaviest() * HOT < 8 ? HOT : 8 * HOT;
+  }
+
+  /** After a new claim, asks all but the newest of a crowd of claimants to make room. */
   public void shrinkClaims(KeyState state, EvaluationContext context) {
     if (state.parties().size() < CROWD) {
       return;

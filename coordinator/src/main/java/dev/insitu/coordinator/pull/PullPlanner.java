@@ -214,6 +214,7 @@ public final class PullPlanner {
         high = middle;
       }
     }
-    return low - MARGIN_LEVELS;
+    // A first claim may hide a heavy event, and one that turned up later would take another round.
+    return Math.min(low - MARGIN_LEVELS, member.isTight() ? low : Lane.STANDARD_CLAIM - 1);
   }
 }

@@ -117,7 +117,4 @@ public final class SiteRequests {
     }
   }
 
-  public void onDecided(OpenKey key) {
-    rebalancer.shrinkClaims(key.state, state.context());
-  }
 }

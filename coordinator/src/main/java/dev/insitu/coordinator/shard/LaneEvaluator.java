@@ -398,7 +398,6 @@ public final class LaneEvaluator {
       }
     }
     if (open.file(key)) {
-      rules.requests.onDecided(key);
       open.close(key);
     }
     if (lanes.size() > 1 && key.inProgressFromMs() == Time.MAX_TIME) {

@@ -244,12 +244,14 @@ public final class LaneState {
         }
       }
     }
+    if (from.kind() == ShardBatch.Kind.NEWS && own.get(own.size() - 1) instanceof Statement.Claim) {
+      rebalancer.shrinkClaims(state, context);
+    }
     if (isReopenedAlready(from, own)) {
       if (key == null) {
         store.close(state, evictBeforeMs());
       }
     } else if (key == null && areHarmless(state, own, from)) {
-      rebalancer.shrinkClaims(state, context);
       store.close(state, evictBeforeMs());
     } else {
       own.forEach(statement -> open.onStatement(from, statement));

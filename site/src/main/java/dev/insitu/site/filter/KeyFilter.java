@@ -34,6 +34,9 @@ public final class KeyFilter {
 
   private static final int MANY_RULES = 16;
 
+  /** It holds all but the longest of ordinary calls. */
+  private static final int WIDE_CLAIM = WeightLevel.atMost(1.0 / 4);
+
   private final LaneCache cache;
   private final Lane lane;
   private final List<RuleFilter> rules;
@@ -352,11 +355,14 @@ public final class KeyFilter {
       level = rule.roomFor(window.weight());
     }
     level = Math.min(level, limit);
+    int shared = Math.min(level, Lane.STANDARD_CLAIM);
     if (level <= ceiling) {
-      return;
+      if (!rule.noteHeavyEvent() || window.weight() > WeightLevel.weight(WIDE_CLAIM) || !isCalm(rule, unsent, timeMs)) {
+        return;
+      }
+      shared = WIDE_CLAIM;
     }
     long fromMs = claimedFromMs(timeMs, nowMs);
-    int shared = Math.min(level, Lane.STANDARD_CLAIM);
     // A rule whose claim was cut apart from the others must not raise theirs, nor they its.
     if (terms.shared().at(timeMs) < shared
         && own.claimed().at(timeMs) == terms.shared().at(timeMs)
@@ -367,6 +373,20 @@ public final class KeyFilter {
       say(new Statement.Claim(lane.id(), history.key, rule.id(), fromMs, level, timeMs));
     }
     addClaimant(rule, window.weight());
+  }
+
+  /**
+   * Whether the key has a claim that all rules share, and nothing shows it to be near a hit. A wider
+   * claim is then cheaper than a push. Beside allowances, it would soon call for a pull of all sites.
+   */
+  private boolean isCalm(RuleFilter rule, UnsentEvents unsent, long timeMs) {
+    Terms.OfRule own = terms.of(rule.id());
+    return !rule.rule().isTight()
+        && rule.allowance().at(timeMs) == WeightLevel.NONE
+        && own.claimed().at(timeMs) > WeightLevel.NONE
+        && own.claimed().at(timeMs) == terms.shared().at(timeMs)
+        && own.limit().at(timeMs) == WeightLevel.UNLIMITED
+        && unsent.sentBefore(timeMs) == 0;
   }
 
   /** Where one event is late, others are: reach back as far again, rather than claim for each. */

@@ -1,5 +1,6 @@
 package dev.insitu.site.filter;
 
+import java.util.concurrent.TimeUnit;
 import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
@@ -46,7 +47,7 @@ public final class LaneFilter {
   private static final int MOST_STEP_CANDIDATES = 1024;
 
   /** A claim on a key that has not been seen for this long is given up. */
-  private static final long IDLE_MS = 6 * Time.LATEST_MS;
+  private static final long IDLE_MS = TimeUnit.DAYS.toMillis(3);
 
   /** With more keys than this, a claim is given up as soon as its events have expired. */
   private static final int MANY_KEYS = 1 << 20;

@@ -64,7 +64,7 @@ public final class Pushes {
   }
 
   /** A watched event is one under a limit of nothing. */
-  void add(RuleFilter rule, SavedEvent saved, boolean watched) {
+  public void add(RuleFilter rule, SavedEvent saved, boolean watched) {
     rule.chargePush();
     addUncharged(rule, saved, watched);
   }

@@ -25,6 +25,12 @@ import org.jspecify.annotations.Nullable;
  * and its backlog while it lags.
  */
 public final class RuleFilter {
+  /** Outside a storm, far fewer than this share of events are too heavy for a claim. */
+  private static final double USUALLY_HEAVY = 0.001;
+
+  /** So many heavy events beyond that share make a storm. */
+  private static final int STORM_EXCESS = 3;
+
   private final SiteState site;
   private final LaneEvents events;
   private final RuleState state;
@@ -54,6 +60,7 @@ public final class RuleFilter {
   private int pushes;
   private double claims;
   private int replies;
+  private double heavyExcess;
 
   RuleFilter(SiteState site, LaneCache cache, RuleState state, RuleThrottle throttle) {
     Lane lane = cache.lane();
@@ -295,6 +302,11 @@ public final class RuleFilter {
     return pushesAll() && !ownChoice ? Statement.ALL_RULES : id();
   }
 
+  /** Counts an event that is too heavy for an ordinary claim, and returns whether those are rare. */
+  boolean noteHeavyEvent() {
+    return ++heavyExcess <= STORM_EXCESS + USUALLY_HEAVY * (state.indexed - accounted);
+  }
+
   void chargeRequest() {
     requests++;
   }
@@ -333,6 +345,8 @@ public final class RuleFilter {
           state.indexed - accounted, requests, pushes, claims, replies, site.closedMs());
     }
     changeStrategyIfDue();
+    heavyExcess -= USUALLY_HEAVY * (state.indexed - accounted);
+    heavyExcess = Math.max(0, Math.min(heavyExcess, 8 * STORM_EXCESS));
     accounted = state.indexed;
     requests = 0;
     pushes = 0;

@@ -139,6 +139,18 @@ public final class UnsentEvents {
     return peak;
   }
 
+  /** Takes out the first heavy events from this instant on, at most so many, and returns them. */
+  public List<SavedEvent> removeHeavy(long fromMs, int most) {
+    List<SavedEvent> heavy = new ArrayList<>();
+    for (int i = indexOf(fromMs); i < size() && heavy.size() < most; i++) {
+      if (weight(i) > LaneRule.HEAVY) {
+        removed.set(i);
+        heavy.add(get(i));
+      }
+    }
+    return heavy;
+  }
+
   /** Takes out so many of the heaviest events from this instant on. */
   public void removeHeaviest(long fromMs, int count) {
     IntStream.range(indexOf(fromMs), size())

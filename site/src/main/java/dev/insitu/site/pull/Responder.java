@@ -39,6 +39,9 @@ public final class Responder {
   /** Claims under this level are not worth telling apart: it takes dozens of them to matter. */
   private static final int TRIFLE = WeightLevel.atMost(1.0 / 64);
 
+  /** A claim is tightened no further, as harmless events would soon outgrow it. */
+  private static final int TIGHTEST = WeightLevel.atMost(1.0 / 512);
+
   /** All other keys wait behind an answer, so a large key is sent in several rounds. */
   private static final int MOST_PER_ANSWER = 8_192;
 
@@ -98,6 +101,9 @@ public final class Responder {
         && (need <= WeightLevel.weight(pull.level()) || fitsAfterFewPushes(pull, unsent))) {
       limit(rule, pull.fromMs(), pull.untilMs(), pull.level());
       if (!rule.rule().countsSites()) {
+        if (!rule.rule().isTight()) {
+          tighten(rule, pull);
+        }
         return;
       }
     } else {
@@ -116,6 +122,19 @@ public final class Responder {
       release();
     } else if (need >= 0 && lastMs < nowMs - Math.min(LEFT_AFTER_MS, rule.rule().withinMs() / 2)) {
       limit(rule, Time.ceil(lastMs + 1), Time.ceil(lastMs + 1), WeightLevel.NONE);
+    }
+  }
+
+  /**
+   * Pushes the heavy events that would fit under the limit, and claims only twice the rest. Else the
+   * key's next heavy event would call for another pull. The site stays free to claim up to the limit.
+   */
+  private void tighten(RuleFilter rule, Request.Pull pull) {
+    UnsentEvents rest = filter.unsent(rule.rule(), pull.fromMs());
+    rest.removeHeavy(pull.fromMs(), FEW_EVENTS).forEach(heavy -> filter.pushes().add(rule, heavy, false));
+    int level = Math.max(TIGHTEST, rule.levelFor(2 * rest.peak(pull.fromMs(), Time.MAX_TIME)));
+    if (level < pull.level()) {
+      limit(rule, pull.fromMs(), pull.fromMs(), level);
     }
   }
 

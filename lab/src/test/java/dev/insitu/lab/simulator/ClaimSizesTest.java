@@ -1,0 +1,94 @@
+package dev.insitu.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.insitu.protocol.bounds.WeightLevel;
+import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.message.Request;
+import dev.insitu.protocol.message.Statement;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Script;
+import dev.insitu.rules.Value;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** What sites say of a few calls, where they are too many to start with allowances. */
+class ClaimSizesTest {
+  /** A sure call of 1,920 s weighs 1. */
+  private static final Script SCRIPT =
+      Script.parse(
+          """
+          CREATE STREAM calls (caller TEXT, duration INT, premium UNCERTAIN BOOLEAN);
+          CREATE RULE long ON calls PARTITION BY caller WITHIN 10 MINUTES
+          WHERE premium HAVING SUM(duration) >= 2400 WITH PROBABILITY >= 0.8;""");
+
+  private final List<Event> calls = new ArrayList<>();
+  private final List<Object> sent = new ArrayList<>();
+
+  @Test
+  void aLongCallOfAKnownPhoneIsClaimedAndThatOfAStrangerPushed() {
+    call("known", "s0", 10, 0.001);
+    call("known", "s0", 400, 0.9);
+    call("stranger", "s0", 400, 0.9);
+    play();
+
+    assertThat(sent(Statement.Claim.class))
+        .extracting(claim -> WeightLevel.weight(claim.level()))
+        .containsExactly(0.125, 0.25);
+    assertThat(sent(Statement.Push.class)).extracting(Statement.Push::key).containsExactly("stranger");
+  }
+
+  @Test
+  void inAStormLongCallsArePushed() {
+    IntStream.range(0, 50).forEach(phone -> call("+" + phone, "s0", 10, 0.001));
+    IntStream.range(0, 50).forEach(phone -> call("+" + phone, "s0", 400, 0.9));
+    play();
+
+    assertThat(sent(Statement.Push.class)).hasSizeBetween(45, 49);
+  }
+
+  @Test
+  void aPhoneThatNearsAHitStepByStepIsPulledOnce() {
+    List<String> sites = List.of("s0", "s1", "s2", "s3");
+    sites.forEach(site -> call("+1", site, 10, 0.001));
+    IntStream.range(0, 4).forEach(turn -> call("+1", "s4", 580, 1));
+    play();
+
+    assertThat(sent(Request.Pull.class)).hasSameSizeAs(sites);
+    assertThat(sent(Statement.Push.class)).hasSize(4);
+  }
+
+  private void call(String phone, String site, int seconds, double premium) {
+    List<Value> values =
+        List.of(new Value.Text(phone), new Value.Int(seconds), new Value.Chance(premium));
+    calls.add(new Event(1_000L * calls.size(), site, values));
+  }
+
+  private void play() {
+    List<String> sites = IntStream.range(0, 60).mapToObj(site -> "s" + site).toList();
+    // A site with no other calls would find that filtering does not pay.
+    List<Value> harmless = List.of(new Value.Text(""), new Value.Int(0), new Value.Chance(0.001));
+    List<Event> all = new ArrayList<>();
+    IntStream.range(0, 5_000).forEach(turn -> all.add(new Event(0, "s" + turn % 5, harmless)));
+    all.addAll(calls);
+    new Replay(SCRIPT, SCRIPT.streams().get(0), sites, Replay.Settings.of(Plan.ADAPTIVE), record -> {})
+        .tap(
+            (atMs, from, to, message) -> {
+              if (message instanceof Message.Reports reports) {
+                reports.statements().stream()
+                    .filter(it -> it instanceof Statement.OfKey own && !own.key().isEmpty())
+                    .forEach(sent::add);
+              } else if (message instanceof Message.Requests requests) {
+                sent.addAll(requests.requests());
+              }
+            })
+        .play(all.iterator());
+  }
+
+  private <T> List<T> sent(Class<T> kind) {
+    return sent.stream().filter(kind::isInstance).map(kind::cast).toList();
+  }
+}
