@@ -107,6 +107,7 @@ public final class PullRound {
         plan.urgent()
             && plan.level() == WeightLevel.NONE
             && !plan.sparesUnlimited()
+            && plan.spared() == null
             && !requests.isUnderWay(context)
             && KeySnapshot.ceilings(state, rule, plan.events(), context).keySet().stream()
                 .anyMatch(site -> context.hears(site) && !isFetching(state, site));
@@ -133,7 +134,8 @@ public final class PullRound {
         .forEach(
             (site, ceiling) -> {
               int level = ceiling.highest(events.firstMs(), events.lastMs());
-              if (level == WeightLevel.UNLIMITED && plan.sparesUnlimited()) {
+              if ((level == WeightLevel.UNLIMITED && plan.sparesUnlimited())
+                  || site.equals(plan.spared())) {
                 spared.add(site);
               } else if (context.hears(site) && level > plan.level()) {
                 weights.put(site, Math.min(WeightLevel.weight(level), 16 * PLENTY));
