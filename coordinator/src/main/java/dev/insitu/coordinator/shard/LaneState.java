@@ -24,6 +24,8 @@ import dev.insitu.rules.WorkBudget;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +49,7 @@ public final class LaneState {
   private final ParkedKeys parked = new ParkedKeys(this);
   private final DueWindows due = new DueWindows(this);
   private final LeftoverEvictor leftovers;
+  private final PullPacer pacer = new PullPacer(this);
 
   private EvaluationContext context;
 
@@ -84,8 +87,23 @@ public final class LaneState {
     return context.lane();
   }
 
+  /** Whether none of its rules can raise an alert yet. */
+  boolean isPreparing() {
+    for (LaneRule rule : lane().members()) {
+      if (!rule.isPreparing()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   public EvaluationContext context() {
     return context;
+  }
+
+  /** The same, without the sites that the obligation goes on without. */
+  public EvaluationContext contextOf(Obligation owed, LaneRule rule) {
+    return Objects.requireNonNullElse(owed.goesOn ? context.withoutLeftOut(rule) : null, context);
   }
 
   void update(EvaluationContext later) {
@@ -103,6 +121,10 @@ public final class LaneState {
 
   public ClaimRebalancer rebalancer() {
     return rebalancer;
+  }
+
+  public PullPacer pacer() {
+    return pacer;
   }
 
   LeftoverEvictor leftovers() {
@@ -177,6 +199,10 @@ public final class LaneState {
 
   /** Takes those of a site's statements that are on one key. */
   void apply(ShardBatch.Statements from, List<Statement.OfKey> own) {
+    if (from.kind() == ShardBatch.Kind.SUSPECTED) {
+      own.forEach(statement -> suspect(from, statement));
+      return;
+    }
     recorder.take(this, from, own);
     if (from.kind() == ShardBatch.Kind.OUT_OF_TURN) {
       return;
@@ -184,6 +210,24 @@ public final class LaneState {
       take(from, own);
     } else if (!coverage.wasLookedUp(own.get(0).key())) {
       load(from.site(), own);
+    }
+  }
+
+  private void suspect(ShardBatch.Statements from, Statement.OfKey statement) {
+    if (statement instanceof Statement.Claim guess) {
+      List<Statement.OfKey> mention =
+          List.of(
+              new Statement.Claim(
+                  id(), guess.key(), Statement.ALL_RULES, guess.fromMs(), WeightLevel.NONE));
+      apply(
+          new ShardBatch.Statements(
+              from.site(), ShardBatch.Kind.REPLAYED, from.inBulk(), from.sinceBeat(), mention),
+          mention);
+      OpenKey key = open.get(guess.key());
+      if (key != null && !coverage.isComplete(guess.key()) && !isPreparing()) {
+        key.guesses.put(from.site(), WeightLevel.weight(guess.level()));
+        open.wake(key);
+      }
     }
   }
 
@@ -217,6 +261,10 @@ public final class LaneState {
       store.close(state, evictBeforeMs());
     } else if (key != null && isNew || head.changedFromMs() < Time.MAX_TIME) {
       open.onLoaded(site, head);
+      if (head.changedFromMs() < Time.MAX_TIME) {
+        // A lookup does for its keys what the replay would.
+        coverage.isNamedAgain(id(), head.key(), head.changedFromMs());
+      }
     } else if (key == null) {
       store.close(state, evictBeforeMs());
     }
@@ -247,6 +295,11 @@ public final class LaneState {
     if (from.kind() == ShardBatch.Kind.NEWS && own.get(own.size() - 1) instanceof Statement.Claim) {
       rebalancer.shrinkClaims(state, context);
     }
+    for (Statement.OfKey statement : own) {
+      if (statement instanceof Statement.Limit answer) {
+        pacer.onAnswer(from.site(), answer.rule(), state);
+      }
+    }
     if (isReopenedAlready(from, own)) {
       if (key == null) {
         store.close(state, evictBeforeMs());
@@ -263,9 +316,9 @@ public final class LaneState {
         && own.size() == 1
         && own.get(0) instanceof Statement.Claim mention
         && mention.level() == WeightLevel.NONE
-        && coverage.isNamedAgain(mention)) {
-      long sinceBeat = undecidedSinceBeat(mention.key());
-      return sinceBeat <= from.sinceBeat() || sinceBeat == OpenKey.NO_BEAT;
+        && coverage.isNamedAgain(id(), mention.key(), mention.fromMs())) {
+      return undecidedSinceBeat(mention.key()) <= from.sinceBeat()
+          || undecidedFromMs(mention.key()) == Time.MAX_TIME;
     }
     return false;
   }
@@ -376,6 +429,33 @@ public final class LaneState {
   /** Whether the key's events in this span get no alert that leaves out the unheard sites. */
   public boolean isHeld(String key, LaneRule rule, Span span) {
     return unheardEvents.waitsForAllSites(rule, span, context) || isMarked(key, rule, span);
+  }
+
+  /**
+   * Whether the windows that a mention bears on may have gone undecided while these sites were
+   * unheard.
+   */
+  boolean mayInvolve(Set<SiteId> sites, Statement.OfKey mention) {
+    KeyState state = peek(mention.key());
+    if (!coverage.isComplete(state.key)
+        || state.parties().stream().anyMatch(party -> sites.contains(party.site))) {
+      return true;
+    }
+    EvaluationContext then = context.without(sites);
+    for (LaneRule rule : lane().members()) {
+      Span span = endsOf(mention).events(rule.withinMs());
+      if (!context.keepsUp(rule)
+          || unheardEvents.waitsForAllSites(rule, span, then)
+          || unheardEvents.isMarked(state.key, rule, span, then)
+          || sites.stream()
+              .map(site -> context.allowances().of(rule, site))
+              .anyMatch(
+                  it ->
+                      it != null && it.highest(span.firstMs(), span.lastMs()) > WeightLevel.NONE)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Whether an unheard site has sent an event of the key in this span that the rule reads. */
