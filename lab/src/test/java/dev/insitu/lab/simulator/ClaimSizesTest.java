@@ -38,7 +38,9 @@ class ClaimSizesTest {
     assertThat(sent(Statement.Claim.class))
         .extracting(claim -> WeightLevel.weight(claim.level()))
         .containsExactly(0.125, 0.25);
-    assertThat(sent(Statement.Push.class)).extracting(Statement.Push::key).containsExactly("stranger");
+    assertThat(sent(Statement.Push.class))
+        .extracting(Statement.Push::key)
+        .containsExactly("stranger");
   }
 
   @Test
@@ -74,7 +76,8 @@ class ClaimSizesTest {
     List<Event> all = new ArrayList<>();
     IntStream.range(0, 5_000).forEach(turn -> all.add(new Event(0, "s" + turn % 5, harmless)));
     all.addAll(calls);
-    new Replay(SCRIPT, SCRIPT.streams().get(0), sites, Replay.Settings.of(Plan.ADAPTIVE), record -> {})
+    new Replay(
+            SCRIPT, SCRIPT.streams().get(0), sites, Replay.Settings.of(Plan.ADAPTIVE), record -> {})
         .tap(
             (atMs, from, to, message) -> {
               if (message instanceof Message.Reports reports) {

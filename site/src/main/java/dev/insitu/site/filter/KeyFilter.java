@@ -368,7 +368,9 @@ public final class KeyFilter {
     level = Math.min(level, limit);
     int shared = Math.min(level, Lane.STANDARD_CLAIM);
     if (level <= ceiling) {
-      if (!rule.noteHeavyEvent() || window.weight() > WeightLevel.weight(WIDE_CLAIM) || !isCalm(rule, unsent, timeMs)) {
+      if (!rule.noteHeavyEvent()
+          || window.weight() > WeightLevel.weight(WIDE_CLAIM)
+          || !isCalm(rule, unsent, timeMs)) {
         return;
       }
       shared = WIDE_CLAIM;
@@ -396,8 +398,9 @@ public final class KeyFilter {
   }
 
   /**
-   * Whether the key has a claim that all rules share, and nothing shows it to be near a hit. A wider
-   * claim is then cheaper than a push. Beside allowances, it would soon call for a pull of all sites.
+   * Whether the key has a claim that all rules share, and nothing shows it to be near a hit. A
+   * wider claim is then cheaper than a push. Beside allowances, it would soon call for a pull of
+   * all sites.
    */
   private boolean isCalm(RuleFilter rule, UnsentEvents unsent, long timeMs) {
     Terms.OfRule own = terms.of(rule.id());

@@ -1,11 +1,9 @@
 package dev.insitu.site.filter;
 
-import java.util.concurrent.TimeUnit;
 import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.catalog.Plan;
-import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.Request;
 import dev.insitu.protocol.message.Statement;
 import dev.insitu.rules.Event;
@@ -37,6 +35,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**

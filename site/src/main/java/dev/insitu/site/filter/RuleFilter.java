@@ -302,7 +302,9 @@ public final class RuleFilter {
     return pushesAll() && !ownChoice ? Statement.ALL_RULES : id();
   }
 
-  /** Counts an event that is too heavy for an ordinary claim, and returns whether those are rare. */
+  /**
+   * Counts an event that is too heavy for an ordinary claim, and returns whether those are rare.
+   */
   boolean noteHeavyEvent() {
     return ++heavyExcess <= STORM_EXCESS + USUALLY_HEAVY * (state.indexed - accounted);
   }

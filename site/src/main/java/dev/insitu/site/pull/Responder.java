@@ -126,12 +126,14 @@ public final class Responder {
   }
 
   /**
-   * Pushes the heavy events that would fit under the limit, and claims only twice the rest. Else the
-   * key's next heavy event would call for another pull. The site stays free to claim up to the limit.
+   * Pushes the heavy events that would fit under the limit, and claims only twice the rest. Else
+   * the key's next heavy event would call for another pull. The site stays free to claim up to the
+   * limit.
    */
   private void tighten(RuleFilter rule, Request.Pull pull) {
     UnsentEvents rest = filter.unsent(rule.rule(), pull.fromMs());
-    rest.removeHeavy(pull.fromMs(), FEW_EVENTS).forEach(heavy -> filter.pushes().add(rule, heavy, false));
+    rest.removeHeavy(pull.fromMs(), FEW_EVENTS)
+        .forEach(heavy -> filter.pushes().add(rule, heavy, false));
     int level = Math.max(TIGHTEST, rule.levelFor(2 * rest.peak(pull.fromMs(), Time.MAX_TIME)));
     if (level < pull.level()) {
       limit(rule, pull.fromMs(), pull.fromMs(), level);
