@@ -118,7 +118,7 @@ public final class Coordinator {
   private PieceLimits limits = PieceLimits.USUAL;
   private ClusterView view;
   private LongConsumer alertLatencies = latencyMs -> {};
-  private long blockBeat;
+  private long blockBeat; private long flushedMs;
   private long round;
   private boolean ready;
   private boolean timeConfirmed = true;
@@ -424,10 +424,9 @@ public final class Coordinator {
         : Math.min(gateway.heardBeat(), topology.beatOf(streams.earliestShareMs()));
   }
 
-  /** Whether shards are loading, or a heard site is late. */
+  /** Requests may wait only for the time that a quick log saves, and not while shards load or a heard site is late. */
   private boolean isHurried(long nowMs) {
-    return recovery.loading() != Shards.NONE
-        || nowMs - streams.earliestShareMs() > topology.beatMs() + Timeouts.ROUND_TRIP_MS;
+    return recovery.loading() != Shards.NONE || (nowMs - flushedMs > Timeouts.ROUND_TRIP_MS && gateway.witness().isLogging()) || nowMs - streams.earliestShareMs() > topology.beatMs() + Timeouts.ROUND_TRIP_MS;
   }
 
   private void receiveFromSelf(long nowMs) {
@@ -502,7 +501,7 @@ public final class Coordinator {
     if (beat == blockBeat) {
       proposer.poll();
     } else {
-      blockBeat = beat;
+      blockBeat = beat; flushedMs = nowMs;
       proposer.flush();
     }
   }

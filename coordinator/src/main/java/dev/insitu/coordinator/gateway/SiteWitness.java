@@ -107,13 +107,15 @@ public final class SiteWitness {
     nowBeat = beat;
   }
 
-  public boolean hasNewDoubt() {
+  public boolean isLogging() { return ticket != null && !ticket.isDone(); }
+
+public boolean hasNewDoubt() {
     return hasNewDoubt;
   }
 
   /** Logs what is new, once in each beat. A doubt can't wait, as it must come before any alert. */
   public void poll(AlertProposer proposer) {
-    if (!hasNewDoubt && (nowBeat == loggedInBeat || (ticket != null && !ticket.isDone()))) {
+    if (!hasNewDoubt && (nowBeat == loggedInBeat || isLogging())) {
       return;
     }
     loggedInBeat = nowBeat;
