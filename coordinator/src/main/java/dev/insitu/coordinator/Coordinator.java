@@ -118,7 +118,8 @@ public final class Coordinator {
   private PieceLimits limits = PieceLimits.USUAL;
   private ClusterView view;
   private LongConsumer alertLatencies = latencyMs -> {};
-  private long blockBeat; private long flushedMs;
+  private long blockBeat;
+  private long flushedMs;
   private long round;
   private boolean ready;
   private boolean timeConfirmed = true;
@@ -424,9 +425,14 @@ public final class Coordinator {
         : Math.min(gateway.heardBeat(), topology.beatOf(streams.earliestShareMs()));
   }
 
-  /** Requests may wait only for the time that a quick log saves, and not while shards load or a heard site is late. */
+  /**
+   * Requests may wait only for the time that a quick log saves, and not while shards load or a
+   * heard site is late.
+   */
   private boolean isHurried(long nowMs) {
-    return recovery.loading() != Shards.NONE || (nowMs - flushedMs > Timeouts.ROUND_TRIP_MS && gateway.witness().isLogging()) || nowMs - streams.earliestShareMs() > topology.beatMs() + Timeouts.ROUND_TRIP_MS;
+    return recovery.loading() != Shards.NONE
+        || (nowMs - flushedMs > Timeouts.ROUND_TRIP_MS && gateway.witness().isLogging())
+        || nowMs - streams.earliestShareMs() > topology.beatMs() + Timeouts.ROUND_TRIP_MS;
   }
 
   private void receiveFromSelf(long nowMs) {
@@ -501,7 +507,8 @@ public final class Coordinator {
     if (beat == blockBeat) {
       proposer.poll();
     } else {
-      blockBeat = beat; flushedMs = nowMs;
+      blockBeat = beat;
+      flushedMs = nowMs;
       proposer.flush();
     }
   }

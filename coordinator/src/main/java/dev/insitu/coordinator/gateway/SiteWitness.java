@@ -107,9 +107,11 @@ public final class SiteWitness {
     nowBeat = beat;
   }
 
-  public boolean isLogging() { return ticket != null && !ticket.isDone(); }
+  public boolean isLogging() {
+    return ticket != null && !ticket.isDone();
+  }
 
-public boolean hasNewDoubt() {
+  public boolean hasNewDoubt() {
     return hasNewDoubt;
   }
 
