@@ -29,7 +29,7 @@ class CreditsTest {
   private FeatureLevel level = FeatureLevel.NEWEST;
 
   @ParameterizedTest
-  @CsvSource({"1, V9", "2, V9", "1, V8", "2, V8"})
+  @CsvSource({"1, V10", "2, V10", "1, V9", "2, V9", "1, V8", "2, V8"})
   void everyEventThatHasArrivedHoldsItsWindowOnceTheSiteIsCutOff(int teamSize, FeatureLevel at) {
     level = at;
     overfill(teamSize);
