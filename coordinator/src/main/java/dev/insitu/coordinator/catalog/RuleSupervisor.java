@@ -35,7 +35,7 @@ public final class RuleSupervisor {
   static final long NOTICE_MS = 1_000;
 
   /** Leaves time for the notice and for a takeover, within the minute that users are promised. */
-  private static final long LONGEST_PREPARATION_MS = 55_000;
+  public static final long LONGEST_PREPARATION_MS = 55_000;
 
   /** After a boot, the sites get so long to confirm the time before an overdue version is live. */
   private static final long CONFIRMATION_MS = 20_000;

@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.overload;
 
+import dev.insitu.coordinator.catalog.RuleSupervisor;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.ingress.ShardDispatcher;
 import dev.insitu.coordinator.log.AlertProposer;
@@ -93,7 +94,7 @@ public final class RulePauser {
         OwedWork own = postponed.getOrDefault(name, OwedWork.NONE);
         boolean behind =
             roundsBehind >= LASTING_ROUNDS
-                || own.queuedKeys() > FEW_KEYS_PER_SHARD * stats.size()
+                || !(recovering && isAboutToGoLive(rule, nowMs)) && own.queuedKeys() > FEW_KEYS_PER_SHARD * stats.size()
                     && (own.queuedMs() > MOST_POSTPONED_MS
                         || overload.behind() && own.queuedKeys() >= meanQueued / 2);
         if (lags && manyOpen && !behind && !proposer.isFull(name)) {
@@ -114,6 +115,11 @@ public final class RulePauser {
         }
       }
     }
+  }
+
+  /** It then will, and its alerts would be late if the sites had yet to catch up with it. */
+  private static boolean isAboutToGoLive(LaneRule rule, long nowMs) {
+    return rule.isPreparing() && nowMs - rule.fromMs() > RuleSupervisor.LONGEST_PREPARATION_MS / 2;
   }
 
   private static boolean hasJustReturned(EvaluationContext context, LaneRule rule, SiteId site) {

@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.pending;
 
+import dev.insitu.coordinator.shard.OwedReplay;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.pull.LargeKeyTransfer;
@@ -51,29 +52,23 @@ public final class PendingWindowScan {
   private final Page page;
   private final Collection<LaneEvaluator> lanes;
   private final ListedWindows listed;
-  private final BooleanSupplier hasAllKeys;
-  private final BooleanSupplier isReplayOverdue;
+  private final OwedReplay replay;
   private final long askedMs;
   private final NavigableMap<Cursor, PendingWindow> found = new TreeMap<>();
   private @Nullable List<OpenKey> fetching;
   private @Nullable Deque<Range> unread;
   private boolean complete;
 
-  /**
-   * @param hasAllKeys whether every key is open or listed that the last owner may have left open
-   * @param isReplayOverdue whether an {@code OwedReplay} is
-   */
+  
   public PendingWindowScan(
       Page page,
       Collection<LaneEvaluator> lanes,
       ListedWindows listed,
-      BooleanSupplier hasAllKeys,
-      BooleanSupplier isReplayOverdue) {
+      OwedReplay replay) {
     this.page = page;
     this.lanes = lanes;
     this.listed = listed;
-    this.hasAllKeys = hasAllKeys;
-    this.isReplayOverdue = isReplayOverdue;
+    this.replay = replay;
     this.askedMs = nowMs();
   }
 
@@ -118,10 +113,9 @@ public final class PendingWindowScan {
 
   /** The whole list needs the keys of a replay only if they may wait for a site, or are due. */
   private boolean awaitsReplay() {
-    return !hasAllKeys.getAsBoolean()
-        && (!page.key().isEmpty()
-            || !lanesWithUnheard().isEmpty()
-            || isReplayOverdue.getAsBoolean());
+    return page.key().isEmpty() && lanesWithUnheard().isEmpty()
+        ? replay.namesNewKeys() && replay.isOverdue(nowMs())
+        : !replay.hasNamedAll();
   }
 
   private long nowMs() {
@@ -135,7 +129,7 @@ public final class PendingWindowScan {
   public Optional<PendingPage> advance() {
     if (unread == null) {
       unread = new ArrayDeque<>(ranges());
-      complete = !page.key().isEmpty() || !isReplayOverdue.getAsBoolean();
+      complete = !page.key().isEmpty() || !replay.isOverdue(nowMs());
       if (page.key().isEmpty()) {
         lanes.forEach(lane -> lane.inProgress.update(page.after().equals(Cursor.START)));
       }

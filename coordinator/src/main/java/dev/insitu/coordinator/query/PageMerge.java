@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * again.
  */
 final class PageMerge {
-  private static final int SPARE_WINDOWS = 16;
+  private static final int SPARE_WINDOWS = 6;
 
   private record Part(int shard, int limit, CompletableFuture<PendingPage> answer) {}
 

@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.query;
 
+import dev.insitu.coordinator.shard.OwedReplay;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.pending.ListedWindows;
@@ -24,7 +25,7 @@ import java.util.stream.Stream;
 /** Answers clients' questions about one shard's keys, in small steps. */
 public final class QueryExecutor {
 
-  private static final int STEPS_PER_READ = 16;
+  private static final int STEPS_PER_READ = 2;
 
   private static final class KeyQuestion {
 
@@ -46,8 +47,7 @@ public final class QueryExecutor {
   private final Collection<LaneState> lanes;
   private final Collection<LaneEvaluator> evaluators;
   private final ListedWindows listed;
-  private final BooleanSupplier hasAllKeys;
-  private final BooleanSupplier isReplayOverdue;
+  private final OwedReplay replay;
   private final ShardEnvironment environment;
   private final Executor shard;
   private final Set<KeyQuestion> keys = new LinkedHashSet<>();
@@ -58,15 +58,13 @@ public final class QueryExecutor {
       Collection<LaneState> lanes,
       Collection<LaneEvaluator> evaluators,
       ListedWindows listed,
-      BooleanSupplier hasAllKeys,
-      BooleanSupplier isReplayOverdue,
+      OwedReplay replay,
       ShardEnvironment environment,
       Executor shard) {
     this.lanes = lanes;
     this.evaluators = evaluators;
     this.listed = listed;
-    this.hasAllKeys = hasAllKeys;
-    this.isReplayOverdue = isReplayOverdue;
+    this.replay = replay;
     this.environment = environment;
     this.shard = shard;
   }
@@ -84,7 +82,7 @@ public final class QueryExecutor {
   public void ask(PendingWindowScan.Page page, CompletableFuture<PendingPage> answer) {
     pages.add(
         new PageQuestion(
-            new PendingWindowScan(page, evaluators, listed, hasAllKeys, isReplayOverdue), answer));
+            new PendingWindowScan(page, evaluators, listed, replay), answer));
   }
 
   public boolean isIdle() {

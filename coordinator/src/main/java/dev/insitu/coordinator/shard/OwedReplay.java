@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.shard;
 
+import dev.insitu.coordinator.sent.AbsentKeyScan;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.protocol.clock.Time;
 import java.util.Collection;
@@ -9,16 +10,23 @@ import java.util.Collection;
  * or those since the last owner's checkpoint. Any of them may be a match. Once those are due, a
  * list without them would be wrong, and there may be too many keys to list them all.
  */
-final class OwedReplay {
+public final class OwedReplay {
   /** The matches that an outage has held back are due so long after it. */
   private static final long CATCH_UP_MS = 5_000;
 
   private final Collection<LaneState> lanes;
+  private final ShardProgress progress;
+  private final AbsentKeyScan absentScan;
   private long sinceMs = Time.MAX_TIME;
   private long askedMs;
 
-  OwedReplay(Collection<LaneState> lanes) {
+  /** Whether some heard site is naming keys. */
+  private boolean isRunning = true;
+
+  OwedReplay(Collection<LaneState> lanes, ShardProgress progress, AbsentKeyScan absentScan) {
     this.lanes = lanes;
+    this.progress = progress;
+    this.absentScan = absentScan;
   }
 
   void onAsked(long nowMs) {
@@ -26,17 +34,27 @@ final class OwedReplay {
     askedMs = nowMs;
   }
 
+  void setRunning(boolean running) {
+    isRunning = running;
+  }
+
+  /** Whether every key is open or listed that an earlier owner may have left undecided. */
+  public boolean hasNamedAll() {
+    return !isRunning && absentScan.isDone() && !progress.owesReplay();
+  }
+
+  /** Whether a site is naming keys that no owner may have heard of. */
+  public boolean namesNewKeys() {
+    return isRunning && !progress.hasBystanders();
+  }
+
   /**
    * Call it about once a second. A replay that was only just asked for may not have begun.
-   *
-   * @param named whether the sites have named all keys of the replays that have begun
-   */
-  void tick(boolean named, long nowMs) {
+   */ void tick(long nowMs) {
     if (sinceMs < Time.MAX_TIME
-        && named
+        && hasNamedAll()
         && Math.abs(nowMs - askedMs) >= Timeouts.ALERT_DEADLINE_MS
-        && lanes.stream().noneMatch(OwedReplay::awaitsLookups)) {
-      sinceMs = Time.MAX_TIME;
+        && lanes.stream().noneMatch(OwedReplay::awaitsLookups)) { sinceMs = Time.MAX_TIME; progress.forgetCauses();
     }
   }
 
@@ -45,7 +63,7 @@ final class OwedReplay {
     return sinceMs;
   }
 
-  boolean isOverdue(long nowMs) {
+  public boolean isOverdue(long nowMs) {
     return sinceMs < nowMs - CATCH_UP_MS;
   }
 

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Shares a shard's turns among its jobs by stride scheduling. The {@link WorkClass classes} get
- * work in proportion to their shares, and the jobs of a class get equal parts. What is not ready
+ * work in proportion to their shares, and the jobs of a class in proportion to their weights. What is not ready
  * earns no credit, and a step that overruns is paid for in later turns.
  */
 final class Scheduler {
@@ -116,18 +116,21 @@ final class Scheduler {
 
   /** Adds a job whose step returns the units that it took. */
   void add(WorkClass workClass, BooleanSupplier isReady, LongSupplier step) {
-    add(workClass, new Steps(isReady, step));
+    add(workClass, 1, isReady, step); }
+
+  void add(WorkClass workClass, int weight, BooleanSupplier isReady, LongSupplier step) {
+    add(workClass, weight, new Steps(isReady, step));
   }
 
   /** Adds a job whose step takes about so many units, and returns whether it can go on at once. */
   void addScan(WorkClass workClass, long units, BooleanSupplier advance) {
     Scan scan = new Scan(advance, units);
     scans.add(scan);
-    add(workClass, scan);
+    add(workClass, 1, scan);
   }
 
-  private void add(WorkClass workClass, Job job) {
-    byClass.get(workClass.ordinal()).members.add(new Group.Member(job, 1));
+  private void add(WorkClass workClass, int weight, Job job) {
+    byClass.get(workClass.ordinal()).members.add(new Group.Member(job, weight));
   }
 
   /**

@@ -61,7 +61,7 @@ final class ShardProcessor {
   private final Map<String, Long> workByRule = new HashMap<>();
 
   private final Rescans rescans = new Rescans(lanes);
-  private final OwedReplay owedReplay = new OwedReplay(lanes.values());
+  private final OwedReplay owedReplay;
   private final SentRecorder recorder;
   private final AbsentKeyScan absentScan;
   private final ListedWindows listed;
@@ -86,8 +86,7 @@ final class ShardProcessor {
   /** Whether the watermark or the beat has moved since the last turn. */
   private boolean moved;
 
-  /** Whether the heard sites have named the keys that a takeover or their absence has left open. */
-  private boolean replayed;
+  
 
   private KeyScan expiry = new KeyScan(KeyStateStore.Selection.EXPIRABLE);
   private long expiryKeys;
@@ -108,15 +107,14 @@ final class ShardProcessor {
     this.recorder = new SentRecorder(id, environment, lanes.values(), start);
     this.revisions = new Revisions(id, lanes.values(), environment, mailbox);
     this.absentScan = new AbsentKeyScan(id, lanes.values(), environment.alertLog().sent(), start);
-    this.listed = new ListedWindows(id, environment);
+    this.owedReplay = new OwedReplay(lanes.values(), progress, absentScan); this.listed = new ListedWindows(id, environment);
     this.listedScan = new ListedKeyScan(lanes.values(), listed, coverage);
     this.queries =
         new QueryExecutor(
             lanes.values(),
             evaluators.values(),
             listed,
-            this::hasAllKeys,
-            () -> owedReplay.isOverdue(nowMs),
+            owedReplay,
             environment,
             mailbox);
     this.evictor = new KeyEvictor(id, environment, lanes);
@@ -175,8 +173,7 @@ final class ShardProcessor {
     rescans.onAbsences(returned, progress.hasAbsentSite());
 
     recorder.update(batch.sites());
-    replayed = !Shards.contains(batch.sites().replaying(), id);
-    if (replayed) {
+    boolean replays = Shards.contains(batch.sites().replaying(), id); owedReplay.setRunning(replays); if (!replays) {
       coverage.forgetNames();
     }
     progress.onOpened(rescans.sinceBeat());
@@ -239,7 +236,7 @@ final class ShardProcessor {
         // Weighing finds the matches that an outage has held back, and those have a deadline.
         boolean isTriage = workClass == WorkClass.OVERDUE && stage == Triage.UNWEIGHED;
         scheduler.add(
-            isTriage ? WorkClass.LIVE : workClass,
+            isTriage ? WorkClass.LIVE : workClass, stage.weight,
             () -> hasDue(workClass, stage),
             () -> evaluateNext(workClass, stage));
       }
@@ -327,9 +324,7 @@ final class ShardProcessor {
     return units;
   }
 
-  private boolean hasAllKeys() {
-    return replayed && absentScan.isDone();
-  }
+  
 
   Shard.Interest interest() {
     boolean waits = !queries.isIdle() || !revisions.isIdle() || !listed.isLogged();
@@ -349,10 +344,7 @@ final class ShardProcessor {
     lanes.values().forEach(lane -> lane.unheardEvents().tick(lane.context()));
     evaluators.values().forEach(LaneEvaluator::tick);
     evictor.tick();
-    owedReplay.tick(hasAllKeys() && !progress.owesReplay(positions), nowMs);
-    if (owedReplay.sinceMs() == Time.MAX_TIME) {
-      progress.forgetCauses();
-    }
+    owedReplay.tick(nowMs);
     listedScan.tick(
         unheard.isEmpty()
             && evaluators.values().stream().noneMatch(lane -> lane.hasDue(WorkClass.OVERDUE))

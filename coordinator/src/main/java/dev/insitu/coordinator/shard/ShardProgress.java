@@ -49,7 +49,7 @@ final class ShardProgress {
   private final Set<SiteId> bystanders = new HashSet<>();
 
   private List<SiteId> absent = List.of();
-  private boolean hasAskedForReplay;
+  private boolean hasAskedForReplay; private boolean owesReplay;
 
   /** Each absent site is owed a replay from this beat or an earlier one. */
   private long owedToAllBeat = OpenKey.NO_BEAT;
@@ -74,7 +74,7 @@ final class ShardProgress {
   /** Asks for the replays that are due, and returns whether an absent site is heard again. */
   boolean update(ShardBatch.Sites sites) {
     List<SiteId> before = absent;
-    hasAskedForReplay = false;
+    hasAskedForReplay = false; owesReplay = false;
     absent =
         sites.unheard().stream()
             .filter(site -> Shards.contains(sites.positions().get(site.seat()).loading(), shard))
@@ -97,14 +97,12 @@ final class ShardProgress {
       return false;
     } else if (inherited.remove(site)) {
       returned.add(site);
-      askForReplay(sinceBeat, site);
-      return false;
+      askForReplay(sinceBeat, site); owesReplay = true; return false;
     } else if (!returned.contains(site) && leaveToSnapshot(sinceBeat)) {
       return true;
     }
     returned.add(site);
-    if (Shards.contains(sites.loading() | sites.replaying(), shard)) {
-      return false;
+    if (Shards.contains(sites.loading() | sites.replaying(), shard)) { owesReplay = true; return false;
     }
     askForReplay(sinceBeat, null);
     environment.sites().all().stream()
@@ -119,9 +117,12 @@ final class ShardProgress {
   }
 
   /** Whether all sites have yet to be asked to replay for one that is heard again. */
-  boolean owesReplay(List<SitePosition> positions) {
-    return returned.stream()
-        .anyMatch(site -> owedSinceBeat.containsKey(site) && positions.get(site.seat()).heard());
+  boolean owesReplay() {
+    return owesReplay;
+  }
+
+  boolean hasBystanders() {
+    return !bystanders.isEmpty();
   }
 
   /**

@@ -5,13 +5,18 @@ package dev.insitu.coordinator.shard;
  * side, so a cheap step or a match never waits for the evaluations of a storm.
  */
 enum Triage {
-  /**
-   * It must be looked up first. Asking for that costs less than a statement, and is never put off.
-   */
-  INCOMPLETE,
+  /** It must be looked up first. Asking for that costs less than a statement, and is never put off. */
+  INCOMPLETE(1),
   /** Its known events make a hit. */
-  HIT,
-  UNWEIGHED,
+  HIT(8),
+  UNWEIGHED(1),
   /** Its weight has left it in doubt. */
-  DOUBTFUL
+  DOUBTFUL(1);
+
+  /** Its part of the work of a class, where any other job has 1. */
+  final int weight;
+
+  Triage(int weight) {
+    this.weight = weight;
+  }
 }
