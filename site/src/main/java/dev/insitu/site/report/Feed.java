@@ -1,5 +1,6 @@
 package dev.insitu.site.report;
 
+import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.message.Credits;
@@ -62,6 +63,11 @@ final class Feed {
 
   private long triedMs = Time.MIN_TIME;
 
+  /** When it last began to wait for the gateway's choice of a path, and whether it still does. */
+  private long offeredMs = Time.MIN_TIME;
+
+  private boolean awaitsChoice;
+
   /** Whether large reports have been sent since the last restatement. */
   private boolean restatersTurn;
 
@@ -88,11 +94,15 @@ final class Feed {
       tried = report;
       triedMs = isInBacklog(report) ? nowMs : Time.MIN_TIME;
       seek(report);
-    }
-  }
+      if (isInBacklog(report) && Math.abs(nowMs - offeredMs) >= BACKLOG_MS) {
+        offeredMs = nowMs;
+        awaitsChoice = true;
+      } } }
 
   /** The gateway has chosen this path, and has had the reports before this one by another. */
-  void onKept(long report) {
+  void onKept(long report, boolean isDirect) {
+ // It leaves a detour as soon as the direct path answers.
+ awaitsChoice &= !isDirect;
     if (greeted && next < report && isInBacklog(next) && state.backlog().reaches(report)) {
       next = report;
     }
@@ -121,7 +131,10 @@ final class Feed {
     window.poll(nowMs);
     long beat = state.topology().beatOf(nowMs);
     while ((hasDueReports() || restater.isDue(beat)) && !congested.getAsBoolean()) {
-      if (!canAfford(0)) {
+      if (awaitsChoice && greeted && Math.abs(nowMs - offeredMs) < 2 * Timeouts.ROUND_TRIP_MS) {
+        // Each path that is being tried would else carry the whole backlog.
+        return;
+      } else if (!canAfford(0)) {
         if (Math.abs(nowMs - outOfCreditMs) >= Message.OutOfCredit.EVERY_MS) {
           outOfCreditMs = nowMs;
           send.accept(new Message.OutOfCredit());

@@ -75,7 +75,7 @@ public final class Feeds {
           .onTry(subscription.next(), nowMs);
       helloBeat = topology.get().beatOf(nowMs);
     } else if (action == Message.Subscribe.Action.KEEP) {
-      Objects.requireNonNull(feeds.get(path)).onKept(subscription.next());
+      Objects.requireNonNull(feeds.get(path)).onKept(subscription.next(), path.isDirect());
     }
     Feed feed = feeds.get(path);
     if (feed != null) {

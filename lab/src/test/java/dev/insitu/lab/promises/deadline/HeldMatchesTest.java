@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+
 
 /** A few matches wait for s0 to return. See journal/held-matches-after-a-takeover.md. */
 class HeldMatchesTest {
@@ -50,9 +50,7 @@ class HeldMatchesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only a known hit goes before the other keys of a rule that lags.",
-      withExceptions = AssertionError.class)
+  
   void soDoThoseThatNeedTheSitesEventUnderAVersionThatItMissed() {
     Hardware slow = new Hardware(10, 100, List.of(60, 90, 120), 2, 40, false);
     stage = new Stage(Stage.RULES, 1, Plan.ADAPTIVE, slow, world -> {});

@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ReturningBacklogTest {
   private static final int BATCHES = 12;
   private static final int BATCH = 250;
-  private static final int PATHS = 3;
+  
 
   private final Stage stage =
       new Stage(
@@ -34,7 +34,7 @@ class ReturningBacklogTest {
 
   @ParameterizedTest
   @ValueSource(longs = {1_000, 5_000, 5_700})
-  void theBacklogIsSentAtMostOnceOnEachPath(long restOfCutMs) {
+  void onlyOnePathCarriesTheBacklog(long restOfCutMs) {
     callDuringACut();
     stage.pass(restOfCutMs);
     stage.world.listener = this::count;
@@ -43,7 +43,7 @@ class ReturningBacklogTest {
     stage.pass(5_000);
 
     assertThat(stage.alerts()).hasSize(1);
-    assertThat(pushes).isBetween((long) BATCHES * BATCH, (PATHS + 1L) * BATCHES * BATCH - 1);
+    assertThat(pushes).isBetween((long) BATCHES * BATCH, 3L * BATCHES * BATCH / 2);
   }
 
   @ParameterizedTest
