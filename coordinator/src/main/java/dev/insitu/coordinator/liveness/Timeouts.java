@@ -7,6 +7,9 @@ public final class Timeouts {
   /** An alert is due this long after the acknowledgement that completed its match. */
   public static final long ALERT_DEADLINE_MS = 2_000;
 
+  /** The matches that an outage of under a minute has held back are due so long after it. */
+  public static final long CATCH_UP_MS = 5_000;
+
   /** The longest round trip that is planned for, with the time to answer. */
   public static final long ROUND_TRIP_MS = 200;
 

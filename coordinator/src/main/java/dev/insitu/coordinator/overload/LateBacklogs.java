@@ -23,8 +23,6 @@ import java.util.Set;
  * late.
  */
 public final class LateBacklogs {
-  /** The matches that an outage has held back are due so long after it. */
-  private static final long CATCH_UP_MS = 5_000;
 
   /** Those of an outage that has lasted so long get as long again. */
   private static final long LONG_OUTAGE_MS = 60_000;
@@ -105,7 +103,7 @@ public final class LateBacklogs {
 
   /** Any lag is shown only from the deadline of an alert on, counted from when it was due. */
   private boolean isCatchingUp(long backMs, long nowMs) {
-    long allowedMs = backMs == longOutageEndMs ? LONG_OUTAGE_MS : CATCH_UP_MS;
+    long allowedMs = backMs == longOutageEndMs ? LONG_OUTAGE_MS : Timeouts.CATCH_UP_MS;
     return nowMs - backMs <= allowedMs + Timeouts.ALERT_DEADLINE_MS;
   }
 

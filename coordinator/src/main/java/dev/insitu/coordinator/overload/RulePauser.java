@@ -3,6 +3,7 @@ package dev.insitu.coordinator.overload;
 import dev.insitu.coordinator.catalog.RuleSupervisor;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.ingress.ShardDispatcher;
+import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.log.AlertProposer;
 import dev.insitu.coordinator.shard.OwedWork;
 import dev.insitu.coordinator.shard.ShardStats;
@@ -30,14 +31,11 @@ public final class RulePauser {
   /** A delay that ends sooner than this is not laid on a rule that keeps up. */
   private static final int LASTING_ROUNDS = 3;
 
-  /** A site that comes or goes has keys evaluated again, which may take so long. */
-  private static final long RETURN_MS = 5_000;
-
   /**
    * The matches that waited for a site are due soon after its return, and those of a rule that it
    * has missed wait for it to catch up. So for this long only a lack of room makes it pause that.
    */
-  private static final long SPARED_MS = 2 * RETURN_MS;
+  private static final long SPARED_MS = 2 * Timeouts.CATCH_UP_MS;
 
   /** Sites stop feeding the rules that lag once their keys wait so long for their turn. */
   private static final long MOST_POSTPONED_MS = 500;
@@ -69,7 +67,7 @@ public final class RulePauser {
       ShardDispatcher shards,
       BiConsumer<SiteId, Request> send,
       long nowMs) {
-    boolean recovering = loading || shards.sitesChangedMs() > nowMs - RETURN_MS;
+    boolean recovering = loading || shards.sitesChangedMs() > nowMs - Timeouts.CATCH_UP_MS;
     roundsBehind = overload.behind() && !recovering ? roundsBehind + 1 : 0;
     List<ShardStats> stats = shards.stats();
     Map<String, OwedWork> postponed = OwedWork.ofAll(stats);
@@ -94,7 +92,8 @@ public final class RulePauser {
         OwedWork own = postponed.getOrDefault(name, OwedWork.NONE);
         boolean behind =
             roundsBehind >= LASTING_ROUNDS
-                || !(recovering && isAboutToGoLive(rule, nowMs)) && own.queuedKeys() > FEW_KEYS_PER_SHARD * stats.size()
+                || !(recovering && isAboutToGoLive(rule, nowMs))
+                    && own.queuedKeys() > FEW_KEYS_PER_SHARD * stats.size()
                     && (own.queuedMs() > MOST_POSTPONED_MS
                         || overload.behind() && own.queuedKeys() >= meanQueued / 2);
         if (lags && manyOpen && !behind && !proposer.isFull(name)) {

@@ -1,6 +1,5 @@
 package dev.insitu.coordinator.pending;
 
-import dev.insitu.coordinator.shard.OwedReplay;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.pull.LargeKeyTransfer;
@@ -9,6 +8,7 @@ import dev.insitu.coordinator.shard.LaneEvaluator;
 import dev.insitu.coordinator.shard.LaneState;
 import dev.insitu.coordinator.shard.Obligation;
 import dev.insitu.coordinator.shard.OpenKey;
+import dev.insitu.coordinator.shard.OwedReplay;
 import dev.insitu.coordinator.shard.WorkClass;
 import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.coordinator.state.PushedEvent;
@@ -26,7 +26,6 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -59,12 +58,8 @@ public final class PendingWindowScan {
   private @Nullable Deque<Range> unread;
   private boolean complete;
 
-  
   public PendingWindowScan(
-      Page page,
-      Collection<LaneEvaluator> lanes,
-      ListedWindows listed,
-      OwedReplay replay) {
+      Page page, Collection<LaneEvaluator> lanes, ListedWindows listed, OwedReplay replay) {
     this.page = page;
     this.lanes = lanes;
     this.listed = listed;
@@ -301,8 +296,8 @@ public final class PendingWindowScan {
                           (it.ends != null || it == key.ofAllRules)
                               && it.isOverdue(context.nowMs()))
               || isUnlisted
-                  && evaluator.lister.dueSinceMs(rule, key.state.key) < context.nowMs() - OVERDUE_MS
-                  && !listsEachEnd(rule, key, open);
+                  && evaluator.lister.dueSinceMs(rule, key.state.key)
+                      < context.nowMs() - OVERDUE_MS;
       return open == null || !isOverdue && hasListedWindow(evaluator, rule, key.state.key)
           ? Time.MAX_TIME
           : firstEndMs(lane, rule, key.state.key, open);
@@ -374,21 +369,6 @@ public final class PendingWindowScan {
     Range all = rangeOf(rule.rule().name(), key);
     return listed.read(all.after(), all.last(), 1).stream()
         .anyMatch(window -> lane.isUndecided(rule, window));
-  }
-
-  /** Whether each known event among these ends has its window listed, as by an earlier owner. */
-  private boolean listsEachEnd(LaneRule rule, OpenKey key, @Nullable Span ends) {
-    if (ends == null || key.state.events().size() > WINDOWS_PER_READ) {
-      return false;
-    }
-    Range all = rangeOf(rule.rule().name(), key.state.key);
-    List<Long> listedMs =
-        listed.read(all.after(), all.last(), WINDOWS_PER_READ).stream()
-            .map(PendingWindow::endMs)
-            .toList();
-    List<PushedEvent> known =
-        PushedEvent.between(key.state.events(), ends.firstMs(), ends.lastMs());
-    return !known.isEmpty() && known.stream().map(PushedEvent::timeMs).allMatch(listedMs::contains);
   }
 
   private static long lastKnownEndMs(OpenKey key, Span ends) {

@@ -1,6 +1,5 @@
 package dev.insitu.coordinator.query;
 
-import dev.insitu.coordinator.shard.OwedReplay;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.pending.ListedWindows;
@@ -8,6 +7,7 @@ import dev.insitu.coordinator.pending.PendingWindowScan;
 import dev.insitu.coordinator.pull.WindowFetch;
 import dev.insitu.coordinator.shard.LaneEvaluator;
 import dev.insitu.coordinator.shard.LaneState;
+import dev.insitu.coordinator.shard.OwedReplay;
 import dev.insitu.coordinator.shard.ShardEnvironment;
 import dev.insitu.protocol.message.KeyStatus;
 import dev.insitu.protocol.message.PendingPage;
@@ -19,7 +19,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /** Answers clients' questions about one shard's keys, in small steps. */
@@ -80,9 +79,7 @@ public final class QueryExecutor {
   }
 
   public void ask(PendingWindowScan.Page page, CompletableFuture<PendingPage> answer) {
-    pages.add(
-        new PageQuestion(
-            new PendingWindowScan(page, evaluators, listed, replay), answer));
+    pages.add(new PageQuestion(new PendingWindowScan(page, evaluators, listed, replay), answer));
   }
 
   public boolean isIdle() {

@@ -67,14 +67,8 @@ public final class RecoveryScheduler {
    */
   private static final int FEW_SITES = 16;
 
-  /** Between two parts of a scan that no verdict waits for. */
-  private static final long PAUSE_MS = LinePace.PART_MS;
-
   /** What all sites' answers for one slot count for in the {@link BulkPace}. */
   private static final int BYTES_PER_SLOT = 64;
-
-  /** The matches that an outage has held back are due so long after it. */
-  private static final long CATCH_UP_MS = 5_000;
 
   /** What a key is taken to weigh, if all that is known is that it has a pushed event. */
   private static final double WEIGHT_OF_A_PUSH = 0.5;
@@ -136,7 +130,7 @@ public final class RecoveryScheduler {
     this.streams = streams;
     this.dispatcher = dispatcher;
     this.urgentLookups = new LookupQueue(URGENT_GATHER_MS, streams.all().size());
-    this.slowLookups = new LookupQueue(PAUSE_MS, streams.all().size());
+    this.slowLookups = new LookupQueue(LinePace.PART_MS, streams.all().size());
     this.lookups = List.of(urgentLookups, slowLookups);
     this.pace = new BulkPace(streams.all().size());
     this.bulk =
@@ -342,7 +336,8 @@ public final class RecoveryScheduler {
    */
   private void askForBulk(List<SiteStream> sites) {
     long backMs = Math.max(dispatcher.acquiredMs(), dispatcher.sitesChangedMs());
-    boolean catchingUp = Math.abs(nowMs - backMs) < CATCH_UP_MS + Timeouts.ALERT_DEADLINE_MS;
+    boolean catchingUp =
+        Math.abs(nowMs - backMs) < Timeouts.CATCH_UP_MS + Timeouts.ALERT_DEADLINE_MS;
     boolean weighing =
         sites.stream().anyMatch(site -> !site.suspects.isDone() && bulk.mayName(site));
     boolean listWaits = !streams.unheard().isEmpty() && sites.stream().anyMatch(bulk::mayName);
@@ -398,7 +393,7 @@ public final class RecoveryScheduler {
 
   private void ask(SiteStream stream, ScanCursor cursor, int mostBytes) {
     long nowBeat = topology.beatOf(nowMs);
-    if (!cursor.wantsMore(mostBytes == Scan.URGENT ? 0 : PAUSE_MS, nowMs)
+    if (!cursor.wantsMore(mostBytes == Scan.URGENT ? 0 : LinePace.PART_MS, nowMs)
         && !cursor.needsRepeat(
             stream.early.isEmpty() && stream.isCurrent(nowBeat) && !isQueued(cursor), nowMs)) {
       return;

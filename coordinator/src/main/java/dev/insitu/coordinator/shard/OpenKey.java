@@ -188,6 +188,11 @@ public final class OpenKey {
     return Math.max(all, beyondKnown);
   }
 
+  /** It is part of a flood, however short the reports were that told of it. */
+  void countAsBulk() {
+    origin = origin == Origin.SHORT_REPORT ? Origin.BULK : origin;
+  }
+
   void noteCause(Origin cause) {
     origin = cause.compareTo(origin) > 0 ? cause : origin;
   }

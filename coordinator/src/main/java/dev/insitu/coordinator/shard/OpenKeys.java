@@ -175,7 +175,7 @@ public final class OpenKeys {
   /** The same for ends that have fallen due under a rule with SETTLE. A deadline runs for them. */
   public void onDue(String name, LaneRule rule, Span ends, long sinceBeat) {
     OpenKey key = open(name, OpenKey.Origin.BULK);
-    key.origin = key.isUrgent() ? key.origin : OpenKey.Origin.BULK;
+    key.noteCause(OpenKey.Origin.BULK);
     key.sinceBeat = Math.min(key.sinceBeat, sinceBeat);
     Obligation owed = key.owe(rule.id());
     if (owed.background != null) {

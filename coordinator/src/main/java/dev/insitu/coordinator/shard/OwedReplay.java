@@ -1,7 +1,7 @@
 package dev.insitu.coordinator.shard;
 
-import dev.insitu.coordinator.sent.AbsentKeyScan;
 import dev.insitu.coordinator.liveness.Timeouts;
+import dev.insitu.coordinator.sent.AbsentKeyScan;
 import dev.insitu.protocol.clock.Time;
 import java.util.Collection;
 
@@ -11,8 +11,6 @@ import java.util.Collection;
  * list without them would be wrong, and there may be too many keys to list them all.
  */
 public final class OwedReplay {
-  /** The matches that an outage has held back are due so long after it. */
-  private static final long CATCH_UP_MS = 5_000;
 
   private final Collection<LaneState> lanes;
   private final ShardProgress progress;
@@ -48,13 +46,14 @@ public final class OwedReplay {
     return isRunning && !progress.hasBystanders();
   }
 
-  /**
-   * Call it about once a second. A replay that was only just asked for may not have begun.
-   */ void tick(long nowMs) {
+  /** Call it about once a second. A replay that was only just asked for may not have begun. */
+  void tick(long nowMs) {
     if (sinceMs < Time.MAX_TIME
         && hasNamedAll()
         && Math.abs(nowMs - askedMs) >= Timeouts.ALERT_DEADLINE_MS
-        && lanes.stream().noneMatch(OwedReplay::awaitsLookups)) { sinceMs = Time.MAX_TIME; progress.forgetCauses();
+        && lanes.stream().noneMatch(OwedReplay::awaitsLookups)) {
+      sinceMs = Time.MAX_TIME;
+      progress.forgetCauses();
     }
   }
 
@@ -64,7 +63,7 @@ public final class OwedReplay {
   }
 
   public boolean isOverdue(long nowMs) {
-    return sinceMs < nowMs - CATCH_UP_MS;
+    return sinceMs < nowMs - Timeouts.CATCH_UP_MS;
   }
 
   private static boolean awaitsLookups(LaneState lane) {

@@ -367,6 +367,7 @@ final class RuleEvaluator {
       if (!hasRoomForAlerts(rule.id())) {
         // A backlog's turns rest until the log has room, whereas each beat would wake it.
         owed.joinBacklog(rule, context.nowMs());
+        owed.key.countAsBulk();
         isDue |= owed.isPostponed(context);
       }
     } else if (decision.needsBeat()) {

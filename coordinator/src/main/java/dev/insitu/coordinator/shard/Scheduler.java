@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Shares a shard's turns among its jobs by stride scheduling. The {@link WorkClass classes} get
- * work in proportion to their shares, and the jobs of a class in proportion to their weights. What is not ready
- * earns no credit, and a step that overruns is paid for in later turns.
+ * work in proportion to their shares, and the jobs of a class in proportion to their weights. What
+ * is not ready earns no credit, and a step that overruns is paid for in later turns.
  */
 final class Scheduler {
   private interface Job {
@@ -116,7 +116,8 @@ final class Scheduler {
 
   /** Adds a job whose step returns the units that it took. */
   void add(WorkClass workClass, BooleanSupplier isReady, LongSupplier step) {
-    add(workClass, 1, isReady, step); }
+    add(workClass, 1, isReady, step);
+  }
 
   void add(WorkClass workClass, int weight, BooleanSupplier isReady, LongSupplier step) {
     add(workClass, weight, new Steps(isReady, step));

@@ -86,8 +86,6 @@ final class ShardProcessor {
   /** Whether the watermark or the beat has moved since the last turn. */
   private boolean moved;
 
-  
-
   private KeyScan expiry = new KeyScan(KeyStateStore.Selection.EXPIRABLE);
   private long expiryKeys;
   private double expiryCredit;
@@ -107,16 +105,12 @@ final class ShardProcessor {
     this.recorder = new SentRecorder(id, environment, lanes.values(), start);
     this.revisions = new Revisions(id, lanes.values(), environment, mailbox);
     this.absentScan = new AbsentKeyScan(id, lanes.values(), environment.alertLog().sent(), start);
-    this.owedReplay = new OwedReplay(lanes.values(), progress, absentScan); this.listed = new ListedWindows(id, environment);
+    this.owedReplay = new OwedReplay(lanes.values(), progress, absentScan);
+    this.listed = new ListedWindows(id, environment);
     this.listedScan = new ListedKeyScan(lanes.values(), listed, coverage);
     this.queries =
         new QueryExecutor(
-            lanes.values(),
-            evaluators.values(),
-            listed,
-            owedReplay,
-            environment,
-            mailbox);
+            lanes.values(), evaluators.values(), listed, owedReplay, environment, mailbox);
     this.evictor = new KeyEvictor(id, environment, lanes);
     addJobs();
     first.contexts().forEach(this::addLane);
@@ -173,7 +167,9 @@ final class ShardProcessor {
     rescans.onAbsences(returned, progress.hasAbsentSite());
 
     recorder.update(batch.sites());
-    boolean replays = Shards.contains(batch.sites().replaying(), id); owedReplay.setRunning(replays); if (!replays) {
+    boolean replays = Shards.contains(batch.sites().replaying(), id);
+    owedReplay.setRunning(replays);
+    if (!replays) {
       coverage.forgetNames();
     }
     progress.onOpened(rescans.sinceBeat());
@@ -236,7 +232,8 @@ final class ShardProcessor {
         // Weighing finds the matches that an outage has held back, and those have a deadline.
         boolean isTriage = workClass == WorkClass.OVERDUE && stage == Triage.UNWEIGHED;
         scheduler.add(
-            isTriage ? WorkClass.LIVE : workClass, stage.weight,
+            isTriage ? WorkClass.LIVE : workClass,
+            stage.weight,
             () -> hasDue(workClass, stage),
             () -> evaluateNext(workClass, stage));
       }
@@ -323,8 +320,6 @@ final class ShardProcessor {
     }
     return units;
   }
-
-  
 
   Shard.Interest interest() {
     boolean waits = !queries.isIdle() || !revisions.isIdle() || !listed.isLogged();

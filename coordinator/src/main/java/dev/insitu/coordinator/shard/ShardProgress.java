@@ -49,7 +49,8 @@ final class ShardProgress {
   private final Set<SiteId> bystanders = new HashSet<>();
 
   private List<SiteId> absent = List.of();
-  private boolean hasAskedForReplay; private boolean owesReplay;
+  private boolean hasAskedForReplay;
+  private boolean owesReplay;
 
   /** Each absent site is owed a replay from this beat or an earlier one. */
   private long owedToAllBeat = OpenKey.NO_BEAT;
@@ -74,7 +75,8 @@ final class ShardProgress {
   /** Asks for the replays that are due, and returns whether an absent site is heard again. */
   boolean update(ShardBatch.Sites sites) {
     List<SiteId> before = absent;
-    hasAskedForReplay = false; owesReplay = false;
+    hasAskedForReplay = false;
+    owesReplay = false;
     absent =
         sites.unheard().stream()
             .filter(site -> Shards.contains(sites.positions().get(site.seat()).loading(), shard))
@@ -97,12 +99,16 @@ final class ShardProgress {
       return false;
     } else if (inherited.remove(site)) {
       returned.add(site);
-      askForReplay(sinceBeat, site); owesReplay = true; return false;
+      askForReplay(sinceBeat, site);
+      owesReplay = true;
+      return false;
     } else if (!returned.contains(site) && leaveToSnapshot(sinceBeat)) {
       return true;
     }
     returned.add(site);
-    if (Shards.contains(sites.loading() | sites.replaying(), shard)) { owesReplay = true; return false;
+    if (Shards.contains(sites.loading() | sites.replaying(), shard)) {
+      owesReplay = true;
+      return false;
     }
     askForReplay(sinceBeat, null);
     environment.sites().all().stream()

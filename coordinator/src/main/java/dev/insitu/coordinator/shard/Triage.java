@@ -5,7 +5,9 @@ package dev.insitu.coordinator.shard;
  * side, so a cheap step or a match never waits for the evaluations of a storm.
  */
 enum Triage {
-  /** It must be looked up first. Asking for that costs less than a statement, and is never put off. */
+  /**
+   * It must be looked up first. Asking for that costs less than a statement, and is never put off.
+   */
   INCOMPLETE(1),
   /** Its known events make a hit. */
   HIT(8),

@@ -1,6 +1,5 @@
 package dev.insitu.site.report;
 
-import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.message.Credits;
@@ -97,12 +96,14 @@ final class Feed {
       if (isInBacklog(report) && Math.abs(nowMs - offeredMs) >= BACKLOG_MS) {
         offeredMs = nowMs;
         awaitsChoice = true;
-      } } }
+      }
+    }
+  }
 
   /** The gateway has chosen this path, and has had the reports before this one by another. */
   void onKept(long report, boolean isDirect) {
- // It leaves a detour as soon as the direct path answers.
- awaitsChoice &= !isDirect;
+    // It leaves a detour as soon as the direct path answers.
+    awaitsChoice &= !isDirect;
     if (greeted && next < report && isInBacklog(next) && state.backlog().reaches(report)) {
       next = report;
     }
@@ -131,7 +132,7 @@ final class Feed {
     window.poll(nowMs);
     long beat = state.topology().beatOf(nowMs);
     while ((hasDueReports() || restater.isDue(beat)) && !congested.getAsBoolean()) {
-      if (awaitsChoice && greeted && Math.abs(nowMs - offeredMs) < 2 * Timeouts.ROUND_TRIP_MS) {
+      if (awaitsChoice && greeted && Math.abs(nowMs - offeredMs) < 2 * SAME_TRY_MS) {
         // Each path that is being tried would else carry the whole backlog.
         return;
       } else if (!canAfford(0)) {

@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-
 /** A few matches wait for s0 to return. See journal/held-matches-after-a-takeover.md. */
 class HeldMatchesTest {
   private static final int MATCHES = 20;
@@ -50,7 +49,6 @@ class HeldMatchesTest {
   }
 
   @Test
-  
   void soDoThoseThatNeedTheSitesEventUnderAVersionThatItMissed() {
     Hardware slow = new Hardware(10, 100, List.of(60, 90, 120), 2, 40, false);
     stage = new Stage(Stage.RULES, 1, Plan.ADAPTIVE, slow, world -> {});

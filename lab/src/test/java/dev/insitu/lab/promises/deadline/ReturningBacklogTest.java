@@ -20,7 +20,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ReturningBacklogTest {
   private static final int BATCHES = 12;
   private static final int BATCH = 250;
-  
 
   private final Stage stage =
       new Stage(
