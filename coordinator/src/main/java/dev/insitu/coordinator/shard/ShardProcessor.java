@@ -233,7 +233,7 @@ final class ShardProcessor {
         boolean isTriage = workClass == WorkClass.OVERDUE && stage == Triage.UNWEIGHED;
         scheduler.add(
             isTriage ? WorkClass.LIVE : workClass,
-            stage.weight,
+            isTriage ? 1 : stage.weight,
             () -> hasDue(workClass, stage),
             () -> evaluateNext(workClass, stage));
       }

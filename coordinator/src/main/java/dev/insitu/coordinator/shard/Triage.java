@@ -11,7 +11,8 @@ enum Triage {
   INCOMPLETE(1),
   /** Its known events make a hit. */
   HIT(8),
-  UNWEIGHED(1),
+  /** Its turn also pays for the evaluation of any hit that it finds. */
+ UNWEIGHED(8),
   /** Its weight has left it in doubt. */
   DOUBTFUL(1);
 
