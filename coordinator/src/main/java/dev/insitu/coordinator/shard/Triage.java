@@ -12,7 +12,7 @@ enum Triage {
   /** Its known events make a hit. */
   HIT(8),
   /** Its turn also pays for the evaluation of any hit that it finds. */
- UNWEIGHED(8),
+  UNWEIGHED(8),
   /** Its weight has left it in doubt. */
   DOUBTFUL(1);
 
