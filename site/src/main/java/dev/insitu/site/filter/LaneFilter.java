@@ -4,7 +4,6 @@ import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.catalog.Plan;
-import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.Request;
 import dev.insitu.protocol.message.Statement;
 import dev.insitu.rules.Event;
@@ -36,6 +35,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +46,7 @@ public final class LaneFilter {
   private static final int MOST_STEP_CANDIDATES = 1024;
 
   /** A claim on a key that has not been seen for this long is given up. */
-  private static final long IDLE_MS = 6 * Time.LATEST_MS;
+  private static final long IDLE_MS = TimeUnit.DAYS.toMillis(3);
 
   /** With more keys than this, a claim is given up as soon as its events have expired. */
   private static final int MANY_KEYS = 1 << 20;
