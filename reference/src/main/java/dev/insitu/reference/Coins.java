@@ -61,6 +61,10 @@ public final class Coins {
       variance += coin * (1 - coin);
       moments += coin * (1 - coin) * (coin * coin + (1 - coin) * (1 - coin));
     }
+    return estimate(heads, mean, variance, moments);
+  }
+
+  static Bounds estimate(long heads, double mean, double variance, double moments) {
     if (variance < 1) {
       return new Bounds(0, 1);
     }

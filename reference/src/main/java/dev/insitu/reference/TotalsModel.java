@@ -53,6 +53,9 @@ final class TotalsModel extends JudgedModel {
     double mean;
     double squares;
 
+    /** The variance itself, if it is a count. */
+    double variance;
+
     /** The squares of all that has ever passed through, which limit what rounding has left. */
     double passed;
 
@@ -117,9 +120,12 @@ final class TotalsModel extends JudgedModel {
         if (tally.of.certain()) {
           tally.change(JointTotals.valueOf(tally.of, event), sign);
         } else {
+          double before = tally.mean;
           where.forEach(
               event,
               (world, weight) -> tally.change(JointTotals.valueOf(tally.of, world), sign * weight));
+          double coin = sign * (tally.mean - before);
+          tally.variance += sign * coin * (1 - coin);
         }
       }
       Arrays.setAll(totals, i -> tallies.get(i).certainTotal());
@@ -128,7 +134,28 @@ final class TotalsModel extends JudgedModel {
     @Override
     public boolean reaches(double target, Iterable<Event> window) {
       return holdsForLikelyTotals(0, 0.99 * target / uncertain.length, 1)
+          && mostOfOneCount() + 1e-3 >= target
           && probability(window) >= target;
+    }
+
+    /**
+     * If the one uncertain total is a count, it must reach the first that passes, or stay far under
+     * its mean.
+     */
+    private double mostOfOneCount() {
+      Tally count = uncertain.length == 1 ? tallies.get(uncertain[0]) : null;
+      if (count == null || count.of.kind() != Aggregation.Kind.COUNT || count.variance < 1) {
+        return 1;
+      }
+      double far = 6 * Math.sqrt(count.variance);
+      long first = (long) Math.max(0, count.mean - far);
+      long passing = first;
+      for (totals[uncertain[0]] = new Value.Int(first); passing < count.mean + far && !holds(); ) {
+        totals[uncertain[0]] = new Value.Int(++passing);
+      }
+      return 1
+          - Coins.estimate(first, count.mean, count.variance, count.variance).low()
+          + Coins.estimate(passing, count.mean, count.variance, count.variance).high();
     }
 
     /** It says yes where there are too many to try. */

@@ -32,6 +32,9 @@ public final class SettledEvaluation {
   /** An aggregate's alert has enough with so many exhibits. */
   private static final int ENOUGH_EXHIBITS = 4;
 
+  /** So long before an end, a pull for it is not yet {@linkplain PullPlanner#isUrgent urgent}. */
+  private static final long PULLED_AHEAD_MS = 2 * Time.EARLIEST_MS;
+
   private final KeyEvaluation.Input input;
   private final LaneRule member;
   private final Rule rule;
@@ -108,13 +111,16 @@ public final class SettledEvaluation {
    * Deals with the first of some ends that no alert stands for, and returns the next to look at.
    */
   private long decideSome(Span ends) {
+    long unseenMs = envelope.firstUnseenFrom(rule.firstMs(ends.firstMs()));
+    if (unseenMs > ends.firstMs()) {
+      long nextMs = judge(ends.within(ends.firstMs(), unseenMs - 1));
+      return putsOff(nextMs) ? Time.MAX_TIME : nextMs;
+    }
     Span open = envelope.firstOpen(ends);
     if (open == null) {
       return ends.lastMs() + 1;
-    }
-    long unseenMs = envelope.firstUnseenFrom(rule.firstMs(open.firstMs()));
-    if (unseenMs > open.firstMs()) {
-      return judge(ends.within(open.firstMs(), unseenMs - 1));
+    } else if (envelope.firstUnseenFrom(rule.firstMs(open.firstMs())) > open.firstMs()) {
+      return open.firstMs();
     }
     leaveFrom(open.firstMs());
     long nextMs = planner.add(open.firstMs(), input.ends(), quiet.freeUntil(open.firstMs())) + 1;
@@ -123,7 +129,26 @@ public final class SettledEvaluation {
     return rule.quietMs() > 1 || !PullPlanner.isUrgent(nextMs, context) ? Time.MAX_TIME : nextMs;
   }
 
-  /** The same for ends whose windows are known in full. */
+  /**
+   * A busy key is evaluated in every beat, so its distant ends wait until it is time to pull for
+   * them.
+   */
+  private boolean putsOff(long fromMs) {
+    long lookMs = fromMs - PULLED_AHEAD_MS;
+    if (fromMs > input.ends().lastMs()
+        || lookMs <= context.nowMs()
+        || envelope.known().size() <= KeyEvaluation.COSTLY) {
+      return false;
+    }
+    due =
+        new Decision.Due(
+                new Span(fromMs, input.ends().lastMs()),
+                Math.floorDiv(lookMs, context.beatMs()) + 1)
+            .and(due);
+    return true;
+  }
+
+  /** Judges ends whose windows are known in full, and returns the next to look at. */
   private long judge(Span ends) {
     long fromMs = ends.firstMs();
     for (WholeWindows.Window window;

@@ -99,7 +99,7 @@ public final class RandomSettled {
               + rules.text()
               + ")"
               + filter()
-              + rules.oneOf(order + "'ab'", " LIKE 'a%'", " IN ('a', 'b')");
+              + rules.oneOf(order + "'ab'", order + "MIN(label)", " LIKE 'a%'", " IN ('a', 'b')");
       case 8 -> few() + order + total();
       default -> total() + order + few();
     };

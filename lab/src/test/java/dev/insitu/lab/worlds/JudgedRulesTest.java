@@ -18,7 +18,9 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import net.jqwik.api.Assume;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -128,6 +130,45 @@ class JudgedRulesTest {
           .as("%s on %s", rule.text(), events)
           .containsExactlyElementsOf(alerted);
     }
+  }
+
+  /** Among many events, both rule windows out by the normal distribution. */
+  @Property(tries = 12)
+  void aBusyKeyHasTheHitsThatEachWindowHasByItself(@ForAll long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    String test =
+        List.of("> COUNT(*) / 2", "< COUNT(*) / 2", "BETWEEN 65 AND 85", "NOT BETWEEN 72 AND 78")
+            .get(random.nextInt(4));
+    Rule rule =
+        Script.parse(
+                ("CREATE STREAM s (b UNCERTAIN BOOLEAN); CREATE RULE r ON s WITHIN 150 MILLISECONDS"
+                        + " HAVING COUNT(*) FILTER (WHERE b) %s WITH PROBABILITY >= 0.%d SETTLE 1 SECOND")
+                    .formatted(test, random.nextInt(1, 10)))
+            .rules()
+            .get(0);
+    List<Event> events =
+        IntStream.range(0, 600)
+            .mapToObj(
+                time ->
+                    new Event(
+                        time,
+                        "s0",
+                        List.of(
+                            new Value.Chance(
+                                random.nextDouble(0.2, 0.8) + Math.sin(time / 60.0) / 8))))
+            .toList();
+    Reference reference = new Reference(rule);
+    Judge.Series series = Judge.of(rule).over(events, ample());
+    List<Integer> ends = IntStream.range(0, events.size()).boxed().toList();
+    List<Integer> hits =
+        ends.stream()
+            .filter(end -> reference.isHit(events.subList(Math.max(0, end - 149), end + 1)))
+            .toList();
+
+    assertThat(ends.stream().filter(end -> series.isHit(Math.max(0, end - 149), end + 1)))
+        .containsExactlyElementsOf(hits);
+    assertThat(reference.alerts(events).stream().map(match -> (int) match.endMs()))
+        .containsExactlyElementsOf(hits);
   }
 
   /** The relevant events, with as many of their uncertain values as can be enumerated quickly. */

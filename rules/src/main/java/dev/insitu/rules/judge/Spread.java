@@ -14,19 +14,28 @@ final class Spread {
 
   /** Adds or, with a sign of -1, removes the values at one position of an event's ways. */
   void change(List<TotalsTable.Way> ways, int position, int sign) {
-    double own = 0;
-    for (TotalsTable.Way way : ways) {
-      own += way.chance() * way.amount(position);
-      moved += way.chance() * Math.abs(way.amount(position));
-    }
+    double own = meanOf(ways, position);
     double squares = 0;
     for (TotalsTable.Way way : ways) {
+      moved += way.chance() * Math.abs(way.amount(position));
       double distance = way.amount(position) - own;
       squares += way.chance() * distance * distance;
     }
     mean += sign * own;
     variance += sign * squares;
     movedVariance += squares;
+  }
+
+  static double meanOf(List<TotalsTable.Way> ways, int position) {
+    double own = 0;
+    for (TotalsTable.Way way : ways) {
+      own += way.chance() * way.amount(position);
+    }
+    return own;
+  }
+
+  double variance() {
+    return variance;
   }
 
   double mean() {

@@ -1,5 +1,7 @@
 package dev.insitu.rules.judge;
 
+import java.util.HashSet;
+import java.util.Set;
 import dev.insitu.rules.Aggregation;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Exact;
@@ -11,6 +13,7 @@ import dev.insitu.rules.Rule;
 import dev.insitu.rules.Value;
 import dev.insitu.rules.WorkBudget;
 import dev.insitu.rules.probability.Condition;
+import dev.insitu.rules.probability.CountTest;
 import dev.insitu.rules.probability.Threshold;
 import dev.insitu.rules.probability.Ways;
 import java.util.ArrayList;
@@ -29,6 +32,9 @@ public final class TotalsJudge implements Judge {
   /** The test is tried on at most so many combinations of likely totals. */
   private static final int MOST_TRIED = 4_096;
 
+  /** Far more than the rounding of a sliding mean and variance can change a bound by. */
+  private static final double DRIFT = 1e-3;
+
   private final List<Aggregation> aggregations;
   private final List<Condition> filters;
   private final Condition test;
@@ -39,6 +45,9 @@ public final class TotalsJudge implements Judge {
 
   /** The positions of the uncertain aggregations. */
   private final int[] uncertain;
+
+  /** If so, it needs no table. */
+  private final boolean isOneCount;
 
   public TotalsJudge(Rule rule, Exact.Totals body) {
     aggregations = body.aggregations();
@@ -54,6 +63,8 @@ public final class TotalsJudge implements Judge {
         IntStream.range(0, aggregations.size())
             .filter(i -> !aggregations.get(i).certain())
             .toArray();
+    isOneCount =
+        uncertain.length == 1 && aggregations.get(uncertain[0]).kind() == Aggregation.Kind.COUNT;
   }
 
   @Override
@@ -78,8 +89,10 @@ public final class TotalsJudge implements Judge {
     /** What the test reads. */
     private final Value[] totals = new Value[aggregations.size()];
 
-    private int first;
-    private int next;
+    /** For each total, the events before this position make no difference any more. */
+private final int[] matterFrom = new int[aggregations.size()];
+
+private int first; private int next;
 
     /** The probability of the window in hand, or NaN until it is known. */
     private double exact = Double.NaN;
@@ -94,7 +107,7 @@ public final class TotalsJudge implements Judge {
     public double probability(int from, int until) {
       moveTo(from, until);
       if (Double.isNaN(exact)) {
-        exact = uncertain.length > 0 ? fromTable() : holds() ? 1 : 0;
+        exact = isOneCount ? ofOneCount() : uncertain.length > 0 ? fromTable() : holds() ? 1 : 0;
       }
       return exact;
     }
@@ -102,7 +115,8 @@ public final class TotalsJudge implements Judge {
     @Override
     public boolean isHit(int from, int until) {
       moveTo(from, until);
-      return (uncertain.length == 0 || (mayHit() && enveloping.isHit(from, until)))
+      return (uncertain.length == 0
+              || (mayHit() && (isOneCount ? countMayHit() : enveloping.isHit(from, until))))
           && probability(from, until) >= threshold.exact();
     }
 
@@ -110,8 +124,8 @@ public final class TotalsJudge implements Judge {
       if (from < first || until < next || from >= next) {
         Arrays.setAll(sliding, i -> SlidingTotal.of(aggregations.get(i), work));
         Arrays.setAll(spreads, i -> new Spread());
-        first = from;
-        next = from;
+        Arrays.setAll(matterFrom, i -> firstThatMatters(i, from, until));
+first = from; next = from;
       }
       while (next < until) {
         take(next++, true);
@@ -122,18 +136,31 @@ public final class TotalsJudge implements Judge {
       Arrays.setAll(totals, i -> sliding[i].total());
     }
 
-    private void take(int position, boolean enters) {
+    /** The latest events of a busy key often have all the distinct values that the rule can tell apart. */
+private int firstThatMatters(int aggregation, int from, int until) {
+  Aggregation total = aggregations.get(aggregation);
+  if (!total.certain() || total.kind() != Aggregation.Kind.COUNT_DISTINCT || total.high() > (until - from) / 4) { return from; }
+  Set<Value> seen = new HashSet<>(Set.of(Value.ABSENT));
+  int position = until;
+  while (position > from && seen.size() <= total.high()) {
+    work.charge(UNITS_A_TOTAL + ways.units(events.get(--position)));
+    seen.add(valueOf(aggregation, events.get(position)));
+  }
+  return position;
+}
+
+private void take(int position, boolean enters) {
       exact = Double.NaN;
       Event event = events.get(position);
-      work.charge(UNITS_A_TOTAL * sliding.length);
-      List<TotalsTable.Way> own = waysOf(event);
+      work.charge(UNITS_A_TOTAL * sliding.length + ways.units(event));
+      List<TotalsTable.Way> own = uncertain.length == 0 ? List.of() : waysOf(event);
       for (int i = 0; i < uncertain.length; i++) {
         if (aggregations.get(uncertain[i]).isAdditive()) {
           spreads[i].change(own, i, enters ? 1 : -1);
         }
       }
       for (int i = 0; i < sliding.length; i++) {
-        Value value = aggregations.get(i).certain() ? valueOf(i, event) : Value.ABSENT;
+        Value value = aggregations.get(i).certain() && position >= matterFrom[i] ? valueOf(i, event) : Value.ABSENT;
         if (value instanceof Value.Absent) {
           continue;
         } else if (enters) {
@@ -203,6 +230,29 @@ public final class TotalsJudge implements Judge {
         }
       }
       return false;
+    }
+
+    /**
+     * A count of many is nearly normal, which leaves only a few windows near the threshold open.
+     */
+    private boolean countMayHit() {
+      Spread count = spreads[0];
+      return count.variance() < 1
+          || CountTest.atMost(count.mean(), count.variance(), next - first, this::holdsAt) + DRIFT
+              >= threshold.lenient();
+    }
+
+    private double ofOneCount() {
+      double[] chances =
+          events.subList(first, next).stream()
+              .mapToDouble(event -> Math.min(1, Spread.meanOf(waysOf(event), 0)))
+              .toArray();
+      return CountTest.probability(chances, this::holdsAt, work);
+    }
+
+    private boolean holdsAt(int count) {
+      totals[uncertain[0]] = new Value.Int(count);
+      return holds();
     }
 
     private double fromTable() {

@@ -19,6 +19,11 @@ public final class Ways {
     odds = new Odds(rule.stream(), rule.sites(), where, values, tests);
   }
 
+  /** The most work that evaluating all of it on this event takes. */
+  public long units(Event event) {
+    return odds.cost(event);
+  }
+
   /** Gives each world with its probability, and returns their total. A world can't be kept. */
   public double forEach(Event event, WorkBudget work, ObjDoubleConsumer<Row> action) {
     work.charge(odds.cost(event));

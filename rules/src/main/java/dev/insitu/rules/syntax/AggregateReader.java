@@ -31,7 +31,7 @@ final class AggregateReader {
    *
    * @param isWhole false for a sum of quotients or roots
    */
-  private record Written(Aggregation total, String text, boolean isWhole) {}
+  private record Written(Aggregation total, String text, boolean isText, boolean isWhole) {}
 
   final Predicate where;
 
@@ -62,7 +62,9 @@ final class AggregateReader {
     return written.get(position).text();
   }
 
-  /** Whether each event adds a whole amount of its own to the expression. */
+  boolean isText(int position) { return written.get(position).isText(); }
+
+/** Whether each event adds a whole amount of its own to the expression. */
   boolean isAdditive(Linear sum) {
     return sum.terms().keySet().stream()
         .map(written::get)
@@ -185,7 +187,7 @@ final class AggregateReader {
     int position = written.stream().map(Written::total).toList().indexOf(total);
     if (position < 0) {
       position = written.size();
-      written.add(new Written(total, HavingReader.shown(call), value.denominator().signum() > 0));
+      written.add(new Written(total, HavingReader.shown(call), value.kind() == Typed.Kind.TEXT, value.denominator().signum() > 0));
     }
     if (written.size() > MOST_TOTALS) {
       throw Mistakes.at(call, "more than " + MOST_TOTALS + " aggregates", "remove some");
