@@ -7,15 +7,20 @@ import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.shard.LaneState;
 import dev.insitu.coordinator.shard.Obligation;
 import dev.insitu.coordinator.shard.OpenKey;
+import dev.insitu.coordinator.shard.PullPacer;
 import dev.insitu.coordinator.shard.ShardOutput;
 import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.coordinator.state.PushedEvent;
+import dev.insitu.coordinator.state.SiteId;
+import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.message.Request;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** Sends the sites what the decisions of one lane in one shard call for. */
 public final class SiteRequests {
@@ -46,31 +51,48 @@ public final class SiteRequests {
     if (plan != null && key.backlog.beginFetching(plan, context)) {
       state.open().wake(owed);
     }
+    boolean settlesAll =
+        !decision.needsBeat() && decision.pending() == null && !key.hasProposed(rule);
     PullRound pull = owed.pull;
     if (plan != null && (pull == null || !pull.serves(plan, context))) {
-      pull = new PullRound(key.state, rule, plan, pull, context, output);
-      owed.pull = pull;
+      state.pacer().offer(owed, new PullPacer.Queued(rule, plan, settlesAll), this::send);
       // Claims alone call for pulls that allowances would have spared, and not spread.
       pulls.merge(
           rule.id(),
           input.key().events().size() > 1 && !plan.sparesUnlimited() ? 1L : 0,
           Long::sum);
-    } else if (plan == null && !decision.cutShort() && decision.exhibits().isEmpty()) {
+    } else {
+      owed.leaveLine();
       // An evaluation that goes on at once keeps its round, or each part would pull evidence anew.
-      owed.pull = null;
+      if (plan == null && !decision.cutShort() && decision.exhibits().isEmpty()) {
+        owed.pull = null;
+      } else if (pull != null) {
+        pull.settlesAll = settlesAll;
+      }
     }
     owed.noteExhibits(decision, context);
     askForExhibits(key, rule, decision.exhibits());
-    if (pull != null) {
-      pull.settlesAll =
-          !decision.needsBeat() && decision.pending() == null && !key.hasProposed(rule);
+
+    if (decision.isUrgent() && (plan == null || plan.level() == WeightLevel.NONE)) {
+      tellOfLikelyHit(key.state, input, context);
     }
+
     if (!key.hasProposed(rule) && (plan == null || !plan.urgent())) {
       rebalancer.rest(key.state, rule, decision.quietUntilMs(), context);
     }
   }
 
-  /** The same for newest ends that overtake the others. Only what an alert waits for is asked. */
+  /** Begins the round of a pull that has had its turn. */
+  public void send(Obligation owed, PullPacer.Queued next) {
+    EvaluationContext context = state.contextOf(owed, next.rule());
+    owed.pull = new PullRound(owed.key.state, next.rule(), next.plan(), owed.pull, context, output);
+    owed.pull.settlesAll = next.settlesAll();
+  }
+
+  /**
+   * As {@link #follow}, for newest ends that overtake the others. Only what an alert waits for is
+   * asked.
+   */
   public void followNewest(Obligation owed, LaneRule rule, Decision decision) {
     PullPlan plan = decision.pull();
     PullRound last = owed.newestPull;
@@ -97,6 +119,24 @@ public final class SiteRequests {
       if (owed.background != null && owed.pull != null) {
         owed.pull = owed.pull.continued(key.state, owed.background.member, state.context(), output);
       }
+    }
+  }
+
+  /** A site that is late with its beat is given up sooner if an alert could go without it. */
+  private void tellOfLikelyHit(KeyState key, KeyEvaluation.Input input, EvaluationContext context) {
+    LaneRule rule = input.key().rule();
+    List<PushedEvent> known = input.key().events();
+    if (key.isPaged() || known.isEmpty() || rule.isPreparing() || input.key().waitsForAllSites()) {
+      return;
+    }
+    long beat = known.get(known.size() - 1).savedBeat();
+    if (context.hasWatermark() && beat > context.asOfBeat() && context.keepsUp(rule)) {
+      Set<SiteId> parties =
+          key.parties().stream()
+              .filter(KeyState.Party::contributes)
+              .map(party -> party.site)
+              .collect(Collectors.toSet());
+      output.accept(new ShardOutput.HitWaits(beat, context.covered(), parties));
     }
   }
 
