@@ -20,7 +20,8 @@ public final class RuleNotes {
         .toList();
   }
 
-  private static Stream<String> onFilters(Rule rule) {
+  /** The one warning, if any, that the rule sends all or most of its events. */
+  public static Stream<String> onFilters(Rule rule) {
     if (!(rule.body() instanceof Rule.Judged judged && judged.exact() instanceof Exact.Totals)) {
       return Stream.empty();
     }

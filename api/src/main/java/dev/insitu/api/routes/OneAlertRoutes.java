@@ -111,8 +111,8 @@ final class OneAlertRoutes {
       json.writeObjectFieldStart("window");
       json.writeStringField("stream", rule.get().stream().label());
       json.writeStringField("column", rule.get().key().describe(rule.get().stream()));
-      json.writeNumberField("since", found.alert().endMs() - rule.get().withinMs() + 1);
-      json.writeNumberField("until", found.alert().endMs());
+      json.writeNumberField("since", rule.get().firstMs(found.alert().endMs()));
+      json.writeNumberField("until", rule.get().lastMs(found.alert().endMs()));
       json.writeEndObject();
     }
   }

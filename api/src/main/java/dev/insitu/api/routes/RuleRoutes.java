@@ -18,6 +18,7 @@ import dev.insitu.protocol.message.KeyStatus;
 import dev.insitu.protocol.proto.ChangeSetId;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.RuleException;
+import dev.insitu.rules.RuleNotes;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Shadow;
 import io.netty.buffer.ByteBufUtil;
@@ -198,6 +199,9 @@ final class RuleRoutes {
                     writeName(json, rule.name());
                     json.writeNumberField("version", version);
                     json.writeStringField("etag", tag);
+                    for (String warning : RuleNotes.onFilters(rule).toList()) {
+                      json.writeStringField("warning", warning);
+                    }
                   });
             });
   }

@@ -32,6 +32,11 @@ public final class SettledEvaluation {
   /** An aggregate's alert has enough with so many exhibits. */
   private static final int ENOUGH_EXHIBITS = 4;
 
+  /**
+   * The rule waits for its sites anyway, so it also does for one that reports but gets no request.
+   */
+  private static final long STEPS_AWAITED_MS = 120_000;
+
   /** So long before an end, a pull for it is not yet {@linkplain PullPlanner#isUrgent urgent}. */
   private static final long PULLED_AHEAD_MS = 2 * Time.EARLIEST_MS;
 
@@ -186,7 +191,8 @@ public final class SettledEvaluation {
   /** Returns false if the alert must wait for room in the log, or for the events that it shows. */
   private boolean raise(WholeWindows.Window window) {
     List<PushedEvent> counted = whole.counted(window);
-    Evidence.Shown shown = hasRoom() ? evidenceAmong(counted) : null;
+    Evidence.Shown shown =
+        hasRoom() ? evidenceAmong(counted, window.beat() * context.beatMs()) : null;
     if (shown == null) {
       return false;
     } else if (!context.isWhole(member, window.endMs())) {
@@ -218,7 +224,7 @@ public final class SettledEvaluation {
   }
 
   /** Null if the sites must first send some of the events again, in full. */
-  private Evidence.@Nullable Shown evidenceAmong(List<PushedEvent> counted) {
+  private Evidence.@Nullable Shown evidenceAmong(List<PushedEvent> counted, long asOfMs) {
     List<Judge.Role> match = member.judge().match(PushedEvent.events(counted), work);
     List<PushedEvent> full = PagedList.filter(counted, PushedEvent::isExhibit);
     List<PushedEvent> wanted = match.stream().map(role -> counted.get(role.position())).toList();
@@ -227,7 +233,8 @@ public final class SettledEvaluation {
           Evidence.weightiest(member, counted, PushedEvent::event).limit(ENOUGH_EXHIBITS).toList();
     }
     List<PushedEvent> lacking = wanted.stream().filter(event -> !event.isExhibit()).toList();
-    if (!lacking.isEmpty() && (input.mayAwaitSteps() || full.isEmpty())) {
+    boolean awaitsSteps = !match.isEmpty() && context.nowMs() - asOfMs < STEPS_AWAITED_MS;
+    if (!lacking.isEmpty() && (awaitsSteps || input.mayAwaitSteps() || full.isEmpty())) {
       lacking.stream().filter(event -> !exhibits.contains(event)).forEach(exhibits::add);
       return null;
     }

@@ -179,7 +179,10 @@ public final class StepsJudge implements Judge {
     return highest;
   }
 
-  /** Keeps the likeliest path to each partial match, and of equally likely ones the latest. */
+  /**
+   * Keeps the likeliest path to each partial match, and of equally likely ones the first of the
+   * latest instant.
+   */
   @Override
   public List<Judge.Role> match(List<Event> window, WorkBudget work) {
     PartialMatches partials = new PartialMatches(graph, window, work);
@@ -204,7 +207,7 @@ public final class StepsJudge implements Judge {
               made.merge(
                   partials.after(partial, move, position),
                   new Path(path.getValue().chance() * chances[move.test().own()], roles),
-                  StepsJudge::likelier);
+                  (first, next) -> likelier(next, first));
             }
           }
         }

@@ -1,7 +1,5 @@
 package dev.insitu.rules.judge;
 
-import java.util.HashSet;
-import java.util.Set;
 import dev.insitu.rules.Aggregation;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Exact;
@@ -19,7 +17,9 @@ import dev.insitu.rules.probability.Ways;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -90,9 +90,10 @@ public final class TotalsJudge implements Judge {
     private final Value[] totals = new Value[aggregations.size()];
 
     /** For each total, the events before this position make no difference any more. */
-private final int[] matterFrom = new int[aggregations.size()];
+    private final int[] matterFrom = new int[aggregations.size()];
 
-private int first; private int next;
+    private int first;
+    private int next;
 
     /** The probability of the window in hand, or NaN until it is known. */
     private double exact = Double.NaN;
@@ -125,7 +126,8 @@ private int first; private int next;
         Arrays.setAll(sliding, i -> SlidingTotal.of(aggregations.get(i), work));
         Arrays.setAll(spreads, i -> new Spread());
         Arrays.setAll(matterFrom, i -> firstThatMatters(i, from, until));
-first = from; next = from;
+        first = from;
+        next = from;
       }
       while (next < until) {
         take(next++, true);
@@ -136,20 +138,27 @@ first = from; next = from;
       Arrays.setAll(totals, i -> sliding[i].total());
     }
 
-    /** The latest events of a busy key often have all the distinct values that the rule can tell apart. */
-private int firstThatMatters(int aggregation, int from, int until) {
-  Aggregation total = aggregations.get(aggregation);
-  if (!total.certain() || total.kind() != Aggregation.Kind.COUNT_DISTINCT || total.high() > (until - from) / 4) { return from; }
-  Set<Value> seen = new HashSet<>(Set.of(Value.ABSENT));
-  int position = until;
-  while (position > from && seen.size() <= total.high()) {
-    work.charge(UNITS_A_TOTAL + ways.units(events.get(--position)));
-    seen.add(valueOf(aggregation, events.get(position)));
-  }
-  return position;
-}
+    /**
+     * The latest events of a busy key often have all the distinct values that the rule can tell
+     * apart.
+     */
+    private int firstThatMatters(int aggregation, int from, int until) {
+      Aggregation total = aggregations.get(aggregation);
+      if (!total.certain()
+          || total.kind() != Aggregation.Kind.COUNT_DISTINCT
+          || total.high() > (until - from) / 4) {
+        return from;
+      }
+      Set<Value> seen = new HashSet<>(Set.of(Value.ABSENT));
+      int position = until;
+      while (position > from && seen.size() <= total.high()) {
+        work.charge(UNITS_A_TOTAL + ways.units(events.get(--position)));
+        seen.add(valueOf(aggregation, events.get(position)));
+      }
+      return position;
+    }
 
-private void take(int position, boolean enters) {
+    private void take(int position, boolean enters) {
       exact = Double.NaN;
       Event event = events.get(position);
       work.charge(UNITS_A_TOTAL * sliding.length + ways.units(event));
@@ -160,7 +169,10 @@ private void take(int position, boolean enters) {
         }
       }
       for (int i = 0; i < sliding.length; i++) {
-        Value value = aggregations.get(i).certain() && position >= matterFrom[i] ? valueOf(i, event) : Value.ABSENT;
+        Value value =
+            aggregations.get(i).certain() && position >= matterFrom[i]
+                ? valueOf(i, event)
+                : Value.ABSENT;
         if (value instanceof Value.Absent) {
           continue;
         } else if (enters) {

@@ -62,9 +62,11 @@ final class AggregateReader {
     return written.get(position).text();
   }
 
-  boolean isText(int position) { return written.get(position).isText(); }
+  boolean isText(int position) {
+    return written.get(position).isText();
+  }
 
-/** Whether each event adds a whole amount of its own to the expression. */
+  /** Whether each event adds a whole amount of its own to the expression. */
   boolean isAdditive(Linear sum) {
     return sum.terms().keySet().stream()
         .map(written::get)
@@ -187,7 +189,12 @@ final class AggregateReader {
     int position = written.stream().map(Written::total).toList().indexOf(total);
     if (position < 0) {
       position = written.size();
-      written.add(new Written(total, HavingReader.shown(call), value.kind() == Typed.Kind.TEXT, value.denominator().signum() > 0));
+      written.add(
+          new Written(
+              total,
+              HavingReader.shown(call),
+              value.kind() == Typed.Kind.TEXT,
+              value.denominator().signum() > 0));
     }
     if (written.size() > MOST_TOTALS) {
       throw Mistakes.at(call, "more than " + MOST_TOTALS + " aggregates", "remove some");

@@ -106,7 +106,10 @@ final class Envelopes {
 
   private List<Goal> above(Predicate.Operand more, Predicate.Operand less, boolean strictly) {
     Linear.Ratio ratio = Linear.difference(more, less);
-    if (ratio == null || ratio.above().terms().isEmpty() || written.isText(ratio.above().terms().firstKey()) || !isNeverNegative(ratio.below())) {
+    if (ratio == null
+        || ratio.above().terms().isEmpty()
+        || written.isText(ratio.above().terms().firstKey())
+        || !isNeverNegative(ratio.below())) {
       return List.of();
     }
     return positive(ratio.above().whole(), strictly);

@@ -415,6 +415,11 @@ public final class LaneFilter {
     List<SavedEvent> candidates =
         Arrays.stream(filter.history().sentSeqsAround(wanted.timeMs()))
             .filter(seq -> filter.history().isKnownTo(rule, seq))
+            // A repeated request then goes on through a crowded instant.
+            .filter(
+                seq ->
+                    !rule.rule().settles()
+                        || !Objects.requireNonNull(filter.history().sent(seq)).exhibit())
             .mapToObj(cache::read)
             .filter(
                 saved ->

@@ -142,6 +142,21 @@ class SettleTest {
   }
 
   @Test
+  void aStepIsShownFromACrowdedInstant() {
+    Stage stage = stage("10 SECONDS", UNANSWERED, "1 SECOND");
+    long startMs = stage.active().nowMs();
+    stage.call("s0", 200, 0, startMs);
+    stage.call("s0", 200, 0.01, startMs);
+    stage.pass(20_000);
+
+    assertOneAlertOnTime(stage, startMs + 10_000, startMs + 11_000);
+    assertThat(stage.alerts().get(0).evidence())
+        .singleElement()
+        .extracting(it -> it.event().value(1))
+        .isEqualTo(new Value.Chance(0.01));
+  }
+
+  @Test
   void aReplacedVersionStillJudgesItsWindowsAndHoldsUpNoneOfTheNext() {
     Stage stage = stage("10 SECONDS", JUST_TWO, "1 MINUTE");
     long firstMs = stage.active().nowMs();
