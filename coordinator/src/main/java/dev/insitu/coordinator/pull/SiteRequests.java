@@ -156,8 +156,4 @@ public final class SiteRequests {
       }
     }
   }
-
-  public void onDecided(OpenKey key) {
-    rebalancer.shrinkClaims(key.state, state.context());
-  }
 }
