@@ -67,9 +67,6 @@ public final class RecoveryScheduler {
    */
   private static final int FEW_SITES = 16;
 
-  /** Between two parts of a scan that no verdict waits for. */
-  private static final long PAUSE_MS = LinePace.PART_MS;
-
   /** What all sites' answers for one slot count for in the {@link BulkPace}. */
   private static final int BYTES_PER_SLOT = 64;
 
@@ -133,7 +130,7 @@ public final class RecoveryScheduler {
     this.streams = streams;
     this.dispatcher = dispatcher;
     this.urgentLookups = new LookupQueue(URGENT_GATHER_MS, streams.all().size());
-    this.slowLookups = new LookupQueue(PAUSE_MS, streams.all().size());
+    this.slowLookups = new LookupQueue(LinePace.PART_MS, streams.all().size());
     this.lookups = List.of(urgentLookups, slowLookups);
     this.pace = new BulkPace(streams.all().size());
     this.bulk =
@@ -396,7 +393,7 @@ public final class RecoveryScheduler {
 
   private void ask(SiteStream stream, ScanCursor cursor, int mostBytes) {
     long nowBeat = topology.beatOf(nowMs);
-    if (!cursor.wantsMore(mostBytes == Scan.URGENT ? 0 : PAUSE_MS, nowMs)
+    if (!cursor.wantsMore(mostBytes == Scan.URGENT ? 0 : LinePace.PART_MS, nowMs)
         && !cursor.needsRepeat(
             stream.early.isEmpty() && stream.isCurrent(nowBeat) && !isQueued(cursor), nowMs)) {
       return;
