@@ -8,10 +8,10 @@ Three classes judged such sites, each with its own clock and its own idea of whe
 `Frontiers` replaces `StalledSites`, `StalledRules` and `UnansweringSites`. It has one patience of 5 s, which is doubled for what a site must first be asked, and is four times as long on a full line.
 A rule's backlog no longer ages while the coordinator is behind. A busy site that gives no answer gets 40 s in place of 120.
 
-We had expected the code to shrink, and it did not. The three were small, each of their conditions has a test of its own, and the next section added about as much as was saved.
+We had expected the code to shrink, and it hardly did. The three were small, and each of their conditions has a test of its own.
 The gateway's ways to give a site up remain, since only a gateway sees paths and probes.
 
-## A hit does not wait for a late site
+## Taken back: a hit does not wait for a late site
 An alert has one `as_of`, so it needs every site that it does not name. After 1.2 s there is no time left to commit it.
 
 | option | why not, or why |
@@ -24,20 +24,23 @@ The owner says so with a `Probe`, which an older gateway just passes on. A hit i
 
 `SlowSiteTest` delays one site's reports, and times 40 matches at the others:
 
-| the site is late by | slowest alert before | now |
+| the site is late by | slowest alert without it | with it |
 | --- | --- | --- |
 | 1.4 s | 2,128 ms | within 2 s |
 | 2.5 s | 3,228 ms | within 2 s |
 | 4.5 s | 5,228 ms | within 2 s |
 
-The price is that such a site is named in those alerts, and that its own matches wait until it has caught up.
+We built this in bf6b2e83, and removed it. It passed the rig, but at the full size the storm's peak collapsed: a coordinator had lost 40% of its processor time, and 6 to 22 healthy sites were named and heard in turns.
+Each change made the shards' work dearer, so that never ended. We had assumed that a gateway whose other sites are on time is not to blame, but it can read its busy sites later than its quiet ones.
+An ordeal with tiny limits also named a site that had no fault. Any such rule needs the site's own word that it is late.
 
 ## Being late made work dearer
 In one run of the rig, the sites' threads lagged by half a second. The bytes then rose twelvefold, each push was sent up to three times, and 163 sites were named. That lasted for half a minute, and came again.
 An overdue site got nine subscriptions every 200 to 400 ms. Each path then carried its reports anew, and each greeting had all requests repeated.
 
 A try that the same leader answers was needless. It now doubles the wait for the next, from 200 ms up to 2 s, and 32 s of calm wear the longest wait off. Probes are not delayed, and one that only other locations get an answer to ends the wait.
-A site that is 1.5 s late for 30 s got 99 subscriptions in `SlowSiteTest`, and now gets 56.
+A site that is 1.5 s late for 30 s got 99 subscriptions in `SlowSiteTest`, and then 56.
+The full wait could itself have delayed a needed detour in the collapse above. So it now holds only while the site's messages keep coming, and is else 200 ms.
 
 In the next run of the rig, three such lags each cost one row of two to four times the bytes, and no site was named. That build also gathered requests and sent less upkeep, so we can't say how much of the gain is this change's.
 

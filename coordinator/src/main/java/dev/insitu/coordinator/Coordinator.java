@@ -382,7 +382,7 @@ public final class Coordinator {
     gateway.setReached(liveness.reachedSites());
     gateway.setMissed(liveness.missedSites());
     gateway.poll(nowMs);
-    frontiers.poll(view.assignment(), site -> router.send(site, new Message.Probe()), nowMs);
+    frontiers.poll(view.assignment(), nowMs);
     frontiers.follow(gateway.unreachable(), view.unheard(), nowMs);
     receiver.poll(router::send);
     recovery.passOnProgress(nowMs);
@@ -569,8 +569,6 @@ public final class Coordinator {
       }
     } else if (output instanceof ShardOutput.Unanswered owed) {
       frontiers.onUnanswered(owed.site(), owed.sinceMs());
-    } else if (output instanceof ShardOutput.HitWaits hit) {
-      frontiers.onHitWaits(hit);
     } else if (output instanceof ShardOutput.Alerted alerted) {
       alertLatencies.accept(alerted.latencyMs());
       supervisor.onAlert(alerted, nowMs);

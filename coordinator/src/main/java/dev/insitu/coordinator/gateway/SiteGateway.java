@@ -314,8 +314,6 @@ public final class SiteGateway {
       }
     } else if (message instanceof Message.OutOfCredit) {
       subscription.credit.withhold(clock.awakeMs());
-    } else if (message instanceof Message.Probe) {
-      subscription.neededBeat = subscription.closedBeat() + 1;
     } else if (message instanceof Message.Backpressure) {
       subscription.sendToAll(message);
     } else {
@@ -338,8 +336,7 @@ public final class SiteGateway {
       String site = subscription.site.name();
       long muteMs = awakeMs - subscription.sharedMs;
       // That is longer than any announced message may take.
-      if (muteMs > 2 * Timeouts.PATIENCE_MS + slackMs
-          || holdsUpHit(subscription, slackMs + queueMs, nowMs)) {
+      if (muteMs > 2 * Timeouts.PATIENCE_MS + slackMs) {
         unreachable.add(site);
       }
       if (subscription.isOverdue(Math.max(slackMs / 2, queueMs), awakeMs)) {
@@ -373,24 +370,6 @@ public final class SiteGateway {
       }
     }
     overdue = late;
-  }
-
-  /**
-   * Whether an alert is about to be late for want of the site's report, and the fault is the
-   * site's: it can be reached, its line is idle, and the other sites are on time.
-   */
-  private boolean holdsUpHit(SiteSubscription site, long slackMs, long nowMs) {
-    if (site.closedBeat() >= site.neededBeat
-        || site.closedBeat() >= topology.beatOf(nowMs - Timeouts.LATEST_REPORT_MS - slackMs)
-        || unreachable.contains(site.site.name())) {
-      return false;
-    }
-    long dueBeat = topology.beatOf(nowMs) - 1;
-    long onTime = subscriptions.values().stream().filter(it -> it.closedBeat() >= dueBeat).count();
-    return 2 * onTime >= subscriptions.size()
-        && site.hasIdleLine(clock.awakeMs())
-        && (reached.contains(site.site.name())
-            || clock.awakeMs() - site.sharedMs < topology.beatMs());
   }
 
   /** Brings the sites' lists up to date. The lead also lets entries expire. */

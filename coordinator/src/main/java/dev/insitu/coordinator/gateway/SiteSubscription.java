@@ -47,9 +47,6 @@ public final class SiteSubscription implements ListSender.Line {
   /** When it last had reports or restatements to pass on, or else when it began. */
   long sharedMs;
 
-  /** An owner has said that a likely hit waits for this beat. */
-  long neededBeat = Long.MIN_VALUE;
-
   /** The last beat that any gateway is known to have had from the site. */
   LongSupplier witnessedBeat = () -> Subscribe.NEVER;
 
@@ -93,9 +90,6 @@ public final class SiteSubscription implements ListSender.Line {
 
   /** Until when the site's line may be taken up by a message that it has announced. */
   private long busyUntilMs = Time.MIN_TIME;
-
-  /** Until when its reports may be late because they have filled its line, or lacked credit. */
-  private long fullUntilMs = Time.MIN_TIME;
 
   /** How much longer it waits before it tries other paths, as of the last try that was needless. */
   private long hesitationMs;
@@ -195,11 +189,6 @@ public final class SiteSubscription implements ListSender.Line {
     return path.equals(node) && !leader.isEmpty() && network.hasInputFrom(leader);
   }
 
-  /** Whether a report would have come at once, had the site sent one. */
-  boolean hasIdleLine(long nowMs) {
-    return hasLeader() && nowMs >= Math.max(fullUntilMs, sparedUntilMs) && !hasUnreadInput();
-  }
-
   /** For how long an announced message may take up the line. */
   static long busyMs(int bytes) {
     return Math.min(lineMs(bytes), MOST_BUSY_MS);
@@ -216,7 +205,10 @@ public final class SiteSubscription implements ListSender.Line {
    * off.
    */
   long hesitationMs(long nowMs) {
-    return Math.max(0, hesitationMs - (nowMs - needlessTryMs) / 16);
+    long leftMs = Math.max(0, hesitationMs - (nowMs - needlessTryMs) / 16);
+    // If nothing comes at all, the path may have failed, and a detour must still be in time.
+    boolean flows = nowMs - sharedMs <= 4 * Timeouts.ROUND_TRIP_MS;
+    return flows ? leftMs : Math.min(leftMs, Timeouts.ROUND_TRIP_MS);
   }
 
   /** Subscribes by these carriers and directly, unless the last try may still be answered. */
@@ -321,7 +313,6 @@ public final class SiteSubscription implements ListSender.Line {
   boolean onOutOfCredit(String from, String via, long beat, long nowMs) {
     if (credit.isWithheld(nowMs)) {
       sharedMs = nowMs;
-      fullUntilMs = Math.max(fullUntilMs, nowMs + Timeouts.ALERT_DEADLINE_MS);
       heardBeat = Math.max(heardBeat, beat);
       reportDueMs = Math.max(reportDueMs, nowMs + Message.OutOfCredit.EVERY_MS);
       askedMs = Math.max(askedMs, reportDueMs);
@@ -338,7 +329,6 @@ public final class SiteSubscription implements ListSender.Line {
   /** Allows the time that the slowest line which is planned for needs for a large message. */
   void onAnnouncement(int bytes, long nowMs) {
     busyUntilMs = nowMs + busyMs(bytes);
-    fullUntilMs = Math.min(Math.max(fullUntilMs, nowMs) + 4 * lineMs(bytes), nowMs + MOST_BUSY_MS);
     reportDueMs = Math.max(reportDueMs, busyUntilMs);
     askedMs = askedMs == Time.MAX_TIME ? askedMs : Math.max(askedMs, busyUntilMs);
   }

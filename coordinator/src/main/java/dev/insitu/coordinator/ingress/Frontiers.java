@@ -7,7 +7,6 @@ import dev.insitu.coordinator.liveness.Assignment;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.coordinator.recovery.RecoveryScheduler;
-import dev.insitu.coordinator.shard.ShardOutput;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
@@ -15,14 +14,11 @@ import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Request;
-import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -53,7 +49,6 @@ public final class Frontiers {
   private final ShardDispatcher dispatcher;
   private final RecoveryScheduler recovery;
   private final Set<Member> paused = new HashSet<>();
-  private final ArrayDeque<ShardOutput.HitWaits> hits = new ArrayDeque<>();
 
   /** The rules that have lagged without a break since their first hour, when they may. */
   private Set<Member> excused = Set.of();
@@ -82,12 +77,8 @@ public final class Frontiers {
     this.recovery = recovery;
   }
 
-  /**
-   * Leaves out the sites whose debts are too old.
-   *
-   * @param needed gets those that are about to make an alert late, which is for a gateway to judge
-   */
-  public void poll(Assignment assignment, Consumer<SiteId> needed, long nowMs) {
+  /** Leaves out the sites whose debts are too old. */
+  public void poll(Assignment assignment, long nowMs) {
     gatewayOf = assignment::gatewayOf;
     long elapsedMs = Math.max(0, nowMs - polledMs);
     polledMs = nowMs;
@@ -102,9 +93,6 @@ public final class Frontiers {
         judgeRules(nowMs);
         recovery.forEachLookup((stream, scan) -> onUnanswered(stream.site, scan.owedSinceMs()));
       }
-    }
-    if (!hits.isEmpty()) {
-      sitesThatHoldUpHits(nowMs).forEach(needed);
     }
   }
 
@@ -214,28 +202,6 @@ public final class Frontiers {
     if (request instanceof Request.Pause pause) {
       paused.add(new Member(pause.lane(), pause.rule()));
     }
-  }
-
-  public void onHitWaits(ShardOutput.HitWaits hit) {
-    // A lie about the future would hold up all that follow.
-    if (hit.beat() <= beat) {
-      hits.add(hit);
-    }
-  }
-
-  private Set<SiteId> sitesThatHoldUpHits(long nowMs) {
-    long dueBeat = topology.beatOf(nowMs - Timeouts.LATEST_REPORT_MS);
-    Set<SiteId> late = new LinkedHashSet<>(0);
-    while (!hits.isEmpty() && hits.element().beat() <= dueBeat) {
-      ShardOutput.HitWaits hit = hits.remove();
-      for (SiteId site : hit.covered()) {
-        SiteStream stream = streams.of(site);
-        if (stream.heard && stream.closedBeat < hit.beat() && !hit.parties().contains(site)) {
-          late.add(site);
-        }
-      }
-    }
-    return late;
   }
 
   /**

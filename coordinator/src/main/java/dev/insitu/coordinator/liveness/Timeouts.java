@@ -1,7 +1,5 @@
 package dev.insitu.coordinator.liveness;
 
-import dev.insitu.protocol.cluster.Topology;
-
 /** The times on an alert's path. docs/timing.md adds them up. */
 public final class Timeouts {
   /** An alert is due this long after the acknowledgement that completed its match. */
@@ -18,10 +16,6 @@ public final class Timeouts {
 
   /** After this much silence, such a sender is taken for dead. */
   public static final long SESSION_TIMEOUT_MS = 400;
-
-  /** A report that comes later than this after its beat leaves no time to commit an alert. */
-  public static final long LATEST_REPORT_MS =
-      ALERT_DEADLINE_MS - Topology.DEFAULT_BEAT_MS - 3 * ROUND_TRIP_MS / 2;
 
   /**
    * How long a site that is alive may owe something. That is longer than it takes to replace a

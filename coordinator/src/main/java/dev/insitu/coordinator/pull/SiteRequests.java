@@ -11,16 +11,12 @@ import dev.insitu.coordinator.shard.PullPacer;
 import dev.insitu.coordinator.shard.ShardOutput;
 import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.coordinator.state.PushedEvent;
-import dev.insitu.coordinator.state.SiteId;
-import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.message.Request;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 
 /** Sends the sites what the decisions of one lane in one shard call for. */
 public final class SiteRequests {
@@ -73,10 +69,6 @@ public final class SiteRequests {
     owed.noteExhibits(decision, context);
     askForExhibits(key, rule, decision.exhibits());
 
-    if (decision.isUrgent() && (plan == null || plan.level() == WeightLevel.NONE)) {
-      tellOfLikelyHit(key.state, input, context);
-    }
-
     if (!key.hasProposed(rule) && (plan == null || !plan.urgent())) {
       rebalancer.rest(key.state, rule, decision.quietUntilMs(), context);
     }
@@ -119,24 +111,6 @@ public final class SiteRequests {
       if (owed.background != null && owed.pull != null) {
         owed.pull = owed.pull.continued(key.state, owed.background.member, state.context(), output);
       }
-    }
-  }
-
-  /** A site that is late with its beat is given up sooner if an alert could go without it. */
-  private void tellOfLikelyHit(KeyState key, KeyEvaluation.Input input, EvaluationContext context) {
-    LaneRule rule = input.key().rule();
-    List<PushedEvent> known = input.key().events();
-    if (key.isPaged() || known.isEmpty() || rule.isPreparing() || input.key().waitsForAllSites()) {
-      return;
-    }
-    long beat = known.get(known.size() - 1).savedBeat();
-    if (context.hasWatermark() && beat > context.asOfBeat() && context.keepsUp(rule)) {
-      Set<SiteId> parties =
-          key.parties().stream()
-              .filter(KeyState.Party::contributes)
-              .map(party -> party.site)
-              .collect(Collectors.toSet());
-      output.accept(new ShardOutput.HitWaits(beat, context.covered(), parties));
     }
   }
 

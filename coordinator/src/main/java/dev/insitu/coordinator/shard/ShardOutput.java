@@ -3,8 +3,6 @@ package dev.insitu.coordinator.shard;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Request;
-import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What a shard has for the thread that talks to other nodes. */
@@ -44,13 +42,6 @@ public sealed interface ShardOutput {
 
   /** A site has been asked again and again since this instant, and a verdict still waits for it. */
   record Unanswered(SiteId site, long sinceMs) implements ShardOutput {}
-
-  /**
-   * A likely hit waits for all sites that its rule covers to close this beat.
-   *
-   * @param parties those that have a part in it, and which it can't do without
-   */
-  record HitWaits(long beat, List<SiteId> covered, Set<SiteId> parties) implements ShardOutput {}
 
   /** An alert has reached the log, at most so long after the last of its events was saved. */
   record Alerted(String rule, String key, long latencyMs) implements ShardOutput {}

@@ -161,8 +161,7 @@ public sealed interface Message {
 
   /**
    * Asks any member of a site for a sign of life. A member may ask a coordinator in turn. Between
-   * teammates it is itself the sign, and gets no answer. From an owner by way of a site's gateway,
-   * it tells that gateway that a likely hit waits for the site's next beat.
+   * teammates it is itself the sign, and gets no answer.
    */
   record Probe() implements Message {}
 
