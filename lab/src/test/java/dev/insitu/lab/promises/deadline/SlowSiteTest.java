@@ -18,15 +18,24 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** s0 answers probes at once, but all its other work is late. See journal/frontiers.md. */
 class SlowSiteTest {
-  private final Stage stage = new Stage(Stage.RULES);
+  private static final String CAUSE = "No verdict is given until every heard site has closed its beat.";
+
+private final Stage stage = new Stage(Stage.RULES);
   private final Set<Message> held = Collections.newSetFromMap(new IdentityHashMap<>());
 
-  @ParameterizedTest
-  @ValueSource(longs = {1_400, 2_500, 4_500})
-  @ExpectedToFail(
-      value = "No verdict is given until every heard site has closed its beat.",
-      withExceptions = AssertionError.class)
-  void itDelaysNoMatchElsewhereAndLosesNoneOfItsOwn(long lateMs) {
+@Test
+@ExpectedToFail(value = CAUSE, withExceptions = AssertionError.class)
+void aSiteThatIsALittleLateDelaysNoMatchElsewhere() { assertNoOtherMatchIsLate(1_400); }
+
+@Test
+@ExpectedToFail(value = CAUSE, withExceptions = AssertionError.class)
+void norDoesOneThatIsSecondsLate() { assertNoOtherMatchIsLate(2_500); }
+
+@Test
+@ExpectedToFail(value = CAUSE, withExceptions = AssertionError.class)
+void norDoesOneThatHasNearlyStalled() { assertNoOtherMatchIsLate(4_500); }
+
+private void assertNoOtherMatchIsLate(long lateMs) {
     slowDown(lateMs, 8_000);
     stage.call("s0", 2, 0.9);
     for (int match = 0; match < 40; match++) {
