@@ -12,30 +12,35 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** s0 answers probes at once, but all its other work is late. See journal/frontiers.md. */
 class SlowSiteTest {
-  private static final String CAUSE = "No verdict is given until every heard site has closed its beat.";
+  private static final String CAUSE =
+      "No verdict is given until every heard site has closed its beat.";
 
-private final Stage stage = new Stage(Stage.RULES);
+  private final Stage stage = new Stage(Stage.RULES);
   private final Set<Message> held = Collections.newSetFromMap(new IdentityHashMap<>());
 
-@Test
-@ExpectedToFail(value = CAUSE, withExceptions = AssertionError.class)
-void aSiteThatIsALittleLateDelaysNoMatchElsewhere() { assertNoOtherMatchIsLate(1_400); }
+  @Test
+  @ExpectedToFail(value = CAUSE, withExceptions = AssertionError.class)
+  void aSiteThatIsALittleLateDelaysNoMatchElsewhere() {
+    assertNoOtherMatchIsLate(1_400);
+  }
 
-@Test
-@ExpectedToFail(value = CAUSE, withExceptions = AssertionError.class)
-void norDoesOneThatIsSecondsLate() { assertNoOtherMatchIsLate(2_500); }
+  @Test
+  @ExpectedToFail(value = CAUSE, withExceptions = AssertionError.class)
+  void norDoesOneThatIsSecondsLate() {
+    assertNoOtherMatchIsLate(2_500);
+  }
 
-@Test
-@ExpectedToFail(value = CAUSE, withExceptions = AssertionError.class)
-void norDoesOneThatHasNearlyStalled() { assertNoOtherMatchIsLate(4_500); }
+  @Test
+  @ExpectedToFail(value = CAUSE, withExceptions = AssertionError.class)
+  void norDoesOneThatHasNearlyStalled() {
+    assertNoOtherMatchIsLate(4_500);
+  }
 
-private void assertNoOtherMatchIsLate(long lateMs) {
+  private void assertNoOtherMatchIsLate(long lateMs) {
     slowDown(lateMs, 8_000);
     stage.call("s0", 2, 0.9);
     for (int match = 0; match < 40; match++) {
