@@ -117,7 +117,7 @@ final class ShardProcessor {
     for (Command.Checkpoint.OpenKey open : start.openKeys()) {
       LaneState lane = lanes.get(open.lane());
       if (lane != null) {
-        lane.reopen(open.key(), Span.from(open.fromMs()), open.sinceBeat());
+        lane.reopen(open.key(), Span.from(open.fromMs()), open.sinceBeat()).isInherited = true;
       }
     }
     apply(first);
