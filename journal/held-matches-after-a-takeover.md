@@ -61,6 +61,8 @@ Each path still carries one copy until the gateway has chosen. We tried to send 
 which began the wait anew, and a site that could be reached only by a detour sent one report in 300 ms.
 
 ## What is still open
+[Later work](hits-first.md) mended most of what follows.
+
 A match that weighs little at every site which has mentioned it since the checkpoint waits for the whole replay, as before.
 `MatchesInAStormTest` shows that, and is expected to fail. Even at the pace that made live alerts late, its last match took 9.7 s.
 
