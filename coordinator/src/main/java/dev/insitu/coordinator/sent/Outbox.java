@@ -9,7 +9,7 @@ import dev.insitu.protocol.message.Command.Block;
 import dev.insitu.protocol.message.Command.Mark;
 import dev.insitu.protocol.message.Command.SentEvent;
 import dev.insitu.rules.Rule;
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -20,7 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
+
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -75,6 +75,7 @@ public final class Outbox {
     private final long timeMs;
     private State state = State.WAITING;
     private boolean isReleased;
+private @Nullable Boolean hasOtherKeys;
     private @Nullable CompletableFuture<Void> logged;
 
     /** A replay from the beat would bring it again. */
@@ -99,8 +100,18 @@ public final class Outbox {
       }
       this.bytes = size;
 
-      this.timeMs = block.events().isEmpty() ? 0 : block.events().get(0).event().time();
-    }
+      this.timeMs = block.events().isEmpty() ? 0 : block.events().get(0).event().time(); }
+
+/** It spares working out the keys of all waiting events again for each alert. */
+private boolean mayHaveOtherKeys(Keying asked) {
+  if (!asked.relevance.equals(keying.relevance)) { return true; }
+  if (hasOtherKeys == null) {
+    List<String> keys = new ArrayList<>();
+    keying.forEachKey(block, keys::add);
+    hasOtherKeys = !keys.stream().allMatch(key::equals);
+  }
+  return hasOtherKeys;
+}
   }
 
   /** The parts that depend on one entry, and the commands that it must begin with. */
@@ -121,14 +132,16 @@ public final class Outbox {
   private final List<Deque<Part>> byShard =
       Stream.<Deque<Part>>generate(ArrayDeque::new).limit(Shards.COUNT).toList();
 
-  /** The same by key. */
+  /** The same by key, and by site. */
   private final Map<String, Deque<Part>> byKey = new HashMap<>();
+
+private final Map<String, Deque<Part>> bySite = new HashMap<>();
 
   // Both may also hold parts that have been taken out of their turn.
   private final List<Part> gathering = new ArrayList<>();
   private final Deque<Part> due = new ArrayDeque<>();
 
-  private final Object2IntOpenHashMap<String> partsBySite = new Object2IntOpenHashMap<>();
+  
   private long bytes;
   private long bytesInFlight;
   private long bytesGathered;
@@ -144,7 +157,7 @@ public final class Outbox {
     byShard.get(part.shard).add(part);
     byKey.computeIfAbsent(part.key, unused -> new ArrayDeque<>(1)).add(part);
     gathering.add(part);
-    partsBySite.addTo(part.site.name(), 1);
+    bySite.computeIfAbsent(part.site.name(), unused -> new ArrayDeque<>()).add(part);
     bytes += part.bytes;
     bytesGathered += part.bytes;
     if (bytesGathered >= MOST_GATHERED_BYTES) {
@@ -222,21 +235,21 @@ public final class Outbox {
    * a site which it leaves out has sent under another key.
    */
   public synchronized Shown shownBy(Command.Alert alert, Rule rule) {
-    if (alert.unheard().stream().allMatch(site -> partsBySite.getInt(site) == 0)) {
+    if (alert.unheard().stream().noneMatch(bySite::containsKey)) {
       return Shown.of(List.of(alert.key()));
     }
     Keying keying = new Keying(rule.stream(), rule.key());
-    Set<String> leftOut = Set.copyOf(alert.unheard());
+    
     long firstMs = alert.endMs() - rule.withinMs() + 1;
-    return new Shown(
-        List.of(alert.key()),
-        byShard.stream()
-            .flatMap(Deque::stream)
-            .filter(part -> part.state != State.LOGGED && leftOut.contains(part.site.name()))
-            .filter(part -> !part.key.equals(alert.key()))
-            .filter(part -> keying.isIn(part.block, alert.key(), firstMs, alert.endMs()))
-            .limit(MOST_OTHERS)
-            .toList());
+    List<Part> others = new ArrayList<>(0);
+for (String site : alert.unheard()) {
+  for (Part part : bySite.getOrDefault(site, new ArrayDeque<>(0))) {
+    if (others.size() < MOST_OTHERS && part.state != State.LOGGED && part.mayHaveOtherKeys(keying) && !part.key.equals(alert.key()) && keying.isIn(part.block, alert.key(), firstMs, alert.endMs())) {
+      others.add(part);
+    }
+  }
+}
+return new Shown(List.of(alert.key()), others);
   }
 
   /** The next entry's worth of what is due, unless so many bytes are in flight already. */
@@ -315,7 +328,7 @@ public final class Outbox {
 
   private void forget(Part logged) {
     bytes -= logged.bytes;
-    partsBySite.addTo(logged.site.name(), -1);
+    bySite.computeIfPresent(logged.site.name(), (site, own) -> withoutLogged(own).isEmpty() ? null : own);
     withoutLogged(byShard.get(logged.shard));
     byKey.computeIfPresent(logged.key, (key, own) -> withoutLogged(own).isEmpty() ? null : own);
   }

@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.sent;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import dev.insitu.coordinator.state.Span;
 import dev.insitu.protocol.catalog.Relevance;
 import dev.insitu.protocol.cluster.Shards;
@@ -54,7 +55,10 @@ final class SentIndex {
     /** From the first to the last of the marks whose rows lack their events. */
     private volatile @Nullable Span untold;
 
-    private boolean isFilled;
+    /** How many rows have arrived so far. */
+private final AtomicInteger arrivals = new AtomicInteger();
+
+private boolean isFilled;
     private volatile long usedRound = round.get();
     private volatile boolean isDropped;
 
@@ -72,7 +76,10 @@ final class SentIndex {
       return untold;
     }
 
-    void keep() {
+    /** While it stays the same, {@link #readTags} has nothing new. */
+int arrivals() { return arrivals.get(); }
+
+void keep() {
       usedRound = round.get();
     }
 
@@ -129,7 +136,8 @@ final class SentIndex {
   private final SentLog log;
   private final Map<SentLog.Shelf, Map<Relevance, Chunk>> chunks = new HashMap<>();
   private final AtomicLong version = new AtomicLong();
-  private final AtomicLong round = new AtomicLong();
+  private final AtomicLong growth = new AtomicLong();
+private final AtomicLong round = new AtomicLong();
 
   SentIndex(SentLog log) {
     this.log = log;
@@ -140,7 +148,10 @@ final class SentIndex {
     return (int) (hash >>> Integer.SIZE);
   }
 
-  /** It changes when a chunk grows or is dropped, and when the log has a new period. */
+  /** It changes when a chunk grows. */
+long growth() { return growth.get(); }
+
+/** It changes when a chunk is dropped, and when the log has a new period. */
   long version() {
     return version.get();
   }
@@ -155,8 +166,7 @@ final class SentIndex {
   /** Call it once the store has the row. */
   synchronized void onWritten(SentLog.Shelf shelf, SentLog.Row row) {
     for (Chunk chunk : chunks.getOrDefault(shelf, Map.of()).values()) {
-      chunk.arrived.add(row);
-      version.incrementAndGet();
+      chunk.arrived.add(row); chunk.arrivals.incrementAndGet(); growth.incrementAndGet();
     }
   }
 

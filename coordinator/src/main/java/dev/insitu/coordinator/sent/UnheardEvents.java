@@ -49,7 +49,7 @@ public final class UnheardEvents {
   private final Object2ObjectLinkedOpenHashMap<String, KeyTrace> longTraces =
       new Object2ObjectLinkedOpenHashMap<>(0);
   private @Nullable KeyTrace lastTrace;
-  private IndexView view;
+  private final IndexView view;
 
   public UnheardEvents(int shard, Lane lane, ShardEnvironment environment) {
     this.shard = shard;
@@ -130,8 +130,7 @@ public final class UnheardEvents {
   }
 
   private void follow(Set<SiteId> unheard, long fromMs) {
-    while (!view.follow(unheard, fromMs)) {
-      view = new IndexView(shard, keying, log);
+    if (!view.follow(unheard, fromMs)) {
       forgetTraces();
     }
   }
