@@ -324,7 +324,8 @@ public final class PendingWindowScan {
   /**
    * Whether the key has waited too long for anything else. Few of the keys that a replay names have
    * a hit, and they would drown all others. So they count only if they may have to wait for a site,
-   * are asked for, were left open by the last owner, or are overdue and known at several sites. A site names its own matches first.
+   * are asked for, were left open by the last owner, or are overdue and known at several sites. A
+   * site names its own matches first.
    */
   private boolean isHeldUp(LaneEvaluator lane, LaneRule rule, OpenKey key, Span ends) {
     long nowMs = lane.state.context().nowMs();
@@ -342,7 +343,9 @@ public final class PendingWindowScan {
     boolean isOld = nowMs - ends.firstMs() > OVERDUE_MS;
     if ((isOld || !isComplete) && lane.state.mayWaitForASite(key.state.key, rule, ends)) {
       return true;
-    } else if (!isComplete && (!complete && key.state.parties().size() > 1 || key.isInherited && lane.state.context().unheard().isEmpty())) {
+    } else if (!isComplete
+        && (!complete && key.state.parties().size() > 1
+            || key.isInherited && lane.state.context().unheard().isEmpty())) {
       return true;
     }
     return overdue

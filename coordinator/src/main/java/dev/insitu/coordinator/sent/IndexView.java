@@ -18,16 +18,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * One shard's part of the {@link SentIndex}, under one keying. For nearly all keys, one probe tells
  * that no site which it follows has sent anything, however many those are. A site that comes or
- * goes costs only its own chunks. */
+ * goes costs only its own chunks.
+ */
 final class IndexView {
   /** A chunk, and how many of its entries have been read. */
   static final class Followed {
     final SentIndex.Chunk chunk;
     int entries;
-private int arrivals = -1;
-private boolean isWanted;
+    private int arrivals = -1;
+    private boolean isWanted;
 
-Followed(SentIndex.Chunk chunk) {
+    Followed(SentIndex.Chunk chunk) {
       this.chunk = chunk;
     }
   }
@@ -35,8 +36,10 @@ Followed(SentIndex.Chunk chunk) {
   private final int shard;
   private final Keying keying;
   private final SentLog log;
+
   /** By number. That of a dropped chunk is free for another. */
-private final List<@Nullable Followed> followed = new ArrayList<>();
+  private final List<@Nullable Followed> followed = new ArrayList<>();
+
   private final Set<SentLog.Shelf> shelves = new HashSet<>();
 
   /** By a key's tag, the chunks that may have it: one bit for each number modulo 64. */
@@ -45,10 +48,10 @@ private final List<@Nullable Followed> followed = new ArrayList<>();
   private final Set<SentIndex.Chunk> withUntold = new HashSet<>();
   private final Set<String> askedSites = new HashSet<>();
   private long version = -1;
-private long growth = -1;
+  private long growth = -1;
 
-/** How many entries of dropped chunks have left their bits behind. */
-private long staleEntries;
+  /** How many entries of dropped chunks have left their bits behind. */
+  private long staleEntries;
 
   // The last question, which is nearly always the next one too.
   private Set<SiteId> sites = Set.of();
@@ -63,41 +66,41 @@ private long staleEntries;
   /**
    * Reads on, so that it has all that these sites have sent from an instant on. Returns false if a
    * chunk has been dropped, and what was read from it should be forgotten.
-*/
-boolean follow(Set<SiteId> wanted, long wantedFromMs) {
-  long latest = log.index.version();
-  long grown = log.index.growth();
-  boolean isIntact = latest == version || !forgetDropped();
-  boolean isNewQuestion = latest != version || wantedFromMs < fromMs || !wanted.equals(sites);
-sites = wanted;
-  if (isNewQuestion) {
-    fromMs = wantedFromMs;
-    version = latest;
-    addChunks();
-  }
-  if (isNewQuestion || grown != growth) {
-    growth = grown;
-    for (int number = 0; number < followed.size(); number++) {
-      readOn(number);
+   */
+  boolean follow(Set<SiteId> wanted, long wantedFromMs) {
+    long latest = log.index.version();
+    long grown = log.index.growth();
+    boolean isIntact = latest == version || !forgetDropped();
+    boolean isNewQuestion = latest != version || wantedFromMs < fromMs || !wanted.equals(sites);
+    sites = wanted;
+    if (isNewQuestion) {
+      fromMs = wantedFromMs;
+      version = latest;
+      addChunks();
     }
-  }
-  return isIntact;
-}
-
-/** The chunks that may have a key with this tag, of the sites that were last asked about. */
-List<Followed> chunksWith(int tag) {
-  long bits = chunksByTag.get(tag);
-  List<Followed> found = bits == 0 ? List.of() : new ArrayList<>();
-  for (; bits != 0; bits &= bits - 1) {
-    for (int i = Long.numberOfTrailingZeros(bits); i < followed.size(); i += Long.SIZE) {
-      Followed one = followed.get(i);
-      if (one != null && one.isWanted) {
-        found.add(one);
+    if (isNewQuestion || grown != growth) {
+      growth = grown;
+      for (int number = 0; number < followed.size(); number++) {
+        readOn(number);
       }
     }
+    return isIntact;
   }
-  return found;
-}
+
+  /** The chunks that may have a key with this tag, of the sites that were last asked about. */
+  List<Followed> chunksWith(int tag) {
+    long bits = chunksByTag.get(tag);
+    List<Followed> found = bits == 0 ? List.of() : new ArrayList<>();
+    for (; bits != 0; bits &= bits - 1) {
+      for (int i = Long.numberOfTrailingZeros(bits); i < followed.size(); i += Long.SIZE) {
+        Followed one = followed.get(i);
+        if (one != null && one.isWanted) {
+          found.add(one);
+        }
+      }
+    }
+    return found;
+  }
 
   /** Whether one of these sites may have sent an event in the span that only 0.1.0 was told. */
   boolean hasUntold(Span span, Predicate<String> sites) {
@@ -113,7 +116,8 @@ List<Followed> chunksWith(int tag) {
   /** Keeps the chunks of these sites, and of those that were asked about since the last call. */
   void keep(List<String> unheard) {
     askedSites.addAll(unheard);
-    live().filter(one -> askedSites.contains(one.chunk.shelf.site()))
+    live()
+        .filter(one -> askedSites.contains(one.chunk.shelf.site()))
         .forEach(one -> one.chunk.keep());
     askedSites.clear();
     sites = Set.of();
@@ -121,8 +125,9 @@ List<Followed> chunksWith(int tag) {
 
   private void addChunks() {
     Set<String> names = sites.stream().map(SiteId::name).collect(Collectors.toSet());
-askedSites.addAll(names);
-List<SentLog.Shelf> missing = new ArrayList<>(); for (String site : names) {
+    askedSites.addAll(names);
+    List<SentLog.Shelf> missing = new ArrayList<>();
+    for (String site : names) {
       for (Period period : log.periodsFrom(fromMs)) {
         SentLog.Shelf shelf = new SentLog.Shelf(period, site);
         if (shelves.add(shelf)) {
@@ -134,41 +139,41 @@ List<SentLog.Shelf> missing = new ArrayList<>(); for (String site : names) {
     Collections.rotate(missing, shard);
     for (SentLog.Shelf shelf : missing) {
       if (!followed.contains(null)) {
-  followed.add(null);
-}
-followed.set(followed.indexOf(null), new Followed(log.index.chunkOf(shelf, keying)));
-}
-live().forEach(one -> one.isWanted = names.contains(one.chunk.shelf.site()));
-}
-
-/** Returns whether there were any. Their bits stay until they outnumber those of the others. */
-private boolean forgetDropped() {
-  List<Followed> dropped = live().filter(one -> one.chunk.isDropped()).toList();
-  for (Followed one : dropped) {
-    followed.set(followed.indexOf(one), null);
-    shelves.remove(one.chunk.shelf);
-    withUntold.remove(one.chunk);
-    staleEntries += one.entries;
+        followed.add(null);
+      }
+      followed.set(followed.indexOf(null), new Followed(log.index.chunkOf(shelf, keying)));
+    }
+    live().forEach(one -> one.isWanted = names.contains(one.chunk.shelf.site()));
   }
-  if (!dropped.isEmpty() && staleEntries > live().mapToLong(one -> one.entries).sum()) {
-    staleEntries = 0;
-    chunksByTag.clear();
-    chunksByTag.trim();
-    followed.replaceAll(one -> one == null ? null : new Followed(one.chunk));
-  }
-  return !dropped.isEmpty();
-}
 
-private Stream<Followed> live() {
-  return followed.stream().filter(Objects::nonNull);
-}
-
-private void readOn(int number) {
-  Followed one = followed.get(number);
-  if (one == null || !one.isWanted || one.arrivals == one.chunk.arrivals()) {
-    return;
+  /** Returns whether there were any. Their bits stay until they outnumber those of the others. */
+  private boolean forgetDropped() {
+    List<Followed> dropped = live().filter(one -> one.chunk.isDropped()).toList();
+    for (Followed one : dropped) {
+      followed.set(followed.indexOf(one), null);
+      shelves.remove(one.chunk.shelf);
+      withUntold.remove(one.chunk);
+      staleEntries += one.entries;
+    }
+    if (!dropped.isEmpty() && staleEntries > live().mapToLong(one -> one.entries).sum()) {
+      staleEntries = 0;
+      chunksByTag.clear();
+      chunksByTag.trim();
+      followed.replaceAll(one -> one == null ? null : new Followed(one.chunk));
+    }
+    return !dropped.isEmpty();
   }
-  one.arrivals = one.chunk.arrivals();
+
+  private Stream<Followed> live() {
+    return followed.stream().filter(Objects::nonNull);
+  }
+
+  private void readOn(int number) {
+    Followed one = followed.get(number);
+    if (one == null || !one.isWanted || one.arrivals == one.chunk.arrivals()) {
+      return;
+    }
+    one.arrivals = one.chunk.arrivals();
     long bit = 1L << (number % Long.SIZE);
     one.entries =
         one.chunk.readTags(

@@ -9,7 +9,6 @@ import dev.insitu.protocol.message.Command.Block;
 import dev.insitu.protocol.message.Command.Mark;
 import dev.insitu.protocol.message.Command.SentEvent;
 import dev.insitu.rules.Rule;
-
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -20,7 +19,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -75,7 +73,7 @@ public final class Outbox {
     private final long timeMs;
     private State state = State.WAITING;
     private boolean isReleased;
-private @Nullable Boolean hasOtherKeys;
+    private @Nullable Boolean hasOtherKeys;
     private @Nullable CompletableFuture<Void> logged;
 
     /** A replay from the beat would bring it again. */
@@ -100,18 +98,21 @@ private @Nullable Boolean hasOtherKeys;
       }
       this.bytes = size;
 
-      this.timeMs = block.events().isEmpty() ? 0 : block.events().get(0).event().time(); }
+      this.timeMs = block.events().isEmpty() ? 0 : block.events().get(0).event().time();
+    }
 
-/** It spares working out the keys of all waiting events again for each alert. */
-private boolean mayHaveOtherKeys(Keying asked) {
-  if (!asked.relevance.equals(keying.relevance)) { return true; }
-  if (hasOtherKeys == null) {
-    List<String> keys = new ArrayList<>();
-    keying.forEachKey(block, keys::add);
-    hasOtherKeys = !keys.stream().allMatch(key::equals);
-  }
-  return hasOtherKeys;
-}
+    /** It spares working out the keys of all waiting events again for each alert. */
+    private boolean mayHaveOtherKeys(Keying asked) {
+      if (!asked.relevance.equals(keying.relevance)) {
+        return true;
+      }
+      if (hasOtherKeys == null) {
+        List<String> keys = new ArrayList<>();
+        keying.forEachKey(block, keys::add);
+        hasOtherKeys = !keys.stream().allMatch(key::equals);
+      }
+      return hasOtherKeys;
+    }
   }
 
   /** The parts that depend on one entry, and the commands that it must begin with. */
@@ -135,13 +136,12 @@ private boolean mayHaveOtherKeys(Keying asked) {
   /** The same by key, and by site. */
   private final Map<String, Deque<Part>> byKey = new HashMap<>();
 
-private final Map<String, Deque<Part>> bySite = new HashMap<>();
+  private final Map<String, Deque<Part>> bySite = new HashMap<>();
 
   // Both may also hold parts that have been taken out of their turn.
   private final List<Part> gathering = new ArrayList<>();
   private final Deque<Part> due = new ArrayDeque<>();
 
-  
   private long bytes;
   private long bytesInFlight;
   private long bytesGathered;
@@ -239,17 +239,21 @@ private final Map<String, Deque<Part>> bySite = new HashMap<>();
       return Shown.of(List.of(alert.key()));
     }
     Keying keying = new Keying(rule.stream(), rule.key());
-    
+
     long firstMs = alert.endMs() - rule.withinMs() + 1;
     List<Part> others = new ArrayList<>(0);
-for (String site : alert.unheard()) {
-  for (Part part : bySite.getOrDefault(site, new ArrayDeque<>(0))) {
-    if (others.size() < MOST_OTHERS && part.state != State.LOGGED && part.mayHaveOtherKeys(keying) && !part.key.equals(alert.key()) && keying.isIn(part.block, alert.key(), firstMs, alert.endMs())) {
-      others.add(part);
+    for (String site : alert.unheard()) {
+      for (Part part : bySite.getOrDefault(site, new ArrayDeque<>(0))) {
+        if (others.size() < MOST_OTHERS
+            && part.state != State.LOGGED
+            && part.mayHaveOtherKeys(keying)
+            && !part.key.equals(alert.key())
+            && keying.isIn(part.block, alert.key(), firstMs, alert.endMs())) {
+          others.add(part);
+        }
+      }
     }
-  }
-}
-return new Shown(List.of(alert.key()), others);
+    return new Shown(List.of(alert.key()), others);
   }
 
   /** The next entry's worth of what is due, unless so many bytes are in flight already. */
@@ -328,7 +332,8 @@ return new Shown(List.of(alert.key()), others);
 
   private void forget(Part logged) {
     bytes -= logged.bytes;
-    bySite.computeIfPresent(logged.site.name(), (site, own) -> withoutLogged(own).isEmpty() ? null : own);
+    bySite.computeIfPresent(
+        logged.site.name(), (site, own) -> withoutLogged(own).isEmpty() ? null : own);
     withoutLogged(byShard.get(logged.shard));
     byKey.computeIfPresent(logged.key, (key, own) -> withoutLogged(own).isEmpty() ? null : own);
   }

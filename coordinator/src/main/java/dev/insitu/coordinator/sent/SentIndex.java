@@ -1,6 +1,5 @@
 package dev.insitu.coordinator.sent;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import dev.insitu.coordinator.state.Span;
 import dev.insitu.protocol.catalog.Relevance;
 import dev.insitu.protocol.cluster.Shards;
@@ -13,6 +12,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
@@ -56,9 +56,9 @@ final class SentIndex {
     private volatile @Nullable Span untold;
 
     /** How many rows have arrived so far. */
-private final AtomicInteger arrivals = new AtomicInteger();
+    private final AtomicInteger arrivals = new AtomicInteger();
 
-private boolean isFilled;
+    private boolean isFilled;
     private volatile long usedRound = round.get();
     private volatile boolean isDropped;
 
@@ -77,9 +77,11 @@ private boolean isFilled;
     }
 
     /** While it stays the same, {@link #readTags} has nothing new. */
-int arrivals() { return arrivals.get(); }
+    int arrivals() {
+      return arrivals.get();
+    }
 
-void keep() {
+    void keep() {
       usedRound = round.get();
     }
 
@@ -137,7 +139,7 @@ void keep() {
   private final Map<SentLog.Shelf, Map<Relevance, Chunk>> chunks = new HashMap<>();
   private final AtomicLong version = new AtomicLong();
   private final AtomicLong growth = new AtomicLong();
-private final AtomicLong round = new AtomicLong();
+  private final AtomicLong round = new AtomicLong();
 
   SentIndex(SentLog log) {
     this.log = log;
@@ -149,9 +151,11 @@ private final AtomicLong round = new AtomicLong();
   }
 
   /** It changes when a chunk grows. */
-long growth() { return growth.get(); }
+  long growth() {
+    return growth.get();
+  }
 
-/** It changes when a chunk is dropped, and when the log has a new period. */
+  /** It changes when a chunk is dropped, and when the log has a new period. */
   long version() {
     return version.get();
   }
@@ -166,7 +170,9 @@ long growth() { return growth.get(); }
   /** Call it once the store has the row. */
   synchronized void onWritten(SentLog.Shelf shelf, SentLog.Row row) {
     for (Chunk chunk : chunks.getOrDefault(shelf, Map.of()).values()) {
-      chunk.arrived.add(row); chunk.arrivals.incrementAndGet(); growth.incrementAndGet();
+      chunk.arrived.add(row);
+      chunk.arrivals.incrementAndGet();
+      growth.incrementAndGet();
     }
   }
 

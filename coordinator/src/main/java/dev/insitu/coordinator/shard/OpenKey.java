@@ -97,9 +97,9 @@ public final class OpenKey {
   public boolean holdsHit;
 
   /** Whether the last owner's checkpoint lists it, so that it has long been undecided. */
- public boolean isInherited;
+  public boolean isInherited;
 
- /** Whether a site has spoken of it since it was last evaluated. */
+  /** Whether a site has spoken of it since it was last evaluated. */
   boolean hasStatements;
 
   /** When it last had no end in progress that was about to expire. */

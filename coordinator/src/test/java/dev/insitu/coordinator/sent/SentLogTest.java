@@ -137,27 +137,28 @@ class SentLogTest {
   }
 
   @Test
-void aSiteThatComesAndGoesLeavesTheViewOfTheOthersAsItIs() {
-  log.apply(block("s0", "+1", 5), block("s1", "+1", 5));
-  IndexView view = new IndexView(Shards.of("+1"), KEYING, log.state.sent());
-  Set<SiteId> both = Set.of(AWAY.iterator().next(), new SiteId(1, "s1"));
-  view.follow(AWAY, 0);
-  List<IndexView.Followed> first = chunksWith(view, "+1");
-  view.follow(both, 0);
-  assertThat(chunksWith(view, "+1")).hasSize(2);
-
-  for (int round = 1; round < 10; round++) {
+  void aSiteThatComesAndGoesLeavesTheViewOfTheOthersAsItIs() {
+    log.apply(block("s0", "+1", 5), block("s1", "+1", 5));
+    IndexView view = new IndexView(Shards.of("+1"), KEYING, log.state.sent());
+    Set<SiteId> both = Set.of(AWAY.iterator().next(), new SiteId(1, "s1"));
     view.follow(AWAY, 0);
-    assertThat(chunksWith(view, "+1")).isEqualTo(first);
-    view.keep(List.of("s0"));
-    log.apply(settled(1_000 * round), block("s1", "+1", 1_000 * round));
+    List<IndexView.Followed> first = chunksWith(view, "+1");
+    view.follow(both, 0);
+    assertThat(chunksWith(view, "+1")).hasSize(2);
+
+    for (int round = 1; round < 10; round++) {
+      view.follow(AWAY, 0);
+      assertThat(chunksWith(view, "+1")).isEqualTo(first);
+      view.keep(List.of("s0"));
+      log.apply(settled(1_000 * round), block("s1", "+1", 1_000 * round));
+    }
+
+    view.follow(both, 0);
+    assertThat(chunksWith(view, "+1")).extracting(one -> one.entries).containsExactly(1, 10);
   }
 
-  view.follow(both, 0);
-  assertThat(chunksWith(view, "+1")).extracting(one -> one.entries).containsExactly(1, 10);
-}
-
-@Test void aPushedKeysSlotIsKnownForAWindowOrTwo() {
+  @Test
+  void aPushedKeysSlotIsKnownForAWindowOrTwo() {
     log.apply(settled(10_000_000), block("s0", "+1", 10_000_000), settled(10_000_000 + WITHIN_MS));
     assertThat(log.state.sent().pushedSlots().contains(Slots.of("+1"))).isTrue();
     assertThat(log.state.sent().pushedSlots().contains(Slots.of("+2"))).isFalse();
