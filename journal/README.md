@@ -14,7 +14,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - [Teams and the beat](teams-and-takeover.md), [what a standby needed](standbys.md), and [recovery from an empty start](recovery-from-empty.md), which replaced the standbys. [Profiling its takeovers](takeovers-profiled.md) on real machines.
 - [The encoding](wire-encoding.md) and [the links](links.md) under it.
 - [A fair `central`](one-event-one-record.md), late events, and the workloads that we compare on.
-- [Beats as datagrams](datagram-beats.md).
+- [Beats as datagrams](datagram-beats.md), and [where a storm's wire bytes go](wire-bytes-of-a-storm.md).
 - [Accepting a loss](accepting-a-loss.md): what happens when most of a site's disks are gone.
 - [Who votes in the alert log](alert-log-voters.md).
 - [The baseline](baseline.md), and [the comparison with Flink](comparison.md).
@@ -45,6 +45,9 @@ One file for each key decision: the problem, the options with their numbers, and
 - [What a deleted rule may cost](retired-rules.md), and the failures that nobody heard of.
 - [An earlier hit that came along with an answer](earliest-hit-in-an-answer.md).
 - [One source of truth on who is alive](liveness.md).
+- [Frontiers, and sites that are slow](frontiers.md).
+- [One scheduler for a site's line](one-scheduler-for-a-line.md).
+- [Winning back time for an alert](slack.md).
 - The collapse at full size: [what a statement costs](cost-of-a-statement.md), [loading at the speed of the lines](loading-at-the-speed-of-the-lines.md), [pacing a load](pacing-a-load.md), [a key's newest windows](newest-windows-first.md), and [a slow coordinator that made more work for itself](slow-coordinator-makes-more-work.md).
 - [A sent event holds the windows of every rule](sent-events-hold-every-rule.md).
 - [One record of what the sites have sent](one-record-of-what-was-sent.md), and [a warm or a cold successor](warm-or-cold-successor.md).
@@ -63,6 +66,8 @@ One file for each key decision: the problem, the options with their numbers, and
 
 **The language**
 - [Filters for a larger language](implied-filters.md), from the simple rules that a rule implies.
+- [Bytes for rules that nobody tuned for](rules-that-nobody-tuned-for.md), and why a pair does not share its caller's lane.
+- [Comparing steps across sites](comparing-steps-across-sites.md), by the ranges of each site's numbers.
 - [Evidence that shows each step of a pattern](pattern-evidence.md).
 - [Lists](lists.md), [several streams](several-streams.md), [windows of days](windows-of-days.md) and [two uncertain steps](two-uncertain-steps.md).
 

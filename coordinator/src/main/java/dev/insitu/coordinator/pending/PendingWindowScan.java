@@ -8,6 +8,7 @@ import dev.insitu.coordinator.shard.LaneEvaluator;
 import dev.insitu.coordinator.shard.LaneState;
 import dev.insitu.coordinator.shard.Obligation;
 import dev.insitu.coordinator.shard.OpenKey;
+import dev.insitu.coordinator.shard.OwedReplay;
 import dev.insitu.coordinator.shard.WorkClass;
 import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.coordinator.state.PushedEvent;
@@ -25,7 +26,6 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -51,29 +51,19 @@ public final class PendingWindowScan {
   private final Page page;
   private final Collection<LaneEvaluator> lanes;
   private final ListedWindows listed;
-  private final BooleanSupplier hasAllKeys;
-  private final BooleanSupplier isReplayOverdue;
+  private final OwedReplay replay;
   private final long askedMs;
   private final NavigableMap<Cursor, PendingWindow> found = new TreeMap<>();
   private @Nullable List<OpenKey> fetching;
   private @Nullable Deque<Range> unread;
   private boolean complete;
 
-  /**
-   * @param hasAllKeys whether every key is open or listed that the last owner may have left open
-   * @param isReplayOverdue whether an {@code OwedReplay} is
-   */
   public PendingWindowScan(
-      Page page,
-      Collection<LaneEvaluator> lanes,
-      ListedWindows listed,
-      BooleanSupplier hasAllKeys,
-      BooleanSupplier isReplayOverdue) {
+      Page page, Collection<LaneEvaluator> lanes, ListedWindows listed, OwedReplay replay) {
     this.page = page;
     this.lanes = lanes;
     this.listed = listed;
-    this.hasAllKeys = hasAllKeys;
-    this.isReplayOverdue = isReplayOverdue;
+    this.replay = replay;
     this.askedMs = nowMs();
   }
 
@@ -118,10 +108,9 @@ public final class PendingWindowScan {
 
   /** The whole list needs the keys of a replay only if they may wait for a site, or are due. */
   private boolean awaitsReplay() {
-    return !hasAllKeys.getAsBoolean()
-        && (!page.key().isEmpty()
-            || !lanesWithUnheard().isEmpty()
-            || isReplayOverdue.getAsBoolean());
+    return page.key().isEmpty() && lanesWithUnheard().isEmpty()
+        ? replay.namesNewKeys() && replay.isOverdue(nowMs())
+        : !replay.hasNamedAll();
   }
 
   private long nowMs() {
@@ -135,7 +124,7 @@ public final class PendingWindowScan {
   public Optional<PendingPage> advance() {
     if (unread == null) {
       unread = new ArrayDeque<>(ranges());
-      complete = !page.key().isEmpty() || !isReplayOverdue.getAsBoolean();
+      complete = !page.key().isEmpty() || !replay.isOverdue(nowMs());
       if (page.key().isEmpty()) {
         lanes.forEach(lane -> lane.inProgress.update(page.after().equals(Cursor.START)));
       }
@@ -307,8 +296,8 @@ public final class PendingWindowScan {
                           (it.ends != null || it == key.ofAllRules)
                               && it.isOverdue(context.nowMs()))
               || isUnlisted
-                  && evaluator.lister.dueSinceMs(rule, key.state.key) < context.nowMs() - OVERDUE_MS
-                  && !listsEachEnd(rule, key, open);
+                  && evaluator.lister.dueSinceMs(rule, key.state.key)
+                      < context.nowMs() - OVERDUE_MS;
       return open == null || !isOverdue && hasListedWindow(evaluator, rule, key.state.key)
           ? Time.MAX_TIME
           : firstEndMs(lane, rule, key.state.key, open);
@@ -335,7 +324,8 @@ public final class PendingWindowScan {
   /**
    * Whether the key has waited too long for anything else. Few of the keys that a replay names have
    * a hit, and they would drown all others. So they count only if they may have to wait for a site,
-   * are asked for, or are overdue and known at several sites. A site names its own matches first.
+   * are asked for, were left open by the last owner, or are overdue and known at several sites. A
+   * site names its own matches first.
    */
   private boolean isHeldUp(LaneEvaluator lane, LaneRule rule, OpenKey key, Span ends) {
     long nowMs = lane.state.context().nowMs();
@@ -353,7 +343,9 @@ public final class PendingWindowScan {
     boolean isOld = nowMs - ends.firstMs() > OVERDUE_MS;
     if ((isOld || !isComplete) && lane.state.mayWaitForASite(key.state.key, rule, ends)) {
       return true;
-    } else if (!isComplete && !complete && key.state.parties().size() > 1) {
+    } else if (!isComplete
+        && (!complete && key.state.parties().size() > 1
+            || key.isInherited && lane.state.context().unheard().isEmpty())) {
       return true;
     }
     return overdue
@@ -380,21 +372,6 @@ public final class PendingWindowScan {
     Range all = rangeOf(rule.rule().name(), key);
     return listed.read(all.after(), all.last(), 1).stream()
         .anyMatch(window -> lane.isUndecided(rule, window));
-  }
-
-  /** Whether each known event among these ends has its window listed, as by an earlier owner. */
-  private boolean listsEachEnd(LaneRule rule, OpenKey key, @Nullable Span ends) {
-    if (ends == null || key.state.events().size() > WINDOWS_PER_READ) {
-      return false;
-    }
-    Range all = rangeOf(rule.rule().name(), key.state.key);
-    List<Long> listedMs =
-        listed.read(all.after(), all.last(), WINDOWS_PER_READ).stream()
-            .map(PendingWindow::endMs)
-            .toList();
-    List<PushedEvent> known =
-        PushedEvent.between(key.state.events(), ends.firstMs(), ends.lastMs());
-    return !known.isEmpty() && known.stream().map(PushedEvent::timeMs).allMatch(listedMs::contains);
   }
 
   private static long lastKnownEndMs(OpenKey key, Span ends) {

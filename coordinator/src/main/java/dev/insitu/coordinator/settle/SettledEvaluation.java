@@ -32,6 +32,14 @@ public final class SettledEvaluation {
   /** An aggregate's alert has enough with so many exhibits. */
   private static final int ENOUGH_EXHIBITS = 4;
 
+  /**
+   * The rule waits for its sites anyway, so it also does for one that reports but gets no request.
+   */
+  private static final long STEPS_AWAITED_MS = 120_000;
+
+  /** So long before an end, a pull for it is not yet {@linkplain PullPlanner#isUrgent urgent}. */
+  private static final long PULLED_AHEAD_MS = 2 * Time.EARLIEST_MS;
+
   private final KeyEvaluation.Input input;
   private final LaneRule member;
   private final Rule rule;
@@ -108,13 +116,16 @@ public final class SettledEvaluation {
    * Deals with the first of some ends that no alert stands for, and returns the next to look at.
    */
   private long decideSome(Span ends) {
+    long unseenMs = envelope.firstUnseenFrom(rule.firstMs(ends.firstMs()));
+    if (unseenMs > ends.firstMs()) {
+      long nextMs = judge(ends.within(ends.firstMs(), unseenMs - 1));
+      return putsOff(nextMs) ? Time.MAX_TIME : nextMs;
+    }
     Span open = envelope.firstOpen(ends);
     if (open == null) {
       return ends.lastMs() + 1;
-    }
-    long unseenMs = envelope.firstUnseenFrom(rule.firstMs(open.firstMs()));
-    if (unseenMs > open.firstMs()) {
-      return judge(ends.within(open.firstMs(), unseenMs - 1));
+    } else if (envelope.firstUnseenFrom(rule.firstMs(open.firstMs())) > open.firstMs()) {
+      return open.firstMs();
     }
     leaveFrom(open.firstMs());
     long nextMs = planner.add(open.firstMs(), input.ends(), quiet.freeUntil(open.firstMs())) + 1;
@@ -123,7 +134,26 @@ public final class SettledEvaluation {
     return rule.quietMs() > 1 || !PullPlanner.isUrgent(nextMs, context) ? Time.MAX_TIME : nextMs;
   }
 
-  /** The same for ends whose windows are known in full. */
+  /**
+   * A busy key is evaluated in every beat, so its distant ends wait until it is time to pull for
+   * them.
+   */
+  private boolean putsOff(long fromMs) {
+    long lookMs = fromMs - PULLED_AHEAD_MS;
+    if (fromMs > input.ends().lastMs()
+        || lookMs <= context.nowMs()
+        || envelope.known().size() <= KeyEvaluation.COSTLY) {
+      return false;
+    }
+    due =
+        new Decision.Due(
+                new Span(fromMs, input.ends().lastMs()),
+                Math.floorDiv(lookMs, context.beatMs()) + 1)
+            .and(due);
+    return true;
+  }
+
+  /** Judges ends whose windows are known in full, and returns the next to look at. */
   private long judge(Span ends) {
     long fromMs = ends.firstMs();
     for (WholeWindows.Window window;
@@ -161,7 +191,8 @@ public final class SettledEvaluation {
   /** Returns false if the alert must wait for room in the log, or for the events that it shows. */
   private boolean raise(WholeWindows.Window window) {
     List<PushedEvent> counted = whole.counted(window);
-    Evidence.Shown shown = hasRoom() ? evidenceAmong(counted) : null;
+    Evidence.Shown shown =
+        hasRoom() ? evidenceAmong(counted, window.beat() * context.beatMs()) : null;
     if (shown == null) {
       return false;
     } else if (!context.isWhole(member, window.endMs())) {
@@ -193,7 +224,7 @@ public final class SettledEvaluation {
   }
 
   /** Null if the sites must first send some of the events again, in full. */
-  private Evidence.@Nullable Shown evidenceAmong(List<PushedEvent> counted) {
+  private Evidence.@Nullable Shown evidenceAmong(List<PushedEvent> counted, long asOfMs) {
     List<Judge.Role> match = member.judge().match(PushedEvent.events(counted), work);
     List<PushedEvent> full = PagedList.filter(counted, PushedEvent::isExhibit);
     List<PushedEvent> wanted = match.stream().map(role -> counted.get(role.position())).toList();
@@ -202,7 +233,8 @@ public final class SettledEvaluation {
           Evidence.weightiest(member, counted, PushedEvent::event).limit(ENOUGH_EXHIBITS).toList();
     }
     List<PushedEvent> lacking = wanted.stream().filter(event -> !event.isExhibit()).toList();
-    if (!lacking.isEmpty() && (input.mayAwaitSteps() || full.isEmpty())) {
+    boolean awaitsSteps = !match.isEmpty() && context.nowMs() - asOfMs < STEPS_AWAITED_MS;
+    if (!lacking.isEmpty() && (awaitsSteps || input.mayAwaitSteps() || full.isEmpty())) {
       lacking.stream().filter(event -> !exhibits.contains(event)).forEach(exhibits::add);
       return null;
     }

@@ -292,6 +292,9 @@ public final class LaneState {
         }
       }
     }
+    if (from.kind() == ShardBatch.Kind.NEWS && own.get(own.size() - 1) instanceof Statement.Claim) {
+      rebalancer.shrinkClaims(state, context);
+    }
     for (Statement.OfKey statement : own) {
       if (statement instanceof Statement.Limit answer) {
         pacer.onAnswer(from.site(), answer.rule(), state);
@@ -302,7 +305,6 @@ public final class LaneState {
         store.close(state, evictBeforeMs());
       }
     } else if (key == null && areHarmless(state, own, from)) {
-      rebalancer.shrinkClaims(state, context);
       store.close(state, evictBeforeMs());
     } else {
       own.forEach(statement -> open.onStatement(from, statement));

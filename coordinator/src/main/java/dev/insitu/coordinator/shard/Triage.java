@@ -8,10 +8,18 @@ enum Triage {
   /**
    * It must be looked up first. Asking for that costs less than a statement, and is never put off.
    */
-  INCOMPLETE,
+  INCOMPLETE(1),
   /** Its known events make a hit. */
-  HIT,
-  UNWEIGHED,
+  HIT(8),
+  /** Its turn also pays for the evaluation of any hit that it finds. */
+  UNWEIGHED(8),
   /** Its weight has left it in doubt. */
-  DOUBTFUL
+  DOUBTFUL(1);
+
+  /** Its part of the work of a class, where any other job has 1. */
+  final int weight;
+
+  Triage(int weight) {
+    this.weight = weight;
+  }
 }
