@@ -101,7 +101,11 @@ final class GoldenCluster implements AutoCloseable {
   }
 
   Caller caller(String node) throws IOException {
-    return new Caller(cluster.token(), List.of(cluster.node(node).url()));
+    return new Caller(cluster.token(), List.of(url(node)));
+  }
+
+  String url(String node) throws IOException {
+    return cluster.node(node).url();
   }
 
   Run run(Object... arguments) {

@@ -44,7 +44,19 @@ class GoldenFoldersTest {
         assertThat(awaitRecords(cluster, 11).stream().skip(9))
             .containsExactlyInAnyOrder("alert listed +listed", "alert listed +added");
       }
+      if (level.allows(FeatureLevel.V10)) {
+        cluster.caller("s1a").save("{\"caller\":\"+days\",\"duration\":77,\"premium\":0.01}\n");
+        assertThat(awaitRecords(cluster, 13).stream().skip(11))
+            .containsExactlyInAnyOrder("alert days +days", "alert settled +days");
+        assertThat(readAlertsAs("kept", cluster).exitCode()).isZero();
+        assertThat(readAlertsAs("revoked", cluster).err()).contains("token");
+      }
     }
+  }
+
+  private Run readAlertsAs(String user, GoldenCluster cluster) throws Exception {
+    String token = cluster.read(user + ".json").get(0).get("token").asText();
+    return Run.insitu("alerts", "--url", cluster.url("c1"), "--token-file", Files.writeString(folder.resolve(user), token));
   }
 
   private static void givesTheSameAnswers(GoldenCluster cluster) throws Exception {

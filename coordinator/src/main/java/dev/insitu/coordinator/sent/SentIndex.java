@@ -52,7 +52,7 @@ final class SentIndex {
     /** The log's thread leaves new rows here, so that it never waits for a reader. */
     private final Queue<SentLog.Row> arrived = new ConcurrentLinkedQueue<>();
 
-    /** From the first to the last of the marks whose rows lack their events. */
+    /** From the first to the last of the marks that hide an event's key or time. */
     private volatile @Nullable Span untold;
 
     /** How many rows have arrived so far. */
@@ -117,8 +117,8 @@ final class SentIndex {
 
     private synchronized void add(SentLog.Row row) {
       if (row.lacksEvents) {
-        row.block
-            .marks()
+        row.block.marks().stream()
+            .filter(mark -> keying.keyOf(mark) == null || mark.firstMs() < mark.lastMs())
             .forEach(mark -> untold = new Span(mark.firstMs(), mark.lastMs()).hull(untold));
       }
       keying.forEachKey(
