@@ -20,6 +20,14 @@ Every figure is of one run on eight quiet cores, per 1,000 events, in seconds 75
 
 The floors of pushes and of the log are estimates from how the calls are drawn: 9 to 16 bits for a time, 8 for a duration, and 4 to 13 for a chance. **So no coding reaches 380 with so many pushes.** Only fewer records can.
 
+Two later runs also had the wider claims for known keys (6cd4e0c9). They had 10 and 12 sites on three shared cores, and kept every promise. The figure for the full size only takes out most of the fixed costs between locations, and is an estimate.
+
+| | measured | at the full size | target |
+| --- | --- | --- | --- |
+| a calm day, after ten minutes: 40 for claims, and 36 for headers on the lines | 171 | about 90 | 55 |
+| the storm's peak | 577 | about 500 | 380 |
+| a minute later | 409 to 431 | about 340 | 250 |
+
 ## What each change gains alone
 Codings were compared on the very same messages, recorded from such a run with one site cut off.
 
