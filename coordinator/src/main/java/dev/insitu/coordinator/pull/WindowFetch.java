@@ -186,19 +186,16 @@ public final class WindowFetch {
             .toList());
   }
 
-  /** Whether this site holds, or may hold, an event of the window. */
-  public boolean involves(SiteId site) {
-    KeyState state = lane.peek(key);
-    if (state.isPaged()) {
-      return recalled.containsKey(site)
-          ? !recalled.get(site).isEmpty()
-          : ceilings().containsKey(site) || state.sitesIn(span).contains(site);
-    }
-    WorkBudget work = WorkBudget.of(BackgroundWork.INLINE_UNITS);
-    try {
-      return ceilings().containsKey(site) && !recalled.containsKey(site)
-          || recalling(pushed(), recalled).stream()
-              .anyMatch(event -> event.site().equals(site) && event.countsFor(member, work));
+  /** Whether one of these sites holds, or may hold, an event of the window. */
+public boolean involves(Set<SiteId> sites) {
+  if (ceilings().keySet().stream().anyMatch(site -> sites.contains(site) && !recalled.containsKey(site))) { return true; }
+  KeyState state = lane.peek(key);
+  if (state.isPaged()) {
+    return sites.stream().anyMatch(site -> recalled.containsKey(site) ? !recalled.get(site).isEmpty() : state.sitesIn(span).contains(site));
+  }
+  WorkBudget work = WorkBudget.of(BackgroundWork.INLINE_UNITS);
+  try {
+    return recalling(pushed(), recalled).stream().anyMatch(event -> sites.contains(event.site()) && event.countsFor(member, work));
     } catch (WorkBudget.Exceeded overrun) {
       return true;
     }

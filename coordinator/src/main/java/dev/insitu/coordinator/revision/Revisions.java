@@ -251,7 +251,7 @@ public final class Revisions {
     task.removed.forEach(
         site -> recalled.put(site, task.logged.eventsOf(site, task.window.member)));
     task.window.recall(recalled);
-    if (back.stream().noneMatch(task.window::involves)) {
+    if (!task.window.involves(back)) {
       ruleOut(task, back);
     } else {
       revise(task, back, recalled.keySet(), returnedMs, context);
@@ -290,7 +290,7 @@ public final class Revisions {
     boolean certain = task.logged.isCertain() && !recalled.isEmpty();
     List<SiteId> lost =
         live.unheard().stream()
-            .filter(site -> !isLacking(task, site, live) && (certain || task.window.involves(site)))
+            .filter(site -> !isLacking(task, site, live) && (certain || task.window.involves(Set.of(site))))
             .toList();
     EvaluationContext context = counting(task, lost, recalled, live);
     WindowFetch.Finding finding =
