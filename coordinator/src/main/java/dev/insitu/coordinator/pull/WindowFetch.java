@@ -187,15 +187,24 @@ public final class WindowFetch {
   }
 
   /** Whether one of these sites holds, or may hold, an event of the window. */
-public boolean involves(Set<SiteId> sites) {
-  if (ceilings().keySet().stream().anyMatch(site -> sites.contains(site) && !recalled.containsKey(site))) { return true; }
-  KeyState state = lane.peek(key);
-  if (state.isPaged()) {
-    return sites.stream().anyMatch(site -> recalled.containsKey(site) ? !recalled.get(site).isEmpty() : state.sitesIn(span).contains(site));
-  }
-  WorkBudget work = WorkBudget.of(BackgroundWork.INLINE_UNITS);
-  try {
-    return recalling(pushed(), recalled).stream().anyMatch(event -> sites.contains(event.site()) && event.countsFor(member, work));
+  public boolean involves(Set<SiteId> sites) {
+    if (ceilings().keySet().stream()
+        .anyMatch(site -> sites.contains(site) && !recalled.containsKey(site))) {
+      return true;
+    }
+    KeyState state = lane.peek(key);
+    if (state.isPaged()) {
+      return sites.stream()
+          .anyMatch(
+              site ->
+                  recalled.containsKey(site)
+                      ? !recalled.get(site).isEmpty()
+                      : state.sitesIn(span).contains(site));
+    }
+    WorkBudget work = WorkBudget.of(BackgroundWork.INLINE_UNITS);
+    try {
+      return recalling(pushed(), recalled).stream()
+          .anyMatch(event -> sites.contains(event.site()) && event.countsFor(member, work));
     } catch (WorkBudget.Exceeded overrun) {
       return true;
     }

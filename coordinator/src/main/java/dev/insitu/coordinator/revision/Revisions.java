@@ -290,7 +290,9 @@ public final class Revisions {
     boolean certain = task.logged.isCertain() && !recalled.isEmpty();
     List<SiteId> lost =
         live.unheard().stream()
-            .filter(site -> !isLacking(task, site, live) && (certain || task.window.involves(Set.of(site))))
+            .filter(
+                site ->
+                    !isLacking(task, site, live) && (certain || task.window.involves(Set.of(site))))
             .toList();
     EvaluationContext context = counting(task, lost, recalled, live);
     WindowFetch.Finding finding =
