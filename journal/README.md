@@ -75,6 +75,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - [The console](console.md), [Kafka](kafka-exactly-once.md), and adding and removing [sites](changing-sites.md) and [coordinators](changing-coordinators.md).
 - [Tokens that stay revoked](named-tokens.md), [the audit trail](audit-trail.md), [OpenID Connect](openid-connect.md), [renewing certificates](renewing-certificates.md), and [an alarm for stopped detection](detection-alarm.md).
 - [Slips of operators and senders](slips.md), and [fair shares in the HTTP server](http-fairness.md).
+- [Cases](cases.md), and [backups that merge into a running log](backups.md).
 - [Backtests without centralizing](backtests.md), and [shadows](shadows.md).
 - [Saves that cross, and files that stop halfway](changing-many-rules.md).
 - [Alerts that explain themselves](alerts-that-explain-themselves.md), [searching a million of them](searching-alerts.md), and [investigating a key](investigating-a-key.md).

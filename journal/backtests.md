@@ -73,6 +73,26 @@ The scan now reads blocks of the key's column, and compares numerals by their co
 That is a gain, but no cure. Even the good run took 5.4 of the six cores in the load's first 5 s. We have not found what the links' threads do then, and have not tried spreading a backtest's questions over time.
 All three runs also had a late alert at second 3 or 4, and the first two named healthy sites at their start, before any analyst had begun.
 
+### A pace for all sites
+
+Sampling each thread's processor time showed that the cost is in the number of messages. Each kind asked each site five times a second, which at 400 sites is 8,000 messages with the answers.
+The links' threads of both ends rose from 0.6 to 2 cores, and the coordinators' compilers from 0.4 to 1.2. Nothing slowed the questions when the answers came late, and an investigation's retries then multiplied them.
+
+`QuestionPace` now bounds each kind over all sites, and halves its rate when most answers are late. A fixed low rate was the alternative. We estimated that it would take a full-size backtest from 45 to 75 s, and did not build it.
+The pace alone did **not** help on the busy development machine: one run before it and one with it both collapsed within 5 s. The second also had some 2,400 needless messages a second, from a fault of the rig that is now mended.
+So we also put retries off while most sites are silent. Both together, alternately on a quiet machine, with 40 s of the load in each run:
+
+| cores for everything | version | slowest live alert under the load | slowest investigation | median investigation |
+| --- | --- | --- | --- | --- |
+| 8 | 26f3a2df | a collapse, 1.5 s, 4.7 s | 4.1, 1.3, 2.3 s | 2,022, 273, 272 ms |
+| 8 | 487480db | 1.2, 1.2, 1.3 s | 1.8, 0.8, 1.1 s | 365 ms |
+| 12 | 26f3a2df | 1.2, 1.0, 1.0 s | 0.8, 0.6, 0.6 s | 245 ms |
+| 12 | 487480db | 1.2, 1.1, 1.0 s | 0.9 s | 356 ms |
+
+The two commits also differ in other work, among it that mending of the rig, so the gain is not the pace's alone. The old version's collapse had begun before the load did.
+With four more cores neither version is late, so much of the trouble was the rig's own. The price is 110 ms for each investigation under a steady load.
+Each run that reached its summary, of either version, had one to four alerts of up to 2.7 s before the load began.
+
 ## The estimate of live bytes
 
 It is 6 bytes for each claim, 7 for each event that is heavy or lies in a window near a hit, and 330 for each alert. We fitted those by eye to the first seed of some simulations of 0.1.0 with 40 sites and 55 minutes,

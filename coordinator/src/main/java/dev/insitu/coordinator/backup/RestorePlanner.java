@@ -1,5 +1,8 @@
 package dev.insitu.coordinator.backup;
 
+import dev.insitu.coordinator.cases.CaseRows;
+import dev.insitu.coordinator.alerts.AlertPage;
+
 import dev.insitu.coordinator.alerts.RecordLog;
 import dev.insitu.coordinator.catalog.RuleHistory;
 import dev.insitu.coordinator.list.ListHandler;
@@ -244,10 +247,7 @@ public final class RestorePlanner {
 
   /** Whether the log has the match at another offset, as when it was raised again after a loss. */
   private boolean isStoodFor(RecordLog log, Command.Alert alert) {
-    long quiet =
-        quietMs.computeIfAbsent(
-            alert.rule() + "/" + alert.version(),
-            id -> state.ruleOf(alert).map(Rule::quietMs).orElse(1L));
+    long quiet = quietMs(alert.rule(), alert.version());
     Long near = state.alertedEnds(alert.rule(), alert.key()).higher(alert.endMs() - quiet);
     if (near == null) {
       return false;
@@ -259,7 +259,12 @@ public final class RestorePlanner {
         .anyMatch(item -> !alert.revision() || item.record().raisedAtMs() >= alert.raisedAtMs());
   }
 
-  private CaseAlert located(String key, CaseAlert alert) {
+  private long quietMs(String rule, int version) {
+ return quietMs.computeIfAbsent(rule + "/" + version, id -> state.ruleSet().history().rule(rule, version).map(Rule::quietMs).orElse(1L));
+}
+
+/** The same alert as this log has it, or the one that stands for it here. */
+private CaseAlert located(String key, CaseAlert alert) {
     RecordLog log = state.records();
     if (alert.hasOffset()
         && log.find(alert.getOffset()).orElse(null) instanceof Command.Alert found
@@ -268,14 +273,13 @@ public final class RestorePlanner {
         && found.endMs() == alert.getEndMs()) {
       return alert;
     }
-    CaseAlert.Builder moved = alert.toBuilder().clearOffset();
-    if (alert.hasOffset() && alert.getOffset() >= log.firstOffset()) {
-      finder
-          .near(log, alert.getRule(), key, alert.getEndMs(), 1)
-          .forEach(item -> moved.setOffset(item.offset()));
-    }
-    return moved.build();
-  }
+if (alert.hasOffset() && alert.getOffset() >= log.firstOffset()) {
+ for (long reachMs : new long[] {1, quietMs(alert.getRule(), alert.getVersion())}) {
+   List<AlertPage.Item> near = finder.near(log, alert.getRule(), key, alert.getEndMs(), reachMs);
+   if (!near.isEmpty()) { AlertPage.Item last = near.get(near.size() - 1); return CaseRows.summaryOf(last.offset(), (Command.Alert) last.record()); }
+ } }
+ return alert.toBuilder().clearOffset().build();
+}
 
   private void add(CommandBody.Builder body) {
     commands.add(new Command.Envelope(body.build()));

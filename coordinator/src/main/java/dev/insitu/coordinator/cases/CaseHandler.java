@@ -98,14 +98,7 @@ public final class CaseHandler implements StateHandler {
     if (!isOn()) {
       return;
     }
-    CaseAlert filed =
-        CaseAlert.newBuilder()
-            .setRule(alert.rule())
-            .setVersion(alert.version())
-            .setEndMs(alert.endMs())
-            .setProbability(alert.probability())
-            .setOffset(offset)
-            .build();
+CaseAlert filed = CaseRows.summaryOf(offset, alert);
     if (alert.revision()) {
       revise(batch, alert.key(), filed);
       return;

@@ -1,5 +1,7 @@
 package dev.insitu.coordinator.cases;
 
+import dev.insitu.protocol.message.Command;
+
 import static dev.insitu.coordinator.log.KeyValueStore.Table.STATE;
 
 import com.google.protobuf.MessageLite;
@@ -76,7 +78,9 @@ public final class CaseRows {
     return Rows.of(INDEX, term, ~id);
   }
 
-  public static long alertCount(Case one) {
+  public static CaseAlert summaryOf(long offset, Command.Alert alert) { return CaseAlert.newBuilder().setRule(alert.rule()).setVersion(alert.version()).setEndMs(alert.endMs()).setProbability(alert.probability()).setOffset(offset).build(); }
+
+public static long alertCount(Case one) {
     return one.getRulesList().stream().mapToLong(CaseRule::getAlerts).sum();
   }
 
