@@ -1,9 +1,8 @@
 package dev.insitu.coordinator.backup;
 
-import dev.insitu.coordinator.cases.CaseRows;
 import dev.insitu.coordinator.alerts.AlertPage;
-
 import dev.insitu.coordinator.alerts.RecordLog;
+import dev.insitu.coordinator.cases.CaseRows;
 import dev.insitu.coordinator.catalog.RuleHistory;
 import dev.insitu.coordinator.list.ListHandler;
 import dev.insitu.coordinator.list.ListRows;
@@ -260,11 +259,13 @@ public final class RestorePlanner {
   }
 
   private long quietMs(String rule, int version) {
- return quietMs.computeIfAbsent(rule + "/" + version, id -> state.ruleSet().history().rule(rule, version).map(Rule::quietMs).orElse(1L));
-}
+    return quietMs.computeIfAbsent(
+        rule + "/" + version,
+        id -> state.ruleSet().history().rule(rule, version).map(Rule::quietMs).orElse(1L));
+  }
 
-/** The same alert as this log has it, or the one that stands for it here. */
-private CaseAlert located(String key, CaseAlert alert) {
+  /** The same alert as this log has it, or the one that stands for it here. */
+  private CaseAlert located(String key, CaseAlert alert) {
     RecordLog log = state.records();
     if (alert.hasOffset()
         && log.find(alert.getOffset()).orElse(null) instanceof Command.Alert found
@@ -273,13 +274,18 @@ private CaseAlert located(String key, CaseAlert alert) {
         && found.endMs() == alert.getEndMs()) {
       return alert;
     }
-if (alert.hasOffset() && alert.getOffset() >= log.firstOffset()) {
- for (long reachMs : new long[] {1, quietMs(alert.getRule(), alert.getVersion())}) {
-   List<AlertPage.Item> near = finder.near(log, alert.getRule(), key, alert.getEndMs(), reachMs);
-   if (!near.isEmpty()) { AlertPage.Item last = near.get(near.size() - 1); return CaseRows.summaryOf(last.offset(), (Command.Alert) last.record()); }
- } }
- return alert.toBuilder().clearOffset().build();
-}
+    if (alert.hasOffset() && alert.getOffset() >= log.firstOffset()) {
+      for (long reachMs : new long[] {1, quietMs(alert.getRule(), alert.getVersion())}) {
+        List<AlertPage.Item> near =
+            finder.near(log, alert.getRule(), key, alert.getEndMs(), reachMs);
+        if (!near.isEmpty()) {
+          AlertPage.Item last = near.get(near.size() - 1);
+          return CaseRows.summaryOf(last.offset(), (Command.Alert) last.record());
+        }
+      }
+    }
+    return alert.toBuilder().clearOffset().build();
+  }
 
   private void add(CommandBody.Builder body) {
     commands.add(new Command.Envelope(body.build()));

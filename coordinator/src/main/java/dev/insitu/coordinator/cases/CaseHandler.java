@@ -98,7 +98,7 @@ public final class CaseHandler implements StateHandler {
     if (!isOn()) {
       return;
     }
-CaseAlert filed = CaseRows.summaryOf(offset, alert);
+    CaseAlert filed = CaseRows.summaryOf(offset, alert);
     if (alert.revision()) {
       revise(batch, alert.key(), filed);
       return;

@@ -66,17 +66,29 @@ final class CaseMerge {
     }
     merged.setSeverity(Math.max(merged.getSeverity(), head.getSeverity()));
     saved.getEditsList().forEach(edit -> CaseWriter.putEdit(batch, merged.getId(), edit));
-List<Case> others = ofKey.stream().filter(other -> other.getId() != merged.getId()).toList();
- List<Case> keepers = others.stream().filter(this::keepsItsAlerts).toList();
- saved.getAlertsList().stream().filter(alert -> keepers.stream().allMatch(other -> rows.alertLike(other.getId(), alert).isEmpty())).forEach(this::add);
- others.stream().filter(other -> !keepsItsAlerts(other)).forEach(this::takeFrom);
- if (old != null || !isBlank(merged)) { writer.put(batch, old, merged.build()); }
-}
+    List<Case> others = ofKey.stream().filter(other -> other.getId() != merged.getId()).toList();
+    List<Case> keepers = others.stream().filter(this::keepsItsAlerts).toList();
+    saved.getAlertsList().stream()
+        .filter(
+            alert ->
+                keepers.stream().allMatch(other -> rows.alertLike(other.getId(), alert).isEmpty()))
+        .forEach(this::add);
+    others.stream().filter(other -> !keepsItsAlerts(other)).forEach(this::takeFrom);
+    if (old != null || !isBlank(merged)) {
+      writer.put(batch, old, merged.build());
+    }
+  }
 
-/** An alert counts in one case only. Somebody's work on another case gives way only to a verdict. */
-private boolean keepsItsAlerts(Case other) { return other.getEditedMs() != 0 && merged.getStatus() == CaseStatus.CASE_OPEN; }
+  /**
+   * An alert counts in one case only. Somebody's work on another case gives way only to a verdict.
+   */
+  private boolean keepsItsAlerts(Case other) {
+    return other.getEditedMs() != 0 && merged.getStatus() == CaseStatus.CASE_OPEN;
+  }
 
-private static boolean isBlank(Case.Builder one) { return one.getRulesCount() == 0 && one.getEditedMs() == 0; }
+  private static boolean isBlank(Case.Builder one) {
+    return one.getRulesCount() == 0 && one.getEditedMs() == 0;
+  }
 
   private void add(CaseAlert alert) {
     if (added.add(ByteBuffer.wrap(CaseRows.alertKey(merged.getId(), alert)))

@@ -1,7 +1,5 @@
 package dev.insitu.coordinator.cases;
 
-import dev.insitu.protocol.message.Command;
-
 import static dev.insitu.coordinator.log.KeyValueStore.Table.STATE;
 
 import com.google.protobuf.MessageLite;
@@ -9,6 +7,7 @@ import com.google.protobuf.Parser;
 import dev.insitu.coordinator.log.KeyValueStore;
 import dev.insitu.coordinator.log.Rows;
 import dev.insitu.protocol.codec.Protos;
+import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.proto.Case;
 import dev.insitu.protocol.proto.CaseAlert;
 import dev.insitu.protocol.proto.CaseEdit;
@@ -78,9 +77,17 @@ public final class CaseRows {
     return Rows.of(INDEX, term, ~id);
   }
 
-  public static CaseAlert summaryOf(long offset, Command.Alert alert) { return CaseAlert.newBuilder().setRule(alert.rule()).setVersion(alert.version()).setEndMs(alert.endMs()).setProbability(alert.probability()).setOffset(offset).build(); }
+  public static CaseAlert summaryOf(long offset, Command.Alert alert) {
+    return CaseAlert.newBuilder()
+        .setRule(alert.rule())
+        .setVersion(alert.version())
+        .setEndMs(alert.endMs())
+        .setProbability(alert.probability())
+        .setOffset(offset)
+        .build();
+  }
 
-public static long alertCount(Case one) {
+  public static long alertCount(Case one) {
     return one.getRulesList().stream().mapToLong(CaseRule::getAlerts).sum();
   }
 

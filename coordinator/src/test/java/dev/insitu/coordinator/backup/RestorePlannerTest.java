@@ -102,17 +102,22 @@ class RestorePlannerTest {
   }
 
   @Test
-void soItDoesIfItsNewCaseWasWorkedOnOrAnotherHitOfItsQuietSpanWasAlerted() {
- original.apply(alert("monthly", "quiet", TAKEN_MS - 10));
- other.apply(new Command.Restored(1, NOW_MS), numbered(8001), numbered(8003), numbered(4001));
- other.state.cases().rows().from(0, 9).forEach(one -> edit(other, one.getId(), CaseEdit.newBuilder().setComment("seen")));
- other.apply(alert("monthly", "quiet", TAKEN_MS - 20));
- restore(other, backUp(store));
+  void soItDoesIfItsNewCaseWasWorkedOnOrAnotherHitOfItsQuietSpanWasAlerted() {
+    original.apply(alert("monthly", "quiet", TAKEN_MS - 10));
+    other.apply(new Command.Restored(1, NOW_MS), numbered(8001), numbered(8003), numbered(4001));
+    other
+        .state
+        .cases()
+        .rows()
+        .from(0, 9)
+        .forEach(one -> edit(other, one.getId(), CaseEdit.newBuilder().setComment("seen")));
+    other.apply(alert("monthly", "quiet", TAKEN_MS - 20));
+    restore(other, backUp(store));
 
- assertEveryCaseNamesItsRecords(other, ALERTS + 1);
-}
+    assertEveryCaseNamesItsRecords(other, ALERTS + 1);
+  }
 
-@Test
+  @Test
   void soItDoesLongAfterTheIndexOfEndsHasForgottenIt() {
     other.apply(new Command.Restored(1, NOW_MS));
     IntStream.range(ALERTS - 2000, ALERTS).forEach(i -> other.apply(numbered(i)));

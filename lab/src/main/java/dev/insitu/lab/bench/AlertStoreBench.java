@@ -1,12 +1,10 @@
 package dev.insitu.lab.bench;
 
-import dev.insitu.coordinator.cases.CaseSearch;
-import dev.insitu.coordinator.cases.CaseRows;
-import java.util.Set;
-
 import dev.insitu.coordinator.alerts.AlertFilter;
 import dev.insitu.coordinator.alerts.AlertPage;
 import dev.insitu.coordinator.alerts.RecordLog;
+import dev.insitu.coordinator.cases.CaseRows;
+import dev.insitu.coordinator.cases.CaseSearch;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.clock.Time;
@@ -23,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -93,7 +92,7 @@ public final class AlertStoreBench {
       slowest = Math.max(slowest, System.nanoTime() - start);
     }
     System.out.printf("slowest search by key: %.1f ms%n", slowest / 1e6);
-timeCaseSearches(state.cases().rows());
+    timeCaseSearches(state.cases().rows());
     timeCounting("from the records", records);
     start = System.nanoTime();
     long blocks = 0;
@@ -115,17 +114,23 @@ timeCaseSearches(state.cases().rows());
   }
 
   private static void timeCaseSearches(CaseRows rows) {
- long slowest = 0;
- for (int i = 0; i < 200; i++) {
-   CaseSearch search = new CaseSearch(CaseSearch.ANY_STATUS, i % 5 == 4 ? Set.of(key()) : Set.of(), i % 2 == 0 ? "busy" : null, i % 3 == 0 ? "" : null, 0);
-   long start = System.nanoTime();
-   search.page(rows, RANDOM.nextLong(rows.nextId()), 100);
-   slowest = Math.max(slowest, System.nanoTime() - start);
- }
- System.out.printf("slowest page among %,d cases: %.1f ms%n", rows.nextId() - 1, slowest / 1e6);
-}
+    long slowest = 0;
+    for (int i = 0; i < 200; i++) {
+      CaseSearch search =
+          new CaseSearch(
+              CaseSearch.ANY_STATUS,
+              i % 5 == 4 ? Set.of(key()) : Set.of(),
+              i % 2 == 0 ? "busy" : null,
+              i % 3 == 0 ? "" : null,
+              0);
+      long start = System.nanoTime();
+      search.page(rows, RANDOM.nextLong(rows.nextId()), 100);
+      slowest = Math.max(slowest, System.nanoTime() - start);
+    }
+    System.out.printf("slowest page among %,d cases: %.1f ms%n", rows.nextId() - 1, slowest / 1e6);
+  }
 
-private static void timeCounting(String how, RecordLog records) {
+  private static void timeCounting(String how, RecordLog records) {
     for (int run = 0; run < 3; run++) {
       long start = System.nanoTime();
       records.count(AlertFilter.ALL);

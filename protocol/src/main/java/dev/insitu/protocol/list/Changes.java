@@ -22,10 +22,14 @@ public final class Changes {
     return new Iterator<>() {
       private @Nullable Change next;
 
+      /** A merge asks at each step, and a source may search the store to find that it has ended. */
+      private boolean hasEnded;
+
       @Override
       public boolean hasNext() {
-        next = next == null ? source.next() : next;
-        return next != null;
+        next = next == null && !hasEnded ? source.next() : next;
+        hasEnded = next == null;
+        return !hasEnded;
       }
 
       @Override
