@@ -69,7 +69,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - [Bytes for rules that nobody tuned for](rules-that-nobody-tuned-for.md), and why a pair does not share its caller's lane.
 - [Comparing steps across sites](comparing-steps-across-sites.md), by the ranges of each site's numbers.
 - [Evidence that shows each step of a pattern](pattern-evidence.md).
-- [Lists](lists.md), [several streams](several-streams.md), [windows of days](windows-of-days.md) and [two uncertain steps](two-uncertain-steps.md).
+- [Lists](lists.md), [several streams](several-streams.md), [windows of days](windows-of-days.md), [rules with `SETTLE`](settle.md) and [two uncertain steps](two-uncertain-steps.md).
 
 **Running it**
 - [The console](console.md), [Kafka](kafka-exactly-once.md), and adding and removing [sites](changing-sites.md) and [coordinators](changing-coordinators.md).

@@ -1,0 +1,57 @@
+# Rules that a late event can undo
+
+## The problem
+
+Six of the twenty rules in `benchmarks/rules/desk.sql` were refused. They have an upper bound, an average, a ratio, an absence or a strict order.
+The engine rests on one fact: more events never lower a probability. Its filters, its search over unions of windows, its early alerts and its revisions all use that.
+
+## What we built
+
+A rule compiles into an *envelope*, for which that fact still holds, and an exact test. All old code sees the envelope. A window that it leaves in doubt is pulled at once,
+so its sites push what comes later, and no round trip is left for the moment at which it falls due. Each event already carried the beat in which it was saved.
+"Judged once" therefore needs no record of verdicts: any owner comes to the same one at any later time. No stored or sent format changed.
+
+## Where a window waits
+
+A trailing `NOT` can wait for 31 days, and no site says a word when it falls due. We built only the last of these, so the rest is reasoning.
+
+| option | why not |
+| --- | --- |
+| An open obligation with a new blocker | Open keys count as late, hold up the rule's next version, and hold the checkpoint back. Each would have needed an exception. |
+| A timer in the alert log | A commit to three locations for each candidate, and a new format. |
+| Shifting the engine's ends by `SETTLE` | Alerts, pending rows and versions all go by the true end. |
+| **Close the key, and keep its name in a queue by beat** | Chosen. A checkpoint names those due within a minute, and a new owner rescans for the rest. |
+
+`SETTLE` is at most an hour, which is as late as an event can be. Windows are evaluated for 66 minutes, so after a `SETTLE` of an hour, an outage of six minutes loses one.
+The gap records did not know that. We found it by reading, and `InheritedWindows` now owes that gap.
+
+## Exact probabilities
+
+Certain totals slide from window to window. Uncertain ones go through a sparse table, and the reader keeps that small: `AVG(x) < 8` becomes the sign of `SUM(x - 8)`, and an extreme becomes three flags.
+Sums that can cancel without limit are the subset sum problem, and are refused. Strictly, so is any uncertain sum, since a column may be negative. Refusing those would refuse the main rule with `SETTLE`,
+so they are accepted, and a table that outgrows its room is gone through in parts. That bounds memory and not time.
+
+A pattern carries sets of partial matches. Events outside a match can't undo it, so one scan beyond a window clears the later ones too. The same automaton gave comparisons within a `PERMUTE`.
+
+## What each change gained
+
+These are single runs on three cores of a busy machine, three at a time, with one key that has all events of half an hour.
+
+| change | case | before | after |
+| --- | --- | --- | --- |
+| a Berry-Esseen bound for one uncertain count | `reference`, `mostly_premium`, 100,000 events | over 25 s | 7.3 s |
+| that, counts by halving, and no envelope where all is known | `simulate`, the same rule, 10,000 events | over 60 s | 26 s |
+| no envelope where all is known | `simulate`, `sim_box`, 10,000 events | 54 s | 37 s |
+
+## Wrong guesses
+
+- **The filter of a rule without bounds said "may hit" even when nothing was unseen.** That was harmless while such a rule always held. With `COUNT(a) * COUNT(b) > 2`, a key waited for ever at its first window,
+  and missed its alerts. Ordeal seed 970000000149 found it.
+- **An alert went out without its steps** when a site could report but not be asked (seed 970000000275). Such a rule waits for its sites anyway, so it now waits for the steps too.
+- **Weak bounds are no free filters.** `AVG(duration) < 8` implies one short call. As a filter in reserve, that would make each short call weigh 1/32, where the rule's count gives it 1/100. They are taken only if there is no other.
+
+## What is left
+
+- A busy key that meets the envelope and never the rule has all its events pushed, and its window is read again in each beat. Keeping its totals between beats would end the second.
+  We saw no sound way to end the first, since a ceiling limits weight and not the number of events.
+- An absence is pulled at its end, and from its own site first. If billing happens at another site, each start costs a pull at all sites with an allowance.
