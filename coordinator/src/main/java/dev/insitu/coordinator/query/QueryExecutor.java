@@ -7,6 +7,7 @@ import dev.insitu.coordinator.pending.PendingWindowScan;
 import dev.insitu.coordinator.pull.WindowFetch;
 import dev.insitu.coordinator.shard.LaneEvaluator;
 import dev.insitu.coordinator.shard.LaneState;
+import dev.insitu.coordinator.shard.OwedReplay;
 import dev.insitu.coordinator.shard.ShardEnvironment;
 import dev.insitu.protocol.message.KeyStatus;
 import dev.insitu.protocol.message.PendingPage;
@@ -18,13 +19,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /** Answers clients' questions about one shard's keys, in small steps. */
 public final class QueryExecutor {
 
-  private static final int STEPS_PER_READ = 16;
+  private static final int STEPS_PER_READ = 2;
 
   private static final class KeyQuestion {
 
@@ -46,8 +46,7 @@ public final class QueryExecutor {
   private final Collection<LaneState> lanes;
   private final Collection<LaneEvaluator> evaluators;
   private final ListedWindows listed;
-  private final BooleanSupplier hasAllKeys;
-  private final BooleanSupplier isReplayOverdue;
+  private final OwedReplay replay;
   private final ShardEnvironment environment;
   private final Executor shard;
   private final Set<KeyQuestion> keys = new LinkedHashSet<>();
@@ -58,15 +57,13 @@ public final class QueryExecutor {
       Collection<LaneState> lanes,
       Collection<LaneEvaluator> evaluators,
       ListedWindows listed,
-      BooleanSupplier hasAllKeys,
-      BooleanSupplier isReplayOverdue,
+      OwedReplay replay,
       ShardEnvironment environment,
       Executor shard) {
     this.lanes = lanes;
     this.evaluators = evaluators;
     this.listed = listed;
-    this.hasAllKeys = hasAllKeys;
-    this.isReplayOverdue = isReplayOverdue;
+    this.replay = replay;
     this.environment = environment;
     this.shard = shard;
   }
@@ -82,9 +79,7 @@ public final class QueryExecutor {
   }
 
   public void ask(PendingWindowScan.Page page, CompletableFuture<PendingPage> answer) {
-    pages.add(
-        new PageQuestion(
-            new PendingWindowScan(page, evaluators, listed, hasAllKeys, isReplayOverdue), answer));
+    pages.add(new PageQuestion(new PendingWindowScan(page, evaluators, listed, replay), answer));
   }
 
   public boolean isIdle() {
