@@ -43,11 +43,18 @@ These are single runs on three cores of a busy machine, three at a time, with on
 | that, counts by halving, and no envelope where all is known | `simulate`, the same rule, 10,000 events | over 60 s | 26 s |
 | no envelope where all is known | `simulate`, `sim_box`, 10,000 events | 54 s | 37 s |
 
+The main rule was played through `simulate` before and after the first landing (75fca107 and fcef6038), alternately, three times each: 40 sites and 641,984 events of a `mixed` storm.
+Its record bytes (140,206) and its slowest alert (855 ms) were the same. It took 14.6, 15.0 and 14.4 s before, and 14.6, 15.1 and 15.7 s after.
+
+On twelve real processes with 60 ms round trips, the twenty rules got 36,609 events, and the active coordinator was killed twice. All 147 alerts equalled the reference's.
+The 53 with `SETTLE` were raised at most 108 ms after their `as_of`.
+
 ## Wrong guesses
 
 - **The filter of a rule without bounds said "may hit" even when nothing was unseen.** That was harmless while such a rule always held. With `COUNT(a) * COUNT(b) > 2`, a key waited for ever at its first window,
   and missed its alerts. Ordeal seed 970000000149 found it.
 - **An alert went out without its steps** when a site could report but not be asked (seed 970000000275). Such a rule waits for its sites anyway, so it now waits for the steps too.
+- **Matching one batch while `reference` reads the next** (5f1a8861) gained nothing clear on three cores: 4.6, 5.0 and 4.8 s, against 5.0, 4.7 and 5.4 s. We took it out again. The file is still read twice, first for its order.
 - **Weak bounds are no free filters.** `AVG(duration) < 8` implies one short call. As a filter in reserve, that would make each short call weigh 1/32, where the rule's count gives it 1/100. They are taken only if there is no other.
 
 ## What is left

@@ -10,8 +10,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ForkJoinPool;
-import java.util.concurrent.ForkJoinTask;
 import java.util.function.Consumer;
 
 /**
@@ -19,7 +17,7 @@ import java.util.function.Consumer;
  * each batch of events side by side. Matches come in the order of their ends, then of their rules.
  */
 public final class RulebookMatcher {
-  private static final int BATCH_EVENTS = 1 << 14;
+  private static final int BATCH_EVENTS = 1 << 16;
 
   private record Numbered(long seq, String stream, Event event) {}
 
@@ -29,10 +27,7 @@ public final class RulebookMatcher {
   private final Consumer<Match> matches;
   private final Lists lists;
   private final Map<String, Long> savedBySite = new HashMap<>();
-  private List<Numbered> batch = new ArrayList<>();
-
-  /** The work on the batch before, which goes on while this one is read. */
-  private ForkJoinTask<?> working = ForkJoinPool.commonPool().submit(() -> {});
+  private final List<Numbered> batch = new ArrayList<>();
 
   public RulebookMatcher(List<Rule> rules, Lists lists, Consumer<Match> matches) {
     this.lists = lists;
@@ -66,35 +61,28 @@ public final class RulebookMatcher {
   /** Gives the matches that are left, after the last event. */
   public void finish() {
     process(true);
-    giveMatches();
   }
 
   private void process(boolean last) {
-    giveMatches();
-    List<Numbered> full = batch;
-    batch = new ArrayList<>();
-    working =
-        ForkJoinPool.commonPool()
-            .submit(() -> workers.parallelStream().forEach(worker -> process(worker, full, last)));
-  }
-
-  private void process(Worker worker, List<Numbered> events, boolean last) {
-    for (Numbered next : events) {
-      if (worker.stream().reads(next.stream())) {
-        worker
-            .matcher()
-            .accept(next.seq(), lists.rowOf(worker.stream(), next.stream(), next.event()));
-      }
-    }
-    if (last) {
-      worker.matcher().finish();
-    } else {
-      worker.matcher().advanceTo(events.get(events.size() - 1).event().time());
-    }
-  }
-
-  private void giveMatches() {
-    working.join();
+    workers.parallelStream()
+        .forEach(
+            worker -> {
+              batch.stream()
+                  .filter(next -> worker.stream().reads(next.stream()))
+                  .forEach(
+                      next ->
+                          worker
+                              .matcher()
+                              .accept(
+                                  next.seq(),
+                                  lists.rowOf(worker.stream(), next.stream(), next.event())));
+              if (last) {
+                worker.matcher().finish();
+              } else {
+                worker.matcher().advanceTo(batch.get(batch.size() - 1).event().time());
+              }
+            });
+    batch.clear();
     workers.stream()
         .flatMap(worker -> worker.found().stream())
         .sorted(Comparator.comparingLong(Match::endMs))
