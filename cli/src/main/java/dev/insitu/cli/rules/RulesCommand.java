@@ -88,7 +88,10 @@ public final class RulesCommand {
       }
     }
     List<JsonNode> puts = update.put(rules);
-rules.forEach(rule -> RuleNotes.onFilters(rule).forEach(warning -> output.note(rule.name() + ": " + warning)));
+    rules.forEach(
+        rule ->
+            RuleNotes.onFilters(rule)
+                .forEach(warning -> output.note(rule.name() + ": " + warning)));
     boolean allLive = true;
     for (int i = 0; i < puts.size(); i++) {
       JsonNode put = puts.get(i);
