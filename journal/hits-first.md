@@ -62,6 +62,14 @@ The cost: a held match that two owners in turn have ruled out for want of the si
 `HeldMatchesTest.soDoThose…` took 19 s, and 11 s with hits first. All of the rest was four copies of the site's backlog, by three paths. A feed now sends only its greeting until the gateway has kept the direct path, for at most 400 ms.
 Letting a kept detour go on at once left two copies and 5.8 s, since the gateway turns to the direct path as soon as that answers. [An earlier try](held-matches-after-a-takeover.md#a-returning-site-sent-its-backlog-many-times) had failed because each try began the wait anew.
 
+## Sites that come and go
+
+In a run at the full load, 6 to 22 sites were unheard in turns, and the shards' work tripled. Looking keys up in the log of sent events was 35% of it, and `Outbox.shownBy` and `WindowFetch.involves` 6% each.
+A shard's view of that index locked all its chunks whenever one had grown, searched those of sites that were heard again, and was built anew whenever one was dropped. It now does none of these.
+
+In a throwaway loop over the view alone, with about 11 of 30 sites away and another choice every 2 s, a key took 10.7 µs before and 7.3 µs after. When no chunk was dropped, it took 11.5 and 3.7 µs. Each is one run on a busy machine.
+The search within a chunk is still linear, and a key still costs more to decide for each site that is away.
+
 ## What is left
 
 - A held match that needs a pull to become a hit waits among the storm's other doubtful keys. So does one that weighs little at the sites which name it.
