@@ -77,4 +77,5 @@ The search within a chunk is still linear, and a key still costs more to decide 
 - We again left pending windows as rows. Spans would shorten neither wait, and [clients that page through the list would pay for each probability again](obligations-and-scheduler.md#pending-windows-stay-rows).
 - On the rig, with 2.5 million phones on two cores, a takeover loaded in 27.5 s. Loading keys was under a tenth of the samples, and messages and the compiler over half. Its alerts took up to 7.5 s because the watermark did, while the rig's own sites were over a second behind.
   So we built no faster way to load a key.
+- Of [the three harmful loads](late-alerts.md#beside-other-clients), slow readers and costly verdicts made no other alert late. The flood made 1 of 121 late, at 2,197 ms. Each is one run on eight cores.
 - The shards have more code than before, and not less.
