@@ -35,6 +35,6 @@ The price is that a second restore takes the first one's changes for an operator
 ## Speed
 
 The first backup of the full size took 73 s. We guessed at the socket's small send buffer, and a larger one gained nothing. Stack samples showed a search of the store for every entry of the list:
-a merge kept asking the list's exhausted edits for more. That had also slowed every page of a list, and every upload that replaces one.
+a merge kept asking the list's exhausted edits for more. That had also slowed every page of a list, and every upload that replaces one. Without it a list of a million entries is read in 0.4 s, against 3.8.
 
 [The manual](../docs/backups.md#how-long-it-takes) has the figures. A restore applies each alert and each case once on each coordinator, and the next piece is planned only when the last is applied. We did not overlap those, nor profile it.
