@@ -69,12 +69,13 @@ One file for each key decision: the problem, the options with their numbers, and
 - [Bytes for rules that nobody tuned for](rules-that-nobody-tuned-for.md), and why a pair does not share its caller's lane.
 - [Comparing steps across sites](comparing-steps-across-sites.md), by the ranges of each site's numbers.
 - [Evidence that shows each step of a pattern](pattern-evidence.md).
-- [Lists](lists.md), [several streams](several-streams.md), [windows of days](windows-of-days.md) and [two uncertain steps](two-uncertain-steps.md).
+- [Lists](lists.md), [several streams](several-streams.md), [windows of days](windows-of-days.md), [rules with `SETTLE`](settle.md) and [two uncertain steps](two-uncertain-steps.md).
 
 **Running it**
 - [The console](console.md), [Kafka](kafka-exactly-once.md), and adding and removing [sites](changing-sites.md) and [coordinators](changing-coordinators.md).
 - [Tokens that stay revoked](named-tokens.md), [the audit trail](audit-trail.md), [OpenID Connect](openid-connect.md), [renewing certificates](renewing-certificates.md), and [an alarm for stopped detection](detection-alarm.md).
 - [Slips of operators and senders](slips.md), and [fair shares in the HTTP server](http-fairness.md).
+- [Cases](cases.md), and [backups that merge into a running log](backups.md).
 - [Backtests without centralizing](backtests.md), and [shadows](shadows.md).
 - [Saves that cross, and files that stop halfway](changing-many-rules.md).
 - [Alerts that explain themselves](alerts-that-explain-themselves.md), [searching a million of them](searching-alerts.md), and [investigating a key](investigating-a-key.md).

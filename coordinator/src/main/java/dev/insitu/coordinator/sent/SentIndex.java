@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
@@ -54,6 +55,9 @@ final class SentIndex {
     /** From the first to the last of the marks whose rows lack their events. */
     private volatile @Nullable Span untold;
 
+    /** How many rows have arrived so far. */
+    private final AtomicInteger arrivals = new AtomicInteger();
+
     private boolean isFilled;
     private volatile long usedRound = round.get();
     private volatile boolean isDropped;
@@ -70,6 +74,11 @@ final class SentIndex {
 
     @Nullable Span untold() {
       return untold;
+    }
+
+    /** While it stays the same, {@link #readTags} has nothing new. */
+    int arrivals() {
+      return arrivals.get();
     }
 
     void keep() {
@@ -129,6 +138,7 @@ final class SentIndex {
   private final SentLog log;
   private final Map<SentLog.Shelf, Map<Relevance, Chunk>> chunks = new HashMap<>();
   private final AtomicLong version = new AtomicLong();
+  private final AtomicLong growth = new AtomicLong();
   private final AtomicLong round = new AtomicLong();
 
   SentIndex(SentLog log) {
@@ -140,7 +150,12 @@ final class SentIndex {
     return (int) (hash >>> Integer.SIZE);
   }
 
-  /** It changes when a chunk grows or is dropped, and when the log has a new period. */
+  /** It changes when a chunk grows. */
+  long growth() {
+    return growth.get();
+  }
+
+  /** It changes when a chunk is dropped, and when the log has a new period. */
   long version() {
     return version.get();
   }
@@ -156,7 +171,8 @@ final class SentIndex {
   synchronized void onWritten(SentLog.Shelf shelf, SentLog.Row row) {
     for (Chunk chunk : chunks.getOrDefault(shelf, Map.of()).values()) {
       chunk.arrived.add(row);
-      version.incrementAndGet();
+      chunk.arrivals.incrementAndGet();
+      growth.incrementAndGet();
     }
   }
 
