@@ -119,6 +119,7 @@ public final class Coordinator {
   private ClusterView view;
   private LongConsumer alertLatencies = latencyMs -> {};
   private long blockBeat;
+  private long flushedMs;
   private long round;
   private boolean ready;
   private boolean timeConfirmed = true;
@@ -381,7 +382,7 @@ public final class Coordinator {
     gateway.setReached(liveness.reachedSites());
     gateway.setMissed(liveness.missedSites());
     gateway.poll(nowMs);
-    frontiers.poll(view.assignment(), site -> router.send(site, new Message.Probe()), nowMs);
+    frontiers.poll(view.assignment(), nowMs);
     frontiers.follow(gateway.unreachable(), view.unheard(), nowMs);
     receiver.poll(router::send);
     recovery.passOnProgress(nowMs);
@@ -424,9 +425,13 @@ public final class Coordinator {
         : Math.min(gateway.heardBeat(), topology.beatOf(streams.earliestShareMs()));
   }
 
-  /** Whether shards are loading, or a heard site is late. */
+  /**
+   * Requests may wait only for the time that a quick log saves, and not while shards load or a
+   * heard site is late.
+   */
   private boolean isHurried(long nowMs) {
     return recovery.loading() != Shards.NONE
+        || (nowMs - flushedMs > Timeouts.ROUND_TRIP_MS && gateway.witness().isLogging())
         || nowMs - streams.earliestShareMs() > topology.beatMs() + Timeouts.ROUND_TRIP_MS;
   }
 
@@ -503,6 +508,7 @@ public final class Coordinator {
       proposer.poll();
     } else {
       blockBeat = beat;
+      flushedMs = nowMs;
       proposer.flush();
     }
   }
@@ -563,8 +569,6 @@ public final class Coordinator {
       }
     } else if (output instanceof ShardOutput.Unanswered owed) {
       frontiers.onUnanswered(owed.site(), owed.sinceMs());
-    } else if (output instanceof ShardOutput.HitWaits hit) {
-      frontiers.onHitWaits(hit);
     } else if (output instanceof ShardOutput.Alerted alerted) {
       alertLatencies.accept(alerted.latencyMs());
       supervisor.onAlert(alerted, nowMs);

@@ -96,6 +96,9 @@ public final class OpenKey {
    */
   public boolean holdsHit;
 
+  /** Whether the last owner's checkpoint lists it, so that it has long been undecided. */
+  public boolean isInherited;
+
   /** Whether a site has spoken of it since it was last evaluated. */
   boolean hasStatements;
 
@@ -186,6 +189,11 @@ public final class OpenKey {
       beyondKnown += state.eventsOf(guess.getKey()) == 0 ? weight : 0;
     }
     return Math.max(all, beyondKnown);
+  }
+
+  /** It is part of a flood, however short the reports were that told of it. */
+  void countAsBulk() {
+    origin = origin == Origin.SHORT_REPORT ? Origin.BULK : origin;
   }
 
   void noteCause(Origin cause) {

@@ -50,6 +50,7 @@ final class ShardProgress {
 
   private List<SiteId> absent = List.of();
   private boolean hasAskedForReplay;
+  private boolean owesReplay;
 
   /** Each absent site is owed a replay from this beat or an earlier one. */
   private long owedToAllBeat = OpenKey.NO_BEAT;
@@ -75,6 +76,7 @@ final class ShardProgress {
   boolean update(ShardBatch.Sites sites) {
     List<SiteId> before = absent;
     hasAskedForReplay = false;
+    owesReplay = false;
     absent =
         sites.unheard().stream()
             .filter(site -> Shards.contains(sites.positions().get(site.seat()).loading(), shard))
@@ -98,12 +100,14 @@ final class ShardProgress {
     } else if (inherited.remove(site)) {
       returned.add(site);
       askForReplay(sinceBeat, site);
+      owesReplay = true;
       return false;
     } else if (!returned.contains(site) && leaveToSnapshot(sinceBeat)) {
       return true;
     }
     returned.add(site);
     if (Shards.contains(sites.loading() | sites.replaying(), shard)) {
+      owesReplay = true;
       return false;
     }
     askForReplay(sinceBeat, null);
@@ -119,9 +123,12 @@ final class ShardProgress {
   }
 
   /** Whether all sites have yet to be asked to replay for one that is heard again. */
-  boolean owesReplay(List<SitePosition> positions) {
-    return returned.stream()
-        .anyMatch(site -> owedSinceBeat.containsKey(site) && positions.get(site.seat()).heard());
+  boolean owesReplay() {
+    return owesReplay;
+  }
+
+  boolean hasBystanders() {
+    return !bystanders.isEmpty();
   }
 
   /**
