@@ -60,8 +60,15 @@ Beside allowances a wide claim soon calls for a pull of all sites: there were fi
 - A key rests from 32 events on if its alert stands for over two windows. A count of 300 with `QUIET 1 HOUR` fell from 779 to 557 in its first 20 minutes, and hardly later. The log became a little cheaper between those two builds.
 - An idle claim lasts three days, and not six hours. No trace here is long enough to show a gain.
 
+## On new seeds
+
+Seeds 9101 to 9103 at f9de16e6 gave 24.5, 29.4 and 35.8 for ordinary traffic, 251, 252 and 304 for `mixed`, and 163, 154 and 169 for `sparse`. We had aimed at 25, 150 and 150.
+The worst ordinary seed cost 46.9 at cbb1e944, with 1,644 pushes where it now has 785, and the same median delay of 428 ms. Part of the gain in bytes is a cheaper log.
+
 ## What is left
 
+- **Four times the harmless calls** cost 3.1 times the bytes and 3.9 times the records, at 60 sites on one seed. The pushes rose from 99 to 1,121 with no alert among them. We have not looked into why.
+- **Wide claims bring more shrinks,** 1,051 against 841, since five claims and a wide one count as a crowd.
 - **The copies in the log** are most of every storm. A run of harmless calls that was pulled for an alert could be logged as one span.
 - **`crumbs`.** Its phones' claims would add up to less than a hit if there were levels between 0.125, 0.177 and 0.25. That needs a new format.
 - **Pulls that walk backward.** A pulled event counts beside the ceiling of the window before, so each answer can call for an earlier pull. Sites could push late events there instead.
