@@ -3,6 +3,7 @@ package dev.insitu.lab.history;
 import dev.insitu.lab.history.Evidence.Seen;
 import dev.insitu.lab.history.History.KeyAnswer;
 import dev.insitu.lab.history.History.LagAnswer;
+import dev.insitu.lab.history.History.Saved;
 import dev.insitu.protocol.message.KeyStatus;
 import dev.insitu.rules.Event;
 import java.util.List;
@@ -79,13 +80,11 @@ final class LagStatusCheck {
         || endMs >= evidence.term.untilMs()) {
       return;
     }
-    List<Event> sure =
-        Evidence.select(
-            evidence.window(answer.key(), endMs),
-            it ->
-                it.saved().savedAtMs() <= endMs
-                    || it.ackedAtMs() <= answer.askedMs() - CLOCK_ERROR_MS);
-    if (sure.isEmpty()) {
+    // A status is of the last WITHIN, also if the rule's own windows stop short of their ends.
+    List<Saved> window =
+        evidence.window(answer.key(), endMs + (evidence.rule.endsInAbsence() ? 1 : 0));
+    List<Event> sure = counted(window, answer, endMs);
+    if (sure.isEmpty() || (evidence.rule.settles() && isExplainedByLaterEvents(window, answer))) {
       return;
     }
     double least = evidence.reference.probability(sure);
@@ -94,6 +93,24 @@ final class LagStatusCheck {
     } else if (least > answer.status().probability() + TruthCheck.ACCURACY) {
       report(answer + " is too low, as " + sure.size() + " of its events give " + least);
     }
+  }
+
+  private static List<Event> counted(List<Saved> window, KeyAnswer answer, long savedByMs) {
+    return Evidence.select(
+        window,
+        it ->
+            it.saved().savedAtMs() <= savedByMs
+                || it.ackedAtMs() <= answer.askedMs() - CLOCK_ERROR_MS);
+  }
+
+  /** Under SETTLE, an event that was saved before the answer may have undone the hit. */
+  private boolean isExplainedByLaterEvents(List<Saved> window, KeyAnswer answer) {
+    return window.stream()
+        .mapToLong(it -> it.saved().savedAtMs())
+        .filter(savedMs -> savedMs > answer.status().endMs() && isDuring(answer, savedMs))
+        .mapToDouble(savedMs -> evidence.reference.probability(counted(window, answer, savedMs)))
+        .anyMatch(
+            probability -> probability <= answer.status().probability() + TruthCheck.ACCURACY);
   }
 
   private static boolean isDuring(KeyAnswer answer, long timeMs) {
