@@ -26,6 +26,7 @@ That may be why newer builds looked worse than older ones, but we did not test i
 | Overdue keys are weighed as live work. A watched key weighs less as a suspect. | 15 | 415 | 9 s |
 | The shard ranks the lookups. A hit of several sites does not join a logged lag. The replay by all sites waits for the returned site's snapshot. | 13 | 106 | 10 s |
 | Hits get eight parts of their class. A page is charged what it costs. A rule that is about to go live is not paused for a takeover's queue. | 11 | 43 | 19 s |
+| 3fec8e0f, with the final weights and all other changes since. We did not find out whether those or chance made it worse. | 16 | 146 | 31 s |
 
 What the histories showed:
 
