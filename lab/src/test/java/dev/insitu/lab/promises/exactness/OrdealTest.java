@@ -56,7 +56,7 @@ class OrdealTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {3, 18, 149, 275})
+  @ValueSource(longs = {3, 10, 18, 20, 149, 275})
   void everyPromiseHoldsForRulesThatSettle(long number) {
     assertThat(
             new Ordeal(Ordeal.FIRST_SETTLE_SEED + number, false, null).run().verdict().violations())
