@@ -26,6 +26,7 @@ That may be why newer builds looked worse than older ones, but we did not test i
 | Overdue keys are weighed as live work. A watched key weighs less as a suspect. | 15 | 415 | 9 s |
 | The shard ranks the lookups. A hit of several sites does not join a logged lag. The replay by all sites waits for the returned site's snapshot. | 13 | 106 | 10 s |
 | Hits get eight parts of their class. A page is charged what it costs. A rule that is about to go live is not paused for a takeover's queue. | 11 | 43 | 19 s |
+| 3fec8e0f, with the final weights and all other changes since. We did not find out whether those or chance made it worse. | 16 | 146 | 31 s |
 
 What the histories showed:
 
@@ -62,6 +63,14 @@ The cost: a held match that two owners in turn have ruled out for want of the si
 `HeldMatchesTest.soDoThose…` took 19 s, and 11 s with hits first. All of the rest was four copies of the site's backlog, by three paths. A feed now sends only its greeting until the gateway has kept the direct path, for at most 400 ms.
 Letting a kept detour go on at once left two copies and 5.8 s, since the gateway turns to the direct path as soon as that answers. [An earlier try](held-matches-after-a-takeover.md#a-returning-site-sent-its-backlog-many-times) had failed because each try began the wait anew.
 
+## Sites that come and go
+
+In a run at the full load, 6 to 22 sites were unheard in turns, and the shards' work tripled. Looking keys up in the log of sent events was 35% of it, and `Outbox.shownBy` and `WindowFetch.involves` 6% each.
+A shard's view of that index locked all its chunks whenever one had grown, searched those of sites that were heard again, and was built anew whenever one was dropped. It now does none of these.
+
+In a throwaway loop over the view alone, with about 11 of 30 sites away and another choice every 2 s, a key took 10.7 µs before and 7.3 µs after. When no chunk was dropped, it took 11.5 and 3.7 µs. Each is one run on a busy machine.
+The search within a chunk is still linear, and a key still costs more to decide for each site that is away.
+
 ## What is left
 
 - A held match that needs a pull to become a hit waits among the storm's other doubtful keys. So does one that weighs little at the sites which name it.
@@ -69,4 +78,7 @@ Letting a kept detour go on at once left two copies and 5.8 s, since the gateway
 - We again left pending windows as rows. Spans would shorten neither wait, and [clients that page through the list would pay for each probability again](obligations-and-scheduler.md#pending-windows-stay-rows).
 - On the rig, with 2.5 million phones on two cores, a takeover loaded in 27.5 s. Loading keys was under a tenth of the samples, and messages and the compiler over half. Its alerts took up to 7.5 s because the watermark did, while the rig's own sites were over a second behind.
   So we built no faster way to load a key.
+- Of [the three harmful loads](late-alerts.md#beside-other-clients), slow readers and costly verdicts made no other alert late. The flood made 1 of 121 late, at 2,197 ms. Each is one run on eight cores.
 - The shards have more code than before, and not less.
+- Ordeal seed 970000000634 has two alerts that pass over a sent event. A site that could send but not hear still addressed its reports to the last gateway, by a detour through the coordinator that had since become its gateway.
+  That one passed them on unread, and the last gateway turned them away. The checker counts them as received. A gateway could read what it carries for its own sites, which we have not tried.
