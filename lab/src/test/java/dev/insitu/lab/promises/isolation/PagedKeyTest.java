@@ -52,11 +52,12 @@ class PagedKeyTest {
     assertExact();
   }
 
-  @Test
-  void aNewOwnerFetchesTheFloodAgain() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 50, 100, 150})
+  void aNewOwnerFetchesTheFloodAgain(int afterMs) {
     start(COUNT);
     flood(0);
-    stage.pass(1_000);
+    stage.pass(afterMs);
     assertThat(stage.alerts()).isEmpty();
     stage.restartCoordinators();
     stage.pass(60_000);
@@ -73,11 +74,12 @@ class PagedKeyTest {
     assertExact();
   }
 
-  @Test
-  void theVerdictWaitsWhileTheFloodedSiteIsCutOff() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 50, 100, 150})
+  void theVerdictWaitsWhileTheFloodedSiteIsCutOff(int afterMs) {
     start(COUNT);
     flood(0);
-    stage.pass(1_000);
+    stage.pass(afterMs);
     stage.cut("s0");
     stage.pass(30_000);
     assertThat(stage.alerts()).isEmpty();
