@@ -36,3 +36,11 @@ We listed what it needs, and stopped:
 - **Pulling a hot key in full only while its pace would reach a hit** (eba9ccc2). A prefix with 60% of all calls, at two thirds of its bound, cost about 150 for 40 minutes and then pushed everything.
   The change did not prevent that. An answer pushes events from before the pulled span. Their own windows then count them twice, as events and under the old ceilings, and are pulled in turn, back to the start.
   Those windows were ruled out already, so the cure is to know that for certain and not to open them.
+
+## What is left
+
+[docs/costs.md](../docs/costs.md#whole-rulebooks) has the figures on new seeds. We had aimed at 120 for the twelve rules and 300 for the four, and at a tenth of `central` for the desk. All three were missed.
+
+- Of the four rules' 664 bytes, pushes and the log's copies take 323, and claims 182. So even a pair in its caller's lane would not have reached 300.
+- The twelve rules cost 140 before, on another seed. The old build was not run on the new seeds, so we can't say whether they gained or lost. Their claims take 20 on every seed, and pushes with their copies 110 to 385.
+- Half of the desk's bytes are `crowded_range`. In the small runs it took 25 without copies, and so got no attention. Runs with few sites hide what costs more with each site, such as a pull of all sites.
