@@ -56,7 +56,12 @@ class GoldenFoldersTest {
 
   private Run readAlertsAs(String user, GoldenCluster cluster) throws Exception {
     String token = cluster.read(user + ".json").get(0).get("token").asText();
-    return Run.insitu("alerts", "--url", cluster.url("c1"), "--token-file", Files.writeString(folder.resolve(user), token));
+    return Run.insitu(
+        "alerts",
+        "--url",
+        cluster.url("c1"),
+        "--token-file",
+        Files.writeString(folder.resolve(user), token));
   }
 
   private static void givesTheSameAnswers(GoldenCluster cluster) throws Exception {
