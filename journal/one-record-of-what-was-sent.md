@@ -64,7 +64,7 @@ That left level 8 weaker than 0.1.0, where that used the logged events of a lost
 | Log that the pass over the earlier events is done, and wait until then | The pass misses floods and evicted events. |
 | **Spell each event out in the key of a mark that no rule has** (`WrappedMarks`) | Chosen. 0.1.0 stores such marks and ignores them. This build reads the same events as at level 9, so the pass went. |
 
-The usual marks are still written for an owner of 0.1.0, with a gap of 997 ms. Any other gap shows that 0.1.0 wrote the mark, and that the event is unknown. Only then does a later rule wait for all sites.
+The usual marks are still written for an owner of 0.1.0, with a gap of 997 ms. Any other gap shows that 0.1.0 wrote the mark, and that the event is unknown. Only then does a later rule wait for all sites, and not for a mark of one instant under its own key, which hides nothing.
 The price is a further row for each pushed event until the upgrade, which we did not measure. A rule of 0.1.0 with a window of exactly 997 ms would have its marks taken for ours.
 
 ## An event that another rule rejects
