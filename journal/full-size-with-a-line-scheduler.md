@@ -50,8 +50,9 @@ By `field report`, those 110 s cost 8,292 bytes per 1,000 events. On the lines, 
 The sites' machines were 96% busy, and acknowledgements took 86 s at p99. They are about 65% busy at the storm's peak.
 
 An earlier probe loaded in 45 s, but in the storm's fourth minute. No takeover had been tried with full windows, so we don't know whether this is new.
-We infer that once most of the storm's keys are near a hit, each push to an unloaded key is looked up at all 400 sites. Those lookups take the sites' time and lines from the snapshots that would end them.
-That is the load which [a warm successor](warm-or-cold-successor.md) would not have, so that choice should be made again. A cheaper try is to give the snapshots most of each line, and to bound the lookups.
+We infer that once most of the storm's keys are near a hit, each push to an unloaded key is looked up at all 400 sites. Those lookups take processor time from the snapshots that would end them, at sites and owners alike.
+The mean line was only about a tenth full each way, while the owners used six of their eight virtual cores, up to two of them for the collector.
+That is the load which [a warm successor](warm-or-cold-successor.md) would not have, so that choice should be made again. A cheaper try is to bound the lookups and the keys that they keep open, so that the snapshots get most of that time.
 
 ## Our slip
 We stopped the nodes 50 s after the last call, when most senders were still retrying or reading back. `field check` then refused on those machines, and the others waited for them for five minutes.
