@@ -143,6 +143,7 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [A coordinator that had lost the log went on describing the rules](rules-from-a-stale-log.md)
 - [Healthy sites got gaps for a rule that had not begun](gaps-for-a-rule-that-began-later.md)
 - [A short cut left a gap although nothing had expired](needless-gap-after-late-events.md)
+- [A pass over the keys left gaps without any fault](needless-gap-after-a-rescan.md)
 - [A pattern's alert on large events showed events that were no match](match-among-the-events-that-fit.md)
 - [A pattern's alert gave up on its steps while their site could not answer](steps-behind-a-silent-site.md)
 - [An open stream of one key skipped the alerts of a later rule](key-filter-of-an-open-stream.md)

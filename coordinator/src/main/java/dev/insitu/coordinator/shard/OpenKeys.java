@@ -164,6 +164,11 @@ public final class OpenKeys {
       return reopen(name, ends, sinceBeat);
     }
     key.sinceBeat = Math.min(key.sinceBeat, sinceBeat);
+    // A pass may reach back beyond the horizon. Those ends did not expire while the key waited.
+    long nowMs = lane.context().nowMs();
+    if (key.openFromMs() >= nowMs - Time.EVALUATED_MS) {
+      key.safeFromExpiryMs = nowMs;
+    }
     for (LaneRule rule : rules) {
       Obligation owed = key.owe(rule.id());
       owed.ends = ends.hull(owed.ends);

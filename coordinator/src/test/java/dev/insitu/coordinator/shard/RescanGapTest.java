@@ -1,0 +1,144 @@
+package dev.insitu.coordinator.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.insitu.coordinator.evaluation.Allowances;
+import dev.insitu.coordinator.evaluation.EvaluationContext;
+import dev.insitu.coordinator.evaluation.SitePosition;
+import dev.insitu.coordinator.log.AlertLogStateMachine;
+import dev.insitu.coordinator.log.AlertProposer;
+import dev.insitu.coordinator.log.InMemoryStore;
+import dev.insitu.coordinator.memory.MemoryBudget;
+import dev.insitu.coordinator.state.SiteId;
+import dev.insitu.coordinator.state.SiteIds;
+import dev.insitu.protocol.bounds.Steps;
+import dev.insitu.protocol.bounds.WeightLevel;
+import dev.insitu.protocol.catalog.Lane;
+import dev.insitu.protocol.catalog.LaneSpec;
+import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.Shards;
+import dev.insitu.protocol.cluster.Topology;
+import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.message.Statement;
+import dev.insitu.rules.Script;
+import dev.insitu.rules.Value;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An allowance rises for all time, so a pass reopens a key from far beyond the horizon. */
+class RescanGapTest implements Workers {
+  private static final long START_MS = 2 * Time.LATEST_MS;
+  private static final long EVENT_MS = START_MS - Time.LATEST_MS;
+  private static final Topology TOPOLOGY =
+      new Topology(
+          List.of(new Topology.Group("s0", List.of("s0a"))), List.of(), Topology.DEFAULT_BEAT_MS);
+  private static final SiteIds SITES = new SiteIds(TOPOLOGY);
+  private static final SiteId SITE = SITES.all().get(0);
+
+  private final ArrayDeque<Runnable> turns = new ArrayDeque<>();
+  private final List<ShardOutput> outputs = new ArrayList<>();
+  private final Shard shard =
+      new Shard(
+          0,
+          new ShardEnvironment(
+              SITES,
+              new AlertLogStateMachine(TOPOLOGY, new InMemoryStore()),
+              new AlertProposer(entry -> new CompletableFuture<>()),
+              this,
+              new MemoryBudget(Long.MAX_VALUE),
+              outputs::add));
+  private Steps allowance = Steps.NONE;
+  private long nowMs = START_MS;
+
+  @ParameterizedTest
+  @ValueSource(strings = {">= 10", "= 10 SETTLE 5 SECONDS"})
+  void aGapIsOwedOnlyOnceWindowsExpireWhileThePullGoesUnanswered(String bound) {
+    Lane lane = laneOf(bound);
+    shard.acquire(
+        new Command.Checkpoint(Shards.only(0), TOPOLOGY.beatOf(nowMs), Map.of(), List.of()),
+        batch(
+            lane,
+            LongStream.range(0, 9).mapToObj(RescanGapTest::call).toArray(Statement.OfKey[]::new)));
+    passSeconds(lane, 5);
+
+    allowance = Steps.NONE.set(Time.MIN_TIME, Time.MAX_TIME, WeightLevel.UNLIMITED - 1);
+    passSeconds(lane, 1);
+    outputs.clear();
+    shard.rescan(
+        new RescanRequest(RescanRequest.Scope.ALL_RULES, Time.MIN_TIME, TOPOLOGY.beatOf(nowMs)));
+    passSeconds(lane, 5);
+    assertThat(shard.stats().openKeys()).isOne();
+    assertThat(outputs).noneMatch(RescanGapTest::owesGap);
+
+    passSeconds(lane, 180);
+    assertThat(outputs).anyMatch(RescanGapTest::owesGap);
+  }
+
+  private static Statement.OfKey call(long seq) {
+    return new Statement.Push(
+        0, "+1", EVENT_MS, TOPOLOGY.beatOf(START_MS), seq, List.of(new Value.Text("+1")));
+  }
+
+  private static boolean owesGap(ShardOutput output) {
+    return output instanceof ShardOutput.Pending pending && pending.fromMs() <= EVENT_MS;
+  }
+
+  private void passSeconds(Lane lane, int seconds) {
+    for (int second = 0; second < seconds; second++) {
+      nowMs += 1_000;
+      shard.deliver(batch(lane), nowMs);
+      shard.tick();
+      while (!turns.isEmpty()) {
+        turns.remove().run();
+      }
+    }
+  }
+
+  private static Lane laneOf(String bound) {
+    Script script =
+        Script.parse(
+            """
+            CREATE STREAM calls (caller TEXT);
+            CREATE RULE ten ON calls PARTITION BY caller WITHIN 1 MINUTE HAVING COUNT(*) %s;"""
+                .formatted(bound));
+    LaneSpec.Member rule =
+        new LaneSpec.Member(0, script.rules().get(0).text(), 1, 0, 0, Time.MAX_TIME, false);
+    return new Lane(new LaneSpec(0, Plan.ADAPTIVE, List.of(rule)), script.streams());
+  }
+
+  private ShardBatch batch(Lane lane, Statement.OfKey... statements) {
+    long never = Time.MIN_TIME;
+    List<SitePosition> positions =
+        List.of(
+            new SitePosition(
+                true, TOPOLOGY.beatOf(nowMs), Shards.NONE, Shards.NONE, never, never, never));
+    Allowances allowances =
+        new Allowances(SITES, TOPOLOGY.roster()).with(lane, lane.members().get(0), SITE, allowance);
+    return new ShardBatch(
+        List.of(
+            new ShardBatch.Statements(SITE, ShardBatch.Kind.NEWS, false, 0, List.of(statements))),
+        IntList.of(),
+        new ShardBatch.Sites(positions, List.of(), Shards.NONE),
+        List.of(EvaluationContext.of(nowMs, TOPOLOGY, lane, SITES.all(), allowances, positions)),
+        true);
+  }
+
+  @Override
+  public void execute(Runnable turn) {
+    turns.add(turn);
+  }
+
+  @Override
+  public void executeCostly(int level, String rule, CostlyTask task) {
+    task.run();
+    task.finish();
+  }
+}
