@@ -80,5 +80,5 @@ The search within a chunk is still linear, and a key still costs more to decide 
   So we built no faster way to load a key.
 - Of [the three harmful loads](late-alerts.md#beside-other-clients), slow readers and costly verdicts made no other alert late. The flood made 1 of 121 late, at 2,197 ms. Each is one run on eight cores.
 - The shards have more code than before, and not less.
-- Ordeal seed 970000000634 has two alerts that pass over a sent event. A site that could send but not hear still addressed its reports to the last gateway, by a detour through the coordinator that had since become its gateway.
-  That one passed them on unread, and the last gateway turned them away. The checker counts them as received. A gateway could read what it carries for its own sites, which we have not tried.
+- Ordeal seed 970000000634 had two alerts that passed over a sent event. A site that could send but not hear still addressed its reports to the last gateway, by a detour through the coordinator that had since become its gateway.
+  That one passed them on unread, and the last gateway turned them away. The checker counts them as received. A gateway now [reads what it carries for its own sites](window-is-not-held.md#events-that-a-gateway-only-carried).

@@ -24,6 +24,12 @@ Rules that read the same events share their marks (`Relevance`), so a rule that 
 | Log each event with its values | A window is held whatever the values are, and marks that lie close together are joined. |
 | Hold every alert while a lost site's reports are unknown | One cut site and one restart would stop all alerts, against promise 2. |
 
+## Events that a gateway only carried
+In ordeal seed 970000000634 a site reported by a detour, stopped hearing, and never learned that the carrier had become its gateway. The carrier passed the reports on unread, and the last gateway turned them away.
+A gateway now also deals the events of such messages to the owners as out of turn, so they are logged and nothing else (`SiteGateway.overhear`). That ended the seed's two wrong alerts. Its one late alert is the same before and after.
+
+We weighed two other ways, and built neither. Taking the whole report would make a site look heard that can't be asked anything. And the coordinator that turns a report away may be in a standby location, which has no owner to log it.
+
 ## What no design can hold
 Take two runs. In the first, a site sends an event, and the site and the only coordinator that has received it are both lost before that coordinator has told anyone. In the second, the two are lost at the same instant, and nothing was sent.
 Every other node gets the same messages in both, so it does the same in both. If the other sites now prove a match, promise 2 demands its alert in the second run. So it goes out in the first too.

@@ -239,6 +239,22 @@ public final class SiteGateway {
     }
   }
 
+  /**
+   * Takes the events from a message that it only carries. A site that can't hear of its new gateway
+   * goes on sending to the last one, which reads none of it.
+   */
+  void overhear(SiteId site, String member, Message message, long nowMs) {
+    SiteSubscription subscription = subscriptions.get(site);
+    if (subscription == null || !admits(subscription, member, node, nowMs)) {
+      return;
+    }
+    if (message instanceof Message.Reports reports) {
+      dealOutOfTurn(site, member, reports.closedBeat(), reports.catalog(), reports.statements());
+    } else if (message instanceof Message.Restatements restated) {
+      dealOutOfTurn(site, member, restated.closedBeat(), restated.catalog(), restated.statements());
+    }
+  }
+
   /** The site may be cut off before it can send these again, and their windows must then wait. */
   private void dealOutOfTurn(
       SiteId site, String leader, long closedBeat, long catalog, List<Statement> statements) {

@@ -153,6 +153,9 @@ public final class SiteRouter {
     } else if ((origin == null) != (target == null) && !isNeighbour.test(relay.to())) {
       // A teammate would take it for its share of what a gateway has checked.
       network.send(relay.to(), relay);
+      if (origin != null) {
+        gateway.overhear(origin, relay.from(), relay.message(), nowMs);
+      }
     }
   }
 }

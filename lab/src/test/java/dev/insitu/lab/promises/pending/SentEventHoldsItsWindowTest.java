@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.coordinator.shard.ShardStats;
 import dev.insitu.lab.promises.Stage;
+import dev.insitu.lab.simulator.Machine;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.catalog.Relevance;
 import dev.insitu.protocol.clock.Time;
@@ -75,6 +76,39 @@ class SentEventHoldsItsWindowTest {
     stage.call("s0", 1, 0.9);
     stage.pass(600);
     stage.world.topology.teams().forEach(team -> stage.world.fabric.cut("s0", team.name()));
+    stage.pass(3_000);
+    stage.call("s1", 2, 0.9);
+
+    assertHeld(stage);
+  }
+
+  /** The site reports by a detour, and never hears that the carrier has become its gateway. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void soDoesOneThatTheGatewayOnlyCarriedForTheLastOne(int teamSize) {
+    Stage stage = new Stage(Stage.RULES, teamSize);
+    stage.pass(2_000);
+    String first = stage.active().location;
+    List<String> others =
+        stage.world.topology.teams().stream()
+            .map(team -> team.name())
+            .filter(name -> !name.equals(first))
+            .toList();
+    String carrier = others.get(0);
+    for (String location : List.of(first, others.get(1))) {
+      stage.world.fabric.cut("s0", location);
+      stage.world.fabric.cut(location, "s0");
+    }
+    stage.pass(5_000);
+    assertThat(stage.active().location).isEqualTo(first);
+    stage.world.fabric.cut(carrier, "s0");
+    stage.world.coordinators.stream().filter(it -> it.location.equals(first)).forEach(Machine::kill);
+    stage.pass(5_000);
+    assertThat(stage.active().location).isEqualTo(carrier);
+    stage.call("s0", 1, 0.9);
+    stage.pass(1_500);
+    stage.cut("s0");
+    stage.world.fabric.heal(carrier, "s0");
     stage.pass(3_000);
     stage.call("s1", 2, 0.9);
 
