@@ -102,7 +102,9 @@ class SentEventHoldsItsWindowTest {
     stage.pass(5_000);
     assertThat(stage.active().location).isEqualTo(first);
     stage.world.fabric.cut(carrier, "s0");
-    stage.world.coordinators.stream().filter(it -> it.location.equals(first)).forEach(Machine::kill);
+    stage.world.coordinators.stream()
+        .filter(it -> it.location.equals(first))
+        .forEach(Machine::kill);
     stage.pass(5_000);
     assertThat(stage.active().location).isEqualTo(carrier);
     stage.call("s0", 1, 0.9);
