@@ -47,8 +47,11 @@ public final class RuleThrottle {
     /** In statements a second, or 0 until the rule first has more to say than its first share. */
     private double pace;
 
-    /** The tokens that are worth a report. */
-    private double gathered;
+    /**
+     * Whether it has gathered enough since it last spent all. It then goes on however short its
+     * reports are, since only spending all makes its pace grow.
+     */
+    private boolean gathered;
 
     private long cutMs = Time.MIN_TIME;
 
@@ -109,7 +112,7 @@ public final class RuleThrottle {
       }
       own = account.established ? Math.max(own, admission.firstRulePace()) : own;
       account.tokens = Math.min(account.tokens + own * seconds, 2 * GATHER_SECONDS * own);
-      account.gathered = GATHER_SECONDS * own;
+      account.gathered |= account.tokens >= GATHER_SECONDS * own;
     }
   }
 
@@ -126,6 +129,7 @@ public final class RuleThrottle {
 
   public void chargeLagging(Account account, double statements) {
     account.tokens -= statements;
+    account.gathered &= account.tokens > 0;
     account.spentOutMs = account.tokens <= 0 ? nowMs : account.spentOutMs;
   }
 
@@ -143,7 +147,7 @@ public final class RuleThrottle {
 
   /** Whether a lagging rule has gathered enough to be worth a report. */
   public boolean mayStart(Account account) {
-    return account.tokens >= account.gathered && mayGoOn(account);
+    return account.gathered && mayGoOn(account);
   }
 
   public boolean mayGoOn(Account account) {

@@ -8,6 +8,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RuleThrottleTest {
   private final AdmissionControl admission =
@@ -42,6 +44,22 @@ class RuleThrottleTest {
 
     pass(1_000);
     assertThat(throttle.mayStart(account)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 20, 512})
+  void thePaceGrowsToTheHighestHoweverShortTheReportsAre(int statements) {
+    double said = 0;
+
+    for (int step = 0; step < 600; step++) {
+      pass(100);
+      for (; throttle.mayStart(account); said += statements) {
+        throttle.chargeLagging(account, statements);
+        throttle.poll(List.of(), lagging, nowMs);
+      }
+    }
+
+    assertThat(said / 60 / admission.mostRulePace()).isBetween(0.9, 1.05);
   }
 
   @Test
