@@ -51,6 +51,23 @@ so it now looks at those itself, and the mentions are gone (bbd8461). We slowed 
 **Readers that never read made alerts late.** With 1,500 stalled event streams at each coordinator during a flood of alerts, a fraud took 2.4 to 3.3 s in four runs of four. Up to 1.8 s of that came after the alert was raised:
 every stream read and rendered the same records, ahead of the one reader that kept up. Streams at the same offset now share one read. Three further runs took 1.4 to 1.9 s.
 
+## A pace that never grew
+
+Ordeal seed 100007710015 reported a missed alert. We feared a loss, but with 400 s of calm in place of 75 s all 2,211 alerts came, that one 68 s after it was due. One site was still catching up at about ten statements a second, long after its throttle had ended.
+
+A pace grows only when its rule has spent all its tokens, and a report began only with half a bucket. So a rule whose reports were shorter than that stopped at half, and never spent all.
+The seed's tiny limits made its reports short, but so do the work slice of a costly rule and the usual 512 notes.
+
+Now a rule that has gathered half a bucket goes on until it has spent all, and the seed keeps every promise. These are the statements a second that `RuleThrottle` alone allows, from 25 to 55 s after ten pauses:
+
+| statements in a report | before | after |
+| --- | --- | --- |
+| 1 | 30 | 3,000 |
+| 20 | 84 | 3,000 |
+| 512 | 2,150 | 3,004 |
+
+We did not try counting a rule as limited whenever it falls under half a bucket. Rules with next to nothing to say would then take shares from the rest. The change was not measured on real processes.
+
 ## When the rule has gone
 
 This is **simulated**, with four sites, 80,000 phones and ordinary traffic. A rule that pushes most calls was put at second 620, was live 57 s later, and was deleted at second 760.

@@ -48,18 +48,14 @@ class RuleThrottleTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 20, 512})
-  void thePaceGrowsToTheHighestHoweverShortTheReportsAre(int statements) {
-    double said = 0;
-
-    for (int step = 0; step < 600; step++) {
-      pass(100);
-      for (; throttle.mayStart(account); said += statements) {
-        throttle.chargeLagging(account, statements);
-        throttle.poll(List.of(), lagging, nowMs);
-      }
+  void thePaceRecoversHoweverShortTheReportsAre(int statements) {
+    for (int pauses = 0; pauses < 10; pauses++) {
+      pass(1_000);
+      throttle.pause(account);
     }
+    paceOfReports(statements, 25);
 
-    assertThat(said / 60 / admission.mostRulePace()).isBetween(0.9, 1.05);
+    assertThat(paceOfReports(statements, 30) / admission.mostRulePace()).isBetween(0.9, 1.05);
   }
 
   @Test
@@ -92,6 +88,18 @@ class RuleThrottleTest {
     }
 
     assertThat(said / 60 / admission.mostRulePace()).isBetween(0.9, 1.05);
+  }
+
+  private double paceOfReports(int statements, int seconds) {
+    double said = 0;
+    for (int step = 0; step < 10 * seconds; step++) {
+      pass(100);
+      for (; throttle.mayStart(account); said += statements) {
+        throttle.chargeLagging(account, statements);
+        throttle.poll(List.of(), lagging, nowMs);
+      }
+    }
+    return said / seconds;
   }
 
   private void pass(long spanMs) {
