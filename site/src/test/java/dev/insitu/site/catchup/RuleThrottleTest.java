@@ -8,6 +8,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RuleThrottleTest {
   private final AdmissionControl admission =
@@ -44,6 +46,18 @@ class RuleThrottleTest {
     assertThat(throttle.mayStart(account)).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 20, 512})
+  void thePaceRecoversHoweverShortTheReportsAre(int statements) {
+    for (int pauses = 0; pauses < 10; pauses++) {
+      pass(1_000);
+      throttle.pause(account);
+    }
+    paceOfReports(statements, 25);
+
+    assertThat(paceOfReports(statements, 30) / admission.mostRulePace()).isBetween(0.9, 1.05);
+  }
+
   @Test
   void pausingOneRuleDoesNotSlowAnother() {
     RuleThrottle.Account other = new RuleThrottle.Account();
@@ -74,6 +88,18 @@ class RuleThrottleTest {
     }
 
     assertThat(said / 60 / admission.mostRulePace()).isBetween(0.9, 1.05);
+  }
+
+  private double paceOfReports(int statements, int seconds) {
+    double said = 0;
+    for (int step = 0; step < 10 * seconds; step++) {
+      pass(100);
+      for (; throttle.mayStart(account); said += statements) {
+        throttle.chargeLagging(account, statements);
+        throttle.poll(List.of(), lagging, nowMs);
+      }
+    }
+    return said / seconds;
   }
 
   private void pass(long spanMs) {
