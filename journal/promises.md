@@ -161,6 +161,7 @@ Each check adds a row to the first table, and a column to one of the others.
 | 10 | 2027-01-06 | acb6f98 | 7503 | An independent check on real processes: 13 clusters. |
 | 11 | 2027-01-08 | 400f0a0 | 9101 | An independent check on real processes: 13 clusters, 2.2 million events and about 30,500 alerts. [Its results](#check-11) are apart, as the machine misbehaved. |
 | 12 | 2027-01-08 | d5f2c54 | 9303 | An independent check on real processes: 13 clusters, 2.1 million events and about 29,300 alerts. [Its results](#check-12) are apart. |
+| 13 | 2027-01-08 | 8d3ff27, dd26f7e | 9417 | An independent check on real processes: 13 clusters, 2.1 million events and about 28,800 alerts, and five of them again. [Its results](#check-13) are apart. |
 
 In such a check every node is its own process. All that clients send and get is recorded while nodes fail under load, and the record is then held
 against each promise. "Held" means that the record shows no violation. It is no proof: [faults](../docs/faults.md) that a check does not inflict can still break the promise.
@@ -481,3 +482,65 @@ At bcc2481, none of these gave a loss or a wrong answer.
 | Four new ordeals with long windows, from seed 960000093030 | All promises held. Twelve had not ended within the 200 s that we first gave them. |
 
 The real cluster ran for eight minutes, so no event was left only in an archive. Only the ordeals cover that.
+
+## Check 13
+
+It ran once at 8d3ff27, as three groups side by side, on eight cores each. Two fixes followed, to a lagging rule's pace and to what a gateway logs. There was time to repeat five clusters after them, at dd26f7e.
+In neither run was an acknowledged event lost, an alert missed, false or double, or another promise of safety broken. P11, P12, P26 and P33 are still **broken** by lateness. Delays are counted from when an alert was due.
+
+| cluster | commit | P11: late, worst | P12: late, worst | P26: times without a list, longest | P33: rules that lagged |
+| --- | --- | --- | --- | --- | --- |
+| leaders together | 8d3ff27 | 6, 0.3 s | | | |
+| takeovers in a storm | 8d3ff27 | | 2, 1.0 s | | |
+| | dd26f7e | | 16, 1.0 s | 2, 22 s | |
+| changes of rules in a storm | 8d3ff27 | 5, 0.5 s | 81, 8.3 s | 3, 28 s | 2 |
+| | dd26f7e | 14, 11.1 s | 50, 7.2 s | 3, 30 s | 2 |
+| random faults | 8d3ff27 | 1, 0.2 s | 1, 0.04 s | 1, 12 s | |
+| | dd26f7e | | | 1, 14 s | |
+| the other nine | 8d3ff27 | | | | |
+| takeovers in a cut, and a second cut | dd26f7e | | | | |
+
+One run each can't show whether the second was worse by chance. The seed differs from that of check 12, so the totals do not compare the builds.
+
+| also run at 8d3ff27 | result |
+| --- | --- |
+| Upgrades from 0.1.0, at once and rolling | Both held. |
+| Costly clients at 1.4 times the usual size, on eight cores | P30 is **broken**. Beside slow readers, 3 of 67 other alerts took up to 2.6 s. Beside a flood of alerts, 5 of 119 took up to 3.4 s. Costly verdicts delayed none. |
+| Twenty cases of users' files and requests | Nineteen held. The one for Kafka's OAuth login names classes that have moved, and does not compile. A copy with today's names and constructor logged in. |
+| Two simulated hours at 40 sites, with no fault | P13 is **broken**: a `STRICT` rule logged 112 `gap` records. Its 8 alerts were the reference's. The rules without `SETTLE` gave the reference's 352 alerts, and no gap. |
+| Ordeals 970000000634 and 970000000620, which were known to fail | The first broke P25 and P12, and the second P29. The fix to the gateway is for that P25; we did not run the seed after it. |
+
+### Tests changed since cbb1e94
+
+They were read up to dd26f7e, and none was run against a broken product. Those not named here are as strict as before or stricter, or follow a change in the changelog. Of the fakes and harnesses, only the assertions were compared.
+
+| test | finding |
+| --- | --- |
+| `CreditsTest` | Its case for held windows had stopped running at the newest level. That was mended. |
+| `OrdealTest` | Two seeds for `SETTLE` had been replaced. Both passed, and they are back. |
+| `PagedKeyTest` | Two faults strike within 150 ms of the flood, where it was 1 s, since the alert now comes sooner. Both cases still assert that it is not out yet, and keep every check. |
+| `SentEventHoldsItsWindowTest` | A call that its duration rules out no longer holds a window. One that may count still must. |
+| `ShardProgressTest` | It follows the new order of replays, and checks more. |
+| `LagStatusCheck`, `ListingCheck` | They are unchanged for rules without `SETTLE`. With it, nothing checks a pending window's `at_least`, and only true hits must be listed, which is less than P26. |
+| `SlowSiteTest` | It is new, and three cases are expected to fail. They passed while a site that was 1.2 s late was left out when a hit waited. That also named a site with no fault, against P15, and was rightly taken back. |
+| `Replay` | Under `central`, the log's copies of events count as upkeep. That makes the baseline harder to beat, but under the other plans the same bytes count as records. |
+
+### `SETTLE`, filters, cases, backups and tokens, tried by hand
+
+These ran on real clusters of two or three sites, on three cores, at builds from 84ed490 to 3fec8e0. None lost an alert or gave a wrong one, but for the restore below.
+
+| tried | result |
+| --- | --- |
+| Eight rules with `SETTLE` from 0 to an hour, and rules for travel, distinct values and pairs. Five runs had 83,000 events, with ties, late events and missing values. Rules were put and replaced. Coordinators and sites were killed and paused, also during cuts | All 14,573 alerts agreed with a separate enumeration of the possible worlds, in key, end, `as_of` and probability, and none was missed. Which hit of a `QUIET` span came first was not checked. With so few cores, deadlines were not judged. |
+| 27 pauses of a coordinator or a member, of 0.2 to 2 s, at round trips of 150 ms | No alert named a site. |
+| One key with 12,000 uncertain events, under twenty rules | 240 alerts of other keys came within 0.6 s of falling due. |
+| Through those faults: 135 comments, 45 races of three with one `If-Match`, 27 tokens and 12 backups | Each comment was there once, and each race had one winner. Every node refused just the revoked tokens. The audit trail had a record for each comment and each winner. |
+| Nine kinds of token on 23 calls, bad bodies, four damaged backups, and renewed certificates with two restarts | All were as documented. OpenID Connect was not tried. |
+| A restore into a new cluster under load | Every alert was there once, and every case had its count. |
+| A restore after all coordinators lost their disks | Revoked tokens stayed revoked. For 14 of 2,649 alerts, another hit of the `QUIET` span had been alerted, so they stay only in the backup. That is now documented. |
+
+| found | state |
+| --- | --- |
+| After a restore, a case counted both alerts of such a span, and a key's alerts were in two cases if its new one had been touched | fixed, and tried again |
+| A restore of an older backup makes a list look changed, so a newer backup's is not put back | open |
+| A `POST /v1/tokens` that is repeated after a lost answer adds a second token, whose secret nobody has | open |
