@@ -507,7 +507,7 @@ One run each can't show whether the second was worse by chance. The seed differs
 | Upgrades from 0.1.0, at once and rolling | Both held. |
 | Costly clients at 1.4 times the usual size, on eight cores | P30 is **broken**. Beside slow readers, 3 of 67 other alerts took up to 2.6 s. Beside a flood of alerts, 5 of 119 took up to 3.4 s. Costly verdicts delayed none. |
 | Twenty cases of users' files and requests | Nineteen held. The one for Kafka's OAuth login names classes that have moved, and does not compile. A copy with today's names and constructor logged in. |
-| Two simulated hours at 40 sites, with no fault | P13 is **broken**: a `STRICT` rule logged 112 `gap` records. Its 8 alerts were the reference's. The rules without `SETTLE` gave the reference's 352 alerts, and no gap. |
+| Two simulated hours at 40 sites, with no fault | P13 is **broken**: a `STRICT` rule logged 112 `gap` records. Its 8 alerts were the reference's. [A fix](needless-gap-after-a-rescan.md) came after the clusters had run. The rules without `SETTLE` gave the reference's 352 alerts, and no gap. |
 | Ordeals 970000000634 and 970000000620, which were known to fail | The first broke P25 and P12, and the second P29. The fix to the gateway is for that P25; we did not run the seed after it. |
 
 ### Tests changed since cbb1e94
