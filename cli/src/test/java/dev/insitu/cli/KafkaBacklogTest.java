@@ -215,6 +215,7 @@ class KafkaBacklogTest implements SiteApi, Connector.Assignment {
               case "seenBefore" -> Optional.of(new Seen((long) arguments[0] - 1, -1, 7));
               case "witness" -> completedFuture(witnessed.add((Seen) arguments[0]));
               case "severityOf" -> Optional.empty();
+              case "isRestored" -> false;
               default -> 0L;
             };
     var coordinator =
