@@ -341,6 +341,8 @@ public final class Coordinator {
       // up, and answering that or passing it on would fill a site's line.
       if (liveness.isFit()) {
         router.route(from, message, nowMs);
+      } else {
+        router.drop(from, message);
       }
     } else if (message instanceof Message.Requests ofTeammate) {
       ofTeammate.requests().forEach(frontiers::onRequest);

@@ -22,6 +22,7 @@ import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Message.Reports;
 import dev.insitu.protocol.message.Message.Restatements;
 import dev.insitu.protocol.message.Message.Scan;
+import dev.insitu.protocol.message.Message.Stretch;
 import dev.insitu.protocol.message.Statement;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -108,29 +109,39 @@ public final class ReportReceiver implements SiteGateway.Owner {
       stream.lineMs += SiteSubscription.lineMs(carried.bytes());
       // A few wide events fill the line as many short ones do, and answers wait behind them.
       stream.busyMs = Math.max(stream.busyMs, nowMs);
-      return;
-    }
-    if (share instanceof Message.OutOfCredit) {
+    } else if (share instanceof Message.OutOfCredit) {
       frontiers.onOutOfCredit(stream, nowMs);
-      return;
-    }
-    // A deposed leader may have named a lost catalog, which the site can no longer hand over.
-    if (stream.early.removeIf(
-        waiting ->
-            catalogOf(waiting) != catalogOf(share)
-                && alertLog.ruleSet().readableSince(catalogOf(waiting)) == Long.MAX_VALUE)) {
-      stream.earlyBytes = stream.early.stream().mapToLong(ReportReceiver::bytesToKeep).sum();
-    }
-    if (stream.early.isEmpty() ? !offer(stream, share) : mayQueue(stream, share)) {
-      stream.earlyBytes += bytesToKeep(share);
-      stream.early.add(share);
-      drain(stream);
+    } else if (share instanceof Reports reports && reports.isOutOfTurn()) {
+      logUnread(site, reports);
+    } else if (share instanceof Stretch stretch) {
+      receive(stream, stretch);
     }
   }
 
-  private boolean mayQueue(SiteStream stream, Message share) {
-    return stream.early.size() < MOST_EARLY
-        && dispatcher.quota().mayWait(bytesToKeep(share) + stream.earlyBytes);
+  @Override
+  public void logUnread(SiteId site, Stretch dropped) {
+    dispatcher.logUnread(site, dropped.statements(), dispatcher.canRead(dropped.catalog()), nowMs);
+  }
+
+  private void receive(SiteStream stream, Stretch share) {
+    // A deposed leader may have named a lost catalog, which the site can no longer hand over.
+    if (stream.early.removeIf(
+        waiting ->
+            waiting.catalog() != share.catalog()
+                && alertLog.ruleSet().readableSince(waiting.catalog()) == Long.MAX_VALUE)) {
+      stream.earlyBytes = stream.early.stream().mapToLong(ReportReceiver::bytesToKeep).sum();
+    }
+    drain(stream);
+    if (!stream.early.isEmpty() || !offer(stream, share)) {
+      logUnread(stream.site, share);
+      long bytes = stream.earlyBytes + bytesToKeep(share);
+      if (stream.early.size() < MOST_EARLY
+          && (stream.early.isEmpty() || dispatcher.quota().mayWait(bytes))) {
+        stream.earlyBytes = bytes;
+        stream.early.add(share);
+        busy.add(stream);
+      }
+    }
   }
 
   /** Forgets its place at every site, since no more reports will come. */
@@ -157,7 +168,13 @@ public final class ReportReceiver implements SiteGateway.Owner {
 
   /** Takes in what was waiting for the log, and has credit withheld from sites without room. */
   public void poll(BiConsumer<SiteId, Message> toGateway) {
-    withoutRoom.keySet().removeIf(stream -> dispatcher.quota().hasRoomFor(stream, nowMs));
+    dispatcher.unread().poll();
+    withoutRoom
+        .keySet()
+        .removeIf(
+            stream ->
+                dispatcher.quota().hasRoomFor(stream, nowMs)
+                    && !dispatcher.unread().isBehind(stream.site));
     for (Map.Entry<SiteStream, Long> told : withoutRoom.entrySet()) {
       if (Math.abs(nowMs - told.getValue()) >= Message.OutOfCredit.EVERY_MS && hasCredits()) {
         told.setValue(nowMs);
@@ -170,29 +187,13 @@ public final class ReportReceiver implements SiteGateway.Owner {
     }
   }
 
-  private static long catalogOf(Message share) {
-    return share instanceof Reports reports
-        ? reports.catalog()
-        : share instanceof Restatements restated ? restated.catalog() : 0;
-  }
-
-  private static List<Statement> statementsOf(Message share) {
-    return share instanceof Reports reports
-        ? reports.statements()
-        : share instanceof Restatements restated ? restated.statements() : List.of();
-  }
-
-  private static long bytesToKeep(Message share) {
-    return SiteQuota.bytesToKeep(statementsOf(share));
-  }
-
-  private static boolean isInTurn(Message share) {
-    return share instanceof Reports reports && !reports.isOutOfTurn();
+  private static long bytesToKeep(Stretch share) {
+    return SiteQuota.bytesToKeep(share.statements());
   }
 
   private void drain(SiteStream stream) {
     while (!stream.early.isEmpty()) {
-      Message next = stream.early.element();
+      Stretch next = stream.early.element();
       if (!offer(stream, next)) {
         busy.add(stream);
         return;
@@ -203,29 +204,25 @@ public final class ReportReceiver implements SiteGateway.Owner {
   }
 
   /** Takes the stream's next message or drops it. Returns false if it must wait. */
-  private boolean offer(SiteStream stream, Message next) {
-    if (!dispatcher.canRead(catalogOf(next))) {
+  private boolean offer(SiteStream stream, Stretch next) {
+    if (!dispatcher.canRead(next.catalog())) {
       return false;
     }
     boolean admitted =
-        dispatcher.quota().admits(stream, next, SiteQuota.bytesOf(statementsOf(next)), nowMs);
+        dispatcher.quota().admits(stream, next, SiteQuota.bytesOf(next.statements()), nowMs);
     if (next instanceof Reports) {
       // The next poll finds out whether that was the last of its room.
       withoutRoom.putIfAbsent(stream, Time.MIN_TIME);
     }
     if (!admitted) {
-      stream.isRefused |= isInTurn(next) || !stream.isComplete();
-      // Without credits, nothing limits what an honest site sends.
-      if ((dispatcher.quota().admitsToLog(stream, bytesToKeep(next)) || !hasCredits())
-          && areSound(stream, statementsOf(next))) {
-        logOnly(stream, statementsOf(next));
-      }
+      stream.isRefused |= next instanceof Reports || !stream.isComplete();
+      logUnread(stream.site, next);
       return true;
     }
     // An unsound message counts as lost. If the site can't do better when asked, it is stalled.
     if (next instanceof Reports reports && areSound(stream, reports.statements())) {
       take(stream, reports);
-      stream.isRefused &= !(isInTurn(reports) && stream.isComplete());
+      stream.isRefused &= !stream.isComplete();
     } else if (next instanceof Restatements restated && areSound(stream, restated.statements())) {
       take(stream, restated);
     }
@@ -250,22 +247,8 @@ public final class ReportReceiver implements SiteGateway.Owner {
     return true;
   }
 
-  /** The site may be cut off before it says these again, and their windows must then wait. */
-  private void logOnly(SiteStream stream, List<Statement> dropped) {
-    dispatcher.add(
-        stream.site,
-        dropped.stream()
-            .filter(it -> it instanceof Statement.Push || it instanceof Statement.Raise)
-            .toList(),
-        stream.hasStarted() ? stream.closedBeat : Long.MAX_VALUE,
-        ShardBatch.Kind.OUT_OF_TURN);
-  }
-
   private void take(SiteStream stream, Reports reports) {
-    if (reports.isOutOfTurn()) {
-      logOnly(stream, reports.statements());
-      return;
-    }
+
     if (reports.greeting()) {
       onReconnected(stream.site);
     }
@@ -286,7 +269,7 @@ public final class ReportReceiver implements SiteGateway.Owner {
     // events would count twice, so all are dropped, and the site restates the new ones' keys.
     List<Statement> news = reports.statements();
     if (reports.first() < stream.cursor) {
-      logOnly(stream, news);
+      logUnread(stream.site, reports);
       news = List.of();
     }
     // What came before the stream's start is found by the replay.
@@ -322,7 +305,7 @@ public final class ReportReceiver implements SiteGateway.Owner {
     }
     boolean inPlace = restated.next() == stream.cursor;
     if (restated.next() > stream.cursor) {
-      logOnly(stream, restated.statements());
+      logUnread(stream.site, restated);
     }
     if (!restated.page().equals(Scan.Page.NONE)) {
       recovery
@@ -395,6 +378,9 @@ public final class ReportReceiver implements SiteGateway.Owner {
         planner.take(site, survey);
       }
     }
-    dispatcher.add(site, statements, sinceBeat, kind);
+    List<Statement> strays = dispatcher.add(site, statements, sinceBeat, kind);
+    if (kind != ShardBatch.Kind.LOADED) {
+      dispatcher.logUnread(site, strays, true, nowMs);
+    }
   }
 }

@@ -4,6 +4,7 @@ import dev.insitu.coordinator.evaluation.Allowances;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.SitePosition;
 import dev.insitu.coordinator.liveness.Timeouts;
+import dev.insitu.coordinator.sent.UnreadEvents;
 import dev.insitu.coordinator.shard.RescanRequest;
 import dev.insitu.coordinator.shard.Shard;
 import dev.insitu.coordinator.shard.ShardBatch;
@@ -25,6 +26,8 @@ import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.RuleWatermark;
 import dev.insitu.protocol.message.Statement;
+import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -36,7 +39,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -77,7 +79,8 @@ public final class ShardDispatcher {
   private final SiteStreams sites;
   private final List<Shard> shards;
   private final SiteQuota quota;
-  private final Map<Integer, LaneEntry> lanes = new TreeMap<>();
+  private final UnreadEvents unread;
+  private final Int2ObjectMap<LaneEntry> lanes = new Int2ObjectAVLTreeMap<>();
   private final LaneCompiler compiler = new LaneCompiler();
   private final List<Gathered> gathered = new ArrayList<>();
   private long statements;
@@ -115,10 +118,24 @@ public final class ShardDispatcher {
         IntStream.range(0, Shards.COUNT).mapToObj(id -> new Shard(id, environment)).toList();
     shards.forEach(shard -> gathered.add(new Gathered()));
     this.quota = new SiteQuota(environment.memory(), environment.sites());
+    this.unread =
+        new UnreadEvents(environment, topology.beatMs(), (long) (2 * quota.mostOverdraftBytes()));
   }
 
   public SiteQuota quota() {
     return quota;
+  }
+
+  UnreadEvents unread() {
+    return unread;
+  }
+
+  /** Logs the events among statements that no shard gets. */
+  void logUnread(SiteId site, List<Statement> dropped, boolean isReadable, long nowMs) {
+    if (!dropped.isEmpty()) {
+      List<Lane> all = lanes.values().stream().map(entry -> entry.lane).toList();
+      unread.log(site, dropped, id -> isReadable ? lane(id) : null, all, nowMs);
+    }
   }
 
   /** Brings all shards up to date, and has them do their slow chores. */
@@ -222,6 +239,8 @@ public final class ShardDispatcher {
 
   /** Drops all other shards, and the allowances too if no more reports will come. */
   public void retain(long kept, boolean active) {
+    // A shard still logs the events that were gathered for it.
+    dispatch(withStatements & ~kept, Math.max(polledMs, acquiredMs));
     Shards.forEach(
         owned & ~kept,
         id -> {
@@ -394,8 +413,12 @@ public final class ShardDispatcher {
                             rule -> rule.isPreparing() || entry.allowances.of(rule, site) != null));
   }
 
-  /** A replay from the given beat would reopen all that the statements open. */
-  void add(SiteId site, List<Statement> more, long sinceBeat, ShardBatch.Kind kind) {
+  /**
+   * A replay from the given beat would reopen all that the statements open. Returns those whose
+   * shard or lane is not here.
+   */
+  List<Statement> add(SiteId site, List<Statement> more, long sinceBeat, ShardBatch.Kind kind) {
+    List<Statement> strays = new ArrayList<>(0);
     statements += more.size();
 
     long begun = Shards.NONE;
@@ -412,7 +435,9 @@ public final class ShardDispatcher {
             sinceBeat);
       } else if (statement instanceof Statement.OfKey ofKey) {
         int id = Shards.of(ofKey.key());
-        if (Shards.contains(owned, id)) {
+        if (!Shards.contains(owned, id) || !lanes.containsKey(ofKey.lane())) {
+          strays.add(statement);
+        } else {
           List<ShardBatch.Statements> list = gathered.get(id).statements;
           if (!Shards.contains(begun, id)) {
             begun |= Shards.only(id);
@@ -435,6 +460,7 @@ public final class ShardDispatcher {
     sites.of(site).worked |=
         begun != Shards.NONE && (kind == ShardBatch.Kind.NEWS || kind == ShardBatch.Kind.ANSWERS);
     behind |= kind == ShardBatch.Kind.RECENT;
+    return strays;
   }
 
   /**

@@ -150,7 +150,7 @@ public final class SiteQuota {
     return hasRoom;
   }
 
-  boolean admits(SiteStream stream, Message message, long bytes, long nowMs) {
+  boolean admits(SiteStream stream, Message.Stretch message, long bytes, long nowMs) {
     if (bytes == 0) {
       return true;
     } else if (!(message instanceof Message.Reports)) {
@@ -164,15 +164,8 @@ public final class SiteQuota {
     return admitted;
   }
 
-  /** Whether the events of a dropped message may still wait for their shards to log them. */
-  boolean admitsToLog(SiteStream stream, long bytes) {
-    long waiting = unappliedBytes.get(stream.site.seat()) == 0 ? 0 : stream.droppedBytes;
-    stream.droppedBytes = waiting + bytes;
-    return waiting <= mostOverdraftBytes();
-  }
-
   /** A teammate may have renewed the site's credit once more before it hears that room is short. */
-  private double mostOverdraftBytes() {
+  double mostOverdraftBytes() {
     return 2 * CREDIT_OF_A_SITE * budgetBytes + LARGEST_REPORT_BYTES;
   }
 

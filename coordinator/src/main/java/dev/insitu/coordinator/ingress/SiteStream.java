@@ -18,16 +18,13 @@ public final class SiteStream {
   public final SiteId site;
 
   /** Messages that wait for the alert log to reach their catalog. */
-  public final ArrayDeque<Message> early = new ArrayDeque<>();
+  public final ArrayDeque<Message.Stretch> early = new ArrayDeque<>();
 
   /** What those take, by {@link SiteQuota#bytesToKeep}. */
   long earlyBytes;
 
   /** What its reports have taken since the {@link SiteQuota} last had room for it. */
   long overdraftBytes;
-
-  /** What the quota has dropped of it since the shards last had nothing of it to apply. */
-  long droppedBytes;
 
   /** Whether the quota has dropped a message of it, which it has yet to make up for. */
   public boolean isRefused;

@@ -12,7 +12,7 @@ import java.util.List;
  * Finds the statements that no sound site can make. The link's codec knows nothing of streams, and
  * the shards rely on every event having passed a site's ingest.
  */
-final class StatementCheck {
+public final class StatementCheck {
   /** Steps keep an instant in 58 bits, and spans are added to it. */
   private static final long FARTHEST_MS = 1L << 55;
 
@@ -24,7 +24,7 @@ final class StatementCheck {
   /**
    * @param lastBeat no event can have been saved after this beat
    */
-  static boolean isSound(Statement statement, Lane lane, String site, long lastBeat) {
+  public static boolean isSound(Statement statement, Lane lane, String site, long lastBeat) {
     if (statement instanceof Statement.OfKey && !lane.covers(site)) {
       return false;
     } else if (statement instanceof Statement.Push push) {

@@ -8,6 +8,7 @@ import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.Span;
 import dev.insitu.protocol.bounds.WeightLevel;
+import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Shards;
@@ -203,9 +204,11 @@ public final class SentRecorder {
   }
 
   private static boolean mayCount(long timeMs, LaneState lane) {
-    long nowMs = lane.context().nowMs();
-    return timeMs < nowMs + FARTHEST_AHEAD_MS
-        && timeMs > nowMs - Time.KEPT_MS - lane.lane().withinMs();
+    return mayCount(timeMs, lane.lane(), lane.context().nowMs());
+  }
+
+  static boolean mayCount(long timeMs, Lane lane, long nowMs) {
+    return timeMs < nowMs + FARTHEST_AHEAD_MS && timeMs > nowMs - Time.KEPT_MS - lane.withinMs();
   }
 
   private static Block newPart(LaneState lane) {
@@ -227,16 +230,21 @@ public final class SentRecorder {
     }
   }
 
-  /** An owner of 0.1.0 reads only marks, so each event is tested for every rule. */
   private List<Mark> asMarks(Block part) {
+    Map<Lane, Keying> keyings = new LinkedHashMap<>();
+    lanes.forEach(lane -> keyings.put(lane.lane(), lane.unheardEvents().keying));
+    return asMarks(part, keyings, WorkBudget.of(WorkBudget.MOST_UNCANCELLABLE));
+  }
+
+  /** An owner of 0.1.0 reads only marks, so each event is tested for every rule. */
+  static List<Mark> asMarks(Block part, Map<Lane, Keying> keyings, WorkBudget work) {
     List<Mark> marks = new ArrayList<>(part.marks());
-    WorkBudget work = WorkBudget.of(WorkBudget.MOST_UNCANCELLABLE);
-    for (LaneState lane : lanes) {
-      Keying keying = lane.unheardEvents().keying;
+    for (Map.Entry<Lane, Keying> lane : keyings.entrySet()) {
+      Keying keying = lane.getValue();
       for (SentEvent sent : part.events()) {
         String key = keying.keyOf(sent);
         if (key != null) {
-          KeyTrace.addMarks(keying.asRow(sent), key, lane.lane(), work, marks);
+          KeyTrace.addMarks(keying.asRow(sent), key, lane.getKey(), work, marks);
         }
       }
     }

@@ -204,9 +204,7 @@ public final class LaneState {
       return;
     }
     recorder.take(this, from, own);
-    if (from.kind() == ShardBatch.Kind.OUT_OF_TURN) {
-      return;
-    } else if (from.kind() != ShardBatch.Kind.LOADED) {
+    if (from.kind() != ShardBatch.Kind.LOADED) {
       take(from, own);
     } else if (!coverage.wasLookedUp(own.get(0).key())) {
       load(from.site(), own);

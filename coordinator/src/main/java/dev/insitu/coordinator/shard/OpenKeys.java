@@ -111,7 +111,7 @@ public final class OpenKeys {
               ? OpenKey.Origin.ANSWER
               : from.inBulk() ? OpenKey.Origin.BULK : OpenKey.Origin.SHORT_REPORT;
       case RECENT -> OpenKey.Origin.SHORT_REPORT;
-      case RESTATED, LOADED, OUT_OF_TURN ->
+      case RESTATED, LOADED ->
           from.sinceBeat() == OpenKey.NO_BEAT ? OpenKey.Origin.ANSWER : OpenKey.Origin.BULK;
     };
   }

@@ -38,9 +38,7 @@ public record ShardBatch(
     /**
      * The same, for a lookup or a snapshot. They add nothing to a key that was looked up before.
      */
-    LOADED,
-    /** Some before them were lost, so they will come again. Until then they are only logged. */
-    OUT_OF_TURN
+    LOADED
   }
 
   /**

@@ -193,6 +193,9 @@ class SiteGatewayTest implements Network, SiteGateway.Owner {
   public void receive(SiteId site, Message share) {}
 
   @Override
+  public void logUnread(SiteId site, Message.Stretch dropped) {}
+
+  @Override
   public long cursorOf(SiteId site) {
     return Message.Subscribe.LATEST;
   }

@@ -21,7 +21,7 @@ class SiteQuotaTest {
   private static final long NOW_MS = 60_000;
   private static final long REPORT_BYTES = 100_000;
   private static final long FIXED_BYTES = 48 << 20;
-  private static final Message REPORT =
+  private static final Message.Stretch REPORT =
       new Message.Reports(Shards.ALL, false, 0, 1, 0, 0, 1, false, List.of());
   private static final SiteIds SITES =
       new SiteIds(

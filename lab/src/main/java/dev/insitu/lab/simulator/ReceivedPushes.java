@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
-/** Tells a history of every event that reaches its site's gateway. */
+/** Tells a history of every event that reaches a coordinator. */
 final class ReceivedPushes implements World.Listener {
   private final World world;
   private final History history;
@@ -33,14 +33,14 @@ final class ReceivedPushes implements World.Listener {
   public void received(CoordinatorMachine to, String from, Message message) {
     if (message instanceof Message.Relay relay) {
       received(to, relay.from(), relay.message());
-    } else if (!statementsOf(message).isEmpty() && isGateway(to, world.machine(from).location)) {
+    } else if (!statementsOf(message).isEmpty()) {
       statementsOf(message).forEach(it -> note(to, world.machine(from).location, it));
     }
   }
 
-  private void note(CoordinatorMachine gateway, String site, Statement statement) {
+  private void note(CoordinatorMachine machine, String site, Statement statement) {
     if (statement instanceof Statement.Push push) {
-      gateway.coordinator().alertLog().ruleSet().held().all().stream()
+      machine.coordinator().alertLog().ruleSet().held().all().stream()
           .filter(held -> held.lane() == push.lane())
           .findFirst()
           .ifPresent(
@@ -72,11 +72,6 @@ final class ReceivedPushes implements World.Listener {
   private synchronized Projection columnsOf(Rule rule) {
     return columns.computeIfAbsent(
         rule, unused -> new Projection(rule.key().toSend(Evaluator.of(rule).columns())));
-  }
-
-  /** A site that can't be told of its new gateway goes on sending to one that reads none of it. */
-  private static boolean isGateway(CoordinatorMachine machine, String site) {
-    return machine.coordinator().contacts().stream().anyMatch(it -> it.site().equals(site));
   }
 
   private static List<Statement> statementsOf(Message message) {

@@ -12,6 +12,7 @@ import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.KeyStatus;
+import dev.insitu.protocol.message.Message;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Value;
 import dev.insitu.site.log.Batch;
@@ -115,6 +116,85 @@ class SentEventHoldsItsWindowTest {
     stage.call("s1", 2, 0.9);
 
     assertHeld(stage);
+  }
+
+  /** The site hears nothing, so it goes on reporting to a gateway that has been replaced. */
+  @ParameterizedTest
+  @CsvSource({"1, false", "3, false", "1, true", "3, true"})
+  void soDoesOneThatReachedOnlyTheLastGateway(int teamSize, boolean duringItsPause) {
+    Stage stage = new Stage(Stage.RULES, teamSize);
+    stage.pass(2_000);
+    String first = stage.active().location;
+    List<? extends Machine> team =
+        stage.world.coordinators.stream().filter(it -> it.location.equals(first)).toList();
+    stage.world.topology.teams().forEach(any -> stage.world.fabric.cut(any.name(), "s0"));
+    team.forEach(Machine::pause);
+    stage.pass(3_000);
+    if (duringItsPause) {
+      stage.call("s0", 1, 0.9);
+    }
+    stage.pass(1_000);
+    team.forEach(Machine::resume);
+    stage.pass(2_000);
+    assertThat(stage.active().location).isNotEqualTo(first);
+    if (!duringItsPause) {
+      stage.call("s0", 1, 0.9);
+    }
+    stage.pass(1_000);
+    stage.world.topology.teams().forEach(any -> stage.world.fabric.cut("s0", any.name()));
+    stage.pass(3_000);
+    stage.call("s1", 2, 0.9);
+
+    assertHeld(stage);
+  }
+
+  /** The log is older than the sites' catalog, and gets that back only once the site has gone. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void soDoesOneWhoseCatalogTheLogHasLost(int teamSize) {
+    Stage stage = stageWithALostCatalog(teamSize);
+    stage.world.fabric.lose((to, message) -> isCatalog(message));
+    stage.pass(3_000);
+    stage.call("s0", 1, 0.9);
+    stage.pass(1_000);
+    stage.cut("s0");
+    stage.world.fabric.lose((to, message) -> false);
+    stage.pass(10_000);
+    stage.call("s1", 2, 0.9);
+
+    assertHeld(stage);
+  }
+
+  /** The log has given all lanes new ids, and the site has yet to hear of that. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void soDoesOneThatCameInALaneThatHadEnded(int teamSize) {
+    Stage stage = stageWithALostCatalog(teamSize);
+    stage.world.fabric.lose((to, message) -> to.startsWith("s0") && isCatalog(message));
+    stage.pass(5_000);
+    stage.call("s0", 1, 0.9);
+    stage.pass(1_000);
+    stage.cut("s0");
+    stage.world.fabric.lose((to, message) -> false);
+    stage.pass(10_000);
+    stage.call("s1", 2, 0.9);
+
+    assertHeld(stage);
+  }
+
+  private static Stage stageWithALostCatalog(int teamSize) {
+    Stage stage = new Stage(Stage.RULES, teamSize);
+    stage.pass(2_000);
+    int length = stage.world.alertLog.length();
+    add(stage, RULE.replace("busy", "other").replace(">= 2", ">= 50").replace(";", ""));
+    stage.restoreLog(length);
+    return stage;
+  }
+
+  private static boolean isCatalog(Message message) {
+    return message instanceof Message.Relay relay
+        ? isCatalog(relay.message())
+        : message instanceof Message.Catalog;
   }
 
   @ParameterizedTest

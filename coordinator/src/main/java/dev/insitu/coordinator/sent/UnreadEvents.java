@@ -1,0 +1,187 @@
+package dev.insitu.coordinator.sent;
+
+import dev.insitu.coordinator.ingress.StatementCheck;
+import dev.insitu.coordinator.shard.OpenKey;
+import dev.insitu.coordinator.shard.ShardEnvironment;
+import dev.insitu.coordinator.state.SiteId;
+import dev.insitu.protocol.catalog.Lane;
+import dev.insitu.protocol.catalog.LaneRule;
+import dev.insitu.protocol.catalog.Relevance;
+import dev.insitu.protocol.cluster.Shards;
+import dev.insitu.protocol.message.Command.Block;
+import dev.insitu.protocol.message.Command.Mark;
+import dev.insitu.protocol.message.Command.SentEvent;
+import dev.insitu.protocol.message.Projection;
+import dev.insitu.protocol.message.Statement;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.WorkBudget;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Logs the events among statements that no shard will read. Their site may be cut off before it
+ * says them again, and their windows must then wait. Any coordinator can do that, also one that
+ * owns nothing.
+ */
+public final class UnreadEvents {
+  private final ShardEnvironment environment;
+  private final int beatMs;
+  private final long mostBytes;
+  private final Map<SiteId, Backlog> backlogs = new HashMap<>();
+
+  /** The parts of one site that the log has yet to take. */
+  private static final class Backlog {
+    final Deque<Outbox.Part> parts = new ArrayDeque<>();
+    long bytes;
+  }
+
+  /**
+   * @param mostBytes the heap that one site's events may take while they wait for the log
+   */
+  public UnreadEvents(ShardEnvironment environment, int beatMs, long mostBytes) {
+    this.beatMs = beatMs;
+    this.environment = environment;
+    this.mostBytes = mostBytes;
+  }
+
+  /** Whether so much of the site waits for the log that it should get no further credit. */
+  public boolean isBehind(SiteId site) {
+    Backlog backlog = backlogs.get(site);
+    return backlog != null && backlog.bytes > mostBytes / 2;
+  }
+
+  /** Forgets what the log has taken. */
+  public void poll() {
+    Outbox outbox = environment.proposer().outbox();
+    for (Backlog backlog : backlogs.values()) {
+      while (!backlog.parts.isEmpty() && outbox.isLogged(backlog.parts.element())) {
+        backlog.bytes -= backlog.parts.remove().heapBytes();
+      }
+    }
+    backlogs.values().removeIf(backlog -> backlog.parts.isEmpty());
+  }
+
+  /**
+   * @param laneOf gives null for a lane that has ended, or whose catalog is not known
+   */
+  public void log(
+      SiteId site,
+      List<? extends Statement> statements,
+      IntFunction<@Nullable Lane> laneOf,
+      Collection<Lane> lanes,
+      long nowMs) {
+    Map<Lane, Keying> keyings = new LinkedHashMap<>();
+    WorkBudget work = WorkBudget.of(WorkBudget.MOST_UNCANCELLABLE);
+    // That level has no credits, so nothing limits what an honest site sends.
+    boolean isOfLevel8 = environment.alertLog().sent().format8().isInForce();
+    Backlog backlog = backlogs.computeIfAbsent(site, unused -> new Backlog());
+    for (Statement statement : statements) {
+      if (statement instanceof Statement.OfKey own
+          && timeOf(own) != Statement.Raise.NO_VIOLATION
+          && (backlog.bytes <= mostBytes || isOfLevel8)) {
+        if (keyings.isEmpty()) {
+          lanes.forEach(lane -> keyings.put(lane, new Keying(lane.stream(), lane.key())));
+        }
+        Outbox.Part part = partOf(site, own, laneOf.apply(own.lane()), keyings, work, nowMs);
+        if (part != null) {
+          backlog.parts.add(part);
+          backlog.bytes += part.heapBytes();
+          environment.proposer().outbox().add(part);
+        }
+      }
+    }
+    if (!keyings.isEmpty()) {
+      // The key's owner may be another coordinator, whose alerts can't take these along.
+      environment.proposer().outbox().release();
+    }
+  }
+
+  /** Without its lane, an event is marked in each lane that it fits, or else by its key in all. */
+  private Outbox.@Nullable Part partOf(
+      SiteId site,
+      Statement.OfKey statement,
+      @Nullable Lane known,
+      Map<Lane, Keying> keyings,
+      WorkBudget work,
+      long nowMs) {
+    long timeMs = timeOf(statement);
+    List<Lane> lanes =
+        (known == null ? keyings.keySet() : Set.of(known))
+            .stream()
+                .filter(
+                    lane -> lane.covers(site.name()) && SentRecorder.mayCount(timeMs, lane, nowMs))
+                .toList();
+    List<Lane> fitting =
+        lanes.stream()
+            .filter(lane -> StatementCheck.isSound(statement, lane, site.name(), Long.MAX_VALUE))
+            .toList();
+    Block block =
+        Block.growing(
+            nowMs / beatMs,
+            lanes.stream().anyMatch(lane -> lane.withinMs() > SentLog.LONGEST_SHORT_WINDOW_MS));
+    Keying keying = null;
+    for (Lane lane : known == null && fitting.isEmpty() ? lanes : fitting) {
+      keying = Objects.requireNonNull(keyings.get(lane));
+      if (!(statement instanceof Statement.Push push) || fitting.isEmpty()) {
+        LaneRule rule =
+            known != null && statement instanceof Statement.Raise raise
+                ? known.member(raise.rule())
+                : null;
+        Relevance tests = rule == null ? keying.relevance : rule.relevance();
+        block.marks().add(new Mark(tests.fine(), statement.key(), site.name(), timeMs, timeMs));
+      } else if (known != null) {
+        block
+            .events()
+            .add(keying.sent(lane.restore(site.name(), push.key(), push), push.columns()));
+      } else {
+        addMarks(site, push, lane, keying, work, block.marks());
+      }
+    }
+    if (keying == null || block.size() == 0) {
+      return null;
+    }
+    List<Mark> copies =
+        environment.alertLog().sent().format8().isInForce()
+            ? SentRecorder.asMarks(block, keyings, work)
+            : null;
+    String key = statement.key();
+    return new Outbox.Part(Shards.of(key), key, keying, site, block, OpenKey.NO_BEAT, copies);
+  }
+
+  /** A push lacks the column of its own key. If it has this lane's, it came under another. */
+  private static void addMarks(
+      SiteId site,
+      Statement.Push push,
+      Lane lane,
+      Keying keying,
+      WorkBudget work,
+      List<Mark> marks) {
+    Event event =
+        push.columns().covers(new Projection(lane.key().columns()))
+            ? new Event(push.timeMs(), site.name(), push.values())
+            : lane.restore(site.name(), push.key(), push);
+    SentEvent sent = keying.sent(event, push.columns());
+    String key = keying.keyOf(sent);
+    if (key != null) {
+      KeyTrace.addMarks(keying.asRow(sent), key, lane, work, marks);
+    }
+  }
+
+  private static long timeOf(Statement.OfKey statement) {
+    if (statement instanceof Statement.Push push) {
+      return push.timeMs();
+    }
+    return statement instanceof Statement.Raise raise
+        ? raise.violationMs()
+        : Statement.Raise.NO_VIOLATION;
+  }
+}
