@@ -30,6 +30,26 @@ A gateway now also deals the events of such messages to the owners as out of tur
 
 We weighed two other ways, and built neither. Taking the whole report would make a site look heard that can't be asked anything. And the coordinator that turns a report away may be in a standby location, which has no owner to log it.
 
+## Whoever drops a message logs it
+Reading found three more ways to lose an event, and the work on them three others. Each was a place that dropped a message, and had been forgotten:
+
+| the message | test |
+| --- | --- |
+| waited for a catalog that the log had lost | `soDoesOneWhoseCatalogTheLogHasLost` |
+| was of a lane that had got a new id | `soDoesOneThatCameInALaneThatHadEnded` |
+| reached a former gateway, or one that was paused and not yet fit | `soDoesOneThatReachedOnlyTheLastGateway` |
+| was dropped by the quota while the shards were busy. Of 100,000 events, 15,500 were logged. | `DroppedReportsTest` |
+| was for a shard that had just moved | none |
+
+We had been wrong that only an owner can log. Every coordinator compiles the lanes and has an outbox. So `UnreadEvents` now logs on the spot, and the dealing out of turn, its kind of batch and its quota are gone.
+Without its lane, an event becomes a mark for each rule whose lane it fits and whose tests it may pass. We do not log it as an event, since a guess at its stream could overstate a pending window.
+The ordeal now counts an event as sent when it reaches any coordinator.
+
+| other option | why not |
+| --- | --- |
+| Keep dropped messages, and log them once their site is unheard | It costs nothing in a takeover, but the alert that waited for that site would come first. |
+| Hold all windows of the site for the time of a dropped message | It needs no memory, but one stolen member could then stop all alerts. |
+
 ## What no design can hold
 Take two runs. In the first, a site sends an event, and the site and the only coordinator that has received it are both lost before that coordinator has told anyone. In the second, the two are lost at the same instant, and nothing was sent.
 Every other node gets the same messages in both, so it does the same in both. If the other sites now prove a match, promise 2 demands its alert in the second run. So it goes out in the first too.
