@@ -65,7 +65,7 @@ That left level 8 weaker than 0.1.0, where that used the logged events of a lost
 | **Spell each event out in the key of a mark that no rule has** (`WrappedMarks`) | Chosen. 0.1.0 stores such marks and ignores them. This build reads the same events as at level 9, so the pass went. |
 
 The usual marks are still written for an owner of 0.1.0, with a gap of 997 ms. Any other gap shows that 0.1.0 wrote the mark, and that the event is unknown. Only then does a later rule wait for all sites, and not for a mark of one instant under its own key, which hides nothing.
-The price is a further row for each pushed event until the upgrade, which we did not measure. A rule of 0.1.0 with a window of exactly 997 ms would have its marks taken for ours.
+The price is a further row for each pushed event until the upgrade, which we did not measure. The marks of a rule whose window is exactly 997 ms were taken for ours, and a later rule passed over its events. They now count as 0.1.0's.
 
 ## An event that another rule rejects
 A call to the hot number came without its duration, and so [held a match of `probe_then_pump` for 31.7 s](promises.md#check-12). The contract allows that, as the event was sent. It is needless all the same.
@@ -91,6 +91,10 @@ Thirteen of about 800 seeds were late. Each was run again before the mends above
 
 In the last, alerts come at five to eight a second after a site returns during another's cut. It is on time with `withUsualLimits`. We did not find which change slowed it.
 Of the others with tiny limits, 085 has 311 late alerts where it had 102, and 232 has 41 for 14.
+
+## A site that returns
+The owner then skips the others' mentions of keys that the site can't bear on (`LaneState.mayInvolve`). `ReturningSiteTest` gives the site a part in a match in six ways, and none of its 24 cases misses the alert.
+Neither does any if all those mentions are skipped, so other paths reopen these keys. We found no case that needs the mentions, and have no proof that there is none.
 
 ## What is left
 - Workers wait while a lost site's rows are indexed. By the figure above, 40 sites in a storm take each coordinator 1.2 s of processor time for each kind of key and ten minutes.

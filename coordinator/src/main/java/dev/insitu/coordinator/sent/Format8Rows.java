@@ -112,7 +112,7 @@ public final class Format8Rows {
             Block block = decode(row, value);
             if (block.marks().stream()
                 .anyMatch(it -> it.meets(wanted.firstMs(), wanted.lastMs()))) {
-              action.accept(WrappedMarks.unwrap(row, block));
+              action.accept(WrappedMarks.unwrap(row, block, overlaps));
             }
           });
     }
@@ -214,7 +214,7 @@ public final class Format8Rows {
     batch.put(MARKS, row, value.toByteArray());
     for (Mark mark : more.marks()) {
       for (Period period : Period.meeting(Period.SHORT_BITS, mark.firstMs(), mark.lastMs())) {
-        onWritten.accept(new SentLog.Shelf(period, mark.site()), WrappedMarks.unwrap(row, more));
+        onWritten.accept(new SentLog.Shelf(period, mark.site()), WrappedMarks.unwrap(row, more, overlaps));
       }
     }
   }

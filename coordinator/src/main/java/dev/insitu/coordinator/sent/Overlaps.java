@@ -42,6 +42,13 @@ final class Overlaps {
                 .orElse(Overlap.UNKNOWN));
   }
 
+  /** Whether a rule with a window of at most a minute has just this relevance. */
+  boolean isOfHeldRule(Relevance relevance) {
+    return catalog.ruleSet().held().all().stream()
+        .map(held -> held.rule())
+        .anyMatch(rule -> rule.withinMs() == relevance.gapMs() && relevanceOf(rule).equals(relevance));
+  }
+
   Relevance relevanceOf(Rule rule) {
     if (relevances.size() * relevances.size() > MOST_KEPT) {
       relevances.clear();

@@ -175,7 +175,7 @@ public final class SentLog implements StateHandler {
     }
     return row[0] == PREFIX[0]
         ? decode(value)
-        : WrappedMarks.unwrap(row, Format8Rows.decode(row, value)).block;
+        : WrappedMarks.unwrap(row, Format8Rows.decode(row, value), overlaps).block;
   }
 
   /** Returns whether the visitor went on through all rows after a position. */

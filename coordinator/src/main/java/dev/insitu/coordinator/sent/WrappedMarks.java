@@ -51,15 +51,18 @@ final class WrappedMarks {
         mark.lastMs());
   }
 
-  /** The marks of one row, as this build reads them. */
-  static SentLog.Row unwrap(byte[] row, Block stored) {
+  /**
+   * The marks of one row, as this build reads them. Those of a rule whose own window is as short as
+   * a copy's gap may be from either build, so they count as 0.1.0's, which holds more.
+   */
+  static SentLog.Row unwrap(byte[] row, Block stored, Overlaps rules) {
     Mark first = stored.marks().get(0);
     if (first.relevance().equals(WRAPPED)) {
       Block item = (Block) CommandCodec.decode(Base64.getDecoder().decode(first.key())).get(0);
       return new SentLog.Row(
           row, new Block(stored.beat(), false, item.events(), item.marks()), false);
     }
-    boolean isCopy = first.relevance().gapMs() == COPY_GAP_MS;
+    boolean isCopy = first.relevance().gapMs() == COPY_GAP_MS && !rules.isOfHeldRule(first.relevance());
     return new SentLog.Row(row, isCopy ? Block.EMPTY : stored, !isCopy);
   }
 
