@@ -1,6 +1,5 @@
 package dev.insitu.site;
 
-import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.ClusterClock;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Topology;
@@ -8,22 +7,16 @@ import dev.insitu.protocol.codec.ByteReader;
 import dev.insitu.protocol.codec.ByteWriter;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Network;
-import dev.insitu.protocol.message.Request;
-import dev.insitu.protocol.message.RuleWatermark;
 import dev.insitu.protocol.proto.EventQuestions;
-import dev.insitu.protocol.proto.ListAnchors;
 import dev.insitu.protocol.proto.ListUpdate;
-import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
 import dev.insitu.site.admission.AdmissionControl;
 import dev.insitu.site.admission.LoadEstimate;
 import dev.insitu.site.admission.LoadEstimator;
 import dev.insitu.site.archive.HeapStore;
 import dev.insitu.site.archive.SortedStore;
-import dev.insitu.site.filter.InvariantAudit;
 import dev.insitu.site.lane.FloodLimits;
 import dev.insitu.site.lane.LaneCache;
-import dev.insitu.site.list.ListKeeper;
 import dev.insitu.site.list.SiteLists;
 import dev.insitu.site.log.Batch;
 import dev.insitu.site.log.BatchCodec;
@@ -44,18 +37,13 @@ import dev.insitu.site.store.HeapPages;
 import dev.insitu.site.store.PagedLog;
 import dev.insitu.site.store.Pages;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,22 +54,18 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Site {
   private static final byte[] NO_RESULT = {};
-  private static final long NOT_LEADING = Long.MIN_VALUE;
-
-  /** A shortage of memory must last this long before a rule is declined for it. */
-  private static final long DECLINE_EVERY_MS = 5_000;
 
   private final int position;
 
   private final FloodLimits floodLimits;
   private final PagedLog tape;
 
-  private final Function<byte[], CompletableFuture<?>> log;
   private final Network network;
   private final Feeds feeds;
   private final Handover handover;
   private final int seat;
   private final AdmissionControl admission;
+  private final Leader leader;
   private final LoadEstimator loads = new LoadEstimator();
   private final SenderShifts senderShifts = new SenderShifts();
   private final TrimPoints trimPoints = new TrimPoints();
@@ -92,30 +76,12 @@ public final class Site {
 
   private SiteLists lists;
   private SortedStore archived = new HeapStore();
-  private @Nullable ListKeeper listKeeper;
-
   private WorkLimits limits = WorkLimits.USUAL;
-  private @Nullable Consumer<String> breaches;
-  private @Nullable InvariantAudit audit;
-
-  private @Nullable Reporter reporter;
-  private @Nullable CompletableFuture<?> inFlight;
-  private byte @Nullable [] proposed;
-
-  /** While this member leads, the last beat that it has reported. */
-  private volatile long ledBeat = NOT_LEADING;
-
   private volatile Topology topology;
-
-  /** What a gateway last gave as this site's incarnation, when it refused another. */
-  private Message.@Nullable Incarnation registered;
 
   private long indexBudgetBytes = Long.MAX_VALUE;
   private boolean caughtUp;
-  private boolean leading;
-  private long declinedMs = Time.MIN_TIME;
   private long nowMs = Time.MIN_TIME;
-  private long provenMs = Time.MIN_TIME;
 
   /** The log is given as a way to append to it that fails unless this member leads. */
   public Site(
@@ -150,9 +116,10 @@ public final class Site {
     this.network = network;
     this.feeds = new Feeds(node, () -> this.topology, network);
     this.handover = new Handover(node, position, network);
-    this.log = log;
+
     this.seat = topology.sites().get(position).members().indexOf(node);
     this.admission = new AdmissionControl(topology);
+    this.leader = new Leader(log, () -> this.topology, feeds, handover, admission, rollbacks);
   }
 
   /**
@@ -164,7 +131,7 @@ public final class Site {
    */
   public void useTestLimits(WorkLimits lower, @Nullable Consumer<String> onBreach) {
     limits = lower;
-    breaches = onBreach;
+    leader.auditFor(onBreach);
   }
 
   // Clients.
@@ -240,57 +207,13 @@ public final class Site {
 
   /** Answers a question that changes nothing, unless this member would give a wrong answer. */
   public <T> Optional<T> inspect(Function<SiteState, Optional<T>> question) {
-    return state == null || !isReady() || state.isResuming() || isRefused(state)
+    return state == null || !isReady() || state.isResuming() || rollbacks.refuses(state)
         ? Optional.empty()
         : question.apply(state);
   }
 
-  /** The rules that are in force, or about to be. */
-  public List<Rule> rules() {
-    return (state == null ? List.<LaneCache>of() : state.lanes())
-        .stream()
-            .flatMap(cache -> cache.lane().members().stream())
-            .filter(member -> member.untilMs() > nowMs)
-            .map(LaneRule::rule)
-            .toList();
-  }
-
-  /** The names of the rules in force, and of those that are still held for late events. */
-  public Set<String> heldRuleNames() {
-    return (state == null ? List.<LaneCache>of() : state.lanes())
-        .stream()
-            .flatMap(cache -> cache.lane().members().stream())
-            .map(member -> member.rule().name())
-            .collect(Collectors.toSet());
-  }
-
-  /** The rules whose held events this site has yet to go through, so that their alerts wait. */
-  public List<String> laggingRules() {
-    return lagging().map(rule -> rule.rule().name()).toList();
-  }
-
-  /** Those of them that can't go on for want of memory. */
-  public List<LaneRule> rulesWithoutRoom() {
-    return lagging().filter(rule -> !admission.hasRoomFor(rule)).toList();
-  }
-
-  /** How far each version has got that lags here, retired ones included. */
-  public Map<LaneRule, RuleWatermark> backlogs() {
-    Map<LaneRule, RuleWatermark> backlogs = new LinkedHashMap<>();
-    for (LaneCache cache : state == null ? List.<LaneCache>of() : state.lanes()) {
-      cache.rules().stream()
-          .filter(rule -> rule.watermark().lags())
-          .forEach(rule -> backlogs.put(rule.rule, rule.watermark()));
-    }
-    return backlogs;
-  }
-
-  private Stream<LaneRule> lagging() {
-    return (state == null ? List.<LaneCache>of() : state.lanes())
-        .stream()
-            .flatMap(cache -> cache.rules().stream())
-            .filter(rule -> !rule.keepsUp() && rule.rule.untilMs() > nowMs)
-            .map(rule -> rule.rule);
+  public HeldRules rules() {
+    return new HeldRules(state == null ? List.of() : state.lanes(), admission, nowMs);
   }
 
   /** Gives the lists pages of their own, in place of the heap. Call it before the first entry. */
@@ -389,12 +312,9 @@ public final class Site {
     } else {
       inTurn = state != null && state.apply(move);
     }
-    if (inTurn) {
+    if (inTurn && state != null) {
       trimPoints.note(index, move);
-      audit(move);
-      reporter = Arrays.equals(bytes, proposed) ? reporter : null;
-      inFlight = null;
-      advance();
+      leader.onApplied(state, move, bytes);
     }
     return NO_RESULT;
   }
@@ -405,18 +325,7 @@ public final class Site {
       return;
     }
     state.apply(index, update);
-    if (listKeeper != null) {
-      listKeeper.onApplied(update);
-    }
-  }
-
-  /** A new catalog may change how events are read, so the audit then begins anew. */
-  private void audit(Entry.Move move) {
-    audit = move instanceof Entry.Adopt ? null : audit;
-    if (breaches != null && leading && state != null && move instanceof Entry.Report report) {
-      audit = audit == null ? new InvariantAudit(state, breaches) : audit;
-      audit.after(report);
-    }
+    leader.onApplied(update);
   }
 
   private byte[] save(Entry.Save save) {
@@ -456,7 +365,7 @@ public final class Site {
    * site stays out. This is then the entry by which an operator accepts the loss.
    */
   public Optional<byte[]> entryToAcceptLoss() {
-    return state != null && isRefused(state)
+    return state != null && rollbacks.refuses(state)
         ? Optional.of(entryToAcceptLoss(state.incarnation()))
         : Optional.empty();
   }
@@ -475,11 +384,7 @@ public final class Site {
 
   /** Of a site that stays out, whether its earlier disks would in turn lack batches of these. */
   public boolean hasSavedSinceLoss() {
-    return state != null
-        && (state.hasSavedAfterRollback()
-            || (registered != null
-                && state.incarnation().sinceMs() > registered.sinceMs()
-                && savedEvents() > 0));
+    return state != null && rollbacks.hasSavedSinceLoss(state);
   }
 
   /** The entry by which an operator gives up whatever this incarnation lacks. */
@@ -492,11 +397,6 @@ public final class Site {
     return Optional.ofNullable(state)
         .filter(known -> known.catalogVersion() > 0 || known.incarnation().followsLoss())
         .map(SiteState::incarnation);
-  }
-
-  private boolean isRefused(SiteState state) {
-    return state.doubt().failed()
-        || (registered != null && state.incarnation().conflictsWith(registered));
   }
 
   /** Forgets everything, because the log will be replayed from a later place. */
@@ -512,13 +412,12 @@ public final class Site {
     tape.keepFrom(Long.MAX_VALUE);
     tape.discardBefore(tape.end());
     trimPoints.clear();
-    standDown();
+    leader.standDown();
   }
 
   /** Told true only once every entry of earlier leaders has been applied. */
   public void onLeadership(boolean leads) {
-    leading = leads;
-    standDown();
+    leader.setLeading(leads);
   }
 
   /**
@@ -537,7 +436,7 @@ public final class Site {
 
   public void receive(String from, Message message) {
     Message content = message instanceof Message.Relay relay ? relay.message() : message;
-    if (leading) {
+    if (leader.isLeading()) {
       handover.receiveAsLeader(from, content, topology);
     } else if (isReady() && nowMs != Time.MIN_TIME) {
       handover.receiveAsFollower(from, content, admission.hasRoomToLead(), topology);
@@ -552,7 +451,7 @@ public final class Site {
     } else if (content instanceof Message.Probe) {
       network.send(from, probeAck(nowMs));
     } else if (content instanceof Message.Incarnation known) {
-      registered = known;
+      rollbacks.onRefusal(known);
     }
     if (state == null || state.isResuming()) {
       return;
@@ -561,34 +460,12 @@ public final class Site {
         new Feeds.Path(message instanceof Message.Relay relay ? relay.from() : from, from);
     if (content instanceof Message.IncarnationRequest) {
       feeds.send(path, state.incarnation());
-    } else if (content instanceof Message.ClosedBeatRequest && !leading) {
+    } else if (content instanceof Message.ClosedBeatRequest && !leader.isLeading()) {
       feeds.send(path, new Message.ClosedBeat(state.closedBeat()));
     }
-    if (!leading) {
-      return;
+    if (leader.isLeading()) {
+      leader.receive(state, path, content);
     }
-    if (content instanceof Message.Subscribe subscription) {
-      if (subscription.action() == Message.Subscribe.Action.TRY) {
-        feeds.send(path, state.incarnation());
-      }
-      rollbacks.onSubscription(subscription);
-      feeds.subscribe(state, path, subscription, nowMs);
-    } else if (content instanceof Message.Scan scan) {
-      feeds.scan(path, scan);
-    } else if (content instanceof Message.Requests requests) {
-      List<Request> forFilter = feeds.takeFetches(path, requests.requests());
-      if (!forFilter.isEmpty()) {
-        reporter(state).receive(new Message.Requests(requests.urgent(), forFilter));
-      }
-    } else if (content instanceof Message.Catalog catalog) {
-      reporter(state).receive(catalog);
-    } else if (content instanceof Message.CatalogConfirmation confirmation) {
-      reporter(state).receive(confirmation);
-    } else if (content instanceof Message.CatalogRequest) {
-      feeds.send(path, state.catalog());
-    }
-    listKeeper().receive(content, nowMs);
-    advance();
   }
 
   /** The last beat that is closed in this member's log, if that has begun. */
@@ -603,13 +480,7 @@ public final class Site {
 
   /** Any thread may call this, so that a member that is busy can still say so. */
   public Message.ProbeAck probeAck(long atMs) {
-    long beat = ledBeat;
-    return new Message.ProbeAck(
-        beat == NOT_LEADING
-            ? Message.ProbeAck.State.FOLLOWING
-            : atMs - topology.timeOf(beat) <= 5L * topology.beatMs() / 4
-                ? Message.ProbeAck.State.WORKING
-                : Message.ProbeAck.State.BUSY);
+    return leader.probeAck(atMs);
   }
 
   /**
@@ -634,9 +505,7 @@ public final class Site {
    * Whether it has work that goes on only as it is polled: for a rule that lags, or for its line.
    */
   public boolean awaitsPoll() {
-    return lagging().findAny().isPresent()
-        || (leading && !feeds.areUpToDate())
-        || (reporter != null && reporter.hasWaitingPulls());
+    return !rules().lagging().isEmpty() || leader.awaitsPoll();
   }
 
   /** Lets cluster time pass. Call it at least once just after each beat. */
@@ -659,126 +528,13 @@ public final class Site {
 
   private void poll(long nowMs, long provenMs) {
     this.nowMs = nowMs;
-    this.provenMs = provenMs;
+    leader.setTime(nowMs, provenMs);
     handover.poll(nowMs);
     admission.poll(nowMs, state == null ? nowMs : topology.timeOf(state.reportedBeat()));
     catchUp();
     if (state != null) {
       rollbacks.poll(state, nowMs);
     }
-    if (inFlight != null && inFlight.isCompletedExceptionally()) {
-      inFlight = null;
-      reporter = null;
-    }
-    advance();
-  }
-
-  private void advance() {
-    if (!leading || nowMs == Time.MIN_TIME) {
-      return;
-    }
-    if (state == null) {
-      if (inFlight == null) {
-        propose(beginning());
-      }
-      return;
-    }
-    Reporter current = reporter(state);
-    // Probes then find no leader, so that other sites' alerts don't wait for this one.
-    boolean out = state.isResuming() || isRefused(state);
-    ledBeat = out ? NOT_LEADING : state.reportedBeat();
-    if (out) {
-      feeds.clear();
-    } else if (state.doubt().equals(RollbackCheck.Doubt.NONE)) {
-      feeds.pump(nowMs);
-      listKeeper().poll(nowMs, state.keptMs());
-      declineRulesWithoutRoom();
-      handover.askForRoom(this::stallsARuleInForce, topology);
-      List<Request> oversized = feeds.takeOversized();
-      if (!oversized.isEmpty()) {
-        current.receive(new Message.Requests(true, oversized));
-      }
-    } else {
-      feeds.announce();
-    }
-    Entry.Move check = inFlight == null && !current.hasPlan() ? rollbacks.next(state, nowMs) : null;
-    if (check != null) {
-      propose(check);
-    }
-    Entry.Move move = inFlight == null ? current.next(nowMs, provenMs) : null;
-    if (move != null) {
-      propose(move);
-    }
-  }
-
-  private boolean stallsARuleInForce() {
-    return !admission.hasRoomToLead()
-        && rulesWithoutRoom().stream().anyMatch(rule -> !rule.isPreparing());
-  }
-
-  /** It is said again in each turn, until the version has been refused. */
-  private void declineRulesWithoutRoom() {
-    if (admission.hasRoomForRules()) {
-      declinedMs = nowMs;
-    } else if (Math.abs(nowMs - declinedMs) >= DECLINE_EVERY_MS) {
-      declinedMs = nowMs;
-      for (LaneRule rule : rulesWithoutRoom()) {
-        if (rule.isPreparing()) {
-          feeds.sendToAll(new Message.NoRoom(rule.rule().name(), rule.version()));
-        }
-      }
-    }
-  }
-
-  /** Reports are numbered from the time of day, so that a site founded anew repeats no number. */
-  private Entry.Checkpoint beginning() {
-    return new Entry.Checkpoint(
-        0,
-        new Message.Incarnation(nowMs, Time.MAX_TIME),
-        RollbackCheck.Doubt.NONE,
-        0,
-        0,
-        Time.MIN_TIME,
-        topology.beatOf(nowMs) - 1,
-        Math.max(0, nowMs),
-        Message.Catalog.NONE,
-        Time.MAX_TIME,
-        List.of(),
-        Map.of(),
-        ListAnchors.getDefaultInstance());
-  }
-
-  private void propose(Entry.Move move) {
-    proposed = EntryCodec.encode(move);
-    inFlight = log.apply(proposed);
-  }
-
-  private Reporter reporter(SiteState state) {
-    if (reporter == null) {
-      reporter = new Reporter(state, admission, feeds);
-    }
-    return reporter;
-  }
-
-  private ListKeeper listKeeper() {
-    if (listKeeper == null) {
-      listKeeper =
-          new ListKeeper(
-              lists,
-              update -> log.apply(EntryCodec.encode(new Entry.OfList(update))),
-              feeds::sendToAll);
-    }
-    return listKeeper;
-  }
-
-  private void standDown() {
-    listKeeper = null;
-    audit = null;
-    rollbacks.standDown();
-    ledBeat = NOT_LEADING;
-    reporter = null;
-    inFlight = null;
-
-    feeds.clear();
+    leader.poll(state);
   }
 }

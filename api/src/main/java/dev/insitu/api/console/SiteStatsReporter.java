@@ -99,7 +99,7 @@ public final class SiteStatsReporter implements Network {
 
   private static double centralBytesPerEvent(Site site, long newEvents) {
     long firstSeq = site.nextSeq() - Math.min(newEvents, SAMPLE);
-    return site.rules().stream()
+    return site.rules().inForce().stream()
         .filter(rule -> !Shadow.isShadow(rule.name()))
         .collect(Collectors.groupingBy(rule -> rule.stream().name()))
         .values()

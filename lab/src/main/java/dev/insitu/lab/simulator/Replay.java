@@ -279,7 +279,7 @@ public final class Replay {
   private boolean isIdle() {
     return !sitesLackLists()
         && world.sites.values().stream()
-            .allMatch(members -> members.get(0).site().backlogs().isEmpty())
+            .allMatch(members -> members.get(0).site().rules().backlogs().isEmpty())
         && world.coordinators.stream()
             .flatMap(machine -> machine.coordinator().stats().stream())
             .allMatch(shard -> shard.openKeys() == 0);

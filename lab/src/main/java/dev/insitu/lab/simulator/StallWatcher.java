@@ -42,7 +42,7 @@ final class StallWatcher {
     Map<Position, Long> later = new HashMap<>();
     leader
         .site()
-        .backlogs()
+        .rules().backlogs()
         .forEach(
             (rule, watermark) -> {
               Position at =

@@ -69,7 +69,7 @@ final class IngestGate {
   void poll() {
     if (catalogVersion != site.catalog().version()) {
       catalogVersion = site.catalog().version();
-      Set<String> held = site.heldRuleNames();
+      Set<String> held = site.rules().names();
       measuredRules.stream().filter(name -> !held.contains(name)).forEach(ruleSeconds::remove);
       measuredRules.retainAll(held);
     }
@@ -81,7 +81,7 @@ final class IngestGate {
     List<String> waiting =
         site.admission().hasRoomForRules()
             ? List.of()
-            : site.rulesWithoutRoom().stream().map(rule -> rule.rule().name()).toList();
+            : site.rules().withoutRoom().stream().map(rule -> rule.rule().name()).toList();
     if (!waitingRules.containsAll(waiting)) {
       LOG.warn(
           "There is no memory to start the rules {}. One that is preparing is refused, and the alerts of any other wait",

@@ -517,7 +517,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
         () -> {
           SortedSet<String> names = site.lists().names();
           names.addAll(runtime.script().lists());
-          site.rules().forEach(rule -> names.addAll(rule.lists()));
+          site.rules().inForce().forEach(rule -> names.addAll(rule.lists()));
           return names.stream()
               .map(name -> new SiteApi.ListCopy(name, site.lists().versions(name)))
               .toList();

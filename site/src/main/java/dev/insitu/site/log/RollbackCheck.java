@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * later beat has been sent by then, so one beyond the old end of the log proves a loss.
  */
 public final class RollbackCheck {
+
   /**
    * Where the check stands. It is part of the log, so that any leader can finish it.
    *
@@ -39,6 +40,27 @@ public final class RollbackCheck {
   private OptionalLong heardBeat = OptionalLong.empty();
   private long startedMs = Time.MIN_TIME;
   private boolean holdsSaves = true;
+
+  /** What a gateway last gave as this site's incarnation, when it refused another. */
+  private Message.@Nullable Incarnation registered;
+
+  public void onRefusal(Message.Incarnation known) {
+    registered = known;
+  }
+
+  /** Whether the site must stay out, because its log lacks a history that is known elsewhere. */
+  public boolean refuses(SiteState state) {
+    return state.doubt().failed()
+        || (registered != null && state.incarnation().conflictsWith(registered));
+  }
+
+  /** Of a site that stays out, whether its earlier disks would in turn lack batches of these. */
+  public boolean hasSavedSinceLoss(SiteState state) {
+    return state.hasSavedAfterRollback()
+        || (registered != null
+            && state.incarnation().sinceMs() > registered.sinceMs()
+            && state.store().nextSeq() > 0);
+  }
 
   public void onSubscription(Message.Subscribe subscription) {
     if (subscription.action() != Message.Subscribe.Action.STOP) {

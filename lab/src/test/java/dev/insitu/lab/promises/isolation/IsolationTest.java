@@ -97,7 +97,7 @@ class IsolationTest {
           CommandCodec.encode(List.of(new Command.PutRule(rule, stage.active().nowMs()))));
     }
     watchCanaries(stage, 3);
-    assertThat(stage.world.sites.get("s0").get(0).site().rules()).hasSize(41);
+    assertThat(stage.world.sites.get("s0").get(0).site().rules().inForce()).hasSize(41);
   }
 
   private void save(Stage stage, int count, double premium, long timeMs) {

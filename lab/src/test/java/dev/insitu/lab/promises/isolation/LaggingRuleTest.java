@@ -93,7 +93,7 @@ class LaggingRuleTest {
       stage.pass(20_000);
     }
 
-    assertThat(stage.world.sites.get("s0").get(0).site().laggingRules()).isEmpty();
+    assertThat(stage.world.sites.get("s0").get(0).site().rules().lagging()).isEmpty();
     assertThat(slipped()).isEmpty();
     assertThat(state("slip")).isEqualTo(State.LAGGING);
     assertThat(state("busy")).isEqualTo(State.LIVE);
@@ -117,7 +117,7 @@ class LaggingRuleTest {
     stage.save("s0", newPhones(600), 0.5, stage.active().nowMs());
     stage.pass(1_000);
 
-    assertThat(stage.world.sites.get("s0").get(0).site().laggingRules().contains("busy"))
+    assertThat(stage.world.sites.get("s0").get(0).site().rules().lagging().contains("busy"))
         .isEqualTo(lags);
   }
 
@@ -159,7 +159,7 @@ class LaggingRuleTest {
     }
 
     Site site = founded.world.sites.get("s0").get(0).site();
-    assertThat(site.laggingRules()).isEqualTo(hasOtherSource ? List.of() : List.of("slip"));
+    assertThat(site.rules().lagging()).isEqualTo(hasOtherSource ? List.of() : List.of("slip"));
     assertThat(site.estimate(founded.batch("s0", newPhones(100), 0, 0), 0).load().pushes())
         .isEqualTo(hasOtherSource ? 100 : 0);
   }

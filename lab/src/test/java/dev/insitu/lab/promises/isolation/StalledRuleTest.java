@@ -88,7 +88,7 @@ class StalledRuleTest {
     stage.save("s2", phones, 0.9, nowMs());
     stage.pass(5_000);
 
-    assertThat(stage.world.sites.get("s0").get(0).site().laggingRules()).contains("busy");
+    assertThat(stage.world.sites.get("s0").get(0).site().rules().lagging()).contains("busy");
     assertThat(stage.alerts()).allMatch(alert -> alert.unheard().isEmpty());
   }
 
@@ -105,7 +105,7 @@ class StalledRuleTest {
     List<SiteMachine> members = stage.world.sites.get("s0");
     members.forEach(it -> stage.active().send(it.name, new Message.Requests(true, List.of(pause))));
     stage.pass(500);
-    return !members.get(0).site().laggingRules().isEmpty();
+    return !members.get(0).site().rules().lagging().isEmpty();
   }
 
   private void changeFilter() {

@@ -33,20 +33,20 @@ class LargeRulesAfterACutTest {
     }
     stage.heal("s0");
     long mostAtOnce = 0;
-    for (int ms = 0; ms < 30_000 && site.rules().size() < RULES; ms++) {
+    for (int ms = 0; ms < 30_000 && site.rules().inForce().size() < RULES; ms++) {
       long before = compiledTests();
       stage.pass(1);
       mostAtOnce = Math.max(mostAtOnce, compiledTests() - before);
     }
-    if (site.rules().size() < RULES) {
-      throw new IllegalStateException("the site has only " + site.rules().size() + " rules");
+    if (site.rules().inForce().size() < RULES) {
+      throw new IllegalStateException("the site has only " + site.rules().inForce().size() + " rules");
     }
 
     assertThat(mostAtOnce).isLessThanOrEqualTo(CompiledSize.MOST_TESTS);
   }
 
   private long compiledTests() {
-    return site.rules().stream().mapToLong(rule -> CompiledSize.tests(rule.body())).sum();
+    return site.rules().inForce().stream().mapToLong(rule -> CompiledSize.tests(rule.body())).sum();
   }
 
   /** It has as many compiled tests as one rule may. */

@@ -78,7 +78,7 @@ class MissedRuleTest {
     stage.heal("s0");
     stage.pass(120_000);
 
-    assertThat(stage.world.sites.get("s0").get(0).site().laggingRules()).contains("busy");
+    assertThat(stage.world.sites.get("s0").get(0).site().rules().lagging()).contains("busy");
     assertThat(records()).containsExactly("+1[]");
   }
 
