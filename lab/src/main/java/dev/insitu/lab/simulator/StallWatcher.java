@@ -42,7 +42,8 @@ final class StallWatcher {
     Map<Position, Long> later = new HashMap<>();
     leader
         .site()
-        .rules().backlogs()
+        .rules()
+        .backlogs()
         .forEach(
             (rule, watermark) -> {
               Position at =

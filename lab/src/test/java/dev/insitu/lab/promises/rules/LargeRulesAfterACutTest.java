@@ -39,7 +39,8 @@ class LargeRulesAfterACutTest {
       mostAtOnce = Math.max(mostAtOnce, compiledTests() - before);
     }
     if (site.rules().inForce().size() < RULES) {
-      throw new IllegalStateException("the site has only " + site.rules().inForce().size() + " rules");
+      throw new IllegalStateException(
+          "the site has only " + site.rules().inForce().size() + " rules");
     }
 
     assertThat(mostAtOnce).isLessThanOrEqualTo(CompiledSize.MOST_TESTS);
