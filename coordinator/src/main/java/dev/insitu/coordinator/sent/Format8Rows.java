@@ -214,7 +214,8 @@ public final class Format8Rows {
     batch.put(MARKS, row, value.toByteArray());
     for (Mark mark : more.marks()) {
       for (Period period : Period.meeting(Period.SHORT_BITS, mark.firstMs(), mark.lastMs())) {
-        onWritten.accept(new SentLog.Shelf(period, mark.site()), WrappedMarks.unwrap(row, more, overlaps));
+        onWritten.accept(
+            new SentLog.Shelf(period, mark.site()), WrappedMarks.unwrap(row, more, overlaps));
       }
     }
   }

@@ -46,7 +46,8 @@ final class Overlaps {
   boolean isOfHeldRule(Relevance relevance) {
     return catalog.ruleSet().held().all().stream()
         .map(held -> held.rule())
-        .anyMatch(rule -> rule.withinMs() == relevance.gapMs() && relevanceOf(rule).equals(relevance));
+        .anyMatch(
+            rule -> rule.withinMs() == relevance.gapMs() && relevanceOf(rule).equals(relevance));
   }
 
   Relevance relevanceOf(Rule rule) {

@@ -62,7 +62,8 @@ final class WrappedMarks {
       return new SentLog.Row(
           row, new Block(stored.beat(), false, item.events(), item.marks()), false);
     }
-    boolean isCopy = first.relevance().gapMs() == COPY_GAP_MS && !rules.isOfHeldRule(first.relevance());
+    boolean isCopy =
+        first.relevance().gapMs() == COPY_GAP_MS && !rules.isOfHeldRule(first.relevance());
     return new SentLog.Row(row, isCopy ? Block.EMPTY : stored, !isCopy);
   }
 

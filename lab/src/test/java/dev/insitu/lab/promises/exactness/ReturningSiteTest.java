@@ -29,9 +29,12 @@ class ReturningSiteTest {
     final int otherCalls;
     final double otherChance;
 
-    Part(int least, int ownCalls, double ownChance, int otherCalls, double otherChance, String end) {
+    Part(
+        int least, int ownCalls, double ownChance, int otherCalls, double otherChance, String end) {
       this.rules =
-          Stage.RULES.replace(">= 2", ">= " + least).replace("0.6;", "0.6 QUIET 10 MINUTES" + end + ";");
+          Stage.RULES
+              .replace(">= 2", ">= " + least)
+              .replace("0.6;", "0.6 QUIET 10 MINUTES" + end + ";");
       this.ownCalls = ownCalls;
       this.ownChance = ownChance;
       this.otherCalls = otherCalls;

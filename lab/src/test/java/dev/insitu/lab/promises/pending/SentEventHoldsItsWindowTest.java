@@ -404,10 +404,17 @@ class SentEventHoldsItsWindowTest {
 
   /** All that the log has of the event is a mark under another key. */
   @ParameterizedTest
-  @CsvSource({"10 MINUTES, 60000, true", "10 MINUTES, 660000, false", "997 MILLISECONDS, 60000, true"})
-  void aNewRuleWaitsWhileItsWindowMeetsAMarkOfTheFirstRelease(String within, long agoMs, boolean held) {
+  @CsvSource({
+    "10 MINUTES, 60000, true",
+    "10 MINUTES, 660000, false",
+    "997 MILLISECONDS, 60000, true"
+  })
+  void aNewRuleWaitsWhileItsWindowMeetsAMarkOfTheFirstRelease(
+      String within, long agoMs, boolean held) {
     String first =
-        timedRule("first", "", "duration >= 600").replace("BY caller", "BY LEFT(caller, 1)").replace("10 MINUTES", within);
+        timedRule("first", "", "duration >= 600")
+            .replace("BY caller", "BY LEFT(caller, 1)")
+            .replace("10 MINUTES", within);
     Stage stage =
         new Stage(
             TIMED_STREAM + first + ";", 1, Plan.ADAPTIVE, world -> world.level = FeatureLevel.V8);
