@@ -35,6 +35,11 @@ class ReleasedEntriesTest {
     return replays("src/test/golden/entries-9.zip");
   }
 
+  @TestFactory
+  List<DynamicTest> theEntriesOfFormat10GiveTheSameRows() throws IOException {
+    return replays("src/test/golden/entries-10.zip");
+  }
+
   private static List<DynamicTest> replays(String path) throws IOException {
     List<DynamicTest> tests = new ArrayList<>();
     try (ZipFile archive = new ZipFile(path)) {

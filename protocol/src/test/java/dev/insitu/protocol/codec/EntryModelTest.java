@@ -12,6 +12,9 @@ import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Projection;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Value;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -63,6 +66,20 @@ class EntryModelTest {
   }
 
   private final Pipe pipe = new Pipe();
+
+  /** The file has what the build of link format 18 made of entries from {@link Samples}. */
+  @Test
+  void anEarlierFormatIsReadAndWrittenAsItsBuildDoes() throws IOException {
+    ByteReader file =
+        new ByteReader(Files.readAllBytes(Path.of("src/test/golden/log-link-18.bin")));
+    List<byte[]> sent = file.readList(file::readBytes);
+    Pipe earlier = new Pipe(18);
+
+    assertThat(sent).isNotEmpty();
+    for (byte[] coded : sent) {
+      assertThat(earlier.encode(earlier.decode(coded))).isEqualTo(coded);
+    }
+  }
 
   @ParameterizedTest
   @EnumSource
