@@ -20,6 +20,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -98,6 +99,7 @@ class RuleEditsTest {
   }
 
   @Test
+  @Tag("slow")
   void theRulesOfALargeFileBecomeLiveAtOneInstant() throws IOException {
     String many =
         IntStream.range(0, 60).mapToObj(i -> rule("many" + i, 2 + i)).collect(Collectors.joining());

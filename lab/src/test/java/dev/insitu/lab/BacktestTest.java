@@ -120,6 +120,7 @@ class BacktestTest {
   }
 
   @Test
+  @Tag("slow")
   void onCarrierTrafficItMovesFarLessThanTheEvents() throws IOException {
     Script script = Script.parse(Files.readString(Path.of("../examples/rules.sql")));
     Traffic traffic =

@@ -41,6 +41,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -76,6 +77,7 @@ class LinksTest {
   }
 
   @Test
+  @Tag("slow")
   void theCertificateOfAReplacedMachineIsRefused(@TempDir Path lost) throws Exception {
     TlsFiles first = nodes.certificateOf("s0a");
     TlsFiles old =

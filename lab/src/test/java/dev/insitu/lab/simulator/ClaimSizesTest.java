@@ -13,6 +13,7 @@ import dev.insitu.rules.Value;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** What sites say of a few calls, where they are too many to start with allowances. */
@@ -29,6 +30,7 @@ class ClaimSizesTest {
   private final List<Object> sent = new ArrayList<>();
 
   @Test
+  @Tag("slow")
   void aLongCallOfAKnownPhoneIsClaimedAndThatOfAStrangerPushed() {
     call("known", "s0", 10, 0.001);
     call("known", "s0", 400, 0.9);
@@ -53,6 +55,7 @@ class ClaimSizesTest {
   }
 
   @Test
+  @Tag("slow")
   void aPhoneThatNearsAHitStepByStepIsPulledOnce() {
     List<String> sites = List.of("s0", "s1", "s2", "s3");
     sites.forEach(site -> call("+1", site, 10, 0.001));

@@ -13,6 +13,7 @@ import dev.insitu.protocol.message.Command;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -59,6 +60,7 @@ class WrongWallClocksTest {
   }
 
   @Test
+  @Tag("slow")
   void whatACutOffSiteSavesAfterARealOutageOfHoursIsKeptAndAlerted() {
     stage.cut("s0");
     cutPower(site, 80 * MINUTE_MS);

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -23,6 +24,7 @@ class CatchUpTest {
 
   @ParameterizedTest
   @CsvSource({"2000, 2500", "5000, 2000", "35000, 200", "35000, 400", "70000, 400"})
+  @Tag("slow")
   void afterAnOutageItHoldsUpNoAlertsAndIsUnheardOnlyUntilItHasCaughtUp(
       long cutMs, int strangersPerBeat) {
     stage.cut("s0");

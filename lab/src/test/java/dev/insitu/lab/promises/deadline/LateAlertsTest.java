@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -54,6 +55,7 @@ class LateAlertsTest {
   }
 
   @Test
+  @Tag("slow")
   void matchesThatWaitedForASiteComeWithinFiveSecondsOfItsReturnAfterATakeover()
       throws IOException {
     assertOnTime(
@@ -63,6 +65,7 @@ class LateAlertsTest {
   }
 
   @Test
+  @Tag("slow")
   void theMatchesOfALongOutageOfAllCoordinatorsComeSoonAfterIt() throws IOException {
     assertOnTime(120_000, new PlannedFault(Action.KILL, "all-coordinators", 15_000, 55_000));
   }

@@ -9,6 +9,7 @@ import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.cluster.Shards;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -28,6 +29,7 @@ class SlackTest {
 
   @ParameterizedTest
   @EnumSource
+  @Tag("slow")
   void anAlertHasTimeToSpare(Fault fault) {
     List<Long> tookMs =
         LongStream.range(0, 25).map(step -> timeAlert(fault, 5 + 40 * step)).boxed().toList();

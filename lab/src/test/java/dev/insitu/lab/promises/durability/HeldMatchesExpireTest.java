@@ -6,6 +6,7 @@ import dev.insitu.lab.promises.Stage;
 import dev.insitu.lab.simulator.Machine;
 import dev.insitu.lab.simulator.SiteMachine;
 import dev.insitu.protocol.message.Command;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A match at s0 waits for s2, which has no part in it, and grows too old meanwhile. */
@@ -31,6 +32,7 @@ class HeldMatchesExpireTest {
   }
 
   @Test
+  @Tag("slow")
   void soItDoesIfTheSiteHasAGapForLostEventsAlready() {
     // No gap for lost events begins before time 0.
     stage.pass(60 * MINUTE_MS);

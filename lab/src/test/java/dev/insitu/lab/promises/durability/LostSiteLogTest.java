@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -213,6 +214,7 @@ class LostSiteLogTest {
   }
 
   @Test
+  @Tag("slow")
   void aReceiptOutlivesRestartsAndItsBatchWithoutShowingALoss() {
     Receipt.Saved receipt = receiptAfter(200);
     for (int minutes = 0; minutes < 90; minutes += 30) {

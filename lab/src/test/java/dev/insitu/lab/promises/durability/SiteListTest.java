@@ -16,6 +16,7 @@ import dev.insitu.site.Site;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -104,6 +105,7 @@ class SiteListTest {
   }
 
   @Test
+  @Tag("slow")
   void aMatchThatExpiresWhileItsSiteIsForgottenGetsAGap() {
     Stage stage = forgetSite();
     stage.pass(5_000);
@@ -117,6 +119,7 @@ class SiteListTest {
   }
 
   @Test
+  @Tag("slow")
   void aSiteThatIsAddedLongAfterARestoreGetsNoGap() {
     Stage stage = start(Stage.RULES, BEFORE);
     stage.world.sites.get("s2").forEach(Machine::kill);

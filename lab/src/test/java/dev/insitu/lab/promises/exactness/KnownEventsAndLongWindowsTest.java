@@ -13,6 +13,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Promises 3 and 5, for windows whose events have expired or were sent long ago. */
@@ -32,6 +33,7 @@ class KnownEventsAndLongWindowsTest {
   }
 
   @Test
+  @Tag("slow")
   void aNewLongRuleCallsNoMatchClear() {
     Stage stage = withNewLongRule();
     stage.call("s0", 1, 0.9);

@@ -13,6 +13,7 @@ import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Request;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -135,6 +136,7 @@ class RevisionTest {
   /** The alert stands for all other windows, so only the revision can call for the gap. */
   @ParameterizedTest
   @CsvSource({"s0, NONE", "s0, BY_A_RESTART", "s1, NONE", "s1, BY_A_RESTART"})
+  @Tag("slow")
   void aGapStandsForARevisionThatWaitsForASiteForOverAnHour(String away, Takeover takeover) {
     stage = new Stage(Stage.RULES.replace("0.6;", "0.6 QUIET 20 MINUTES;"));
     long earlyMs = stage.active().nowMs();

@@ -23,6 +23,7 @@ import java.util.Locale;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -42,6 +43,7 @@ class ScenarioTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"quiet-phone", "fraud", "storm", "hot-key"})
+  @Tag("slow")
   void messagesAreAsExpected(String name) throws IOException {
     Path file = FOLDER.resolve(name + ".txt");
     String given = Files.readString(file).split(DIVIDER)[0];

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -107,6 +108,7 @@ class SettleTest {
   /** No site says a word of the key between its event and its verdict. */
   @ParameterizedTest
   @CsvSource({"5, 30, 300", "5, 30, 20000", "5, 30, 200000", "1, 900, 400000", "100, 0, 600000"})
+  @Tag("slow")
   void anAbsenceIsAlertedOnTimeByAnOwnerThatCameLater(
       int minutes, int settleSeconds, int killedAheadMs) {
     Stage stage = stage(minutes + " MINUTES", UNANSWERED, settleSeconds + " SECONDS");
@@ -126,6 +128,7 @@ class SettleTest {
   }
 
   @Test
+  @Tag("slow")
   void aWindowThatExpiresInAShortOutageAfterALongSettleGetsAGap() {
     Stage stage = stage("1 MINUTE", JUST_TWO, "1 HOUR");
     stage.pass(55 * 60_000);

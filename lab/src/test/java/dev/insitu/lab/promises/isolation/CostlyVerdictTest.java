@@ -15,6 +15,7 @@ import dev.insitu.site.log.BatchCodec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Verdicts that are worked out in the background, while the rules of their lane change. */
@@ -130,6 +131,7 @@ class CostlyVerdictTest {
   }
 
   @Test
+  @Tag("slow")
   void aGapStandsForAVerdictOfADeletedRuleThatExpiresFirst() {
     Stage stage = new Stage(STREAM + RULE.formatted("heavy", LARGE_SUM));
     stage.world.coordinators.forEach(machine -> machine.backgroundSlowdown = 100_000);

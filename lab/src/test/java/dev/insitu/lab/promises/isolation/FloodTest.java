@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** One site is flooded with heavy calls from numbers that never call again. */
@@ -67,6 +68,7 @@ class FloodTest {
   }
 
   @Test
+  @Tag("slow")
   void memoryStaysBoundedAndNoMatchIsLost() {
     flood(60);
     assertThat(throttles).isZero();
@@ -97,6 +99,7 @@ class FloodTest {
   }
 
   @Test
+  @Tag("slow")
   void aLightSourceAtTheFloodedSiteGoesOnSaving() {
     for (int second = 0; second < 400; second++) {
       flood(1);
@@ -153,6 +156,7 @@ class FloodTest {
   }
 
   @Test
+  @Tag("slow")
   void memoryStaysBoundedAcrossATakeover() {
     flood(300);
     int before = strangers;

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -52,6 +53,7 @@ class FloodingKeyTest {
   }
 
   @Test
+  @Tag("slow")
   void aPhoneThatFloodsEndsInAGapIfItsWindowsDoNotEvenFitTheDisk() {
     GatewayStage stage =
         new GatewayStage(
@@ -131,6 +133,7 @@ class FloodingKeyTest {
   }
 
   @Test
+  @Tag("slow")
   void aFloodWhoseSiteComesAndGoesGetsItsAlert() {
     Stage stage = floodThenFlap(PageStore.SIMULATED);
 
@@ -139,6 +142,7 @@ class FloodingKeyTest {
   }
 
   @Test
+  @Tag("slow")
   void aFloodThatExpiresOnAFullDiskWhileItsSiteComesAndGoesLeavesAGap() {
     Stage stage = floodThenFlap(PageStore.FULL);
 

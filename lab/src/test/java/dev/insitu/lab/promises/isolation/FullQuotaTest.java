@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -73,6 +74,7 @@ class FullQuotaTest {
   }
 
   @Test
+  @Tag("slow")
   void twoBacklogsOfARuleThatWaitsForAllSitesAreWorkedOff() {
     stage = stageWith(Stage.RULES.replace("0.6;", "0.6 WAIT FOR ALL SITES;"));
     stage.cut("s0");

@@ -10,6 +10,7 @@ import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -111,6 +112,7 @@ class LaggingRuleFaultsTest {
   }
 
   @Test
+  @Tag("slow")
   void aMatchThatExpiresBehindOneSiteWhileAnotherComesAndGoesGetsAGap() {
     install(SLIP.replace(";", " WAIT FOR ALL SITES;"));
     stage.pass(Time.LATEST_MS - 60_000);
@@ -195,6 +197,7 @@ class LaggingRuleFaultsTest {
   /** The match is 58 minutes old, and at a site that keeps up. A negative delay means never. */
   @ParameterizedTest
   @ValueSource(longs = {-1, 330_000, 900_000})
+  @Tag("slow")
   void aMatchThatExpiresBehindAnotherSiteGetsAGap(long restartAfterMs) {
     install(SLIP);
     stage.pass(Time.LATEST_MS - 60_000);
@@ -245,6 +248,7 @@ class LaggingRuleFaultsTest {
   }
 
   @Test
+  @Tag("slow")
   void aKeyThatWaitsForALaggingRuleGivesNoGapToAHealthySiteWhenAnotherReturnsLate() {
     stage.cut("s0");
     stage.call("s0", 1, 0.9);
@@ -280,6 +284,7 @@ class LaggingRuleFaultsTest {
   }
 
   @Test
+  @Tag("slow")
   void anAbsenceThatLostNothingGetsNoGapWhileARuleLagsALittle() {
     install(SLIP);
     throttle(1);

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -166,6 +167,7 @@ class LaggingRuleTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  @Tag("slow")
   void aSitesOneSourceIsNotRefusedForAnOldRule(boolean hasOtherSource) {
     Stage founded = new Stage(Stage.RULES + SLIP);
     int refused = 0;
@@ -236,6 +238,7 @@ class LaggingRuleTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  @Tag("slow")
   void aGapStandsForWhatExpiresFirst(boolean coordinatorsAreDown) {
     install(SLIP);
     stage.pass(Time.LATEST_MS - 300_000);
@@ -303,6 +306,7 @@ class LaggingRuleTest {
   }
 
   @Test
+  @Tag("slow")
   void aDeletedRuleLeavesAGapOnlyOnceItsBacklogHasExpired() {
     install(SLIP);
     stage.world.sites.get("s0").forEach(member -> member.setMostRulePace(1e-2));

@@ -8,6 +8,7 @@ import dev.insitu.protocol.message.Command;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -56,6 +57,7 @@ class LargeBacklogTest {
 
   /** Each key that the site's replay names is open or parked until it has been looked up. */
   @Test
+  @Tag("slow")
   void aSuccessorOpensNoMoreKeysOfABacklogThanFitItsHeap() {
     List<String> matching = saveBacklogInCut();
     stage.heal("s0");

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -21,6 +22,7 @@ class ListsOnASlowLineTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 10, 100})
+  @Tag("slow")
   void theyArriveSoonAndDelayNoAlertAndGetNoSiteNamed(int count) {
     Random random = new Random(1);
     Map<String, Set<String>> lists = new HashMap<>();

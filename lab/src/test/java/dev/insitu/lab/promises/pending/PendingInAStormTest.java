@@ -10,6 +10,7 @@ import dev.insitu.protocol.message.PendingWindow;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -49,6 +50,7 @@ class PendingInAStormTest {
 
   /** No owner lasts long enough for a checkpoint, so the last has half a minute to replay. */
   @Test
+  @Tag("slow")
   void theListDoesNotWaitForTheLookupsOfALongReplay() {
     Stage stage =
         new Stage(

@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -165,6 +166,7 @@ class PendingListTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  @Tag("slow")
   void aLateEventMakesAMatchWithOneThatWasEvicted(boolean takeover) {
     Stage stage = new Stage(Stage.RULES.replace("10 MINUTES", "1 MINUTE"));
     long thenMs = nowMs(stage);
@@ -240,6 +242,7 @@ class PendingListTest {
   }
 
   @Test
+  @Tag("slow")
   void theRowsOfWindowsThatHaveExpiredAreRemoved() {
     Stage stage = new Stage(WAITING);
     stage.cut("s0");

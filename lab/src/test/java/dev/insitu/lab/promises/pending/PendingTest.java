@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** What waits for a site that is cut off must go on waiting, whoever judges, and then be told. */
@@ -208,6 +209,7 @@ class PendingTest {
   }
 
   @Test
+  @Tag("slow")
   void aRevisionIsMadeEvenIfItsTwoSitesAreNeverHeardAtOnce() {
     stage.cut("s0");
     stage.call("s0", 1, 0.9);

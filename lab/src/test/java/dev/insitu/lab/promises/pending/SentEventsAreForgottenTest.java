@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** What one owner knew of a site that is cut off must not be lost with the owner's memory. */
@@ -139,6 +140,7 @@ class SentEventsAreForgottenTest {
   }
 
   @Test
+  @Tag("slow")
   void noOneOwnerHearsBothSitesOfARevision() {
     Stage stage = new Stage(Stage.RULES.replace("0.6;", "0.6 QUIET 20 MINUTES;"));
     stage.cut("s0");

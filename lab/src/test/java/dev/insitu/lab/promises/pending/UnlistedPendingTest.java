@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -68,6 +69,7 @@ class UnlistedPendingTest {
   }
 
   @Test
+  @Tag("slow")
   void aGapStandsForThemIfItReturnsTooLate() {
     stage.pass(5 * MINUTE_MS);
     stage.restartCoordinators();

@@ -6,6 +6,7 @@ import dev.insitu.lab.promises.Stage;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** QUIET carries across versions, also when the new one is the longer. */
@@ -19,6 +20,7 @@ class LongerQuietTest {
               + RULE.formatted("10 MINUTES"));
 
   @Test
+  @Tag("slow")
   void anAlertOfTheOldVersionStandsForHitsOfTheNew() {
     stage.call("s0", 1, 0.9);
     stage.pass(82 * 60_000);

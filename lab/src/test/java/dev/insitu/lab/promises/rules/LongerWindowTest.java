@@ -13,6 +13,7 @@ import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.KeyStatus;
 import dev.insitu.rules.Script;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A rule is put whose window is longer than that of any rule before it. */
@@ -24,6 +25,7 @@ class LongerWindowTest {
   private final Stage stage = new Stage(Stage.RULES.replace(">= 2", ">= 100"));
 
   @Test
+  @Tag("slow")
   void itIsRefusedIfEventsHaveExpiredAndCanBePutWhenTheSitesHaveKeptEnough() {
     stage.call("s0", 1, 0.9);
     stage.pass(81 * MINUTE_MS);
@@ -65,6 +67,7 @@ class LongerWindowTest {
   }
 
   @Test
+  @Tag("slow")
   void aSiteThatIsCutOffKeepsTheEventsForARuleOfAnHour() {
     stage.call("s0", 1, 0.5);
     stage.pass(55 * MINUTE_MS);
@@ -98,6 +101,7 @@ class LongerWindowTest {
   }
 
   @Test
+  @Tag("slow")
   void expiredEventsOfAnotherStreamAreNoReasonToRefuseIt() {
     stage.call("s0", 1, 0.9);
     stage.pass(81 * MINUTE_MS);
@@ -134,6 +138,7 @@ class LongerWindowTest {
 
   /** Only s0 has heard of the rule when the log loses it, so s1 keeps no events for it. */
   @Test
+  @Tag("slow")
   void aRuleThatACutOffSiteBringsBackAfterARestoreGivesNoWrongProbability() {
     stage.call("s1", 1, 0.5);
     stage.pass(55 * MINUTE_MS);
@@ -156,6 +161,7 @@ class LongerWindowTest {
 
   /** The alert of "away" is raised during the cut, and a revision could not count s0 in full. */
   @Test
+  @Tag("slow")
   void aWindowThatLacksEventsGetsARecordOnlyIfItsHitIsCertain() {
     stage.save("s0", List.of("+1", "away"), 0.5, nowMs());
     stage.pass(55 * MINUTE_MS);
@@ -180,6 +186,7 @@ class LongerWindowTest {
 
   /** After a restore, s0 brings back a rule whose events the others had kept only for another. */
   @Test
+  @Tag("slow")
   void aKeyIsNotCalledClearOnAWindowThatLacksEvents() {
     stage.call("s1", 1, 0.9);
     submit(new Command.PutRule(RULE.formatted(180).replace("long", "other"), nowMs()));

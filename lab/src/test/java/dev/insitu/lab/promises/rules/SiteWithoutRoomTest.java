@@ -8,6 +8,7 @@ import dev.insitu.protocol.message.Command;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -87,6 +88,7 @@ class SiteWithoutRoomTest {
   }
 
   @Test
+  @Tag("slow")
   void aMatchOfALiveRuleGetsAnAlertOrAGap() {
     put(ADDED);
     boolean live = stage.active().coordinator().alertLog().rules().size() == 2;
@@ -132,6 +134,7 @@ class SiteWithoutRoomTest {
 
   /** With even the reserve used up, that rule lags, but the site is heard for the others. */
   @Test
+  @Tag("slow")
   void aRuleThatItCannotStartAtAllHoldsUpNoOtherAndLeavesAGap() {
     stage.world.sites.get("s0").forEach(member -> member.site().admission().setMemoryFull(true));
     stage.cut("s0");

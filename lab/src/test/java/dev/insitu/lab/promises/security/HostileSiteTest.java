@@ -64,6 +64,7 @@ class HostileSiteTest {
   @ParameterizedTest
   @MethodSource("seeds")
   @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  @Tag("slow")
   void coordinatorsSurviveAnyStatement(long seed) {
     random = new Random(seed * 7919 + 1);
     stage.pass(2_000);

@@ -93,6 +93,7 @@ class LyingLeaderTest {
   /** One lie can hide another, so a longer search also tries fewer at once, and other mixes. */
   @ParameterizedTest
   @MethodSource("seeds")
+  @Tag("slow")
   void aFalseFieldHarmsNoOtherSite(long seed) {
     begin(seed);
     List<Forger.Field> fields =
