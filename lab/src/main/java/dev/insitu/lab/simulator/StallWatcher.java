@@ -42,6 +42,7 @@ final class StallWatcher {
     Map<Position, Long> later = new HashMap<>();
     leader
         .site()
+        .rules()
         .backlogs()
         .forEach(
             (rule, watermark) -> {
