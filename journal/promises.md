@@ -143,6 +143,30 @@ those of [the README](../README.md#what-it-promises). "Weaker" names the pages w
 | P78 | `bench`, `ordeal`, `recovery` and `field` check what is documented, and fail if a promise is broken. The number of threads changes only how long a simulation takes. | lab, field-test |
 | P79 | The release archive needs only bash and a Java 17 runtime, and runs under its systemd unit. A node exits with 2 for a mistake in its files, and with 1 for any other failure. | operations |
 
+### Added for the features of 0.2.0 and 0.3.0
+
+These are from the documents at b7ddacb. Streams that change on a running cluster are P43 and P68.
+
+| no. | promise | source |
+| --- | --- | --- |
+| P80 | A confirmed change of a list is not lost, and an upload replaces all entries or none. A reachable site uses the change within 2 s, line permitting, and any other when it returns. | lists |
+| P81 | An event is tested against the version of a list that its site had when saving it, and the site tells from which `seq` each version holds. The first filling also stands for earlier events. | rules, lists |
+| P82 | A pattern over several streams keeps P10 to P21, and its evidence names each event's stream. | rules |
+| P83 | A window of hours or days keeps P10 to P21 after its events have left the site's log, also if members lose their disks. A new such rule is refused, or counts from the instant that it states. | rules |
+| P84 | Under `SETTLE`, a window is judged once, on just the events saved by the first beat after it falls due, and with no site left out. Its alert comes within 2 s of that, and never before. | rules |
+| P85 | An alert's count of events, totals and steps are right, unless it says that they are incomplete. | investigating |
+| P86 | A search gives just the records that fit its filters, newest first and each once, at any coordinator. Counts agree with the log. An export keeps texts as texts. | investigating |
+| P87 | An investigation gives each of the key's events that was acknowledged before the call, once, except at the sites in `unheard` and before `kept_from`. | investigating |
+| P88 | A backtest changes nothing. If it says `exact`, its alerts are the reference's for its span, and otherwise it says what it lacks. | trying-rules |
+| P89 | A shadow is judged like any rule, but its alerts reach only its own log. After a promotion, each window is judged by one of the two. The history has every version that was in force. | trying-rules |
+| P90 | Each alert counts in one case, and a key has one open case. A confirmed change stays, and its repeat has no effect. Of changes that race with one `If-Match`, one wins. | cases |
+| P91 | Each row of a followed folder is saved once or set aside once, through rotation, a kill of the sender and a failover. Sending a file with times again saves only what is missing. | files |
+| P92 | Every reachable node accepts a new token, and refuses a revoked one, within 5 s. No old or empty disk undoes a revocation. | security |
+| P93 | Each change of a rule, list, stream, token or case, and each investigation, has a lasting record in the audit trail, under its caller's name. | security |
+| P94 | A backup can be taken through a failover, and holds every change that was confirmed before it began. A damaged one is refused. | backups |
+| P95 | A restore adds what is missing and removes nothing. It uses no offset twice, and gives no match a second alert. | backups |
+| P96 | Old and new builds work together, and a node can go back, until the level is raised. `upgrade` refuses while a node is old or silent. Every later build opens the stored data whole. | operations |
+
 ## Results
 
 Each check adds a row to the first table, and a column to one of the others.
