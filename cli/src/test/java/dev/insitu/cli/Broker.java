@@ -122,6 +122,11 @@ final class Broker implements AutoCloseable {
     }
   }
 
+  /** Its port still accepts connections, and nothing answers them. */
+  void freeze() throws IOException, InterruptedException {
+    new ProcessBuilder("sh", "-c", "kill -STOP " + process.pid()).start().waitFor();
+  }
+
   void awaitAlone() throws Exception {
     try (Admin admin = admin()) {
       while (admin.describeCluster().nodes().get().size() > 1) {

@@ -75,6 +75,7 @@ class KafkaBacklogTest implements SiteApi, Connector.Assignment {
   private final List<Long> saved = Collections.synchronizedList(new ArrayList<>());
   private final Map<String, Long> bookmarks = new HashMap<>();
   private Failover failover = Failover.NONE;
+  private String firstAddresses = "";
   private long passedMs;
   private volatile long reachedMs;
   private volatile String obstacle = "";
@@ -487,6 +488,23 @@ class KafkaBacklogTest implements SiteApi, Connector.Assignment {
     assertThat(saved).containsExactly(0L, 1L, 2L);
   }
 
+  /** The consumer picks its first broker at random, so more often than not a silent one. */
+  @Test
+  @Timeout(120)
+  void aSilentBrokerHoldsUpNoSourceThatStarts(@TempDir Path folder) throws Exception {
+    broker.create("silent-dead");
+    try (Broker second = broker.addSecond(folder)) {
+      second.createOnBoth("silent");
+      write("silent", 0, 1);
+      second.freeze();
+      firstAddresses =
+          second.address + "," + second.address.replace("127.0.0.1", "localhost") + ",";
+      work("silent", 1);
+    }
+    broker.awaitAlone();
+    assertThat(saved).containsExactly(0L);
+  }
+
   private static void write(String topic, int from, int until) throws Exception {
     try (var producer = broker.producer()) {
       for (int n = from; n < until; n++) {
@@ -532,7 +550,10 @@ class KafkaBacklogTest implements SiteApi, Connector.Assignment {
     recordsLeft = records;
     var source = new KafkaSettings.Source(topic, "calls", topic + "-dead");
     var kafka =
-        new KafkaSettings(Map.of("bootstrap.servers", broker.address), List.of(source), List.of());
+        new KafkaSettings(
+            Map.of("bootstrap.servers", firstAddresses + broker.address),
+            List.of(source),
+            List.of());
     allocatedAtLastSave = THREADS.getCurrentThreadAllocatedBytes();
     new KafkaSource(kafka, source, this, () -> completedFuture(bookmarks)).work(this);
   }

@@ -45,6 +45,8 @@ record KafkaClients(Consumer<byte[], byte[]> consumer, Producer<byte[], byte[]> 
   /** How long one broker may keep the partitions of the others waiting. */
   private static final Duration PATIENCE = Duration.ofSeconds(5);
 
+  private static final Duration PATIENCE_WHILE_READING = Duration.ofSeconds(1);
+
   static KafkaClients open(KafkaSettings settings, Map<String, Object> own) {
     Map<String, Object> properties = new HashMap<>(DEFAULTS);
     properties.putAll(settings.client());
@@ -74,15 +76,25 @@ record KafkaClients(Consumer<byte[], byte[]> consumer, Producer<byte[], byte[]> 
   }
 
   /** Those of the partitions that have a leader. */
-  List<TopicPartition> ledPartitionsOf(String topic) {
+  private List<TopicPartition> ledPartitionsOf(String topic) {
     return byLeader(topic).stream().flatMap(List::stream).toList();
   }
 
   /** Those whose leader answers soon. If none does, it is all that have one, for a longer wait. */
   List<TopicPartition> reachablePartitionsOf(String topic) {
     List<TopicPartition> reachable =
-        byLeader(topic).stream().filter(this::answer).flatMap(List::stream).toList();
+        byLeader(topic).stream()
+            .filter(led -> answer(led, PATIENCE))
+            .flatMap(List::stream)
+            .toList();
     return reachable.isEmpty() ? ledPartitionsOf(topic) : reachable;
+  }
+
+  /** Whether a partition that the consumer does not read has a leader that answers now. */
+  boolean canReachMoreOf(String topic) {
+    return byLeader(topic).stream()
+        .anyMatch(
+            led -> !consumer.assignment().containsAll(led) && answer(led, PATIENCE_WHILE_READING));
   }
 
   private Collection<List<TopicPartition>> byLeader(String topic) {
@@ -96,9 +108,9 @@ record KafkaClients(Consumer<byte[], byte[]> consumer, Producer<byte[], byte[]> 
     return led.values();
   }
 
-  private boolean answer(List<TopicPartition> partitions) {
+  private boolean answer(List<TopicPartition> partitions, Duration patience) {
     try {
-      consumer.endOffsets(partitions, PATIENCE);
+      consumer.endOffsets(partitions, patience);
       return true;
     } catch (TimeoutException silence) {
       return false;

@@ -113,7 +113,7 @@ public final class KafkaSource implements Connector {
         }
         if (site.monotonicMs() - countedMs > CHECKPOINT_MS) {
           countedMs = site.monotonicMs();
-          if (!backlogs.keySet().containsAll(clients.ledPartitionsOf(source.topic()))) {
+          if (clients.canReachMoreOf(source.topic())) {
             return;
           }
         }

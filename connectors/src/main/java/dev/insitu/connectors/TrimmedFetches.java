@@ -97,15 +97,21 @@ final class TrimmedFetches {
     }
   }
 
-  private static KafkaClient trimming(KafkaClient client, Set<String> answered) {
+  private static KafkaClient trimming(KafkaClient client, Set<String> answered)
+      throws ReflectiveOperationException {
+    Handshakes handshakes = new Handshakes(client);
     return proxy(
         KafkaClient.class,
         (self, method, arguments) -> {
+          if (method.getName().equals("poll")) {
+            arguments[0] = Math.min((long) arguments[0], Connector.POLL_MS);
+          }
           Object result = call(client, method, arguments);
           // The consumer looks at a response only after this. Its callbacks can't be wrapped,
           // since it casts them back to its own class when a broker is lost.
           if (method.getName().equals("poll") && result instanceof List<?> responses) {
             responses.forEach(response -> trim((ClientResponse) response, answered));
+            handshakes.dropStalled(System.currentTimeMillis());
           }
           return result;
         });
@@ -152,7 +158,7 @@ final class TrimmedFetches {
         });
   }
 
-  private static Field field(Object owner, String name) throws NoSuchFieldException {
+  static Field field(Object owner, String name) throws NoSuchFieldException {
     Field field = owner.getClass().getDeclaredField(name);
     field.setAccessible(true);
     return field;
