@@ -72,6 +72,7 @@ class BackupTest {
         undoSlips(configuration);
         cluster.run("backup", backup);
         List<JsonNode> audit = cluster.run("audit", "--json").lines();
+
         emptyTheCoordinators();
         restoreThroughAFailover();
         assertThat(configuration()).isEqualTo(configuration);
@@ -177,7 +178,8 @@ class BackupTest {
 
   /** The golden file never changes. */
   private void restoreTheBackupOfAnotherClusterAndBuild() throws IOException {
-    cluster.run("restore", "src/test/golden/level-10.backup");
+    String golden = "src/test/golden/level-10.backup";
+    cluster.run("restore", golden);
     assertThat(cluster.alerts("large_payment"))
         .filteredOn(record -> record.has("id"))
         .hasSize(OLD_ALERTS)
@@ -185,6 +187,15 @@ class BackupTest {
     assertThat(cluster.run("cases", "precision").out())
         .containsPattern("large_payment +98 +1 +1 +50.0%");
     assertThat(cluster.run("lists", "show", "trusted", "a-bank").out()).contains("our own");
+    assertThat(
+            cluster
+                .run("lists", "show", "trusted", "--json")
+                .json()
+                .required("changed_at")
+                .asLong())
+        .as("a newer backup must not take the restored list for a later change")
+        .isLessThan(
+            Run.insitu("backup", "verify", golden, "--json").json().required("taken_at").asLong());
     assertThat(cluster.run("rules", "list", "--shadow").out()).contains("large_payment");
   }
 

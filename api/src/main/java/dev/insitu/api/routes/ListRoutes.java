@@ -42,7 +42,7 @@ final class ListRoutes {
     return List.of(
         new Route("GET", "/v1/lists", Route.Access.READ, this::all),
         new Route("GET", PATH, Route.Access.READ, this::show).withQuery("after", "limit"),
-        new Route("PUT", PATH, Route.Access.RULES, new Upload()),
+        new Route("PUT", PATH, Route.Access.RULES, new Upload()).withQuery("changed_at"),
         new Route("GET", PATH + "/{entry}", Route.Access.READ, this::showEntry),
         new Route("PUT", PATH + "/{entry}", Route.Access.RULES, this::add),
         new Route("DELETE", PATH + "/{entry}", Route.Access.RULES, this::remove));
@@ -220,7 +220,11 @@ final class ListRoutes {
       } else if (request.header("If-None-Match").isEmpty()) {
         return coordinator
             .lists()
-            .replace(name, body, request.caller())
+            .replace(
+                name,
+                body,
+                Math.max(1, request.time("changed_at", Long.MAX_VALUE)),
+                request.caller())
             .thenApply(ListRoutes::reply);
       } else if (!request.header("If-None-Match").get().equals("*") || body.toFile().length() > 0) {
         throw Problem.badRequest("'If-None-Match: *' only creates a list, and takes no entries");

@@ -38,8 +38,11 @@ public interface ListsApi {
   /** A file for the body of an upload, which the caller removes. */
   Path newUploadFile();
 
-  /** Makes the entries of a file the whole list, which is created if need be. */
-  CompletableFuture<Status> replace(String list, Path file, Caller by);
+  /**
+   * Makes the entries of a file the whole list, which is created if need be. The change is dated no
+   * later than {@code changedMs}, unless the list's last one was.
+   */
+  CompletableFuture<Status> replace(String list, Path file, long changedMs, Caller by);
 
   /** Creates an empty list, and leaves one that exists alone. */
   CompletableFuture<Status> create(String list, Caller by);

@@ -430,6 +430,8 @@ paths:
       summary: Replace a list or create it. With the header If-None-Match set to * and no body, only create it.
       tags: [coordinator]
       security: [{token: [rules]}]
+      parameters:
+        - {name: changed_at, in: query, description: "Dates the change back, as a restore does. Epoch milliseconds.", schema: {type: integer}}
       requestBody: {description: "One entry a line, up to 1 GiB.", content: {text/plain: {}}}
       responses:
         "200": {$ref: "#/components/responses/List"}

@@ -57,7 +57,7 @@ final class FakeLists implements ListsApi {
   }
 
   @Override
-  public CompletableFuture<Status> replace(String list, Path file, Caller by) {
+  public CompletableFuture<Status> replace(String list, Path file, long changedMs, Caller by) {
     return completedFuture(STATUS);
   }
 

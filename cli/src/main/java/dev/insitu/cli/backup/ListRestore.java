@@ -94,7 +94,10 @@ record ListRestore(RestoreSteps steps, Path entries, Path annotations) {
     if (List.of("changed", "unknown").contains(standing) && !overwrite) {
       return "kept";
     } else if (!standing.equals("same")) {
-      steps.coordinators().upload("/v1/lists/" + Nodes.segment(list.getName()), entries);
+      // Under its old date, it is no change that a newer backup would have to keep.
+      String dated =
+          standing.equals("older") ? "?changed_at=" + (list.getVersion().getChangedMs() + 1) : "";
+      steps.coordinators().upload("/v1/lists/" + Nodes.segment(list.getName()) + dated, entries);
     }
     try (InputStream notes = new BufferedInputStream(Files.newInputStream(annotations))) {
       for (BackupPiece piece = BackupPiece.parseDelimitedFrom(notes);

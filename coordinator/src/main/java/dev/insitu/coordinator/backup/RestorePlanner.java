@@ -91,7 +91,7 @@ public final class RestorePlanner {
               CommandBody.newBuilder()
                   .setBeginRestore(BeginRestore.newBuilder().setHead(head).setAtMs(nowMs)));
       case RULE -> plan(piece.getRule());
-      case LIST -> plan(piece.getList(), nowMs);
+      case LIST -> plan(piece.getList());
       case RECORDS -> plan(piece.getRecords());
       case CASES -> plan(piece.getCases());
       case AUDIT -> piece.getAudit().getRecordsList().forEach(this::plan);
@@ -111,14 +111,19 @@ public final class RestorePlanner {
     add(CommandBody.newBuilder().setRestoreRule(saved));
   }
 
-  /** An upload has brought the entries back. This adds their reasons and expiries. */
-  private void plan(SavedList saved, long nowMs) {
+  /**
+   * An upload has brought the entries back. This adds their reasons and expiries, under its date.
+   */
+  private void plan(SavedList saved) {
     ListRows rows = state.lists().rows(saved.getName());
     ListHead own = rows.head();
     for (ListEntry entry : saved.getAnnotatedList()) {
       if (rows.find(own, entry.getText()).filter(it -> !ListRows.isAnnotated(it)).isPresent()) {
         commands.add(
-            ListCommands.edit(saved.getName(), entry.toBuilder().clearVersion().build(), nowMs));
+            ListCommands.edit(
+                saved.getName(),
+                entry.toBuilder().clearVersion().build(),
+                own.getVersion().getChangedMs()));
       }
     }
   }

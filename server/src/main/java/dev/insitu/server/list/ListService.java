@@ -169,12 +169,12 @@ public final class ListService implements ListsApi, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<Status> replace(String list, Path file, Caller by) {
+  public CompletableFuture<Status> replace(String list, Path file, long changedMs, Caller by) {
     return read(() -> requireChangeable(list))
         .thenApplyAsync(
             lists -> {
               try {
-                new ListUpload(runtime, lists, folder, list, audit).run(file, by);
+                new ListUpload(runtime, lists, folder, list, audit).run(file, changedMs, by);
                 return status(rowsOf(list).head());
               } catch (ListFile.BadLine bad) {
                 throw Problem.badRequest("line " + bad.line() + ": " + bad.reason())

@@ -48,7 +48,7 @@ final class ListUpload {
     this.list = list;
   }
 
-  void run(Path file, Caller by) throws IOException, InterruptedException {
+  void run(Path file, long changedMs, Caller by) throws IOException, InterruptedException {
     try (PieceFile base = new PieceFile(folder);
         PieceFile difference = new PieceFile(folder)) {
       try (ListSorter sorter = new ListSorter(folder)) {
@@ -67,7 +67,10 @@ final class ListUpload {
       }
       Command commit =
           ListCommands.commit(
-              list, base.asRun(id), differs ? difference.asRun(id + 1) : null, runtime.nowMs());
+              list,
+              base.asRun(id),
+              differs ? difference.asRun(id + 1) : null,
+              Math.min(changedMs, runtime.nowMs()));
       Act act = new Act(by, Act.Kind.LIST, list, "put", "entries: " + base.changes());
       head = confirm(audit.recorded(List.of(commit), act));
       boolean staysEmpty = base.changes() == 0 && head.getVersion().getNumber() == 0;
