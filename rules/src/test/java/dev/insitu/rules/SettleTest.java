@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.within;
 
 import dev.insitu.rules.probability.ExpectedTotals;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SettleTest {
   private static final String HEAD =
@@ -91,6 +93,19 @@ class SettleTest {
             Judge.of(rule("WHERE b HAVING SUM(n) > 0"))
                 .probability(events(0.5, amounts), Budgets.ample()))
         .isCloseTo(0.5 - Math.pow(2, -24), within(1e-12));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Large amounts of both signs give a sum exponentially many values",
+      withExceptions = WorkBudget.Exceeded.class)
+  void anUncertainSumOfLargeAmountsOfBothSignsIsFoundInASecond() {
+    long[] amounts = new SplittableRandom(1).longs(60, -1L << 30, 1L << 30).toArray();
+
+    assertThat(
+            Judge.of(rule("WHERE b HAVING SUM(n) > 0"))
+                .probability(events(0.5, amounts), WorkBudget.of(WorkBudget.MOST_UNCANCELLABLE)))
+        .isStrictlyBetween(0.0, 1.0);
   }
 
   @Test

@@ -7,16 +7,24 @@ import static org.assertj.core.api.Assertions.within;
 import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Filter;
+import dev.insitu.rules.Judge;
 import dev.insitu.rules.PagedList;
+import dev.insitu.rules.Rule;
+import dev.insitu.rules.Script;
+import dev.insitu.rules.Value;
 import dev.insitu.rules.probability.PatternEvidence;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A window that is folded a page at a time gets the same answers as one that is held. */
 class PagedEvaluatorTest {
@@ -53,6 +61,54 @@ class PagedEvaluatorTest {
               .toList();
       assertThat(evaluator.probability(shown, ample())).isPositive();
     }
+  }
+
+  @Property(tries = 1500, shrinking = ShrinkingMode.OFF)
+  void everySlidingWindowWithSettleHasTheSameProbability(@ForAll long seed) {
+    Trial trial = Trial.judged(seed, 24);
+    assertJudgedAlike(trial.rule(), trial.relevant(), 12, trial.random());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "COUNT(DISTINCT n) * 3 > 2 * COUNT(*)",
+        "COUNT(DISTINCT n) = 30",
+        "COUNT(DISTINCT n) FILTER (WHERE b) * 3 > COUNT(*)",
+        "MAX(n + time) - MIN(n + time) > 80"
+      })
+  void totalsThatNeedEachValueAreTheSameWithRoomForAFew(String test) {
+    SplittableRandom random = new SplittableRandom(1);
+    Rule rule =
+        Script.parse(
+                ("CREATE STREAM s (n INT NULL, b UNCERTAIN BOOLEAN); CREATE RULE r ON s WITHIN 1 HOUR"
+                        + " HAVING %s WITH PROBABILITY >= 0.5 SETTLE 1 SECOND")
+                    .formatted(test))
+            .rules()
+            .get(0);
+    List<Event> events = new ArrayList<>();
+    for (int time = 0; time < 400; time++) {
+      Value n = random.nextInt(20) == 0 ? Value.ABSENT : new Value.Int(random.nextInt(55));
+      events.add(new Event(time, "s0", List.of(n, new Value.Chance(random.nextDouble()))));
+    }
+
+    assertThat(assertJudgedAlike(rule, events, 45, random)).hasSizeGreaterThan(1);
+  }
+
+  /** Returns the probabilities that occur. */
+  private static Set<Double> assertJudgedAlike(
+      Rule rule, List<Event> events, int length, SplittableRandom random) {
+    Judge.Series held = Judge.of(rule).over(events, ample());
+    Judge.Series paged = Judge.of(rule).over(paged(events, random), ample());
+    Set<Double> found = new HashSet<>();
+    for (int until = 1; until <= events.size(); until++) {
+      int from = Math.max(0, until - length);
+      found.add(held.probability(from, until));
+      assertThat(paged.probability(from, until))
+          .as("%s on %s", rule.text(), events.subList(from, until))
+          .isCloseTo(held.probability(from, until), within(1e-12));
+    }
+    return found;
   }
 
   /** So few may be held that groups and partial matches take several passes. */

@@ -1,13 +1,20 @@
 package dev.insitu.rules.judge;
 
 import dev.insitu.rules.Aggregation;
+import dev.insitu.rules.Event;
 import dev.insitu.rules.Numbers;
+import dev.insitu.rules.PagedList;
 import dev.insitu.rules.Value;
 import dev.insitu.rules.WorkBudget;
 import dev.insitu.rules.probability.Condition;
+import dev.insitu.rules.probability.PagedGroups;
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
 
 /** A certain total of a window that moves forward. Values leave in the order in which they came. */
 interface SlidingTotal {
@@ -17,12 +24,13 @@ interface SlidingTotal {
 
   Value total();
 
-  static SlidingTotal of(Aggregation aggregation, WorkBudget work) {
+  /** No value will leave from the position {@code staying} on. */
+  static SlidingTotal of(Aggregation aggregation, int staying, WorkBudget work) {
     return switch (aggregation.kind()) {
       case COUNT, SUM -> new Sum(work);
       case COUNT_DISTINCT -> new Distinct(aggregation.high());
-      case MIN -> new Extreme(-1);
-      case MAX -> new Extreme(1);
+      case MIN -> new Extreme(-1, staying);
+      case MAX -> new Extreme(1, staying);
     };
   }
 
@@ -89,15 +97,60 @@ interface SlidingTotal {
     }
   }
 
+  /**
+   * It remembers only the values that may enter or leave. All others are counted once, in passes.
+   */
+  final class DistinctOfMany implements SlidingTotal {
+    private final Set<Value> moving = new HashSet<>(Set.of(Value.ABSENT));
+    private final Distinct ofMoving = new Distinct(Long.MAX_VALUE);
+    private long others;
+
+    DistinctOfMany(
+        List<Event> leaving,
+        PagedList<Event> staying,
+        List<Event> entering,
+        Function<Event, Value> valueOf,
+        WorkBudget work) {
+      leaving.forEach(event -> moving.add(valueOf.apply(event)));
+      entering.forEach(event -> moving.add(valueOf.apply(event)));
+      PagedGroups.summarize(
+          staying,
+          valueOf::apply,
+          valueOf,
+          (one, same) -> one,
+          value -> others += moving.contains(value) ? 0 : 1,
+          work);
+    }
+
+    @Override
+    public void add(int position, Value value) {
+      if (moving.contains(value)) {
+        ofMoving.add(position, value);
+      }
+    }
+
+    @Override
+    public void remove(int position, Value value) {
+      ofMoving.remove(position, value);
+    }
+
+    @Override
+    public Value total() {
+      return Numbers.add(ofMoving.total(), new Value.Int(others), 1);
+    }
+  }
+
   /** It remembers the values that no later one equals or surpasses. */
   final class Extreme implements SlidingTotal {
     private record Candidate(int position, Value value) {}
 
     private final ArrayDeque<Candidate> candidates = new ArrayDeque<>();
     private final int direction;
+    private final int staying;
 
-    Extreme(int direction) {
+    Extreme(int direction, int staying) {
       this.direction = direction;
+      this.staying = staying;
     }
 
     @Override
@@ -106,7 +159,9 @@ interface SlidingTotal {
           && direction * Condition.order(value, candidates.getLast().value()) >= 0) {
         candidates.removeLast();
       }
-      candidates.addLast(new Candidate(position, value));
+      if (candidates.isEmpty() || candidates.getLast().position() < staying) {
+        candidates.addLast(new Candidate(position, value));
+      }
     }
 
     @Override

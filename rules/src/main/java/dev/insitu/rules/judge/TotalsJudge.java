@@ -5,6 +5,7 @@ import dev.insitu.rules.Event;
 import dev.insitu.rules.Exact;
 import dev.insitu.rules.Expressions;
 import dev.insitu.rules.Judge;
+import dev.insitu.rules.PagedList;
 import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Row;
 import dev.insitu.rules.Rule;
@@ -95,6 +96,10 @@ public final class TotalsJudge implements Judge {
     private int first;
     private int next;
 
+    // The window slides only as far as these positions, which bounds what its totals must remember.
+    private int lastFirst;
+    private int lastNext;
+
     /** The probability of the window in hand, or NaN until it is known. */
     private double exact = Double.NaN;
 
@@ -122,12 +127,15 @@ public final class TotalsJudge implements Judge {
     }
 
     private void moveTo(int from, int until) {
-      if (from < first || until < next || from >= next) {
-        Arrays.setAll(sliding, i -> SlidingTotal.of(aggregations.get(i), work));
-        Arrays.setAll(spreads, i -> new Spread());
-        Arrays.setAll(matterFrom, i -> firstThatMatters(i, from, until));
+      if (from < first || until < next || from >= next || from > lastFirst || until > lastNext) {
+        int room = events instanceof PagedList<Event> paged ? paged.mostHeld() / 2 : events.size();
+        lastFirst = from + Math.min(room, events.size() - from);
+        lastNext = until + Math.min(room, events.size() - until);
         first = from;
         next = from;
+        Arrays.setAll(sliding, i -> startTotal(i, until));
+        Arrays.setAll(spreads, i -> new Spread());
+        Arrays.setAll(matterFrom, i -> firstThatMatters(i, from, until));
       }
       while (next < until) {
         take(next++, true);
@@ -136,6 +144,25 @@ public final class TotalsJudge implements Judge {
         take(first++, false);
       }
       Arrays.setAll(totals, i -> sliding[i].total());
+    }
+
+    private SlidingTotal startTotal(int aggregation, int until) {
+      Aggregation total = aggregations.get(aggregation);
+      if (total.certain()
+          && total.kind() == Aggregation.Kind.COUNT_DISTINCT
+          && events instanceof PagedList<Event> paged
+          && Math.min(total.high(), until - first) > paged.mostHeld()) {
+        return new SlidingTotal.DistinctOfMany(
+            paged.subList(first, lastFirst),
+            paged.subList(lastFirst, until),
+            paged.subList(until, lastNext),
+            event -> {
+              work.charge(ways.units(event));
+              return valueOf(aggregation, event);
+            },
+            work);
+      }
+      return SlidingTotal.of(total, lastFirst, work);
     }
 
     /**
@@ -255,11 +282,11 @@ public final class TotalsJudge implements Judge {
     }
 
     private double ofOneCount() {
-      double[] chances =
-          events.subList(first, next).stream()
-              .mapToDouble(event -> Math.min(1, Spread.meanOf(waysOf(event), 0)))
-              .toArray();
-      return CountTest.probability(chances, this::holdsAt, work);
+      return CountTest.probability(
+          next - first,
+          i -> Math.min(1, Spread.meanOf(waysOf(events.get(first + i)), 0)),
+          this::holdsAt,
+          work);
     }
 
     private boolean holdsAt(int count) {

@@ -4,10 +4,12 @@ import dev.insitu.rules.Aggregation;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Expressions;
 import dev.insitu.rules.Numbers;
+import dev.insitu.rules.PagedList;
 import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Value;
 import dev.insitu.rules.WorkBudget;
 import dev.insitu.rules.probability.Condition;
+import dev.insitu.rules.probability.PagedGroups;
 import dev.insitu.rules.probability.TableSize;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -16,7 +18,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /**
  * Carries the joint distribution of uncertain totals through one window. The widest sum or count
@@ -67,6 +71,11 @@ final class TotalsTable {
   /** The total that runs along the rows, or -1. */
   private int widest = -1;
 
+  private final ArrayDeque<Part> parts = new ArrayDeque<>();
+
+  /** How many events this pass over the window has come to. */
+  private int passed;
+
   TotalsTable(List<Aggregation> totals, WorkBudget work) {
     this.totals = totals;
     this.work = work;
@@ -74,43 +83,55 @@ final class TotalsTable {
 
   /** The probability that a test holds, whose columns are the totals. */
   double probability(List<Event> window, Function<Event, List<Way>> waysOf, Condition test) {
+    parts.push(start(window, waysOf));
+    Consumer<Consumer<List<Event>>> groups = groupsOf(window);
+    double probability = 0;
+    while (!parts.isEmpty()) {
+      passed = 0;
+      groups.accept(group -> carryThrough(group, waysOf));
+      probability += passing(parts.pop(), test);
+    }
+    return Math.min(1, probability);
+  }
+
+  /** Carries the first part through those of the next events that it has yet to take. */
+  private void carryThrough(List<Event> group, Function<Event, List<Way>> waysOf) {
+    work.charge(UNITS_A_CELL);
+    int start = passed;
+    passed += group.size();
+    while (parts.element().position() < passed) {
+      Part part = parts.pop();
+      if (part.rows().values().stream().mapToLong(row -> CELLS_A_ROW + row.size()).sum()
+          > part.room()) {
+        parts.push(half(part, 0));
+        parts.push(half(part, 1));
+      } else {
+        List<Way> ways = merged(waysOf.apply(group.get(part.position() - start)));
+        parts.push(after(part, ways, part.position() + 1 < passed));
+      }
+    }
+  }
+
+  /**
+   * Hands over the events in groups, in the same order each time. Only one thing is counted as
+   * distinct, so events with the same value of it can go together.
+   */
+  private Consumer<Consumer<List<Event>>> groupsOf(List<Event> window) {
     Optional<Predicate.Operand> distinct =
         totals.stream()
             .filter(it -> it.kind() == Aggregation.Kind.COUNT_DISTINCT)
             .map(Aggregation::value)
             .findAny();
-    Function<Event, Value> groupOf =
-        event -> distinct.map(it -> Expressions.evaluate(it, event)).orElse(NOTHING);
-    List<Event> events = distinct.isEmpty() ? window : grouped(window, groupOf);
-    ArrayDeque<Part> parts = new ArrayDeque<>(List.of(start(events, waysOf)));
-    double probability = 0;
-    while (!parts.isEmpty()) {
-      Part part = parts.pop();
-      int position = part.position();
-      if (position == events.size()) {
-        probability += passing(part, test);
-      } else if (part.rows().values().stream().mapToLong(row -> CELLS_A_ROW + row.size()).sum()
-          > part.room()) {
-        parts.push(half(part, 0));
-        parts.push(half(part, 1));
-      } else {
-        Event event = events.get(position);
-        boolean groupGoesOn =
-            position + 1 < events.size()
-                && groupOf.apply(event).equals(groupOf.apply(events.get(position + 1)));
-        parts.push(after(part, merged(waysOf.apply(event)), groupGoesOn));
-      }
+    if (distinct.isEmpty()) {
+      return taker -> taker.accept(window);
     }
-    return Math.min(1, probability);
-  }
-
-  /** Only one thing is counted as distinct, so events with the same value of it can go together. */
-  private static List<Event> grouped(List<Event> window, Function<Event, Value> groupOf) {
-    Map<Value, List<Event>> groups = new LinkedHashMap<>();
-    window.forEach(
-        event ->
-            groups.computeIfAbsent(groupOf.apply(event), unused -> new ArrayList<>(1)).add(event));
-    return groups.values().stream().flatMap(List::stream).toList();
+    Function<Event, Value> groupOf = event -> Expressions.evaluate(distinct.get(), event);
+    return window instanceof PagedList<Event> paged
+        ? taker -> PagedGroups.forEach(paged, groupOf::apply, taker, work)
+        : window.stream()
+                .collect(Collectors.groupingBy(groupOf, LinkedHashMap::new, Collectors.toList()))
+                .values()
+            ::forEach;
   }
 
   private static List<Way> merged(List<Way> ways) {

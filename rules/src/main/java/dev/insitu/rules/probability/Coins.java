@@ -2,6 +2,7 @@ package dev.insitu.rules.probability;
 
 import dev.insitu.rules.WorkBudget;
 import java.util.Arrays;
+import java.util.function.IntToDoubleFunction;
 
 /**
  * The number of heads among many unequal coins. The counts of two halves are found apart and then
@@ -22,10 +23,11 @@ final class Coins {
   }
 
   static Heads toss(double[] chances, WorkBudget work) {
-    return toss(chances, 0, chances.length, work);
+    return toss(coin -> chances[coin], 0, chances.length, work);
   }
 
-  private static Heads toss(double[] chances, int from, int until, WorkBudget work) {
+  /** It asks for each chance once, in order. */
+  static Heads toss(IntToDoubleFunction chances, int from, int until, WorkBudget work) {
     if (until - from <= FEW) {
       work.charge((long) (until - from) * (until - from));
       return oneByOne(chances, from, until);
@@ -34,11 +36,11 @@ final class Coins {
     return convolve(toss(chances, from, middle, work), toss(chances, middle, until, work), work);
   }
 
-  private static Heads oneByOne(double[] chances, int from, int until) {
+  private static Heads oneByOne(IntToDoubleFunction chances, int from, int until) {
     double[] mass = new double[until - from + 1];
     mass[0] = 1;
     for (int coin = from; coin < until; coin++) {
-      double heads = chances[coin];
+      double heads = chances.applyAsDouble(coin);
       double tails = 1 - heads;
       for (int count = coin - from + 1; count > 0; count--) {
         mass[count] = tails * mass[count] + heads * mass[count - 1];

@@ -2,6 +2,7 @@ package dev.insitu.rules.probability;
 
 import dev.insitu.rules.WorkBudget;
 import java.util.function.IntPredicate;
+import java.util.function.IntToDoubleFunction;
 
 /** The chance that a count of independent events passes any test. */
 public final class CountTest {
@@ -10,8 +11,9 @@ public final class CountTest {
 
   private CountTest() {}
 
-  public static double probability(double[] chances, IntPredicate test, WorkBudget work) {
-    Coins.Heads heads = Coins.toss(chances, work);
+  public static double probability(
+      int events, IntToDoubleFunction chances, IntPredicate test, WorkBudget work) {
+    Coins.Heads heads = Coins.toss(chances, 0, events, work);
     double probability = 0;
     for (int i = 0; i < heads.mass().length; i++) {
       probability += test.test(heads.low() + i) ? heads.mass()[i] : 0;

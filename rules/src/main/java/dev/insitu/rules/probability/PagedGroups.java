@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * hold. Each pass takes the groups in one range of hashes, which shrinks until they fit. The first
  * pass also finds most of the events that are alone in their groups, and those need no room.
  */
-final class PagedGroups<S> {
+public final class PagedGroups<S> {
   /** Groups by this are neighbours in the list, and take one pass. */
   static final Function<Event, Object> BY_TIME = Event::time;
 
@@ -74,7 +74,7 @@ final class PagedGroups<S> {
   }
 
   /** Hands over one small summary for each group. An event with no group is one by itself. */
-  static <S> void summarize(
+  public static <S> void summarize(
       PagedList<Event> events,
       Function<Event, @Nullable Object> groupOf,
       Function<Event, S> summaryOf,
@@ -85,7 +85,7 @@ final class PagedGroups<S> {
   }
 
   /** Hands over the events of each group. Those of a large one are paged. */
-  static void forEach(
+  public static void forEach(
       PagedList<Event> events,
       Function<Event, @Nullable Object> groupOf,
       Consumer<List<Event>> taker,

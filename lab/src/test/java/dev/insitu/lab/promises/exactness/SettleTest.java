@@ -10,6 +10,7 @@ import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.KeyStatus;
+import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.PendingWindow;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Script;
@@ -17,6 +18,7 @@ import dev.insitu.rules.Value;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
@@ -24,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A window with SETTLE is judged once, when it falls due, on the events that were saved by then.
@@ -142,6 +145,44 @@ class SettleTest {
 
     assertThat(stage.alerts()).isEmpty();
     assertThat(stage.gaps()).anyMatch(gap -> gap.fromMs() <= endMs && endMs <= gap.untilMs());
+  }
+
+  @Test
+  @ExpectedToFail("A checkpoint names only the keys that fall due within a minute")
+  void aWindowThatFallsDueDuringALongLoadIsAlertedOnTime() {
+    Stage stage = stage("1 MINUTE", JUST_TWO, "80 SECONDS");
+    long endMs = stage.active().nowMs();
+    stage.call("s0", 2, 1, endMs);
+    stage.pass(10_000);
+    stage.world.fabric.lose(
+        (to, message) -> message instanceof Message.Scan scan && !scan.isUrgent());
+    stage.active().kill();
+    stage.pass(80_000);
+    stage.world.fabric.lose((to, message) -> false);
+    stage.pass(60_000);
+
+    assertOneAlertOnTime(stage, endMs, endMs + 80_000);
+  }
+
+  @Test
+  @ExpectedToFail("A key's window is read again for each beat in which it has an event")
+  void theNextEventOfABusyKeyCostsAboutAsMuchAsThatOfAQuietOne() {
+    assertThat(workOfAnEventAfter(3_000)).isLessThan(3 * workOfAnEventAfter(100));
+  }
+
+  private static long workOfAnEventAfter(int events) {
+    Stage stage = stage("1 HOUR", "HAVING COUNT(*) BETWEEN 10 AND 20", "1 SECOND");
+    LongSupplier work =
+        () ->
+            stage.active().coordinator().stats().stream()
+                .mapToLong(shard -> shard.workByRule().getOrDefault("r", 0L))
+                .sum();
+    stage.call("s0", events, 1);
+    stage.pass(20_000);
+    long before = work.getAsLong();
+    stage.call("s0", 1, 1);
+    stage.pass(5_000);
+    return work.getAsLong() - before;
   }
 
   @Test
