@@ -119,14 +119,28 @@ public final class Insitu {
     }
   }
 
-  /** A node runs without the lab on its class path, so it must not load the other commands. */
+  /**
+   * With only the command that is named, since setting all up takes longer than most do. A node
+   * runs without the lab on its class path, so it must not even list the others.
+   */
   private static CommandLine commandLineFor(String[] arguments) {
-    if (arguments.length == 0 || !arguments[0].equals("node")) {
-      return commandLine();
+    String name = arguments.length == 0 ? "help" : arguments[0];
+    Class<?>[] commands =
+        name.equals("node")
+            ? new Class<?>[] {NodeCommand.class}
+            : Insitu.class.getAnnotation(Command.class).subcommands();
+    for (Class<?> command : commands) {
+      if (!name.equals("help") && command.getAnnotation(Command.class).name().equals(name)) {
+        CommandSpec root =
+            CommandSpec.create()
+                .name("insitu")
+                .scopeType(ScopeType.INHERIT)
+                .versionProvider(new Version());
+        return configure(
+            new CommandLine(root.mixinStandardHelpOptions(true)).addSubcommand(command));
+      }
     }
-    CommandSpec root = CommandSpec.create().name("insitu").scopeType(ScopeType.INHERIT);
-    return configure(
-        new CommandLine(root.mixinStandardHelpOptions(true)).addSubcommand(new NodeCommand()));
+    return commandLine();
   }
 
   static CommandLine commandLine() {

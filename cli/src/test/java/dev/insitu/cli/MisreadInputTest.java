@@ -54,6 +54,21 @@ class MisreadInputTest {
   }
 
   @Test
+  void aLongTraceThatGoesBackOnlyInItsLastRowGetsEachAlertOnce() throws IOException {
+    StringBuilder rows = new StringBuilder("time,site,caller,note\n1,s0,a,\n2,s0,a,\n");
+    for (int time = 3; time < 50_000; time++) {
+      rows.append("%d,s0,%d,\n".formatted(time, time));
+    }
+
+    Run run = insitu("reference", "--rules", rules(""), file("t.csv", rows + "4,s1,3,\n"));
+
+    assertThat(run.lines())
+        .extracting(alert -> alert.get("offset") + " " + alert.get("key").asText())
+        .containsExactly("0 a", "1 3");
+    assertThat(run.err()).containsOnlyOnce("note").contains("50,000 events, 2 alerts");
+  }
+
+  @Test
   void aLongTraceFromZeroPassesThroughTheNumbersOfEpochSeconds() throws IOException {
     Path trace = file("t.csv", "time,site,caller\n0,s0,a\n1799000000,s0,a\n1799007200,s0,a\n");
     assertThat(insitu("reference", "--rules", rules(""), trace).err()).contains("1 alerts");

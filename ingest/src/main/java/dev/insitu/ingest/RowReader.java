@@ -36,6 +36,7 @@ public final class RowReader {
   private final PackedEvents table;
   private final boolean[] given;
   private final boolean[] present;
+  private final @Nullable Value[] texts;
   private long filledBytes;
   private long eventBytes;
 
@@ -47,13 +48,22 @@ public final class RowReader {
   RowReader(Schema stream, PackedEvents table) {
     this.columns = stream.columns();
     this.table = table;
+    this.texts = new Value[columns.size()];
     this.given = new boolean[columns.size()];
     this.present = new boolean[columns.size()];
   }
 
   /** Takes a CSV cell, which is null if the value is missing. */
   public void setCell(int column, @Nullable String cell) {
-    readCell(column, cell == null ? null : Characters.of(cell));
+    if (cell != null && column(column).type() == Schema.Type.TEXT) {
+      // Packed as a numeral, it would only have to be spelled out again.
+      checkText(column, Characters.of(cell));
+      texts[column] = new Value.Text(cell);
+      table.setNumber(column, 0);
+      markGiven(column, true);
+    } else {
+      readCell(column, cell == null ? null : Characters.of(cell));
+    }
   }
 
   void readCell(int column, @Nullable Characters cell) {
@@ -88,9 +98,14 @@ public final class RowReader {
   public List<Value> endRow() {
     complete();
     table.endRow(0);
-    List<Value> values = List.copyOf(table.get(0).values());
+    Value[] values = new Value[texts.length];
+    for (int column = 0; column < values.length; column++) {
+      Value text = texts[column];
+      values[column] = text != null ? text : table.value(0, column);
+      texts[column] = null;
+    }
     table.clear();
-    return values;
+    return List.of(values);
   }
 
   /** Fills in the defaults. The caller then ends the table's row. */

@@ -24,6 +24,9 @@ final class JointTotals {
   private static final double NEGLIGIBLE = 1e-24;
   private static final Value ZERO = new Value.Int(0);
 
+  /** Each takes about 250 bytes, and an event can double them. */
+  private static final long MOST_STATES = Runtime.getRuntime().maxMemory() / 1_500;
+
   /** The totals, and which of them have counted the group in hand. */
   private record State(List<Value> totals, BitSet counted) {}
 
@@ -84,6 +87,12 @@ final class JointTotals {
                       }
                     }));
         states = next;
+        if (states.size() > MOST_STATES) {
+          throw new IllegalArgumentException(
+              ("the uncertain totals of one window have over %,d outcomes, which is too many for this machine's memory;"
+                      + " keep negative amounts out of an uncertain SUM or AVG with WHERE, or sum in coarser units")
+                  .formatted(MOST_STATES));
+        }
       }
     }
     Map<List<Value>, Double> distribution = new LinkedHashMap<>();

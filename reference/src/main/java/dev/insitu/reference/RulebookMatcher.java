@@ -10,14 +10,17 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 
 /**
  * Finds the matches of several rules in a stream of events in time order. The rules work through
- * each batch of events side by side. Matches come in the order of their ends, then of their rules.
+ * each batch of events side by side, while the caller reads the next. Matches come in the order of
+ * their ends, then of their rules.
  */
 public final class RulebookMatcher {
-  private static final int BATCH_EVENTS = 1 << 16;
+  private static final int BATCH_EVENTS = 1 << 14;
 
   private record Numbered(long seq, String stream, Event event) {}
 
@@ -27,7 +30,8 @@ public final class RulebookMatcher {
   private final Consumer<Match> matches;
   private final Lists lists;
   private final Map<String, Long> savedBySite = new HashMap<>();
-  private final List<Numbered> batch = new ArrayList<>();
+  private List<Numbered> filling = new ArrayList<>();
+  private CompletableFuture<?> running = CompletableFuture.allOf();
 
   public RulebookMatcher(List<Rule> rules, Lists lists, Consumer<Match> matches) {
     this.lists = lists;
@@ -50,10 +54,10 @@ public final class RulebookMatcher {
 
   public void accept(StreamEvent next) {
     Event event = next.event();
-    batch.add(
+    filling.add(
         new Numbered(
             savedBySite.merge(event.site(), 1L, Long::sum) - 1, next.stream().name(), event));
-    if (batch.size() == BATCH_EVENTS) {
+    if (filling.size() == BATCH_EVENTS) {
       process(false);
     }
   }
@@ -61,28 +65,44 @@ public final class RulebookMatcher {
   /** Gives the matches that are left, after the last event. */
   public void finish() {
     process(true);
+    collect();
   }
 
   private void process(boolean last) {
-    workers.parallelStream()
-        .forEach(
-            worker -> {
-              batch.stream()
-                  .filter(next -> worker.stream().reads(next.stream()))
-                  .forEach(
-                      next ->
-                          worker
-                              .matcher()
-                              .accept(
-                                  next.seq(),
-                                  lists.rowOf(worker.stream(), next.stream(), next.event())));
-              if (last) {
-                worker.matcher().finish();
-              } else {
-                worker.matcher().advanceTo(batch.get(batch.size() - 1).event().time());
-              }
-            });
-    batch.clear();
+    collect();
+    List<Numbered> batch = filling;
+    filling = new ArrayList<>(BATCH_EVENTS);
+    running =
+        CompletableFuture.allOf(
+            workers.stream()
+                .map(worker -> CompletableFuture.runAsync(() -> work(worker, batch, last)))
+                .toArray(CompletableFuture<?>[]::new));
+  }
+
+  private void work(Worker worker, List<Numbered> batch, boolean last) {
+    for (Numbered next : batch) {
+      if (worker.stream().reads(next.stream())) {
+        worker
+            .matcher()
+            .accept(next.seq(), lists.rowOf(worker.stream(), next.stream(), next.event()));
+      }
+    }
+    if (last) {
+      worker.matcher().finish();
+    } else {
+      worker.matcher().advanceTo(batch.get(batch.size() - 1).event().time());
+    }
+  }
+
+  private void collect() {
+    try {
+      running.join();
+    } catch (CompletionException failure) {
+      if (failure.getCause() instanceof Error fatal) {
+        throw fatal;
+      }
+      throw failure.getCause() instanceof RuntimeException own ? own : failure;
+    }
     workers.stream()
         .flatMap(worker -> worker.found().stream())
         .sorted(Comparator.comparingLong(Match::endMs))

@@ -1,5 +1,10 @@
 package dev.insitu.cli.lab;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import dev.insitu.api.routes.RecordJson;
 import dev.insitu.cli.ListFiles;
 import dev.insitu.cli.Progress;
@@ -9,6 +14,7 @@ import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.message.AlertSummary;
 import dev.insitu.protocol.message.Command.Alert;
 import dev.insitu.protocol.message.Command.Exhibit;
+import dev.insitu.reference.Lists;
 import dev.insitu.reference.Match;
 import dev.insitu.reference.RulebookMatcher;
 import dev.insitu.reference.trace.Trace;
@@ -16,9 +22,16 @@ import dev.insitu.rules.Event;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.WorkBudget;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.io.Writer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import picocli.CommandLine.Command;
@@ -43,15 +56,54 @@ public final class ReferenceCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Script script = rules.parse();
+    Set<String> noted = new HashSet<>();
+    Consumer<String> notes =
+        note -> {
+          if (noted.add(note)) {
+            command.commandLine().getErr().println(note);
+          }
+        };
+    Lists contents = lists.read(script, notes);
+    try (Trace trace = files.openHopefully(script, notes)) {
+      printAlerts(script, contents, trace);
+    } catch (Trace.OutOfOrder late) {
+      try (Trace trace = files.open(script, notes)) {
+        printAlerts(script, contents, trace);
+      }
+    }
+    return 0;
+  }
+
+  /** They wait in a file, since any row may yet go back in time, or be a mistake. */
+  private void printAlerts(Script script, Lists contents, Trace trace) throws IOException {
+    try (FileChannel held =
+        FileChannel.open(
+            Files.createTempFile("insitu-alerts", ".json"), READ, WRITE, DELETE_ON_CLOSE)) {
+      Writer lines = Channels.newWriter(held, UTF_8);
+      String summary = match(script, contents, trace, lines);
+      lines.flush();
+      Channels.newReader(held.position(0), UTF_8).transferTo(command.commandLine().getOut());
+      command.commandLine().getOut().flush();
+      command.commandLine().getErr().println(summary);
+    }
+  }
+
+  private String match(Script script, Lists contents, Trace trace, Writer lines) {
     RecordJson json = new RecordJson(script);
-    Consumer<Match> print =
-        match -> command.commandLine().getOut().println(json.render(alerts++, recordOf(match)));
+    alerts = 0;
     RulebookMatcher matcher =
         new RulebookMatcher(
-            script.rules(), lists.read(script, command.commandLine().getErr()::println), print);
+            script.rules(),
+            contents,
+            match -> {
+              try {
+                lines.append(json.render(alerts++, recordOf(match))).append('\n');
+              } catch (IOException failure) {
+                throw new UncheckedIOException(failure);
+              }
+            });
     long events = 0;
-    try (Trace trace = files.open(script, command.commandLine().getErr()::println);
-        Progress progress = new Progress("reference", trace.size() / 1000, "k events")) {
+    try (Progress progress = new Progress("reference", trace.size() / 1000, "k events")) {
       while (trace.hasNext()) {
         matcher.accept(trace.nextWithStream());
         progress.reach(++events / 1000);
@@ -59,8 +111,7 @@ public final class ReferenceCommand implements Callable<Integer> {
       matcher.finish();
     }
     RulesFile.warnOfAbsentSites(script, matcher.sites(), command.commandLine().getErr());
-    command.commandLine().getErr().printf("%,d events, %,d alerts%n", events, alerts);
-    return 0;
+    return "%,d events, %,d alerts".formatted(events, alerts);
   }
 
   /** The engine's code describes a match, and has no part in finding it or in its probability. */

@@ -26,8 +26,15 @@ public final class TraceFiles {
   List<String> arguments;
 
   Trace open(Script script, Consumer<String> notes) throws IOException {
-    return Trace.open(
-        arguments.stream().map(argument -> part(argument, script)).toList(), form.form(), notes);
+    return Trace.open(parts(script), form.form(), notes);
+  }
+
+  Trace openHopefully(Script script, Consumer<String> notes) throws IOException {
+    return Trace.openHopefully(parts(script), form.form(), notes);
+  }
+
+  private List<Trace.Part> parts(Script script) {
+    return arguments.stream().map(argument -> part(argument, script)).toList();
   }
 
   /** Reads {@code FILE} or {@code STREAM=FILE}. */

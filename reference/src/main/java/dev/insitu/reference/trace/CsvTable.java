@@ -75,7 +75,7 @@ final class CsvTable implements Table {
   @Override
   public boolean advance() {
     while (read()) {
-      if (!isEmptyRow() && (header.size() == 1 || !cells.equals(headerCells))) {
+      if (!isEmptyRow() && (header.size() == 1 || !isHeaderAgain())) {
         if (cells.size() != header.size()) {
           throw mistake(
               "%d fields, but %s has %d: %s"
@@ -91,7 +91,16 @@ final class CsvTable implements Table {
     return false;
   }
 
+  private boolean isHeaderAgain() {
+    String first = headerCells.get(0);
+    return (!(cells instanceof PlainCells) || first == null || written.startsWith(first))
+        && cells.equals(headerCells);
+  }
+
   private boolean isEmptyRow() {
+    if (Character.isLetterOrDigit(written.charAt(0))) {
+      return false;
+    }
     for (String cell : cells) {
       if (cell != null && (!cell.isBlank() || (cell.isEmpty() && header.size() == 1))) {
         return false;

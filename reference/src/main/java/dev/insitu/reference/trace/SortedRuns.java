@@ -30,6 +30,13 @@ final class SortedRuns implements Closeable {
   long events;
   private final List<Path> temporary = new ArrayList<>();
 
+  /** A file is taken to be in order if so many of its first rows are. */
+  private final long checkedRows;
+
+  SortedRuns(long checkedRows) {
+    this.checkedRows = checkedRows;
+  }
+
   void add(Path file, Schema stream, FileForm form, Consumer<String> notes) throws IOException {
     if (!Lines.isRereadable(file) || !addIfInOrder(file, stream, form, notes)) {
       try (EventFile rows = EventFile.open(Lines.open(file), stream, form, notes)) {
@@ -45,7 +52,9 @@ final class SortedRuns implements Closeable {
       long firstMs = 0;
       long lastMs = Long.MIN_VALUE;
       long count = 0;
-      for (; rows.advance(); count++) {
+      double characters = 0;
+      for (; count < checkedRows && rows.advance(); count++) {
+        characters += rows.written().length() + 1;
         sites.add(rows.site());
         long timeMs = rows.timeMs();
         if (timeMs < lastMs) {
@@ -54,7 +63,7 @@ final class SortedRuns implements Closeable {
         firstMs = count == 0 ? timeMs : firstMs;
         lastMs = timeMs;
       }
-      events += count;
+      events += count < checkedRows ? count : (long) (Files.size(file) / characters * count);
       return runs.add(new Run(file, stream, form, notes, firstMs));
     }
   }

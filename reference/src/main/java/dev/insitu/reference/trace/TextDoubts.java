@@ -22,13 +22,18 @@ final class TextDoubts {
   /** A column with more different texts holds names, whose slips show among the first. */
   private static final int MOST_TEXTS = 10_000;
 
+  // After so many rows, the same goes for a column with more than a few.
+  private static final int MOST_ROWS_OF_NAMES = 100_000;
+  private static final int FEW_TEXTS = 1_000;
+
   private final Set<String> texts = new HashSet<>();
   private final Map<String, String> byFolded = new HashMap<>();
   private boolean done;
+  private long checked;
 
   /** The rest of a sentence about this text, at most once. */
   Optional<String> check(String text) {
-    if (done || !texts.add(text)) {
+    if (done || (++checked > MOST_ROWS_OF_NAMES && texts.size() > FEW_TEXTS) || !texts.add(text)) {
       return Optional.empty();
     }
     Optional<String> doubt = doubtOf(text);

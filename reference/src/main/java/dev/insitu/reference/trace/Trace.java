@@ -21,6 +21,15 @@ import org.jspecify.annotations.Nullable;
  * the order of the files and their rows. A mistake is a {@link TraceException}.
  */
 public final class Trace implements Iterator<Event>, Closeable {
+  private static final int TELLING_ROWS = 10_000;
+
+  /** A file that was taken to be in time order is not. */
+  public static final class OutOfOrder extends IllegalArgumentException {
+    private OutOfOrder(Path file) {
+      super(file + " has changed while it was read, and is no longer in time order");
+    }
+  }
+
   /** A file, and the stream of its events. */
   public record Part(Path file, Schema stream) {}
 
@@ -59,7 +68,21 @@ public final class Trace implements Iterator<Event>, Closeable {
 
   public static Trace open(List<Part> parts, FileForm form, Consumer<String> notes)
       throws IOException {
-    SortedRuns sorted = new SortedRuns();
+    return open(parts, form, notes, new SortedRuns(Long.MAX_VALUE));
+  }
+
+  /**
+   * Reads a long file only once if it begins in time order, and throws {@link OutOfOrder} where it
+   * goes back. The sites may then be incomplete, and the size is an estimate.
+   */
+  public static Trace openHopefully(List<Part> parts, FileForm form, Consumer<String> notes)
+      throws IOException {
+    return open(parts, form, notes, new SortedRuns(TELLING_ROWS));
+  }
+
+  private static Trace open(
+      List<Part> parts, FileForm form, Consumer<String> notes, SortedRuns sorted)
+      throws IOException {
     try {
       for (Part part : parts) {
         sorted.add(part.file(), part.stream(), form, notes);
@@ -132,7 +155,12 @@ public final class Trace implements Iterator<Event>, Closeable {
         cursor.rows = EventFile.open(Lines.open(run.file()), run.stream(), run.form(), run.notes());
       }
       if (cursor.rows.advance()) {
-        cursor.timeMs = cursor.rows.timeMs();
+        long timeMs = cursor.rows.timeMs();
+        if (timeMs < cursor.timeMs) {
+          cursor.rows.close();
+          throw new OutOfOrder(run.file());
+        }
+        cursor.timeMs = timeMs;
         cursors.add(cursor);
       } else {
         cursor.rows.close();
