@@ -52,7 +52,7 @@ public final class ClusterClock {
   private final String node;
   private final Network network;
   private List<String> peers;
-  private Set<String> coordinators;
+  private volatile Set<String> coordinators;
   private List<Topology.Group> sites;
   private final boolean atSite;
   private final long beatMs;
@@ -245,6 +245,13 @@ public final class ClusterClock {
           coordinators.stream().filter(other -> !other.equals(node)).toList(),
           network,
           monotonicMs);
+    }
+  }
+
+  /** Shows a coordinator's clock a heartbeat as it arrives, on any thread. */
+  public void onHeartbeat(String from, Message.Heartbeat heartbeat, long monotonicMs) {
+    if (coordinators.contains(from)) {
+      lostTime.onHeartbeat(heartbeat.tick() * Message.Heartbeat.TICK_MS - now(monotonicMs), monotonicMs);
     }
   }
 

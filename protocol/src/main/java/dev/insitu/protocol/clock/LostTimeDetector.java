@@ -8,7 +8,8 @@ import java.util.Collection;
 /**
  * Notices that a node's monotonic clock has stood still, as it does while a virtual machine is
  * frozen. The node can't see that by itself, so it looks at who is ahead of it: a site's member at
- * its log, and a coordinator at the other coordinators.
+ * its log, and a coordinator at the other coordinators. Their heartbeats spare it asking them,
+ * for as long as none is from ahead.
  */
 final class LostTimeDetector {
   private static final long COMPARE_EVERY_MS = 1_000;
@@ -29,6 +30,10 @@ final class LostTimeDetector {
 
   private long quietUntilMs = Time.MIN_TIME;
 
+  // When a heartbeat last came, and when one last came from ahead.
+  private volatile long heardMs = Time.MIN_TIME;
+  private volatile long overtakenMs = Time.MIN_TIME;
+
   private volatile long doubtEndsMs = Time.MAX_TIME;
 
   /** Any thread may ask. */
@@ -38,6 +43,7 @@ final class LostTimeDetector {
 
   void doubt(long monotonicMs) {
     nextComparisonMs = monotonicMs;
+    overtakenMs = monotonicMs;
     doubtEndsMs = Math.min(doubtEndsMs, monotonicMs + PATIENCE_MS);
   }
 
@@ -70,8 +76,17 @@ final class LostTimeDetector {
     return logOffsetMs > ownOffsetMs + Time.CLOCK_TOLERANCE_MS;
   }
 
+  /** Any thread may call it. Half the tolerance leaves room for what a tick rounds off. */
+  void onHeartbeat(long aheadMs, long monotonicMs) {
+    heardMs = monotonicMs;
+    if (aheadMs > Time.CLOCK_TOLERANCE_MS / 2) {
+      overtakenMs = monotonicMs;
+    }
+  }
+
   void compare(Collection<String> peers, Network network, long monotonicMs) {
-    if (monotonicMs >= nextComparisonMs) {
+    long latelyMs = monotonicMs - 2 * COMPARE_EVERY_MS;
+    if (monotonicMs >= nextComparisonMs && (overtakenMs > latelyMs || heardMs < latelyMs)) {
       nextComparisonMs = monotonicMs + COMPARE_EVERY_MS;
       ask(peers, network, monotonicMs);
     }

@@ -31,6 +31,12 @@ final class ClockRoom {
   private long trueMs = 1_800_000_000_000L;
   boolean cut;
 
+  /** Whether the coordinators send each other a heartbeat in each second. */
+  boolean hasHeartbeats;
+
+  boolean timesHeartbeats = true;
+  int pings;
+
   /** How long a message takes, unless it stays within the site. */
   long oneWayMs = STEP_MS;
 
@@ -92,6 +98,7 @@ final class ClockRoom {
           lieMs != 0 && meant instanceof Message.Pong pong
               ? new Message.Pong(pong.sentMs(), trueMs + lieMs, ClockSourceRank.AUTHORITY.ordinal())
               : meant;
+      pings += meant instanceof Message.Ping ? 1 : 0;
       long delayMs = SITE.contains(name) && SITE.contains(node) ? STEP_MS : oneWayMs;
       Host other = host(node);
       if (!cut || SITE.contains(name) == SITE.contains(node)) {
@@ -99,7 +106,9 @@ final class ClockRoom {
             .computeIfAbsent(trueMs + delayMs + heldMs, unused -> new ArrayList<>())
             .add(
                 () -> {
-                  if (running.contains(other)) {
+                  if (running.contains(other) && message instanceof Message.Heartbeat heartbeat) {
+                    other.clock.onHeartbeat(name, heartbeat, trueMs - other.startedMs);
+                  } else if (running.contains(other)) {
                     other.clock.receive(name, message, trueMs - other.startedMs);
                   }
                 });
@@ -182,6 +191,12 @@ final class ClockRoom {
     Moment now = host.moment();
     host.clock.poll(now.monotonicMs());
     host.clock.compare(now.monotonicMs());
+    if (hasHeartbeats && COORDINATORS.contains(host.name) && trueMs % 1_000 == 0) {
+      long tick =
+          timesHeartbeats ? host.clock.now(now.monotonicMs()) / Message.Heartbeat.TICK_MS : Message.Heartbeat.UNTIMED;
+      hosts(COORDINATORS.replace(host.name, ""))
+          .forEach(other -> host.send(other.name, new Message.Heartbeat(List.of(), tick)));
+    }
     host.clock.followLead(
         host.name.equals("x") && now.monotonicMs() >= ELECTION_MS ? "x" : "", now.monotonicMs());
     host.clock

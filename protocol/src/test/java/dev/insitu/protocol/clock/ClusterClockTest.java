@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.protocol.clock.ClockRoom.Host;
 import java.util.Optional;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -231,6 +232,26 @@ class ClusterClockTest {
     room.freeze(frozen, 20_000);
     room.run(2_000);
     assertTime(ALL, 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"x, 20000, true", "y, 20000, true", "xy, 20000, true", "x, 290, true", "y, 290, true", "x, 20000, false"})
+  void soDoThoseThatHearHeartbeats(String frozen, long spanMs, boolean timed) {
+    room.hasHeartbeats = true;
+    room.timesHeartbeats = timed;
+    room.run(SETTLE_MS);
+    room.freeze(frozen, spanMs);
+    room.run(2_000);
+    assertTime(COORDINATORS, 0);
+  }
+
+  @Test
+  void coordinatorsWhoseHeartbeatsAgreeAskNobody() {
+    room.hasHeartbeats = true;
+    room.run(SETTLE_MS);
+    room.pings = 0;
+    room.run(30_000);
+    assertThat(room.pings).isZero();
   }
 
   @Test

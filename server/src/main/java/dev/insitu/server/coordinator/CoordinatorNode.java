@@ -276,6 +276,9 @@ public final class CoordinatorNode implements Role, CoordinatorApi {
 
   @Override
   public boolean intercept(String from, Message message) {
+    if (message instanceof Message.Heartbeat heartbeat) {
+      runtime.clock().onHeartbeat(from, heartbeat, runtime.monotonicMs());
+    }
     if (LivenessTracker.handles(message)) {
       livenessThread.execute(() -> coordinator.liveness().receive(from, message));
     } else if (message instanceof Message.OfLog ofLog) {

@@ -1,5 +1,6 @@
 package dev.insitu.protocol.codec.link;
 
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Seat;
 import dev.insitu.protocol.codec.coding.Coder;
 import dev.insitu.protocol.codec.coding.FlagModel;
@@ -19,7 +20,8 @@ final class HeartbeatModel {
     ACTIVE_LOCATION,
     SLACK,
 
-    HEARD_BEAT
+    HEARD_BEAT,
+    TICK
   }
 
   private enum Flag {
@@ -37,13 +39,16 @@ final class HeartbeatModel {
   private final NumberModel counts;
   private final FlagModel flags;
   private final Lazy<TextModel> names;
+  private final boolean hasTicks;
 
   /** Each status is coded against the one that had its position in the last heartbeat. */
   private List<MemberStatus> last = List.of();
 
   private int position;
+  private long tick = Message.Heartbeat.UNTIMED;
 
   HeartbeatModel(Coder coder) {
+    this.hasTicks = coder.format() >= FeatureLevel.V11.linkFormat();
     this.numbers = new NumberModel(coder, Field.values().length);
     this.counts = new NumberModel(coder, 2);
     this.flags = new FlagModel(coder, Flag.values().length);
@@ -53,7 +58,8 @@ final class HeartbeatModel {
   Message.Heartbeat code(Message.Heartbeat given) {
     position = 0;
     last = counts.list(0, given.members(), BLANK, this::status);
-    return new Message.Heartbeat(last);
+    tick = hasTicks ? number(Field.TICK, tick, given.tick()) : tick;
+    return new Message.Heartbeat(last, tick);
   }
 
   private MemberStatus status(MemberStatus given) {
