@@ -84,7 +84,7 @@ final class Appends {
 
   /**
    * A follower learns of a commit only with the next entry or heartbeat. Where someone waits for
-   * that, and no further entry is on its way, an empty one carries the news.
+   * that, and no further entry is on its way, a notice carries the news.
    */
   private CompletableFuture<byte[]> propose(RaftNode leader, byte[] entry, long term) {
     boolean awaited = settings.profile().savesBytes || entry.length == 0;
@@ -94,7 +94,7 @@ final class Appends {
         .whenComplete(
             (result, failure) -> {
               if (uncommitted.decrementAndGet() == 0 && awaited && failure == null) {
-                leader.propose(new byte[0], term);
+                leader.announceCommit();
               }
             });
   }

@@ -107,6 +107,11 @@ public record LogSettings(
       this.batchesInFlight = batchesInFlight;
       this.stallLimitMs = stallLimitMs;
     }
+
+    /** Where bytes are saved, a heartbeat asks for no answer within so long of one that got it. */
+    public long answerLastsMs() {
+      return heartbeatMs * 7 / 4;
+    }
   }
 
   /** Where a member is now. */

@@ -309,6 +309,10 @@ final class Member {
     }
   }
 
+  boolean hasLaggard() {
+    return raft.filter(RaftNode::hasLaggard).isPresent();
+  }
+
   boolean reachesLeader(long withinMs) {
     return monitor.leaderSilenceMs() < withinMs
         && monitor

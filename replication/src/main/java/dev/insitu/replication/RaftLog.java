@@ -265,6 +265,11 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
+  public boolean hasLaggard() {
+    return Optional.ofNullable(member).filter(Member::hasLaggard).isPresent();
+  }
+
+  @Override
   public void close() {
     stopping.countDown();
     queue.close();

@@ -38,6 +38,11 @@ public interface ReplicatedLog extends AutoCloseable {
    */
   default void snapshot() {}
 
+  /** Whether this member leads, and a snapshot would make it forget entries that another may lack. */
+  default boolean hasLaggard() {
+    return false;
+  }
+
   /** Who leads, as far as this member knows. */
   Optional<String> leader();
 

@@ -65,9 +65,14 @@ final class LogTrafficModel {
     final Direction toLeader = new Direction();
     long appendedMs = timeline.nowMs();
 
-    void appendNothing() {
+    long answeredMs = appendedMs;
+
+    void sendHeartbeat() {
       toFollower.sendFields();
-      toLeader.sendFields();
+      if (timeline.nowMs() - answeredMs >= LogSettings.Profile.WIDE.answerLastsMs()) {
+        toLeader.sendFields();
+        answeredMs = timeline.nowMs();
+      }
     }
   }
 
@@ -125,7 +130,7 @@ final class LogTrafficModel {
     for (Connection connection : connections.values()) {
       if (timeline.nowMs() - connection.appendedMs >= heartbeatMs) {
         connection.appendedMs += heartbeatMs;
-        connection.appendNothing();
+        connection.sendHeartbeat();
       }
     }
   }
@@ -144,14 +149,15 @@ final class LogTrafficModel {
             connection.toFollower.send(entry);
           }
           connection.toLeader.sendFields();
+          connection.answeredMs = timeline.nowMs();
           connection.appendedMs = timeline.nowMs();
         });
   }
 
-  /** The last entry under way is committed, and an empty one tells the followers so. */
+  /** The last entry under way is committed, and a notice tells the followers so. */
   void announceCommit() {
     for (Connection connection : connections.values()) {
-      connection.appendNothing();
+      connection.toFollower.sendFields();
       connection.appendedMs = timeline.nowMs();
     }
   }

@@ -1,5 +1,6 @@
 package dev.insitu.replication.jraft;
 
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.codec.WireException;
 import dev.insitu.protocol.codec.coding.Coder;
 import dev.insitu.protocol.codec.coding.FlagModel;
@@ -36,10 +37,12 @@ final class FrameModel {
 
   private enum Flag {
     MODELLED_APPEND,
-    FORWARDED
+    FORWARDED,
+    NOTICE
   }
 
   private final Coder coder;
+  private final KindBytes meter;
   private final NumberModel numbers;
   private final NumberModel shortBytes;
   private final FlagModel flags;
@@ -63,6 +66,7 @@ final class FrameModel {
       Map<Integer, byte[]> forwardedSameWay,
       Map<Integer, byte[]> forwardedOtherWay) {
     this.coder = coder;
+    this.meter = meter;
     this.forwardedSameWay = forwardedSameWay;
     this.forwardedOtherWay = forwardedOtherWay;
     this.numbers = new NumberModel(coder, Field.values().length);
@@ -78,6 +82,11 @@ final class FrameModel {
       lastAnswered = number(Field.ANSWER_NUMBER, lastAnswered + 1, given.number());
       forwardedOtherWay.remove(lastAnswered);
       return new Frame(type, lastAnswered, bytes(given.body()));
+    }
+    if (type == Call.APPEND_ENTRIES.ordinal()
+        && coder.format() >= FeatureLevel.V11.linkFormat()
+        && flag(Flag.NOTICE, given.number() == Frame.UNANSWERED)) {
+      return new Frame(type, Frame.UNANSWERED, append(given.body()));
     }
     lastCall = number(Field.CALL_NUMBER, lastCall + 1, given.number());
     if (type == Call.FORWARD.ordinal()) {
@@ -121,6 +130,7 @@ final class FrameModel {
   private byte[] bytes(byte[] given) {
     int size = number(Field.SIZE, 0, given.length);
     if (size < 0 || size > SHORT_BYTES) {
+      meter.add(given, given.length);
       return coder.bytes(size, given);
     }
     for (int i = 0; i < size; i++) {

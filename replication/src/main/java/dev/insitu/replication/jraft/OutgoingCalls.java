@@ -1,5 +1,6 @@
 package dev.insitu.replication.jraft;
 
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
 import com.alipay.sofa.jraft.ReplicatorGroup;
 import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.RpcOptions;
@@ -31,16 +32,16 @@ final class OutgoingCalls implements RpcClient {
     private final LogSettings settings;
     private final Peers peers;
     private final ElectionMonitor monitor;
+    private final Followers followers;
 
-    Options(LogSettings settings, Peers peers, ElectionMonitor monitor) {
+    Options(LogSettings settings, Peers peers, ElectionMonitor monitor, Followers followers) {
       this.settings = settings;
       this.peers = peers;
       this.monitor = monitor;
+      this.followers = followers;
     }
   }
 
-  private final Uptime clock = new Uptime();
-  private final Map<String, Long> appendedAtMs = new ConcurrentHashMap<>();
   private Options node;
 
   @Override
@@ -52,64 +53,57 @@ final class OutgoingCalls implements RpcClient {
   @Override
   public void invokeAsync(
       Endpoint to, Object request, InvokeContext context, InvokeCallback callback, long timeoutMs) {
-    RaftCall kind = RaftCall.of((Message) request);
-    send(to.getIp(), kind, (Message) request, timeoutMs)
-        .thenApply(bytes -> parse(kind, bytes))
+    send(to.getIp(), (Message) request, timeoutMs)
         .whenCompleteAsync(callback::complete, callback.executor());
   }
 
-  private CompletableFuture<byte[]> send(
-      String member, RaftCall kind, Message request, long timeoutMs) {
+  private CompletableFuture<Message> send(String member, Message request, long timeoutMs) {
     if (request instanceof RequestVoteRequest vote
         && !node.monitor.mayStand(RaftCall.lastEntryOf(vote))) {
       return Peers.refuse("this member may not stand");
     }
     if (!(request instanceof AppendEntriesRequest append)) {
-      return call(member, kind, request, timeoutMs);
+      return call(member, request, timeoutMs);
     }
     // A leader that can't serve falls silent, and is replaced like one that has died.
     if (node.monitor.isStalled()) {
       return Peers.refuse("this member has stalled");
     }
-    if (node.settings.profile().savesBytes && append.getEntriesCount() == 0 && !append.hasData()) {
-      CompletableFuture<Void> idle = new CompletableFuture<>();
-      completeWhenIdle(member, idle);
-      return idle.thenCompose(now -> append(member, append, timeoutMs));
+    if (node.settings.profile().savesBytes && Followers.isHeartbeat(append)) {
+      CompletableFuture<Void> due = new CompletableFuture<>();
+      node.followers.named(member).completeWhenHeartbeatIsDue(due);
+      return due.thenCompose(now -> append(member, append, timeoutMs));
     }
     return append(member, append, timeoutMs);
   }
 
-  /**
-   * The library times each heartbeat from the answer to the last, and sends it even between
-   * entries. Holding it until the link has been idle gives the same rate at any distance.
-   */
-  private void completeWhenIdle(String member, CompletableFuture<Void> idle) {
-    long dueMs = appendedAtMs.getOrDefault(member, 0L) + node.settings.profile().heartbeatMs;
-    if (dueMs > clock.nowMs()) {
-      node.peers.schedule(() -> completeWhenIdle(member, idle), dueMs - clock.nowMs());
-    } else {
-      idle.complete(null);
-    }
-  }
-
-  private CompletableFuture<byte[]> append(
+  private CompletableFuture<Message> append(
       String member, AppendEntriesRequest append, long timeoutMs) {
     int count = append.getEntriesCount();
     if (count > 0) {
       long term = append.getEntries(count - 1).getTerm();
       node.monitor.sending(new LogPosition(term, append.getPrevLogIndex() + count));
     }
-    appendedAtMs.put(member, clock.nowMs());
     // The connection already says whose message this is.
     Message brief = append.toBuilder().setGroupId("").setServerId("").setPeerId("").build();
-    return call(member, RaftCall.of(Call.APPEND_ENTRIES), brief, timeoutMs);
+    CompletableFuture<Message> call = call(member, brief, timeoutMs);
+    // Only now, or a notice could overtake the entries that it names.
+    Followers.Follower follower = node.followers.named(member);
+    long leftMs = follower.onSent(append);
+    return call.whenComplete(
+        (answer, failure) -> {
+          if (answer instanceof AppendEntriesResponse response) {
+            follower.onAnswer(append, leftMs, response);
+          }
+        });
   }
 
-  private CompletableFuture<byte[]> call(
-      String member, RaftCall kind, Message request, long timeoutMs) {
+  private CompletableFuture<Message> call(String member, Message request, long timeoutMs) {
+    RaftCall kind = RaftCall.of(request);
     return node.peers
         .call(member, kind.call(), request.toByteArray())
-        .orTimeout(timeoutMs, TimeUnit.MILLISECONDS);
+        .orTimeout(timeoutMs, TimeUnit.MILLISECONDS)
+        .thenApply(bytes -> parse(kind, bytes));
   }
 
   private static Message parse(RaftCall kind, byte[] bytes) {

@@ -35,6 +35,7 @@ public final class RaftNode {
 
   private final LogStore store;
   private final StateMachineBridge stateMachine;
+  private final Followers followers;
   private final Node node;
   private final IncomingCalls incoming;
   private final AtomicBoolean savingSnapshot = new AtomicBoolean();
@@ -51,7 +52,8 @@ public final class RaftNode {
       throws IOException {
     this.store = store;
     this.stateMachine = new StateMachineBridge(settings, store, queue, workers, onFailure);
-    NodeOptions options = new OutgoingCalls.Options(settings, peers, monitor);
+    this.followers = new Followers(settings, peers, monitor, stateMachine::applied);
+    NodeOptions options = new OutgoingCalls.Options(settings, peers, monitor, followers);
     options.setInitialConf(new Configuration(idsOf(settings)));
     options.setFsm(stateMachine);
     options.setServiceFactory(new StorageAdapter(store, onFailure));
@@ -119,6 +121,16 @@ public final class RaftNode {
       answer.completeExceptionally(new IOException(stopping.getMessage()));
     }
     return answer;
+  }
+
+  /** Tells the followers what this leader has applied, without waiting for the next entry. */
+  public void announceCommit() {
+    followers.announceCommit();
+  }
+
+  /** Whether this member leads, and its next snapshot would trim entries that another may lack. */
+  public boolean hasLaggard() {
+    return role() == Role.LEADER && followers.mayLack(store.snapshot().index());
   }
 
   /** Answers one of the library's own calls. */

@@ -9,6 +9,9 @@ package dev.insitu.replication.peers;
  */
 @SuppressWarnings("ArrayRecordComponent") // A body may be megabytes, and is only passed on.
 public record Frame(int type, int number, byte[] body) {
+  /** The number of a call that wants no answer. Builds before 0.4.0 give one all the same. */
+  public static final int UNANSWERED = 0;
+
   public static final int ANSWER = -1;
   public static final int REFUSAL = -2;
 

@@ -129,7 +129,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<Frame> {
     if (pending.isEmpty()) {
       waitingSinceNanos = System.nanoTime();
     }
-    int number = numbers.incrementAndGet();
+    int number = numbers.updateAndGet(last -> last % Integer.MAX_VALUE + 1);
     CompletableFuture<byte[]> answer = new CompletableFuture<>();
     pending.put(number, answer);
     send(new Frame(call.ordinal(), number, body), call.isRoutine());
@@ -146,6 +146,10 @@ final class PeerConnection extends SimpleChannelInboundHandler<Frame> {
       failPending();
     }
     return answer;
+  }
+
+  void tell(Call call, byte[] body) {
+    send(new Frame(call.ordinal(), Frame.UNANSWERED, body), call.isRoutine());
   }
 
   /**
@@ -211,6 +215,8 @@ final class PeerConnection extends SimpleChannelInboundHandler<Frame> {
     } else if (frame.isCall()) {
       serve(type, number, body);
       return;
+    } else if (number == Frame.UNANSWERED) {
+      return;
     }
     CompletableFuture<byte[]> answer = Objects.requireNonNull(pending.remove(number));
     if (type == Frame.ANSWER) {
@@ -222,6 +228,9 @@ final class PeerConnection extends SimpleChannelInboundHandler<Frame> {
 
   private void serve(int type, int number, byte[] body) {
     CompletableFuture<byte[]> answer = answerTo(type, body);
+    if (number == Frame.UNANSWERED) {
+      return;
+    }
     boolean routine = type < CALLS.length && CALLS[type].isRoutine();
     answer.whenComplete(
         (result, failure) -> {

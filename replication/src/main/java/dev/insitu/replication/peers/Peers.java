@@ -252,6 +252,14 @@ public final class Peers implements AutoCloseable {
         : refuse("there is no connection to " + name);
   }
 
+  /** As {@link #call}, but nothing comes back. Without a connection it is dropped. */
+  public void tell(String name, Call call, byte[] body) {
+    Dialled dialled = outgoing.get(name);
+    if (dialled != null && dialled.connection().isReady()) {
+      dialled.connection().tell(call, body);
+    }
+  }
+
   /**
    * As {@link #call}, but on the connection that the other member has dialled. A follower's calls
    * then share the leader's steady flow, and what they carry need not be sent back to it.

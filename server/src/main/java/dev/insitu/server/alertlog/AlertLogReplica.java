@@ -22,15 +22,6 @@ import org.slf4j.LoggerFactory;
 final class AlertLogReplica implements ReplicatedLog.Replica {
   private static final Logger LOG = LoggerFactory.getLogger(AlertLogReplica.class);
 
-  /** A start replays at most about this much, which takes a few seconds. */
-  private static final long SNAPSHOT_EVERY_BYTES = 16 << 20;
-
-  /** What an entry counts for besides its bytes, so that a quiet log gets snapshots too. */
-  private static final int ENTRY_BYTES = 1 << 10;
-
-  /** A mirror may be away for about three minutes at 5,000 alerts a second without a snapshot. */
-  private static final long TAIL_BYTES = 128 << 20;
-
   /** Is told of each change, on the thread that made it. */
   interface Listener {
     void onApplied(byte[] entry);
@@ -38,6 +29,11 @@ final class AlertLogReplica implements ReplicatedLog.Replica {
     void onSnapshotLoaded();
 
     void onSnapshotDue();
+
+    /** See {@link ReplicatedLog#hasLaggard}. */
+    default boolean hasLaggard() {
+ return false;
+}
   }
 
   private final RocksDbStore store;
@@ -47,7 +43,7 @@ final class AlertLogReplica implements ReplicatedLog.Replica {
   private final LongSupplier nowMs;
   private final ExecutorService snapshotThread =
       Executors.newSingleThreadExecutor(new DefaultThreadFactory("alert-snapshot", true));
-  private long bytesSinceSnapshot;
+  private final SnapshotPace pace = new SnapshotPace();
   private volatile long generation;
 
   AlertLogReplica(
@@ -56,7 +52,7 @@ final class AlertLogReplica implements ReplicatedLog.Replica {
     this.state = state;
     this.listener = listener;
     this.nowMs = nowMs;
-    tail = new EntryTail(store, TAIL_BYTES);
+    tail = new EntryTail(store, SnapshotPace.MOST_MISSED_BYTES);
     loadTail();
   }
 
@@ -82,9 +78,7 @@ final class AlertLogReplica implements ReplicatedLog.Replica {
   public byte[] apply(long index, byte[] entry) {
     write(index, entry);
     listener.onApplied(entry);
-    bytesSinceSnapshot += ENTRY_BYTES + entry.length;
-    if (bytesSinceSnapshot >= SNAPSHOT_EVERY_BYTES) {
-      bytesSinceSnapshot = 0;
+    if (pace.isDueAfter(entry.length, listener::hasLaggard)) {
       listener.onSnapshotDue();
     }
     return new byte[0];

@@ -361,5 +361,10 @@ public final class AlertLogService {
     public void onSnapshotDue() {
       runtime.log().snapshot();
     }
+
+    @Override
+    public boolean hasLaggard() {
+      return runtime.log().hasLaggard();
+    }
   }
 }
