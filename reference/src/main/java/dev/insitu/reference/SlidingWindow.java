@@ -1,6 +1,6 @@
 package dev.insitu.reference;
 
-import dev.insitu.protocol.message.Command.Exhibit;
+import dev.insitu.protocol.message.AlertCommands.Exhibit;
 import dev.insitu.rules.Event;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.util.ArrayDeque;

@@ -6,7 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.insitu.api.csv.Csv;
 import dev.insitu.api.csv.RecordCsv;
 import dev.insitu.cli.Output;
-import dev.insitu.protocol.message.Command.Gap;
+import dev.insitu.protocol.message.AlertCommands.Gap;
 
 /** Prints records of the alert log as they come: as a table, as CSV or as JSON. */
 final class RecordPrinter {

@@ -2,8 +2,8 @@ package dev.insitu.cli.lab;
 
 import dev.insitu.lab.bench.Demo;
 import dev.insitu.lab.cluster.ClusterSpec;
-import dev.insitu.protocol.message.Command.Alert;
-import dev.insitu.protocol.message.Command.Exhibit;
+import dev.insitu.protocol.message.AlertCommands.Alert;
+import dev.insitu.protocol.message.AlertCommands.Exhibit;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Value;
 import java.io.PrintStream;

@@ -14,7 +14,7 @@ import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.message.Command;
-import dev.insitu.protocol.message.Command.RuleProgress;
+import dev.insitu.protocol.message.RuleCommands.RuleProgress;
 import dev.insitu.protocol.message.RuleWatermark;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -8,7 +8,7 @@ import dev.insitu.protocol.bounds.Steps;
 import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
-import dev.insitu.protocol.message.Command.Mark;
+import dev.insitu.protocol.message.SentCommands.Mark;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

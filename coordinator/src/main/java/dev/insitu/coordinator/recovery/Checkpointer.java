@@ -7,7 +7,7 @@ import dev.insitu.coordinator.log.AlertProposer;
 import dev.insitu.coordinator.shard.ShardOutput;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.cluster.Topology;
-import dev.insitu.protocol.message.Command.Checkpoint;
+import dev.insitu.protocol.message.SiteCommands.Checkpoint;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

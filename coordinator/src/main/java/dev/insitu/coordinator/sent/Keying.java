@@ -1,9 +1,9 @@
 package dev.insitu.coordinator.sent;
 
 import dev.insitu.protocol.catalog.Relevance;
-import dev.insitu.protocol.message.Command.Block;
-import dev.insitu.protocol.message.Command.Mark;
-import dev.insitu.protocol.message.Command.SentEvent;
+import dev.insitu.protocol.message.SentCommands.Block;
+import dev.insitu.protocol.message.SentCommands.Mark;
+import dev.insitu.protocol.message.SentCommands.SentEvent;
 import dev.insitu.protocol.message.Projection;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Join;

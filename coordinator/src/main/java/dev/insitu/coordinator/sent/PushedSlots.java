@@ -5,7 +5,7 @@ import dev.insitu.coordinator.catalog.RuleSet;
 import dev.insitu.protocol.catalog.Relevance;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Slots;
-import dev.insitu.protocol.message.Command.Block;
+import dev.insitu.protocol.message.SentCommands.Block;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;

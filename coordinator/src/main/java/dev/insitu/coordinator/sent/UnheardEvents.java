@@ -15,7 +15,7 @@ import dev.insitu.protocol.catalog.Overlap;
 import dev.insitu.protocol.catalog.Relevance;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Shards;
-import dev.insitu.protocol.message.Command.Mark;
+import dev.insitu.protocol.message.SentCommands.Mark;
 import dev.insitu.protocol.message.Projection;
 import dev.insitu.protocol.message.Statement;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;

@@ -2,9 +2,9 @@ package dev.insitu.coordinator.sent;
 
 import dev.insitu.protocol.catalog.Relevance;
 import dev.insitu.protocol.codec.CommandCodec;
-import dev.insitu.protocol.message.Command.Block;
-import dev.insitu.protocol.message.Command.Mark;
-import dev.insitu.protocol.message.Command.SentEvent;
+import dev.insitu.protocol.message.SentCommands.Block;
+import dev.insitu.protocol.message.SentCommands.Mark;
+import dev.insitu.protocol.message.SentCommands.SentEvent;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;

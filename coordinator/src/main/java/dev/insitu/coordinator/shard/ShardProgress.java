@@ -4,7 +4,7 @@ import dev.insitu.coordinator.evaluation.SitePosition;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Shards;
-import dev.insitu.protocol.message.Command.Checkpoint;
+import dev.insitu.protocol.message.SiteCommands.Checkpoint;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;

@@ -17,7 +17,7 @@ import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
-import dev.insitu.protocol.message.Command.Checkpoint;
+import dev.insitu.protocol.message.SiteCommands.Checkpoint;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.cluster.SiteList;
 import dev.insitu.protocol.message.Command;
-import dev.insitu.protocol.message.Command.Checkpoint;
+import dev.insitu.protocol.message.SiteCommands.Checkpoint;
 import dev.insitu.protocol.message.Message.Scan;
 import java.util.List;
 import java.util.Map;

@@ -13,7 +13,7 @@ import dev.insitu.protocol.catalog.Relevance;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.message.Command;
-import dev.insitu.protocol.message.Command.Mark;
+import dev.insitu.protocol.message.SentCommands.Mark;
 import dev.insitu.rules.Script;
 import java.util.List;
 import java.util.SplittableRandom;

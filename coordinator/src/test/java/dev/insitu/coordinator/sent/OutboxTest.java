@@ -9,7 +9,7 @@ import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
-import dev.insitu.protocol.message.Command.Block;
+import dev.insitu.protocol.message.SentCommands.Block;
 import dev.insitu.rules.Rule;
 import java.util.ArrayList;
 import java.util.List;

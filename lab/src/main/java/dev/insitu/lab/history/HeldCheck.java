@@ -4,7 +4,7 @@ import dev.insitu.lab.history.Evidence.Seen;
 import dev.insitu.lab.history.History.Received;
 import dev.insitu.lab.history.History.Saved;
 import dev.insitu.lab.history.Violation.Kind;
-import dev.insitu.protocol.message.Command.Alert;
+import dev.insitu.protocol.message.AlertCommands.Alert;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Value;
 import java.util.List;

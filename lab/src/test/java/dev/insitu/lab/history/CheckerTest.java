@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.lab.history.Violation.Kind;
 import dev.insitu.protocol.message.Command;
-import dev.insitu.protocol.message.Command.Alert;
-import dev.insitu.protocol.message.Command.Exhibit;
+import dev.insitu.protocol.message.AlertCommands.Alert;
+import dev.insitu.protocol.message.AlertCommands.Exhibit;
 import dev.insitu.protocol.message.KeyStatus;
 import dev.insitu.protocol.message.PendingWindow;
 import dev.insitu.rules.Event;

@@ -251,7 +251,8 @@ public final class ClusterClock {
   /** Shows a coordinator's clock a heartbeat as it arrives, on any thread. */
   public void onHeartbeat(String from, Message.Heartbeat heartbeat, long monotonicMs) {
     if (coordinators.contains(from)) {
-      lostTime.onHeartbeat(heartbeat.tick() * Message.Heartbeat.TICK_MS - now(monotonicMs), monotonicMs);
+      lostTime.onHeartbeat(
+          heartbeat.tick() * Message.Heartbeat.TICK_MS - now(monotonicMs), monotonicMs);
     }
   }
 

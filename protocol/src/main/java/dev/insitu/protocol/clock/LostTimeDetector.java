@@ -8,8 +8,8 @@ import java.util.Collection;
 /**
  * Notices that a node's monotonic clock has stood still, as it does while a virtual machine is
  * frozen. The node can't see that by itself, so it looks at who is ahead of it: a site's member at
- * its log, and a coordinator at the other coordinators. Their heartbeats spare it asking them,
- * for as long as none is from ahead.
+ * its log, and a coordinator at the other coordinators. Their heartbeats spare it asking them, for
+ * as long as none is from ahead.
  */
 final class LostTimeDetector {
   private static final long COMPARE_EVERY_MS = 1_000;

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.function.Supplier;
 
 /** Reads what a {@link ByteWriter} wrote. Bad bytes cause nothing but a {@link WireException}. */
-public final class ByteReader {
+public sealed class ByteReader permits EntryReader {
   private final byte[] bytes;
   private int position;
 

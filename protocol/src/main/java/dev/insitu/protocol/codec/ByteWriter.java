@@ -6,7 +6,7 @@ import java.util.Collection;
 import java.util.function.Consumer;
 
 /** Writes compact, byte-aligned fields to a growing array. {@link ByteReader} reads them back. */
-public final class ByteWriter {
+public sealed class ByteWriter permits EntryWriter {
   // A value's first byte. Those from NUMERAL up also hold the numeral's shape.
   static final int ABSENT = 0;
   static final int INT = 1;

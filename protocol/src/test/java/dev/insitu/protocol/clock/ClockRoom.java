@@ -193,7 +193,9 @@ final class ClockRoom {
     host.clock.compare(now.monotonicMs());
     if (hasHeartbeats && COORDINATORS.contains(host.name) && trueMs % 1_000 == 0) {
       long tick =
-          timesHeartbeats ? host.clock.now(now.monotonicMs()) / Message.Heartbeat.TICK_MS : Message.Heartbeat.UNTIMED;
+          timesHeartbeats
+              ? host.clock.now(now.monotonicMs()) / Message.Heartbeat.TICK_MS
+              : Message.Heartbeat.UNTIMED;
       hosts(COORDINATORS.replace(host.name, ""))
           .forEach(other -> host.send(other.name, new Message.Heartbeat(List.of(), tick)));
     }

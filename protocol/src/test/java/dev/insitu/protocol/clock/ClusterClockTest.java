@@ -7,10 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.protocol.clock.ClockRoom.Host;
 import java.util.Optional;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -235,7 +235,14 @@ class ClusterClockTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"x, 20000, true", "y, 20000, true", "xy, 20000, true", "x, 290, true", "y, 290, true", "x, 20000, false"})
+  @CsvSource({
+    "x, 20000, true",
+    "y, 20000, true",
+    "xy, 20000, true",
+    "x, 290, true",
+    "y, 290, true",
+    "x, 20000, false"
+  })
   void soDoThoseThatHearHeartbeats(String frozen, long spanMs, boolean timed) {
     room.hasHeartbeats = true;
     room.timesHeartbeats = timed;

@@ -8,8 +8,8 @@ import dev.insitu.protocol.codec.coding.Coder;
 import dev.insitu.protocol.codec.coding.FlagModel;
 import dev.insitu.protocol.codec.coding.NumberModel;
 import dev.insitu.protocol.codec.coding.TextModel;
-import dev.insitu.protocol.message.Command.Mark;
-import dev.insitu.protocol.message.Command.Sent;
+import dev.insitu.protocol.message.SentCommands.Mark;
+import dev.insitu.protocol.message.SentCommands.Sent;
 import java.util.List;
 
 /** Codes marks. Those of one key follow each other, and often differ only in their relevance. */

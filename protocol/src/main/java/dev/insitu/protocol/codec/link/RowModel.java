@@ -8,7 +8,7 @@ import dev.insitu.protocol.codec.coding.Coder;
 import dev.insitu.protocol.codec.coding.FlagModel;
 import dev.insitu.protocol.codec.coding.NumberModel;
 import dev.insitu.protocol.codec.coding.SteadyModel;
-import dev.insitu.protocol.message.Command.SentEvent;
+import dev.insitu.protocol.message.SentCommands.SentEvent;
 import dev.insitu.rules.Value;
 import java.util.ArrayList;
 import java.util.BitSet;
