@@ -1,7 +1,7 @@
 package dev.insitu.reference;
 
-import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.AlertCommands.Exhibit;
+import dev.insitu.protocol.message.Command;
 import dev.insitu.rules.Rule;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -38,7 +38,9 @@ public interface ReplicatedLog extends AutoCloseable {
    */
   default void snapshot() {}
 
-  /** Whether this member leads, and a snapshot would make it forget entries that another may lack. */
+  /**
+   * Whether this member leads, and a snapshot would make it forget entries that another may lack.
+   */
   default boolean hasLaggard() {
     return false;
   }

@@ -1,7 +1,7 @@
 package dev.insitu.api.console;
 
-import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.AlertCommands.Exhibit;
+import dev.insitu.protocol.message.Command;
 import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Judge;

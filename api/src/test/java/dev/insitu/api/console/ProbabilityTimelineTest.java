@@ -2,8 +2,8 @@ package dev.insitu.api.console;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.AlertCommands.Exhibit;
+import dev.insitu.protocol.message.Command;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Script;

@@ -1,10 +1,10 @@
 package dev.insitu.coordinator.sent;
 
 import dev.insitu.protocol.catalog.Relevance;
+import dev.insitu.protocol.message.Projection;
 import dev.insitu.protocol.message.SentCommands.Block;
 import dev.insitu.protocol.message.SentCommands.Mark;
 import dev.insitu.protocol.message.SentCommands.SentEvent;
-import dev.insitu.protocol.message.Projection;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Join;
 import dev.insitu.rules.PartitionKey;

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.coordinator.alerts.AlertFilter;
 import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.message.Projection;
 import dev.insitu.protocol.message.SentCommands.Block;
 import dev.insitu.protocol.message.SentCommands.SentEvent;
-import dev.insitu.protocol.message.Projection;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Value;
 import java.util.ArrayList;

@@ -3,9 +3,9 @@ package dev.insitu.lab.history;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.lab.history.Violation.Kind;
-import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.AlertCommands.Alert;
 import dev.insitu.protocol.message.AlertCommands.Exhibit;
+import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.KeyStatus;
 import dev.insitu.protocol.message.PendingWindow;
 import dev.insitu.rules.Event;

@@ -53,7 +53,8 @@ final class Followers {
       return sentMs;
     }
 
-    synchronized void onAnswer(AppendEntriesRequest request, long leftMs, AppendEntriesResponse answer) {
+    synchronized void onAnswer(
+        AppendEntriesRequest request, long leftMs, AppendEntriesResponse answer) {
       if (answer.getSuccess() && request.getTerm() == term) {
         acceptedIndex = Math.max(acceptedIndex, endOf(request));
         acceptedMs = Math.max(acceptedMs, leftMs);
@@ -85,7 +86,8 @@ final class Followers {
     private synchronized void sendNotice() {
       LogPosition last = committed.get();
       if (term > 0 && last.term() == term && last.index() <= sentIndex && !monitor.isStalled()) {
-        var notice = new AppendModel.Append(term, term, last.index(), last.index(), false, List.of());
+        var notice =
+            new AppendModel.Append(term, term, last.index(), last.index(), false, List.of());
         peers.tell(name, Call.APPEND_ENTRIES, notice.toBytes());
         sentMs = clock.nowMs();
       }
@@ -103,7 +105,8 @@ final class Followers {
   private final ElectionMonitor monitor;
   private final Supplier<LogPosition> committed;
 
-  Followers(LogSettings settings, Peers peers, ElectionMonitor monitor, Supplier<LogPosition> committed) {
+  Followers(
+      LogSettings settings, Peers peers, ElectionMonitor monitor, Supplier<LogPosition> committed) {
     this.profile = settings.profile();
     this.peers = peers;
     this.monitor = monitor;

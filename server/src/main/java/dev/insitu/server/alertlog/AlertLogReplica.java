@@ -32,8 +32,8 @@ final class AlertLogReplica implements ReplicatedLog.Replica {
 
     /** See {@link ReplicatedLog#hasLaggard}. */
     default boolean hasLaggard() {
- return false;
-}
+      return false;
+    }
   }
 
   private final RocksDbStore store;
