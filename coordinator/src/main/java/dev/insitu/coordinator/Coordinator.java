@@ -2,64 +2,36 @@ package dev.insitu.coordinator;
 
 import dev.insitu.coordinator.catalog.CatalogBootstrap;
 import dev.insitu.coordinator.catalog.CatalogSigner;
-import dev.insitu.coordinator.catalog.FilterPlanner;
 import dev.insitu.coordinator.catalog.RuleStatus;
-import dev.insitu.coordinator.catalog.RuleSupervisor;
-import dev.insitu.coordinator.gaps.GapTracker;
-import dev.insitu.coordinator.gateway.IncarnationCheck;
-import dev.insitu.coordinator.gateway.SiteGateway;
 import dev.insitu.coordinator.gateway.SiteListing;
-import dev.insitu.coordinator.gateway.SiteRouter;
-import dev.insitu.coordinator.ingress.Frontiers;
 import dev.insitu.coordinator.ingress.Progress;
-import dev.insitu.coordinator.ingress.ReportReceiver;
-import dev.insitu.coordinator.ingress.ShardDispatcher;
-import dev.insitu.coordinator.ingress.SiteStreams;
-import dev.insitu.coordinator.list.ListSender;
-import dev.insitu.coordinator.liveness.Assignment;
 import dev.insitu.coordinator.liveness.ClusterView;
 import dev.insitu.coordinator.liveness.LivenessTracker;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.coordinator.log.AlertProposer;
 import dev.insitu.coordinator.memory.MemoryBudget;
-import dev.insitu.coordinator.overload.OverloadDetector;
-import dev.insitu.coordinator.overload.RulePauser;
 import dev.insitu.coordinator.query.QueryClient;
-import dev.insitu.coordinator.query.QueryServer;
-import dev.insitu.coordinator.recovery.Checkpointer;
-import dev.insitu.coordinator.recovery.RecoveryScheduler;
 import dev.insitu.coordinator.shard.PieceLimits;
-import dev.insitu.coordinator.shard.ShardEnvironment;
-import dev.insitu.coordinator.shard.ShardOutput;
 import dev.insitu.coordinator.shard.ShardStats;
 import dev.insitu.coordinator.shard.Workers;
-import dev.insitu.coordinator.state.SiteIds;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.Plan;
-import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.cluster.SiteList;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.KeyStatus;
-import dev.insitu.protocol.message.MemberStatus;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Network;
 import dev.insitu.protocol.message.PendingPage;
 import dev.insitu.protocol.message.PendingWindow;
-import dev.insitu.protocol.message.Request;
 import dev.insitu.rules.Script;
 import java.util.ArrayDeque;
 import java.util.Collection;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.LongConsumer;
-import java.util.function.Predicate;
 
 /**
  * One coordinator. It runs on three kinds of thread, so that none waits for another's work:
@@ -73,9 +45,6 @@ import java.util.function.Predicate;
  * <p>Only the alert log is durable. All else can be had again from the sites.
  */
 public final class Coordinator {
-  /** The slow chores come once in so many beats. */
-  private static final int BEATS_PER_ROUND = 2;
-
   /** Whether a site can be heard, and the last instant that it has reported on. */
   public record Contact(String site, boolean reachable, OptionalLong closedMs) {}
 
@@ -92,24 +61,7 @@ public final class Coordinator {
   private final CatalogBootstrap bootstrap;
   private final QueryClient queryClient;
 
-  // These are made anew when a site is added or removed.
-  private Queue<ShardOutput> outputs;
-  private SiteIds sites;
-  private SiteStreams streams;
-  private ShardDispatcher dispatcher;
-  private GapTracker gaps;
-  private FilterPlanner planner;
-  private RuleSupervisor supervisor;
-  private ReportReceiver receiver;
-  private SiteGateway gateway;
-  private SiteRouter router;
-  private OverloadDetector overload;
-  private RulePauser pauser;
-  private Frontiers frontiers;
-  private RecoveryScheduler recovery;
-  private Checkpointer checkpointer;
-  private QueryServer queryServer;
-
+  private Pipeline pipeline;
   private SiteList siteList;
 
   /** Whether the sites have changed, and the parts have yet to be made for them. */
@@ -118,9 +70,6 @@ public final class Coordinator {
   private PieceLimits limits = PieceLimits.USUAL;
   private ClusterView view;
   private LongConsumer alertLatencies = latencyMs -> {};
-  private long blockBeat;
-  private long flushedMs;
-  private long round;
   private boolean ready;
   private boolean timeConfirmed = true;
 
@@ -149,56 +98,22 @@ public final class Coordinator {
     bootstrap = new CatalogBootstrap(node, topology, script, plan, alertLog, proposer, signer);
     queryClient = new QueryClient(this::send);
     view = liveness.view();
-    makeParts(topology);
+    pipeline = newPipeline(topology, view);
   }
 
-  private void makeParts(Topology topology) {
-    outputs = new ConcurrentLinkedQueue<>();
-    sites = new SiteIds(topology);
-    streams = new SiteStreams(sites);
-    dispatcher =
-        new ShardDispatcher(
-            topology,
-            new ShardEnvironment(sites, alertLog, proposer, workers, memory, limits, outputs::add),
-            streams);
-    gaps = new GapTracker(topology, alertLog, proposer, streams);
-    planner = new FilterPlanner(sites, alertLog, proposer);
-    supervisor = new RuleSupervisor(alertLog, proposer, dispatcher);
-    overload = new OverloadDetector(memory.bytes(), topology, sites);
-    pauser = new RulePauser(proposer);
-    recovery =
-        new RecoveryScheduler(
-            node, topology, alertLog, streams, dispatcher, (site, scan) -> router.send(site, scan));
-    checkpointer = new Checkpointer(topology, proposer, streams, dispatcher);
-    receiver =
-        new ReportReceiver(
-            topology, alertLog, streams, dispatcher, recovery, gaps, planner, overload);
-    frontiers = receiver.frontiers();
-    gateway =
-        new SiteGateway(
-            node,
-            topology,
-            sites,
-            network,
-            alertLog,
-            bootstrap,
-            new IncarnationCheck(alertLog, proposer),
-            new ListSender(alertLog, proposer),
-            view,
-            receiver);
-    Predicate<String> near = other -> liveness.topology().isNeighbour(node, other);
-    router =
-        new SiteRouter(
-            node, topology, sites, network, () -> view.assignment(), near, gateway, receiver);
-    queryServer = new QueryServer(dispatcher, this::send);
-    recovery.setLimits(limits);
-    router.setLimits(limits);
+  private Pipeline newPipeline(Topology sited, ClusterView first) {
+    return new Pipeline(
+        new Pipeline.Host(
+            node, network, this::send, alertLog, proposer, workers, memory, liveness, bootstrap),
+        sited,
+        limits,
+        first);
   }
 
   /** For a simulation: makes it work in smaller pieces. Call it before anything else. */
   public void useTestLimits(PieceLimits lower) {
     limits = lower;
-    makeParts(topology);
+    pipeline = newPipeline(topology, view);
   }
 
   /** Any thread may ask for this. It takes the messages that {@link LivenessTracker#handles}. */
@@ -226,11 +141,11 @@ public final class Coordinator {
    * The shards that this coordinator owns, and for which some heard site's snapshot is unfinished.
    */
   public long loadingShards() {
-    return recovery.loading();
+    return pipeline.loadingShards();
   }
 
   public long ownedShards() {
-    return dispatcher.owned();
+    return pipeline.shards().owned();
   }
 
   /**
@@ -245,12 +160,12 @@ public final class Coordinator {
    * seconds. Any thread may ask.
    */
   public boolean hasCompiledRules() {
-    return dispatcher.hasCompiledCatalog();
+    return pipeline.shards().hasCompiledCatalog();
   }
 
   /** The compiled rules. Any thread may ask. */
   public Collection<Lane> lanes() {
-    return dispatcher.compiledLanes();
+    return pipeline.shards().compiledLanes();
   }
 
   /** The sites that verdicts leave out, as far as this coordinator knows. */
@@ -300,21 +215,12 @@ public final class Coordinator {
 
   /** The sites that this coordinator is the active gateway of. */
   public List<Contact> contacts() {
-    return gateway.closedBeats().entrySet().stream()
-        .map(
-            site ->
-                new Contact(
-                    site.getKey().name(),
-                    !gateway.unreachable().contains(site.getKey().name()),
-                    site.getValue() == Long.MIN_VALUE
-                        ? OptionalLong.empty()
-                        : OptionalLong.of(topology.timeOf(site.getValue()))))
-        .toList();
+    return pipeline.contacts();
   }
 
   /** Of each shard that this coordinator owns, as of about a second ago. */
   public List<ShardStats> stats() {
-    return dispatcher.stats();
+    return pipeline.shards().stats();
   }
 
   /** How much heap the keys would take that have been moved to the disk. */
@@ -323,7 +229,7 @@ public final class Coordinator {
   }
 
   public Progress progress(long nowMs) {
-    return Progress.of(topology, streams, dispatcher, nowMs);
+    return pipeline.progress(nowMs);
   }
 
   /** The listener gets the latency of each of this coordinator's alerts, in milliseconds. */
@@ -334,27 +240,14 @@ public final class Coordinator {
   // Links.
 
   public void receive(String from, Message message, long nowMs) {
-    receiver.setTime(nowMs);
     followView(nowMs);
-    if (router.handles(from, message)) {
-      // Nobody counts on a coordinator that is not fit. After a pause it reads all that had queued
-      // up, and answering that or passing it on would fill a site's line.
-      if (liveness.isFit()) {
-        router.route(from, message, nowMs);
-      } else {
-        router.drop(from, message);
-      }
-    } else if (message instanceof Message.Requests ofTeammate) {
-      ofTeammate.requests().forEach(frontiers::onRequest);
-    } else if (message instanceof Message.KeyAnswer answer) {
+    boolean isOfPeer = !pipeline.isOfSite(from, message);
+    if (isOfPeer && message instanceof Message.KeyAnswer answer) {
       queryClient.receive(answer);
-    } else if (message instanceof Message.PendingAnswer answer) {
+    } else if (isOfPeer && message instanceof Message.PendingAnswer answer) {
       queryClient.receive(answer);
-    } else if (message instanceof Message.KeyQuery query) {
-      queryServer.receive(from, query, nowMs);
-    } else if (message instanceof Message.PendingQuery query) {
-
-      queryServer.receive(from, query, nowMs);
+    } else {
+      pipeline.receive(from, message, nowMs);
     }
   }
 
@@ -378,63 +271,18 @@ public final class Coordinator {
   /** Lets cluster time pass. Call it every few milliseconds. */
   public void poll(long nowMs) {
     followSites(nowMs);
-    receiver.setTime(nowMs);
-    dispatcher.followCatalog();
     followView(nowMs);
-    gateway.setReached(liveness.reachedSites());
-    gateway.setMissed(liveness.missedSites());
-    gateway.poll(nowMs);
-    frontiers.poll(view.assignment(), nowMs);
-    frontiers.follow(gateway.unreachable(), view.unheard(), nowMs);
-    receiver.poll(router::send);
-    recovery.passOnProgress(nowMs);
-    overload.onDelay(dispatcher.delayMs(nowMs));
-    dispatcher.poll(nowMs);
+    pipeline.takeIn(nowMs);
     queryClient.poll(view.assignment(), knowsWhoIsHeard(view, nowMs), nowMs);
     receiveFromSelf(nowMs);
-    queryServer.poll(nowMs);
+    pipeline.advance(timeConfirmed, alertLatencies, nowMs);
     receiveFromSelf(nowMs);
-    // Just before a beat, the keys of the last one are decided and a checkpoint has least to list.
-    long nowRound =
-        Math.floorDiv(
-            nowMs + Timeouts.HEARTBEAT_INTERVAL_MS / 2, (long) BEATS_PER_ROUND * topology.beatMs());
-    if (nowRound != round) {
-      round = nowRound;
-      startRound(nowMs);
-    }
-    for (ShardOutput output; (output = outputs.poll()) != null; ) {
-      take(output, nowMs);
-    }
     if (liveness.isFit()) {
       listing.poll(nowMs);
       bootstrap.poll(nowMs);
-      gateway.sendLists(
-          timeConfirmed && isActive() && view.assignment().lead().equals(node), nowMs);
     }
-    router.flush(isHurried(nowMs));
-    recovery.poll(nowMs);
-    propose(nowMs);
-    liveness.report(
-        new MemberStatus.Ingress(
-            heardBeat(), gateway.overdue(), List.copyOf(gateway.unreachable()), streams.unheard()));
-    ready = view.assignment().isServing() && (ready || dispatcher.isReady());
-  }
-
-  /** What its gateway has heard counts only if it also reaches the owners. */
-  private long heardBeat() {
-    return dispatcher.owned() == Shards.NONE
-        ? gateway.heardBeat()
-        : Math.min(gateway.heardBeat(), topology.beatOf(streams.earliestShareMs()));
-  }
-
-  /**
-   * Requests may wait only for the time that a quick log saves, and not while shards load or a
-   * heard site is late.
-   */
-  private boolean isHurried(long nowMs) {
-    return recovery.loading() != Shards.NONE
-        || (nowMs - flushedMs > Timeouts.ROUND_TRIP_MS && gateway.witness().isLogging())
-        || nowMs - streams.earliestShareMs() > topology.beatMs() + Timeouts.ROUND_TRIP_MS;
+    pipeline.flush(timeConfirmed, nowMs);
+    ready = view.assignment().isServing() && (ready || pipeline.shards().isReady());
   }
 
   private void receiveFromSelf(long nowMs) {
@@ -457,135 +305,15 @@ public final class Coordinator {
 
   /** Drops all shards, and takes them over again from their checkpoints with the new sites. */
   private void startAnew(ClusterView idle, long nowMs) {
-    queryServer.clear();
-    dispatcher.retain(Shards.NONE, false);
+    pipeline.close();
     relisted = false;
     view = idle;
-    makeParts(liveness.topology());
-    gateway.follow(idle);
-    receiver.setTime(nowMs);
-    frontiers.follow(gateway.unreachable(), idle.unheard(), nowMs);
+    pipeline = newPipeline(liveness.topology(), idle);
+    pipeline.inheritUnheard(nowMs);
   }
 
   private void followView(long nowMs) {
-    ClusterView latest = liveness.view();
-    if (latest == view || relisted) {
-      return;
-    }
-    Assignment before = view.assignment();
-    view = latest;
-    if (latest.assignment() != before) {
-      for (int position = 0; position < sites.all().size(); position++) {
-        if (!latest.assignment().gatewayOf(position).equals(before.gatewayOf(position))) {
-          receiver.onReconnected(sites.all().get(position));
-        }
-      }
-      followAssignment(latest.assignment(), nowMs);
-    }
-    gateway.follow(latest);
-  }
-
-  private void followAssignment(Assignment assignment, long nowMs) {
-    if (assignment.owned() != dispatcher.owned()) {
-      queryServer.clear();
-      checkpointer.abandon();
-    }
-    dispatcher.retain(assignment.owned(), assignment.active());
-
-    if (!assignment.active()) {
-      receiver.reset();
-      gaps.clear();
-    }
-    gaps.onAcquired(assignment.owned() & ~dispatcher.owned(), nowMs);
-    recovery.assign(assignment.owned(), nowMs);
-  }
-
-  /** A beat's reports and their answers are in when most of it is over, and make one block. */
-  private void propose(long nowMs) {
-    long beat = Math.floorDiv(nowMs + topology.beatMs() / 3, topology.beatMs());
-    if (beat != blockBeat || gateway.witness().hasNewDoubt()) {
-      gateway.witness().poll(proposer);
-    }
-    if (beat == blockBeat) {
-      proposer.poll();
-    } else {
-      blockBeat = beat;
-      flushedMs = nowMs;
-      proposer.flush();
-    }
-  }
-
-  private void startRound(long nowMs) {
-    Assignment assignment = view.assignment();
-    boolean lead =
-        assignment.active() && assignment.lead().equals(node) && assignment.owned() != Shards.NONE;
-    supervisor.poll(lead, timeConfirmed, nowMs);
-    if (!assignment.active()) {
-      return;
-    }
-    dispatcher.tick(nowMs, router::send);
-    checkpointer.poll(nowMs);
-
-    if (timeConfirmed) {
-      gaps.poll(lead && alertLog.isFounded(), dispatcher, nowMs);
-    }
-    planner.poll(lead, dispatcher, router, nowMs);
-    boolean alertsWait =
-        proposer.outbox().isBehind()
-            || alertLog.rules().stream().anyMatch(rule -> proposer.isFull(rule.rule().name()));
-
-    memory.update(dispatcher.stats());
-    OverloadDetector.Overload load =
-        overload.endRound(dispatcher.stats(), alertsWait, nowMs, router::send);
-    pauseRules(load, nowMs);
-  }
-
-  /** All owners are told, so that none takes a site that is paused for stalled. */
-  private void pauseRules(OverloadDetector.Overload load, long nowMs) {
-    Set<Request> pauses = new LinkedHashSet<>();
-    pauser.endRound(
-        load,
-        recovery.loading() != Shards.NONE,
-        dispatcher,
-        (site, pause) -> {
-          router.request(site, pause, true);
-          pauses.add(pause);
-        },
-        nowMs);
-    if (!pauses.isEmpty()) {
-      Message notice = new Message.Requests(true, List.copyOf(pauses));
-      view.assignment().members().forEach(member -> send(member, notice));
-    }
-  }
-
-  private void take(ShardOutput output, long nowMs) {
-    if (output instanceof ShardOutput.ToSite request) {
-      router.request(request.site(), request.request(), request.urgent());
-    } else if (output instanceof ShardOutput.Owed owed) {
-      if (isActive()) {
-        gaps.onWaiting(owed.site(), owed.fromMs(), nowMs);
-      }
-    } else if (output instanceof ShardOutput.Pending pending) {
-      if (isActive()) {
-        gaps.onPending(pending, nowMs);
-      }
-    } else if (output instanceof ShardOutput.Unanswered owed) {
-      frontiers.onUnanswered(owed.site(), owed.sinceMs());
-    } else if (output instanceof ShardOutput.Alerted alerted) {
-      alertLatencies.accept(alerted.latencyMs());
-      supervisor.onAlert(alerted, nowMs);
-    } else if (output instanceof ShardOutput.LookUp lookup) {
-      recovery.lookUp(lookup.slot(), lookup.urgent());
-    } else if (output instanceof ShardOutput.Deferred claim) {
-      recovery.lookUpIfRoom(claim.slot(), claim.urgent());
-    } else if (output instanceof ShardOutput.Suspect key) {
-      recovery.suspect(key.slot(), key.weight());
-    } else if (output instanceof ShardOutput.Replay replay) {
-      checkpointer.abandon();
-      recovery.replay(
-          Shards.only(replay.shard()) & dispatcher.owned(), replay.sinceBeat(), replay.site());
-    } else {
-      checkpointer.take((ShardOutput.Checkpointed) output);
-    }
+    view = relisted ? view : liveness.view();
+    pipeline.follow(view, nowMs);
   }
 }

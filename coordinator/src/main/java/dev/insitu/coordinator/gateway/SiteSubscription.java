@@ -6,30 +6,23 @@ import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Shards;
-import dev.insitu.protocol.message.LineBytes;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Message.Reports;
 import dev.insitu.protocol.message.Message.Subscribe;
 import dev.insitu.protocol.message.Network;
 import dev.insitu.protocol.message.Request;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A gateway's subscription to one site: how far it has read, by which path, and what the site owes
- * it. When the site is overdue it subscribes by every path at once, keeps the first that answers,
- * and goes back to the direct one when that works again. Times are a {@link PauseMonitor}'s.
+ * A gateway's subscription to one site: how far it has read, and by which path. When the site is
+ * overdue it subscribes by every path at once, keeps the first that answers, and goes back to the
+ * direct one when that works again. Times are a {@link PauseMonitor}'s.
  */
-public final class SiteSubscription implements ListSender.Line {
+final class SiteSubscription implements ListSender.Line {
   private static final int REQUESTS_PER_MESSAGE = 8192;
-  private static final int LINE_BYTES_PER_MILLISECOND = 125;
-
-  /** However much is on a line, an answer is awaited no longer than this for it. */
-  private static final long MOST_BUSY_MS = 4 * Timeouts.ALERT_DEADLINE_MS;
 
   /** From the first subscription, a leader that is cut off has handed over within this time. */
   private static final long HANDOVER_MS = 3 * Timeouts.ALERT_DEADLINE_MS / 4;
@@ -37,15 +30,13 @@ public final class SiteSubscription implements ListSender.Line {
   final SiteId site;
   final int position;
   final SiteCredit credit;
+  final SiteDeadlines deadlines = new SiteDeadlines();
 
   /** The site is not given up before this, however silent it is. */
   long sparedUntilMs = Time.MIN_TIME;
 
   /** Until when the site's line may be taken up by a message for the last gateway. */
   long drainedMs = Time.MIN_TIME;
-
-  /** When it last had reports or restatements to pass on, or else when it began. */
-  long sharedMs;
 
   /** The last beat that any gateway is known to have had from the site. */
   LongSupplier witnessedBeat = () -> Subscribe.NEVER;
@@ -54,12 +45,6 @@ public final class SiteSubscription implements ListSender.Line {
   private final List<String> members;
   private final Network network;
   private final long epoch;
-  private final ResponseTimeout reportTimeout = new ResponseTimeout(Timeouts.ROUND_TRIP_MS / 2);
-  private final ResponseTimeout answerTimeout = new ResponseTimeout(Timeouts.ROUND_TRIP_MS);
-
-  /** The ids of the urgent scans whose last page has yet to come. */
-  private final Set<Long> urgentScans = new HashSet<>();
-
   private long cursor;
   private long closedBeat = Long.MIN_VALUE;
   private long heardBeat;
@@ -83,26 +68,10 @@ public final class SiteSubscription implements ListSender.Line {
   /** When the site's next beat was due, by the latest word of a follower. */
   private long followersBeatDueMs = Time.MIN_TIME;
 
-  private long reportDueMs = Time.MIN_TIME;
-
-  /** Since when the site has owed an urgent answer, and has given none. */
-  private long askedMs = Time.MAX_TIME;
-
-  /** Until when the site's line may be taken up by a message that it has announced. */
-  private long busyUntilMs = Time.MIN_TIME;
-
-  /** How much longer it waits before it tries other paths, as of the last try that was needless. */
-  private long hesitationMs;
-
-  private long needlessTryMs = Time.MIN_TIME;
-
   private List<Request> requests = new ArrayList<>();
   private long gatheringSinceMs;
   private long catalogSentMs = Time.MIN_TIME;
   private long catalogConfirmedMs = Time.MIN_TIME;
-
-  /** Until when the line to the site may be taken up by what it has been sent. */
-  private long sendingUntilMs = Time.MIN_TIME;
 
   SiteSubscription(
       String node,
@@ -140,34 +109,11 @@ public final class SiteSubscription implements ListSender.Line {
     return heardBeat;
   }
 
-  boolean isOverdue(long slackMs, long nowMs) {
-    return nowMs - slackMs > timeoutAtMs();
-  }
-
-  /** How much later than its recent ones a message is that comes now. */
-  long lateMs(long nowMs) {
-    long expectedMs = timeoutAtMs() - Timeouts.HEARTBEAT_INTERVAL_MS;
-    // What a new subscription waits for is not known.
-    return reportDueMs == Time.MIN_TIME
-        ? 0
-        : Math.min(nowMs - expectedMs, Timeouts.ALERT_DEADLINE_MS);
-  }
-
-  private long timeoutAtMs() {
-    return Math.min(reportDueMs + reportTimeout.timeoutMs(), askedMs + answerTimeout.timeoutMs());
-  }
-
-  /** Whether the leader has gone on reporting, well after a recent request that it has ignored. */
-  boolean seemsDeaf(long nowMs) {
-    return sharedMs - askedMs > Timeouts.ROUND_TRIP_MS + Timeouts.HEARTBEAT_INTERVAL_MS
-        && nowMs - askedMs < Timeouts.ALERT_DEADLINE_MS;
-  }
-
   /**
    * Whether no leader has answered yet, although the followers say that one goes on closing beats.
    * It may have been cut off long ago, and finds that out only from this subscription.
    */
-  boolean hasHiddenLeader(long nowMs) {
+  private boolean hasHiddenLeader(long nowMs) {
     // They are asked every two round trips, and answer within a third.
     return leader.isEmpty()
         && nowMs - followersBeatDueMs < 3 * Timeouts.ROUND_TRIP_MS
@@ -180,35 +126,20 @@ public final class SiteSubscription implements ListSender.Line {
   }
 
   /** Whether the first answer to this subscription may wait behind what the last one was sent. */
-  boolean isDraining(long nowMs) {
+  private boolean isDraining(long nowMs) {
     return leader.isEmpty() && nowMs < drainedMs + 2 * Timeouts.ROUND_TRIP_MS;
   }
 
-  /** Whether its leader's messages have come, and only wait for this coordinator. */
-  boolean hasUnreadInput() {
-    return path.equals(node) && !leader.isEmpty() && network.hasInputFrom(leader);
-  }
-
-  /** For how long an announced message may take up the line. */
-  static long busyMs(int bytes) {
-    return Math.min(lineMs(bytes), MOST_BUSY_MS);
-  }
-
-  /** How long the slowest line that is planned for takes for so many bytes. */
-  public static long lineMs(int bytes) {
-    return bytes / LINE_BYTES_PER_MILLISECOND;
-  }
-
   /**
-   * A try has a site send its reports three times, and be asked everything again. One that is
-   * merely slow would never catch up. So each needless try doubles this, and calm time wears it
-   * off.
+   * Whether the site's silence may be none of its own fault.
+   *
+   * @param isReached whether some member answers this coordinator's probes
    */
-  long hesitationMs(long nowMs) {
-    long leftMs = Math.max(0, hesitationMs - (nowMs - needlessTryMs) / 16);
-    // If nothing comes at all, the path may have failed, and a detour must still be in time.
-    boolean flows = nowMs - sharedMs <= 4 * Timeouts.ROUND_TRIP_MS;
-    return flows ? leftMs : Math.min(leftMs, Timeouts.ROUND_TRIP_MS);
+  boolean isExcused(boolean isReached, long nowMs) {
+    // A deaf leader hands over to a follower that is reached, which takes longer than a probe.
+    boolean handsOver = isReached && (deadlines.seemsDeaf(nowMs) || hasHiddenLeader(nowMs));
+    boolean isUnread = path.equals(node) && hasLeader() && network.hasInputFrom(leader);
+    return handsOver || isUnread || nowMs < sparedUntilMs || isDraining(nowMs);
   }
 
   /** Subscribes by these carriers and directly, unless the last try may still be answered. */
@@ -253,31 +184,28 @@ public final class SiteSubscription implements ListSender.Line {
         reports.greeting() && (!confirmed || via.equals(node) && from.equals(leader))
             || !from.equals(leader)
                 && (progress || reports.greeting() && reports.closedBeat() >= closedBeat);
-    busyUntilMs = Time.MIN_TIME;
+    deadlines.onArrival();
     if (confirmed && !confirms) {
-      measure(reports, progress, sinceBeatMs, nowMs);
+      deadlines.measure(reports, progress, reports.closedBeat() > closedBeat, sinceBeatMs, nowMs);
     }
     if (fits) {
       credit.spend(reports.statements());
       cursor = reports.next();
       closedBeat = reports.closedBeat();
-      // A stretch with no report in it shows only that the site lived when it last closed a beat.
-      long untilBeatMs = Math.min(beatMs, beatMs - sinceBeatMs);
-      reportDueMs =
-          Math.max(reportDueMs, nowMs + (progress ? Math.max(0, untilBeatMs) : untilBeatMs));
+      deadlines.onReports(progress, sinceBeatMs, beatMs, nowMs);
       heardBeat =
           Math.max(heardBeat, closedBeat + (progress ? Math.floorDiv(sinceBeatMs, beatMs) : 0));
     }
     boolean reconnected = confirms && !(firstTry && via.equals(node));
     if (confirms) {
-      if (!from.equals(leader) && seemsDeaf(nowMs) || isDraining(nowMs) || hasHiddenLeader(nowMs)) {
+      if (!from.equals(leader) && deadlines.seemsDeaf(nowMs)
+          || isDraining(nowMs)
+          || hasHiddenLeader(nowMs)) {
         // The probers have yet to hear this leader, and still call the site silent.
         sparedUntilMs = Math.max(sparedUntilMs, nowMs + Timeouts.SESSION_TIMEOUT_MS);
       }
       if (!confirmed && from.equals(leader)) {
-        hesitationMs =
-            Math.min(2 * hesitationMs(nowMs) + Timeouts.ROUND_TRIP_MS, Timeouts.ALERT_DEADLINE_MS);
-        needlessTryMs = nowMs;
+        deadlines.onNeedlessTry(nowMs);
       }
       firstTry = false;
       confirm(from, via);
@@ -312,10 +240,8 @@ public final class SiteSubscription implements ListSender.Line {
    */
   boolean onOutOfCredit(String from, String via, long beat, long nowMs) {
     if (credit.isWithheld(nowMs)) {
-      sharedMs = nowMs;
       heardBeat = Math.max(heardBeat, beat);
-      reportDueMs = Math.max(reportDueMs, nowMs + Message.OutOfCredit.EVERY_MS);
-      askedMs = Math.max(askedMs, reportDueMs);
+      deadlines.onOutOfCredit(nowMs);
       return true;
     }
     if (confirmed && from.equals(leader)) {
@@ -324,13 +250,6 @@ public final class SiteSubscription implements ListSender.Line {
       onHello(from, via);
     }
     return false;
-  }
-
-  /** Allows the time that the slowest line which is planned for needs for a large message. */
-  void onAnnouncement(int bytes, long nowMs) {
-    busyUntilMs = nowMs + busyMs(bytes);
-    reportDueMs = Math.max(reportDueMs, busyUntilMs);
-    askedMs = askedMs == Time.MAX_TIME ? askedMs : Math.max(askedMs, busyUntilMs);
   }
 
   /**
@@ -351,43 +270,19 @@ public final class SiteSubscription implements ListSender.Line {
       }
       return false;
     }
-    if (restated.page().last()) {
-      urgentScans.remove(restated.page().id());
-    }
-    busyUntilMs = Time.MIN_TIME;
-    onAnswer(nowMs);
-    reportDueMs = Math.max(reportDueMs, nowMs);
+    deadlines.onRestatements(restated, nowMs);
     return true;
-  }
-
-  void onCatalog(long nowMs) {
-    onAnswer(nowMs);
-  }
-
-  /** A site that answers one request may not have got the next, so it stays due to answer that. */
-  private void onAnswer(long nowMs) {
-    askedMs = urgentScans.isEmpty() ? Time.MAX_TIME : Math.max(nowMs, sendingUntilMs);
   }
 
   /** Sends a message to the leader, or to every member while the leader is not known. */
   void send(Message message, boolean needsAnswer, long nowMs) {
-    sendingUntilMs =
-        Math.min(
-            Math.max(sendingUntilMs, nowMs) + lineMs(LineBytes.toSite(message)),
-            nowMs + MOST_BUSY_MS);
-    if (message instanceof Message.Scan scan && scan.isUrgent()) {
-      urgentScans.add(scan.id());
-    }
-    if (needsAnswer && askedMs == Time.MAX_TIME) {
-      askedMs = Math.max(nowMs, Math.max(busyUntilMs, sendingUntilMs));
-    }
+    deadlines.onSent(message, needsAnswer, nowMs);
     (leader.isEmpty() ? members : List.of(leader)).forEach(member -> send(path, member, message));
   }
 
   @Override
   public void sendPaced(Message message, long nowMs) {
-    long sentMs = Math.max(sendingUntilMs, nowMs) + lineMs(LineBytes.toSite(message));
-    sendingUntilMs = Math.max(sendingUntilMs, Math.min(sentMs, nowMs + ListSender.MOST_QUEUE_MS));
+    deadlines.onSentPaced(message, nowMs);
     send(path, leader, message);
   }
 
@@ -451,30 +346,12 @@ public final class SiteSubscription implements ListSender.Line {
             : reports.next() < cursor && reports.closedBeat() > closedBeat);
   }
 
-  private void measure(Reports reports, boolean progress, long sinceBeatMs, long nowMs) {
-    if (progress
-        && reports.closedBeat() > closedBeat
-        && reports.statements().size() < Reports.BULK) {
-      reportTimeout.note(sinceBeatMs);
-    }
-    if (askedMs != Time.MAX_TIME && progress && reports.answers()) {
-      answerTimeout.note(nowMs - askedMs);
-      onAnswer(nowMs);
-    } else if (askedMs != Time.MAX_TIME
-        && progress
-        && reports.statements().size() >= Reports.BULK) {
-      // An answer can't pass the reports before it.
-      askedMs = nowMs;
-    }
-  }
-
   private void confirm(String from, String via) {
     catalogConfirmedMs = from.equals(leader) ? catalogConfirmedMs : Time.MIN_TIME;
     leader = from;
     path = via;
     confirmed = true;
-    askedMs = Time.MAX_TIME;
-    urgentScans.clear();
+    deadlines.forgetRequests();
     catalogSentMs = Time.MIN_TIME;
     subscribe(Subscribe.Action.KEEP, via, from);
   }

@@ -2,8 +2,8 @@ package dev.insitu.coordinator.ingress;
 
 import dev.insitu.coordinator.catalog.FilterPlanner;
 import dev.insitu.coordinator.gaps.GapTracker;
+import dev.insitu.coordinator.gateway.SiteDeadlines;
 import dev.insitu.coordinator.gateway.SiteGateway;
-import dev.insitu.coordinator.gateway.SiteSubscription;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.coordinator.overload.OverloadDetector;
 import dev.insitu.coordinator.recovery.RecoveryScheduler;
@@ -106,7 +106,7 @@ public final class ReportReceiver implements SiteGateway.Owner {
     SiteStream stream = streams.of(site);
     stream.sharedMs = nowMs;
     if (share instanceof Message.Announcement carried) {
-      stream.lineMs += SiteSubscription.lineMs(carried.bytes());
+      stream.lineMs += SiteDeadlines.lineMs(carried.bytes());
       // A few wide events fill the line as many short ones do, and answers wait behind them.
       stream.busyMs = Math.max(stream.busyMs, nowMs);
     } else if (share instanceof Message.OutOfCredit) {

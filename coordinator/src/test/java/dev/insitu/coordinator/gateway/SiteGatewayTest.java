@@ -70,11 +70,11 @@ class SiteGatewayTest implements Network, SiteGateway.Owner {
     subscription.send(lookup(2), true, 50);
 
     subscription.onRestatements("s0a", "c1", answer(1, 6), 80);
-    assertThat(subscription.isOverdue(0, 300)).isFalse();
-    assertThat(subscription.isOverdue(0, 400)).isTrue();
+    assertThat(subscription.deadlines.isOverdue(0, 300)).isFalse();
+    assertThat(subscription.deadlines.isOverdue(0, 400)).isTrue();
 
     subscription.onRestatements("s0a", "c1", answer(2, 6), 410);
-    assertThat(subscription.isOverdue(0, 690)).isFalse();
+    assertThat(subscription.deadlines.isOverdue(0, 690)).isFalse();
   }
 
   private SiteSubscription subscribedAtReportSix() {
@@ -159,7 +159,7 @@ class SiteGatewayTest implements Network, SiteGateway.Owner {
     SiteGateway gateway = newGateway();
     gateway.follow(view(alive, "c1"));
     for (long nowMs = 0; nowMs < Timeouts.ALERT_DEADLINE_MS; nowMs += 10) {
-      gateway.poll(nowMs);
+      gateway.poll(Set.of(), List.of(), nowMs);
       if (gateway.unreachable().contains("s0")) {
         return nowMs;
       }

@@ -37,7 +37,7 @@ class StaleSpellingTest {
   }
 
   private void ask(CompletableFuture<String> own, CompletableFuture<String> latest) {
-    CoordinatorNode.underOneSpelling(
+    CoordinatorService.underOneSpelling(
             own,
             () -> latest,
             key -> {

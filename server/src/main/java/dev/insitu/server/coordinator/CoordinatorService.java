@@ -1,0 +1,485 @@
+package dev.insitu.server.coordinator;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.insitu.api.console.Explanation;
+import dev.insitu.api.console.OverviewCollector;
+import dev.insitu.api.health.HealthCollector;
+import dev.insitu.api.http.FeatureGate;
+import dev.insitu.api.http.Problem;
+import dev.insitu.api.routes.AuditApi;
+import dev.insitu.api.routes.BacktestsApi;
+import dev.insitu.api.routes.BackupsApi;
+import dev.insitu.api.routes.CasesApi;
+import dev.insitu.api.routes.CoordinatorApi;
+import dev.insitu.api.routes.CoordinatorApi.Asked;
+import dev.insitu.api.routes.CoordinatorApi.Deletion;
+import dev.insitu.api.routes.KeySpelling;
+import dev.insitu.api.routes.ListsApi;
+import dev.insitu.api.routes.Seen;
+import dev.insitu.api.routes.TokensApi;
+import dev.insitu.connectors.Connector;
+import dev.insitu.connectors.KafkaSink;
+import dev.insitu.connectors.Webhook;
+import dev.insitu.coordinator.Coordinator;
+import dev.insitu.coordinator.alerts.AlertCounts;
+import dev.insitu.coordinator.alerts.AlertFilter;
+import dev.insitu.coordinator.alerts.AlertPage;
+import dev.insitu.coordinator.alerts.OlderPage;
+import dev.insitu.coordinator.backtest.TaskCourier;
+import dev.insitu.coordinator.catalog.HeldRules;
+import dev.insitu.coordinator.catalog.RuleHistory;
+import dev.insitu.coordinator.catalog.RuleStatus;
+import dev.insitu.coordinator.investigation.EventSearch;
+import dev.insitu.coordinator.investigation.Findings;
+import dev.insitu.coordinator.investigation.Investigator;
+import dev.insitu.coordinator.log.AlertLogStateMachine;
+import dev.insitu.host.config.Caller;
+import dev.insitu.host.config.Connections;
+import dev.insitu.host.config.KafkaSettings;
+import dev.insitu.host.config.NodeConfig;
+import dev.insitu.protocol.catalog.Lane;
+import dev.insitu.protocol.cluster.FeatureLevel;
+import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.message.KeyStatus;
+import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.message.Overview;
+import dev.insitu.protocol.message.PendingPage;
+import dev.insitu.protocol.message.PendingWindow;
+import dev.insitu.rules.Rule;
+import dev.insitu.rules.Schema;
+import dev.insitu.rules.Severity;
+import dev.insitu.server.alertlog.AlertLogService;
+import dev.insitu.server.audit.AuditService;
+import dev.insitu.server.backup.BackupService;
+import dev.insitu.server.cases.CaseService;
+import dev.insitu.server.identity.TokenService;
+import dev.insitu.server.list.ListService;
+import dev.insitu.server.runtime.NodeRuntime;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Serves a coordinator's clients, and passes each call on to the part that can answer it. */
+final class CoordinatorService implements CoordinatorApi {
+  private static final Logger LOG = LoggerFactory.getLogger(CoordinatorService.class);
+
+  private final NodeRuntime runtime;
+  private final AlertLogService logService;
+  private final Coordinator coordinator;
+  private final CoordinatorMonitor monitor;
+  private final RuleChanges ruleChanges;
+  private final ListService lists;
+  private final BackupService backups;
+  private final CaseService cases;
+  private final AuditService audit;
+  private final TokenService tokens;
+  private final OverviewCollector overviews;
+  private final InvestigationService investigations;
+  private final BacktestService backtests;
+
+  CoordinatorService(
+      NodeRuntime runtime,
+      AlertLogService logService,
+      Coordinator coordinator,
+      CoordinatorMonitor monitor)
+      throws IOException {
+    this.runtime = runtime;
+    this.logService = logService;
+    this.coordinator = coordinator;
+    this.monitor = monitor;
+
+    investigations =
+        new InvestigationService(
+            runtime, () -> Set.copyOf(coordinator.liveness().view().unheard()));
+    backtests =
+        new BacktestService(runtime, () -> Set.copyOf(coordinator.liveness().view().unheard()));
+
+    audit = new AuditService(runtime, logService.state());
+    tokens = new TokenService(runtime, logService.state(), audit);
+    ruleChanges = new RuleChanges(runtime, this::alertLog, audit);
+    lists = new ListService(runtime, this::alertLog, audit);
+    backups = new BackupService(runtime, logService, audit);
+    cases = new CaseService(runtime, logService.state(), audit);
+    CostMonitor costs =
+        new CostMonitor(runtime.config().name(), runtime.metrics().registry(), LOG::warn);
+    runtime
+        .metrics()
+        .onCopy(
+            () -> {
+              costs.retainRules(logService.state().ruleSet().held().names());
+              costs.sample(coordinator.ownedShards(), coordinator.stats(), runtime.nowMs());
+            });
+    overviews =
+        new OverviewCollector(
+            runtime.config().name(),
+            runtime::topology,
+            runtime.links(),
+            () -> coordinator.liveness().view().assignment().members(),
+            () -> coordinator.contacts(),
+            costs::costs);
+  }
+
+  /** Takes the sites' answers to investigations and backtests, on the links' thread. */
+  boolean intercept(String from, Message message) {
+    if (Investigator.handles(message)) {
+      investigations.receive(from, (Message.Envelope) message);
+    } else if (TaskCourier.handles(message)) {
+      backtests.receive(from, (Message.Envelope) message);
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  void receive(String from, Message.ForPeople shown) {
+    overviews.receive(from, shown, runtime.nowMs());
+  }
+
+  void poll(boolean caughtUp) {
+    if (caughtUp) {
+      ruleChanges.note(logService.state().ruleSet());
+    }
+    overviews.poll(runtime.nowMs());
+  }
+
+  void close() {
+    lists.close();
+    investigations.close();
+    backtests.close();
+  }
+
+  /** The alert log, for a question about rules. */
+  private AlertLogStateMachine alertLog() {
+    requireBegun();
+    return coordinator.alertLog();
+  }
+
+  private void requireBegun() {
+    if (!monitor.hasBegun()) {
+      throw Problem.unavailable(hindrance().orElse(CoordinatorMonitor.NO_ACTIVE_LOCATION));
+    }
+  }
+
+  @Override
+  public Optional<String> hindrance() {
+    return monitor.hindrance();
+  }
+
+  @Override
+  public Optional<String> whyNotReady() {
+    return runtime.whyNotReady();
+  }
+
+  @Override
+  public void forceVote(String node) {
+    runtime.forceVote(node);
+  }
+
+  @Override
+  public CompletableFuture<HealthCollector.Report> nodes() {
+    return runtime.askAllNodes();
+  }
+
+  List<Connector> connectors() {
+    Connections connections = runtime.config().connections();
+    List<Connector> connectors = new ArrayList<>();
+    for (KafkaSettings kafka : connections.kafka().stream().toList()) {
+      kafka
+          .alerts()
+          .forEach(
+              sink ->
+                  connectors.add(new KafkaSink(kafka, sink, this, () -> runtime.log().barrier())));
+    }
+    connections
+        .webhooks()
+        .forEach(it -> connectors.add(new Webhook(it, this, logService.progressOf(it.name()))));
+    return connectors;
+  }
+
+  @Override
+  public CompletableFuture<AlertPage> records(
+      AlertFilter filter, long offset, int limit, long waitMs) {
+    return logService.read(filter, offset, limit, waitMs);
+  }
+
+  @Override
+  public Optional<Seen> seenBefore(long offset) {
+    return logService.seenBefore(offset);
+  }
+
+  @Override
+  public CompletableFuture<?> witness(Seen seen) {
+    return logService.witness(seen);
+  }
+
+  @Override
+  public void requireLevel(FeatureLevel level, String feature) {
+    FeatureGate.require(catalog(), level, feature);
+  }
+
+  @Override
+  public TokensApi tokens() {
+    return tokens;
+  }
+
+  @Override
+  public CasesApi cases() {
+    return cases;
+  }
+
+  @Override
+  public AuditApi audit() {
+    return audit;
+  }
+
+  @Override
+  public BackupsApi backups() {
+    return backups;
+  }
+
+  @Override
+  public boolean isRestored(long offset) {
+    return logService.state().records().isRestored(offset);
+  }
+
+  @Override
+  public ListsApi lists() {
+    return lists;
+  }
+
+  @Override
+  public BacktestsApi backtests() {
+    return backtests;
+  }
+
+  @Override
+  public Optional<Severity> severityOf(Command.Alert alert) {
+    return logService.state().ruleSet().history().severityOf(alert.rule(), alert.version());
+  }
+
+  @Override
+  public List<RuleHistory.Recorded> versionsOf(String name) {
+    return logService.state().ruleSet().history().versionsOf(name);
+  }
+
+  @Override
+  public void checkSites(Rule rule) {
+    ruleChanges.checkSites(rule);
+  }
+
+  @Override
+  public Set<String> listNames() {
+    return lists.names();
+  }
+
+  @Override
+  public CompletableFuture<OlderPage> newestRecords(AlertFilter filter, long before, int limit) {
+    return logService.search(filter, records -> records.newest(filter, before, limit));
+  }
+
+  @Override
+  public CompletableFuture<AlertCounts> countAlerts(AlertFilter filter) {
+    return logService.search(filter, records -> records.count(filter));
+  }
+
+  @Override
+  public Collection<Lane> lanes() {
+    return coordinator.lanes();
+  }
+
+  @Override
+  public CompletableFuture<Findings> investigate(EventSearch search) {
+    FeatureGate.require(catalog(), FeatureLevel.V9, "investigations");
+    return runtime.forClient(investigations.ask(search), "this node is too busy to ask the sites");
+  }
+
+  @Override
+  public int coordinators() {
+    return runtime.topology().coordinators().size();
+  }
+
+  @Override
+  public List<Rule> heldRules() {
+    return logService.state().ruleSet().held().all().stream().map(HeldRules.Held::rule).toList();
+  }
+
+  @Override
+  public long firstOffset() {
+    return logService.state().records().firstOffset();
+  }
+
+  @Override
+  public long nextOffset() {
+    return logService.state().records().nextOffset();
+  }
+
+  @Override
+  public CompletableFuture<List<RuleStatus>> rules() {
+    return askAndWait(() -> completedFuture(ruleStatuses()));
+  }
+
+  private List<RuleStatus> ruleStatuses() {
+    requireBegun();
+    return coordinator
+        .ruleStatuses(runtime.nowMs())
+        .orElseThrow(
+            () -> Problem.unavailable(hindrance().orElse(CoordinatorMonitor.NO_ACTIVE_LOCATION)));
+  }
+
+  @Override
+  public CompletableFuture<Schema> putStream(Schema stream, Caller by) {
+    return ruleChanges.put(stream, by);
+  }
+
+  @Override
+  public CompletableFuture<Integer> putRule(Rule rule, Asked asked) {
+    return ruleChanges.put(rule, asked);
+  }
+
+  @Override
+  public FeatureLevel featureLevel() {
+    FeatureGate.require(catalog(), FeatureLevel.OLDEST, "calls");
+    return catalog().level();
+  }
+
+  @Override
+  public CompletableFuture<?> raiseFeatureLevel(FeatureLevel level, Caller by) {
+    return ruleChanges.raise(level, by);
+  }
+
+  @Override
+  public CompletableFuture<?> catchUp() {
+    return runtime.askUpToDate(this::streams);
+  }
+
+  @Override
+  public CompletableFuture<Deletion> deleteRule(String name, Asked asked) {
+    return ruleChanges.delete(name, asked);
+  }
+
+  @Override
+  public OptionalLong coordinatorsTimeMs() {
+    return runtime.clock().isSet() ? OptionalLong.of(runtime.nowMs()) : OptionalLong.empty();
+  }
+
+  @Override
+  public CompletableFuture<KeyStatus> keyStatus(String rule, String key) {
+    Supplier<String> spelling =
+        () -> KeySpelling.of(RuleChanges.requireLive(alertLog(), rule, runtime.nowMs()).key(), key);
+    return underOneSpelling(
+        askActiveLocation(() -> completedFuture(spelling.get())),
+        () -> runtime.askUpToDate(spelling),
+        spelt -> askActiveLocation(() -> coordinator.keyStatus(rule, spelt, runtime.nowMs())));
+  }
+
+  /**
+   * This node spells the key by its own copy of the log, which may be behind that of the key's
+   * owner. So the log must confirm a refusal, and the spelling that an answer is for.
+   */
+  static CompletableFuture<KeyStatus> underOneSpelling(
+      CompletableFuture<String> own,
+      Supplier<CompletableFuture<String>> latest,
+      Function<String, CompletableFuture<KeyStatus>> ask) {
+    return own.exceptionallyCompose(
+            failure ->
+                isUnavailability(failure) ? CompletableFuture.failedFuture(failure) : latest.get())
+        .thenCompose(
+            spelt ->
+                ask.apply(spelt)
+                    .thenCompose(
+                        status ->
+                            latest
+                                .get()
+                                .thenApply(
+                                    confirmed -> {
+                                      if (!confirmed.equals(spelt)) {
+                                        throw Problem.unavailable(
+                                            "the rule's key has just changed");
+                                      }
+                                      return status;
+                                    })));
+  }
+
+  private static boolean isUnavailability(Throwable failure) {
+    return failure.getCause() instanceof Problem problem && problem.status() == 503;
+  }
+
+  @Override
+  public CompletableFuture<PendingPage> pending(String key, PendingWindow.Cursor after, int limit) {
+    return askActiveLocation(() -> coordinator.pendingPage(key, after, limit, runtime.nowMs()));
+  }
+
+  @Override
+  public CompletableFuture<Standing> overview(long sinceMs) {
+    return askActiveLocation(
+        () ->
+            overviews
+                .ask(sinceMs, false, runtime.nowMs())
+                .thenApply(view -> new Standing(nextOffset(), view)));
+  }
+
+  @Override
+  public CompletableFuture<Overview.Costs> costs() {
+    return askActiveLocation(
+        () ->
+            overviews
+                .ask(runtime.nowMs(), true, runtime.nowMs())
+                .thenApply(view -> view.overview().costs()));
+  }
+
+  @Override
+  public CompletableFuture<Rule> ruleOf(long offset, Command.Alert alert) {
+    return completedFuture(logService.state().ruleOf(offset, alert))
+        .thenApply(
+            rule ->
+                rule.orElseThrow(() -> Problem.notFound("the alert's rule is no longer known")));
+  }
+
+  @Override
+  public Explanation explain(Rule rule) {
+    ruleChanges.checkSites(rule);
+    NodeConfig config = runtime.config();
+    return Explanation.of(rule, List.of(rule), config.plan(), runtime.topology().roster());
+  }
+
+  private <T> CompletableFuture<T> askActiveLocation(Supplier<CompletableFuture<T>> question) {
+    return runtime.forClient(askAndWait(question), "the active coordinators did not answer");
+  }
+
+  private <T> CompletableFuture<T> askAndWait(Supplier<CompletableFuture<T>> question) {
+    return runtime
+        .hindrance()
+        .map(reason -> CompletableFuture.<T>failedFuture(Problem.unavailable(reason)))
+        .orElseGet(() -> runtime.core().ask(question).thenCompose(Function.identity()));
+  }
+
+  private Message.Catalog catalog() {
+    return logService.state().catalog();
+  }
+
+  @Override
+  public List<Schema> streams() {
+    return catalog().streams();
+  }
+
+  @Override
+  public long monotonicMs() {
+    return runtime.monotonicMs();
+  }
+
+  @Override
+  public PrometheusRegistry metrics() {
+    return runtime.metrics().registry();
+  }
+}
