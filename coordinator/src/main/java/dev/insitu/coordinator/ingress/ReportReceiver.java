@@ -1,6 +1,7 @@
 package dev.insitu.coordinator.ingress;
 
 import dev.insitu.coordinator.catalog.FilterPlanner;
+import dev.insitu.coordinator.catalog.StatementCheck;
 import dev.insitu.coordinator.gaps.GapTracker;
 import dev.insitu.coordinator.gateway.SiteDeadlines;
 import dev.insitu.coordinator.gateway.SiteGateway;

@@ -1,6 +1,6 @@
 package dev.insitu.coordinator.sent;
 
-import dev.insitu.coordinator.ingress.StatementCheck;
+import dev.insitu.coordinator.catalog.StatementCheck;
 import dev.insitu.coordinator.shard.OpenKey;
 import dev.insitu.coordinator.shard.ShardEnvironment;
 import dev.insitu.coordinator.state.SiteId;

@@ -1,4 +1,4 @@
-package dev.insitu.coordinator.ingress;
+package dev.insitu.coordinator.catalog;
 
 import dev.insitu.protocol.bounds.Steps;
 import dev.insitu.protocol.catalog.Lane;
