@@ -191,6 +191,11 @@ public final class OpenKey {
     return Math.max(all, beyondKnown);
   }
 
+  /** Whether only one site has told of it, among very many others. */
+  boolean isOfOneSitesFlood() {
+    return origin == Origin.BULK && !state.hasSeveralContributors();
+  }
+
   /** It is part of a flood, however short the reports were that told of it. */
   void countAsBulk() {
     origin = origin == Origin.SHORT_REPORT ? Origin.BULK : origin;

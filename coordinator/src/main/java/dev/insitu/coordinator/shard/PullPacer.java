@@ -66,7 +66,7 @@ public final class PullPacer {
   /** Sends the obligation's next pull, now or in a later {@link #release}. */
   public void offer(Obligation owed, Queued pull, BiConsumer<Obligation, Queued> send) {
     Target full =
-        owed.isLive(lane.context()) || !pull.plan().urgent()
+        (owed.isLive(lane.context()) && !owed.key.isOfOneSitesFlood()) || !pull.plan().urgent()
             ? null
             : acquire(owed.key.state, pull.rule(), pull.plan(), lane.contextOf(owed, pull.rule()));
     if (full == null) {
