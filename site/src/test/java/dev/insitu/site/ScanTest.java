@@ -55,11 +55,11 @@ class ScanTest {
   }
 
   @Property(tries = 30)
-  void theFirstTwoPassesBringAllTermsWhateverIsSaidBetweenThem(@ForAll long seed) {
+  void theTwoPassesBringAllWhateverIsSaidBetweenThem(@ForAll long seed) {
     SplittableRandom random = new SplittableRandom(seed);
     SiteTest.Harness site = live(random, 20, 500);
     long beat = mentions(site).get(mentions(site).size() - 1).beat();
-    List<Statement.OfKey> taken = scan(site, random, Scan.Scope.NEAR, Shards.ALL, beat);
+    List<Statement.OfKey> taken = scan(site, random, Scan.Scope.NEAR, Shards.ALL, Scan.EVERYTHING);
     int before = mentions(site).size();
     goOn(site, random, 20, 500);
     mentions(site).stream().skip(before).forEach(mention -> taken.add(mention.statement()));
@@ -72,8 +72,6 @@ class ScanTest {
             assertThat(known.containsKey(key) ? known.get(key).terms() : Terms.SILENT)
                 .isEqualTo(view.terms()));
 
-    taken.addAll(scan(site, random, Scan.Scope.EVENTS, Shards.ALL, Scan.EVERYTHING));
-    said.values().removeIf(view -> view.pushedTimes().size() <= 2);
     assertThat(viewOf(taken.stream())).containsAllEntriesOf(said);
   }
 

@@ -40,10 +40,9 @@ public final class SiteStream {
   public final ScanCursor suspects = new ScanCursor(this, Scan.Scope.SUSPECTS, Map.of());
   public final ScanCursor replay = new ScanCursor(this, Scan.Scope.MENTIONS, Map.of());
 
-  // The three passes of a snapshot. Before V9 the second is the only one, and brings all.
+  // The two passes of a snapshot. Before V9 the second is the only one, and brings all.
   public final ScanCursor nearKeys = new ScanCursor(this, Scan.Scope.NEAR, Map.of());
   public final ScanCursor snapshot = new ScanCursor(this, Scan.Scope.SNAPSHOT, Map.of());
-  public final ScanCursor events = new ScanCursor(this, Scan.Scope.EVENTS, Map.of());
 
   /** No page of the near keys shows the site as it was before this beat. */
   public long nearKeysBeat = Long.MAX_VALUE;
@@ -54,7 +53,7 @@ public final class SiteStream {
   public final LinePace pace = new LinePace();
 
   private final List<ScanCursor> scans =
-      List.of(recent, suspects, heavySuspects, replay, nearKeys, snapshot, events);
+      List.of(recent, suspects, heavySuspects, replay, nearKeys, snapshot);
 
   /** The next report wanted. */
   public long cursor = Message.Subscribe.LATEST;
@@ -97,7 +96,7 @@ public final class SiteStream {
   }
 
   public boolean hasUnfinishedScans() {
-    return (recent.shards() | suspects.shards() | replay.shards() | unrestated()) != Shards.NONE;
+    return (recent.shards() | suspects.shards() | replay.shards() | loading()) != Shards.NONE;
   }
 
   /** The shards whose near keys it has yet to restate. */
@@ -105,12 +104,7 @@ public final class SiteStream {
     return snapshot.scope() == Scan.Scope.SNAPSHOT ? snapshot.shards() : nearKeys.shards();
   }
 
-  /** The shards of which it has yet to restate some terms or events. */
-  public long unrestated() {
-    return loading() | events.shards();
-  }
-
-  /** The shards of which it has yet to restate some terms. */
+  /** The shards of which it has yet to restate some keys. */
   public long loading() {
     return nearKeys.shards() | snapshot.shards();
   }
@@ -141,6 +135,6 @@ public final class SiteStream {
 
   SitePosition position() {
     return new SitePosition(
-        heard, closedBeat, recent.shards(), unrestated(), changedMs, reconnectedMs, busyMs);
+        heard, closedBeat, recent.shards(), loading(), changedMs, reconnectedMs, busyMs);
   }
 }

@@ -18,6 +18,9 @@ public final class SiteStreams {
   /** Fewer sites may well be stalled at the same time. */
   private static final int FEWEST_TO_SET_THE_PACE = 3;
 
+  /** Whether the sites are asked to look up only the likeliest matches. */
+  public boolean rationsLookups;
+
   private final List<SiteStream> all;
   private final @Nullable SiteStream[] bySeat;
 
@@ -43,7 +46,7 @@ public final class SiteStreams {
     return beat;
   }
 
-  /** The shards for which some heard site has yet to restate the terms of all its keys. */
+  /** The shards for which some heard site has yet to restate all its keys. */
   public long loading() {
     return ofHeard(SiteStream::loading);
   }
@@ -51,11 +54,6 @@ public final class SiteStreams {
   /** Those for which one has yet to restate its near keys. */
   public long lackingNearKeys() {
     return ofHeard(SiteStream::lackingNearKeys);
-  }
-
-  /** Those for which one has yet to restate some terms or events. */
-  public long unrestated() {
-    return ofHeard(SiteStream::unrestated);
   }
 
   /** Those for which one has yet to finish its replay. */
@@ -73,7 +71,7 @@ public final class SiteStreams {
 
   ShardBatch.Sites forShards() {
     return new ShardBatch.Sites(
-        positions(), unheardSites, lackingNearKeys(), loading(), unrestated(), replaying());
+        positions(), unheardSites, lackingNearKeys(), loading(), replaying(), rationsLookups);
   }
 
   /**

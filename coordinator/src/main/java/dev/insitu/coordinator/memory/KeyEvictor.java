@@ -12,6 +12,7 @@ import dev.insitu.protocol.cluster.Shards;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps one shard's part of the heap within the budget, by writing keys back to the disk, where
@@ -41,6 +42,7 @@ public final class KeyEvictor {
   private static final int LEAST_SPARED = 2;
   private static final int MOST_RESUMED = 1024;
 
+  private static final int RESUMED_PER_STEP = 8;
   private static final int PARTS_PER_TICK = 4;
 
   // A tick writes at most some thousands of keys, since urgent ones wait for it.
@@ -51,6 +53,7 @@ public final class KeyEvictor {
   private final ShardEnvironment environment;
   private final Map<Integer, LaneState> lanes;
   private KeyScan resuming = new KeyScan(KeyStateStore.Selection.PARKED);
+  private @Nullable KeyScan unloaded;
   private long resumedPerTick;
 
   /** So many of the shard's keys may be open before the next tick. */
@@ -193,13 +196,30 @@ public final class KeyEvictor {
 
   /** Keys that still can't be decided are parked again, and the pace then begins anew. */
   private void resumeSome() {
-    if (lanes.values().stream().anyMatch(lane -> !lane.parked().isEmpty())) {
+    if (lanes.values().stream()
+        .anyMatch(lane -> !lane.parked().isEmpty() && !lane.coverage().isRationed())) {
       long room = keysIn(-excessOver(SHARE_FOR_RESUMED));
       resumedPerTick = Math.max(1, Math.min(Math.min(room, MOST_RESUMED), 4 * resumedPerTick));
       if (resuming.advance(lanes, resumedPerTick, (lane, key) -> lane.parked().resumeIfDue(key))) {
         resuming = new KeyScan(KeyStateStore.Selection.PARKED);
       }
     }
+  }
+
+  /** Opens a few of the keys that got no lookup. Returns whether there may be more. */
+  public boolean resumeUnloaded() {
+    for (LaneState lane : lanes.values()) {
+      if (unloaded == null && lane.parked().takeUnscanned()) {
+        unloaded = new KeyScan(KeyStateStore.Selection.PARKED);
+      }
+    }
+    if (unloaded == null) {
+      return false;
+    }
+    if (unloaded.advance(lanes, RESUMED_PER_STEP, (lane, key) -> lane.parked().resumeIfDue(key))) {
+      unloaded = null;
+    }
+    return true;
   }
 
   private long excessOver(double share) {

@@ -76,13 +76,16 @@ final class LookupQueue {
     return withWaiting != Shards.NONE;
   }
 
-  /** A slot that is in a round needs no other, since a site that returns must answer that one. */
-  void add(int slot) {
+  /**
+   * Returns whether it is new. A slot that is in a round needs no other, since a site that returns
+   * must answer that one.
+   */
+  boolean add(int slot) {
     if (slotsInFlight.contains(slot)) {
-      return;
+      return false;
     }
-    waiting.get(Slots.shardOf(slot)).add(slot);
     withWaiting |= Shards.only(Slots.shardOf(slot));
+    return waiting.get(Slots.shardOf(slot)).add(slot);
   }
 
   /** Returns whether the slot was waiting. */

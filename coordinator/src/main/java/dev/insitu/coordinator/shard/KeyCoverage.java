@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,11 +19,22 @@ import java.util.function.Consumer;
  * Tells which of a shard's keys may be evaluated: those of which every heard site has restated what
  * it said before this coordinator took the shard. Once their snapshots are in, that is all keys.
  * Until then a key is looked up first.
+ *
+ * <p>While lookups are rationed, only a few keys of each weight wait for one, and all others are
+ * parked. The heaviest are served first, so it is for those that there is room again.
  */
 public final class KeyCoverage {
+  private static final int RANKS = 16;
+  private static final int KNOWN_HIT = RANKS + 1;
+
+  // While lookups are rationed, so many may be under way.
+  private static final int LOOKUPS_PER_RANK = 8;
+  private static final int LOOKUPS_FOR_HITS = 128;
+
   private static final class Lookup {
     final List<Runnable> waiters = new ArrayList<>(1);
     boolean urgent;
+    int rank;
   }
 
   private final Consumer<ShardOutput> output;
@@ -40,7 +52,9 @@ public final class KeyCoverage {
   private Long2LongMap named = new Long2LongOpenHashMap(0);
 
   private final DeferredClaims deferred;
+  private final int[] underWayByRank = new int[KNOWN_HIT + 1];
   private boolean loading = true;
+  private boolean rationed;
 
   KeyCoverage(Consumer<ShardOutput> output) {
     this.output = output;
@@ -54,6 +68,30 @@ public final class KeyCoverage {
   /** Whether some heard site has yet to finish its snapshot. */
   boolean isLoading() {
     return loading;
+  }
+
+  public boolean isRationed() {
+    return loading && rationed;
+  }
+
+  /** When rationing begins, all keys that wait must ask again. */
+  void setRationed(boolean rations) {
+    boolean begins = rations && !rationed;
+    rationed = rations;
+    if (begins) {
+      restartLookups();
+    }
+  }
+
+  /** Whether a further key may wait for a lookup, if its news gives so much toward a hit. */
+  boolean hasRoomFor(double weight) {
+    int rank = rankOf(weight);
+    return !isRationed()
+        || underWayByRank[rank] < (rank == KNOWN_HIT ? LOOKUPS_FOR_HITS : LOOKUPS_PER_RANK);
+  }
+
+  private static int rankOf(double weight) {
+    return Double.isInfinite(weight) ? KNOWN_HIT : (int) Math.min(RANKS, Math.ceil(weight * RANKS));
   }
 
   /** How many lookups open keys wait for. */
@@ -70,7 +108,7 @@ public final class KeyCoverage {
     int slot = Slots.of(key);
     Lookup lookup = underWay.get(slot);
     if (lookup != null && lookup.waiters.size() == 1 && !lookup.urgent) {
-      underWay.remove(slot);
+      end(slot);
       forParked.add(slot);
     }
   }
@@ -110,20 +148,45 @@ public final class KeyCoverage {
     }
     int slot = Slots.of(key);
     if (forParked.remove(slot)) {
-      underWay.put(slot, new Lookup());
+      begin(slot);
     }
     Lookup lookup = underWay.get(slot);
     if (lookup == null || urgent && !lookup.urgent) {
-      underWay.computeIfAbsent(slot, unused -> new Lookup()).urgent = urgent;
+      begin(slot).urgent = urgent;
       output.accept(new ShardOutput.LookUp(slot, urgent));
+      if (urgent && rationed) {
+        suspect(key, Double.POSITIVE_INFINITY);
+      }
     }
     return false;
+  }
+
+  private Lookup begin(int slot) {
+    underWayByRank[0] += underWay.containsKey(slot) ? 0 : 1;
+    return underWay.computeIfAbsent(slot, unused -> new Lookup());
+  }
+
+  /** Returns the steps that waited for it. */
+  private List<Runnable> end(int slot) {
+    Lookup lookup = underWay.remove(slot);
+    if (lookup == null) {
+      return List.of();
+    }
+    underWayByRank[lookup.rank]--;
+    return lookup.waiters;
   }
 
   /** Moves a key's lookup forward, by how much of a hit it is guessed to hold. */
   void suspect(String key, double weight) {
     if (weight > 0) {
-      output.accept(new ShardOutput.Suspect(Slots.of(key), weight));
+      int slot = Slots.of(key);
+      Lookup lookup = underWay.get(slot);
+      if (lookup != null && rankOf(weight) > lookup.rank) {
+        underWayByRank[lookup.rank]--;
+        lookup.rank = rankOf(weight);
+        underWayByRank[lookup.rank]++;
+      }
+      output.accept(new ShardOutput.Suspect(slot, weight));
     }
   }
 
@@ -143,10 +206,7 @@ public final class KeyCoverage {
   void onLookedUp(int slot) {
     lookedUp.add(slot);
     forParked.remove(slot);
-    Lookup lookup = underWay.remove(slot);
-    if (lookup != null) {
-      lookup.waiters.forEach(Runnable::run);
-    }
+    end(slot).forEach(Runnable::run);
   }
 
   void setLoading(boolean stillLoading) {
@@ -170,11 +230,16 @@ public final class KeyCoverage {
 
   /** The lookups so far are of no more use. */
   void forgetLookups() {
+    lookedUp = new IntOpenHashSet();
+    lackingASite = new IntOpenHashSet();
+    restartLookups();
+  }
+
+  private void restartLookups() {
     Collection<Lookup> ended = underWay.values();
     underWay = new LinkedHashMap<>();
     forParked = new IntOpenHashSet();
-    lookedUp = new IntOpenHashSet();
-    lackingASite = new IntOpenHashSet();
+    Arrays.fill(underWayByRank, 0);
     ended.forEach(lookup -> lookup.waiters.forEach(Runnable::run));
   }
 }

@@ -193,11 +193,42 @@ public final class LaneEvaluator {
     floods.watch(key, environment.memory(), context.nowMs());
     oweGapIfExpired(key, context);
     key.forgetAnsweredProposals(alert -> isLogged(key, alert));
+    if (state.coverage().isRationed()
+        && !state.coverage().isComplete(key.state.key)
+        && !competeForLookup(key)) {
+      return UNITS_PER_KEY;
+    }
     int proposed = key.proposed.size();
     long units =
         evaluate(key, workClass, stage) + UNITS_PER_ALERT * (key.proposed.size() - proposed);
     file(key);
     return units;
+  }
+
+  /**
+   * Asks for one of the rationed lookups, or else parks the key. Returns whether it is still open.
+   */
+  private boolean competeForLookup(OpenKey key) {
+    KeyCoverage coverage = state.coverage();
+    Span news = unexpired(key.news);
+    key.news = null;
+    if (!key.holdsHit && news != null) {
+      key.holdsHit = Double.isInfinite(nearness(key, news, state.lane().members()));
+    }
+    double weight = key.holdsHit ? Double.POSITIVE_INFINITY : key.gain;
+    if (!coverage.hasRoomFor(weight)
+        && !coverage.isUnderWay(key.state.key)
+        && state.parked().parkUntilLoaded(key)) {
+      return false;
+    }
+    if (key.holdsHit) {
+      key.noteCause(OpenKey.Origin.BULK);
+    }
+    if (key.openFromMs() < Time.MAX_TIME) {
+      coverage.require(key.state.key, false);
+      coverage.suspect(key.state.key, weight);
+    }
+    return true;
   }
 
   /**
@@ -224,9 +255,10 @@ public final class LaneEvaluator {
     }
     ends = unexpired(ends);
     List<LaneRule> weighed = unweighed != null ? state.lane().members() : rulesOf(taken);
-    if (ends != null && !state.coverage().require(key.state.key, key.isUrgent())) {
+    boolean isRationed = state.coverage().isRationed();
+    if (ends != null && !state.coverage().require(key.state.key, key.isUrgent() && !isRationed)) {
       awaitLookup(key, taken, ends);
-      if (!key.isUrgent()) {
+      if (!key.isUrgent() && !isRationed) {
         double known = key.holdsHit ? Double.POSITIVE_INFINITY : nearness(key, ends, weighed);
         key.holdsHit = Double.isInfinite(known);
         state.coverage().suspect(key.state.key, key.holdsHit ? known : key.suspicion(known));

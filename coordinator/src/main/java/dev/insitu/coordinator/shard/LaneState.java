@@ -38,6 +38,9 @@ public final class LaneState {
   /** So is one whose weighing takes longer than this, as nothing can pass it in the mailbox. */
   private static final long UNITS_AT_ONCE = WorkBudget.UNITS_PER_MILLISECOND / 25;
 
+  /** What a risen ceiling that leaves its key in doubt is taken to add toward a hit. */
+  private static final double GAIN_OF_A_CEILING = 0.5;
+
   private final KeyStateStore store;
   private final MemoryBudget memory;
   private final ClaimRebalancer rebalancer;
@@ -226,6 +229,7 @@ public final class LaneState {
       OpenKey key = open.get(guess.key());
       if (key != null && !coverage.isComplete(guess.key()) && !isPreparing()) {
         key.guesses.put(from.site(), WeightLevel.weight(guess.level()));
+        noteGain(key.state, GAIN_OF_A_CEILING * Math.min(1, WeightLevel.weight(guess.level())));
         open.wake(key);
       }
     }
@@ -248,10 +252,12 @@ public final class LaneState {
       KeyWeigher.noteNearness(state, lane(), context.horizonMs() - lane().withinMs());
     }
     DeferredClaims deferred = coverage.deferred();
-    if (coverage.isLoading()
-        && deferred.mayContain(head.key())
-        && !rulesInDoubt(state, deferred.ends()).isEmpty()) {
+    boolean isDeferred = coverage.isLoading() && deferred.mayContain(head.key());
+    if (coverage.isRationed() && (state.parked != null || key != null && key.awaitsLookup())) {
+      key = loadWaiting(state, isDeferred, own.stream().anyMatch(Statement.Push.class::isInstance));
+    } else if (isDeferred && !rulesInDoubt(state, deferred.ends()).isEmpty()) {
       key = open.reopen(head.key(), deferred.ends(), deferred.sinceBeat());
+      noteGain(state, GAIN_OF_A_CEILING);
       if (deferred.isLive()) {
         open.hurry(key);
       }
@@ -268,6 +274,28 @@ public final class LaneState {
     } else if (key == null) {
       store.close(state, evictBeforeMs());
     }
+  }
+
+  /**
+   * A site has restated a key that waits while lookups are rationed. If its known events now make a
+   * hit, it need not wait for the other sites' snapshots. Returns the key, if it is open.
+   */
+  private @Nullable OpenKey loadWaiting(KeyState state, boolean isDeferred, boolean hasNewEvents) {
+    DeferredClaims deferred = coverage.deferred();
+    OpenKey key = open.get(state.key);
+    if (isDeferred && key != null) {
+      open.reopen(state.key, deferred.ends(), deferred.sinceBeat());
+    } else if (isDeferred) {
+      parked.widen(state, deferred.ends(), deferred.sinceBeat());
+    }
+    Span ends = Span.from(Math.max(context.horizonMs(), undecidedFromMs(state.key)));
+    for (LaneRule rule : lane().members()) {
+      if (hasNewEvents
+          && Double.isInfinite(KeyWeigher.nearness(state, rule, ends, endMs -> false))) {
+        return open.reopen(state.key, ends, OpenKey.NO_BEAT);
+      }
+    }
+    return key;
   }
 
   /** Such a lookup's news can be deferred, as it would be in the replay that brings it too. */
@@ -308,7 +336,27 @@ public final class LaneState {
       store.close(state, evictBeforeMs());
     } else {
       own.forEach(statement -> open.onStatement(from, statement));
+      if (coverage.isRationed()) {
+        own.forEach(statement -> noteGain(state, gainOf(state, statement)));
+      }
     }
+  }
+
+  /** The more a statement adds toward a hit, the likelier it is to complete one. */
+  private double gainOf(KeyState state, Statement.OfKey statement) {
+    if (statement instanceof Statement.Push push) {
+      return state.heldEvents() > MOST_WEIGHED_AT_ONCE
+          ? GAIN_OF_A_CEILING
+          : KeyWeigher.partAt(state, lane(), push.timeMs());
+    }
+    boolean isMention =
+        statement instanceof Statement.Claim claim && claim.level() == WeightLevel.NONE;
+    return statement instanceof Statement.Raise && !isMention ? GAIN_OF_A_CEILING : 0;
+  }
+
+  private void noteGain(KeyState state, double gain) {
+    OpenKey key = Objects.requireNonNull(open.get(state.key));
+    key.gain = Math.max(key.gain, gain);
   }
 
   private boolean isReopenedAlready(ShardBatch.Statements from, List<Statement.OfKey> own) {

@@ -96,6 +96,12 @@ public final class OpenKey {
    */
   public boolean holdsHit;
 
+  /** While lookups are rationed, the ends that have yet to be searched for a known hit. */
+  @Nullable Span news;
+
+  /** Likewise, the most that a statement has added toward a hit. It ranks the key's lookup. */
+  double gain;
+
   /** Whether the last owner's checkpoint lists it, so that it has long been undecided. */
   public boolean isInherited;
 

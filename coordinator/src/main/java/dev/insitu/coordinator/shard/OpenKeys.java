@@ -207,6 +207,7 @@ public final class OpenKeys {
   private static void addFresh(OpenKey key, Span ends) {
     if (ends.firstMs() < Time.MAX_TIME) {
       key.fresh = ends.hull(key.fresh);
+      key.news = ends.hull(key.news);
       key.noteCause(OpenKey.Origin.REPLAY);
     }
   }

@@ -51,7 +51,8 @@ public record OwedWork(long queuedKeys, long queuedMs, long lagMs, long lateKeys
     for (LaneRule rule : lane.lane().members()) {
 
       long behindSinceMs = Math.min(table.behindSinceMs(rule), parked.behindSinceMs(rule));
-      boolean lacksRoom = parked.hasKeysOf(rule) && forRoom.ms() > Timeouts.ALERT_DEADLINE_MS;
+      int parkedKeys =
+          parked.awaitsLoad() ? parked.size() : parked.hasKeysOf(rule) ? parked.overdue() : 0;
       OwedWork own = NONE;
       for (SortedQueue<Obligation> queue : table.postponed(rule)) {
         own =
@@ -61,7 +62,13 @@ public record OwedWork(long queuedKeys, long queuedMs, long lagMs, long lateKeys
       if (!rule.isPreparing()) {
         long lagMs = Math.max(0, nowMs - behindSinceMs);
         own =
-            own.plus(new OwedWork(0, 0, lagMs, lacksRoom ? parked.overdue() : 0, forRoom))
+            own.plus(
+                    new OwedWork(
+                        0,
+                        0,
+                        lagMs,
+                        forRoom.ms() > Timeouts.ALERT_DEADLINE_MS ? parkedKeys : 0,
+                        forRoom))
                 .plus(waits(table, rule.id(), nowMs))
                 .plus(ofAllRules);
       }

@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.shard;
 
+import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.memory.MemoryBudget;
@@ -19,10 +20,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The undecided keys of one lane in one shard that are closed for want of heap. Their ends are kept
- * with their state, and whatever opens one next has them evaluated again. Here they are only
- * counted. A key is <em>overdue</em> if it waited for its verdict, or if the unheard sites have
- * changed in a way that may concern it.
+ * The undecided keys of one lane in one shard that are closed for want of heap, or of a lookup.
+ * Their ends are kept with their state, and whatever opens one next has them evaluated again. Here
+ * they are only counted. A key is <em>overdue</em> if it waited for its verdict, or if the unheard
+ * sites have changed in a way that may concern it.
  */
 public final class ParkedKeys {
   /** The kinds of open keys that can be parked, from the cheapest to the dearest. */
@@ -50,6 +51,8 @@ public final class ParkedKeys {
   private int lossEpoch;
 
   private int size;
+  private boolean awaitsLoad;
+  private boolean hasUnscanned;
 
   // These leave out the keys that a change has made overdue.
   private int forSites;
@@ -121,6 +124,48 @@ public final class ParkedKeys {
     return Span.hull(key.fresh, key.hull(owed -> Span.hull(owed.ends, owed.pending)));
   }
 
+  /** Closes a key that gets no lookup, and returns whether that was possible. */
+  boolean parkUntilLoaded(OpenKey key) {
+    if (!onlyWaits(key) || key.state.isPaged()) {
+      return false;
+    }
+    park(key);
+    awaitsLoad = true;
+    hasUnscanned = true;
+    return true;
+  }
+
+  /** Adds to the undecided ends of a parked key, whose state must be open. */
+  void widen(KeyState key, Span more, long sinceBeat) {
+    Parked was = Objects.requireNonNull(key.parked);
+    key.parked =
+        new Parked(
+            more.hull(was.ends()),
+            Math.min(was.sinceBeat(), sinceBeat),
+            Math.min(was.owedFromMs(), lane.owedFromMs(key, more)),
+            Parked.ANY_RULE,
+            0,
+            was.listedRules(),
+            was.awaited(),
+            was.epoch());
+    count(key.parked, 1);
+    count(was, -1);
+  }
+
+  /**
+   * Whether some may have got no lookup. Their rules then lag, as too many are late to be listed.
+   */
+  boolean awaitsLoad() {
+    return awaitsLoad;
+  }
+
+  /** Whether a key has got no lookup since the last call. */
+  public boolean takeUnscanned() {
+    boolean had = hasUnscanned;
+    hasUnscanned = false;
+    return had;
+  }
+
   /** Closes one of the {@link #candidates}. */
   public void park(OpenKey key) {
     if (key.awaitsLookup()) {
@@ -156,8 +201,7 @@ public final class ParkedKeys {
       return Awaited.SITES;
     }
     return !lane.coverage().isComplete(key.state.key)
-            && !key.isUrgent()
-            && key.state.parties().size() == 1
+            && (lane.coverage().isRationed() || !key.isUrgent() && key.state.parties().size() == 1)
             && lane.lane().members().stream()
                 .noneMatch(rule -> lane.mayWaitForASite(key.state.key, rule, ends))
         ? Awaited.REPLAY
@@ -226,6 +270,7 @@ public final class ParkedKeys {
     }
     if (size == 0) {
       behindSinceMs.clear();
+      awaitsLoad = false;
     }
     noteProgress();
   }

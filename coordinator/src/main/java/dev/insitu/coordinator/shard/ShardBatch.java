@@ -53,20 +53,20 @@ public record ShardBatch(
   /**
    * @param positions indexed by seat
    * @param lackingNearKeys the shards for which some heard site has yet to restate its near keys
-   * @param loading those for which one has yet to restate the terms of all its keys
-   * @param lackingEvents those for which one has yet to restate its pushed events
+   * @param loading those for which one has yet to restate all its keys
    * @param replaying those for which one has yet to name the keys that may have been left open
+   * @param rationsLookups whether there are lookups only for the likeliest matches
    */
   public record Sites(
       List<SitePosition> positions,
       List<SiteId> unheard,
       long lackingNearKeys,
       long loading,
-      long lackingEvents,
-      long replaying) {
+      long replaying,
+      boolean rationsLookups) {
     /** While there is no replay. */
     public Sites(List<SitePosition> positions, List<SiteId> unheard, long loading) {
-      this(positions, unheard, loading, loading, loading, Shards.NONE);
+      this(positions, unheard, loading, loading, Shards.NONE, false);
     }
   }
 }

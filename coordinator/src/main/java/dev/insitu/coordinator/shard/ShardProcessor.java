@@ -44,6 +44,9 @@ final class ShardProcessor {
   /** A step of a scan visits so many keys. */
   private static final int SCANNED_PER_STEP = 16;
 
+  /** The keys that got no lookup stay parked while so many overdue ones wait for their turn. */
+  private static final int MOST_RESUMED_DUE = 64;
+
   /** Every key sheds what has expired once in so many ticks. */
   private static final int EXPIRY_ROUNDS = 600;
 
@@ -146,6 +149,7 @@ final class ShardProcessor {
     if (!unheardBefore.containsAll(unheard) || !progress.hasAbsentSite()) {
       absentScan.restart(progress.absent());
     }
+    coverage.setRationed(batch.sites().rationsLookups());
     coverage.deferred().setHasNearKeys(!Shards.contains(batch.sites().lackingNearKeys(), id));
     StatementPrefetcher.forEach(batch.statements(), lanes.values(), this::apply);
     if (!batch.statements().isEmpty()) {
@@ -256,6 +260,8 @@ final class ShardProcessor {
         STEP_UNITS,
         () -> rescans.advance(environment.limits(), coverage.isLoading(), nowMs));
 
+    scheduler.addScan(
+        WorkClass.OVERDUE, STEP_UNITS, () -> hasRoomForUnloaded() && evictor.resumeUnloaded());
     scheduler.add(WorkClass.UPKEEP, () -> expiryCredit >= 1, () -> step(this::expireSome));
   }
 
@@ -302,6 +308,14 @@ final class ShardProcessor {
   private boolean isOverdueQueueShort() {
     return lanes.values().stream()
         .noneMatch(lane -> lane.open().table.hasUnweighed(WorkClass.OVERDUE));
+  }
+
+  private boolean hasRoomForUnloaded() {
+    return coverage.hasRoomFor(0)
+        && isOverdueQueueShort()
+        && evictor.hasRoomToOpen()
+        && lanes.values().stream()
+            .allMatch(lane -> lane.open().table.due(WorkClass.OVERDUE) < MOST_RESUMED_DUE);
   }
 
   private boolean hasUnlisted() {

@@ -96,6 +96,22 @@ public final class KeyWeigher {
     return most;
   }
 
+  /** The most that the key's events of one instant give toward a hit of any rule. */
+  public static double partAt(KeyState key, Lane lane, long timeMs) {
+    WorkBudget work = WorkBudget.of(MOST_UNITS / 4);
+    double most = 0;
+    try {
+      for (PushedEvent pushed : PushedEvent.between(key.eventsFrom(timeMs), timeMs, timeMs)) {
+        for (LaneRule rule : lane.members()) {
+          most = Math.max(most, pushed.countsFor(rule, work) ? rule.partOfHit(pushed.event()) : 0);
+        }
+      }
+    } catch (WorkBudget.Exceeded overrun) {
+      return most;
+    }
+    return most;
+  }
+
   /** Null if the events are too many. */
   private static @Nullable Distance distance(
       KeyState key, LaneRule rule, Span span, double unseen, WorkBudget work) {

@@ -67,6 +67,15 @@ final class KeyRestatement {
         seqs);
   }
 
+  /** It replaces the terms that the reader has, and leaves the events. */
+  static List<Statement> ofTerms(SiteState state, LaneCache cache, KeyHistory history) {
+    return write(
+        state,
+        new Statement.Resend(
+            cache.lane().id(), history.key, Time.MIN_TIME, Time.MIN_TIME, false, Time.MAX_TIME),
+        new long[0]);
+  }
+
   /**
    * With the pushed events in the span that is asked for, or in the latest part of that. If its
    * latest millisecond alone is too much for a message, nothing is written, and the span that must

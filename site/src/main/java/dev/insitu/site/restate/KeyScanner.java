@@ -35,9 +35,6 @@ final class KeyScanner {
    */
   private static final int FEW_EVENTS = 64;
 
-  /** So few events take little more than saying that they are left out. */
-  private static final int EVENTS_WITH_TERMS = 2;
-
   /** A page goes on to the end of a slot, unless it has grown so much larger than it should be. */
   private static final int MOST_EXCESS_BYTES = 64 << 10;
 
@@ -239,7 +236,7 @@ final class KeyScanner {
               case SUSPECTS, HEAVY_SUSPECTS -> isMentioned(history) && !hasOnlyAFirstClaim(history);
               case LOOKUP -> Arrays.binarySearch(wanted, first, end, history.slot) >= 0;
               case SNAPSHOT -> true;
-              case EVENTS -> history.sentCount() > EVENTS_WITH_TERMS;
+              case EVENTS -> false;
               case NEAR -> !history.hasOnlyAClaim();
               case CLAIMS -> isMentioned(history) || !hasLatelyPushed(history);
             };
@@ -312,6 +309,9 @@ final class KeyScanner {
           : List.of(
               new Statement.Claim(
                   lane.id(), history.key, Statement.ALL_RULES, changedFromMs, level));
+    } else if (scan.scope() == Scan.Scope.CLAIMS && history.sentCount() > 0) {
+      // Its events came with the near keys, or have been pushed since.
+      return KeyRestatement.ofTerms(state, cache, history);
     }
     // The answer to a pull reopens windows that reach back two. The older one can be fetched if
     // need be, but an alert that waits for a lookup has no round trip to spare.
@@ -319,16 +319,10 @@ final class KeyScanner {
     long spanMs = (twoWindows ? 2 : 1) * lane.withinMs();
     long fromMs =
         Math.min(changedFromMs - lane.withinMs(), sinceMs - KeyHistory.PROMPT_MS - spanMs);
-    boolean withoutEvents =
-        (scan.scope() == Scan.Scope.NEAR || scan.scope() == Scan.Scope.CLAIMS)
-            && history.sentCount() > EVENTS_WITH_TERMS;
+
     List<Statement> whole =
         KeyRestatement.forScan(
-            state,
-            cache,
-            history,
-            withoutEvents ? history.newestSentMs + 1 : Time.floor(Math.max(Time.MIN_TIME, fromMs)),
-            changedFromMs);
+            state, cache, history, Time.floor(Math.max(Time.MIN_TIME, fromMs)), changedFromMs);
     // A head that says nothing is left out.
     boolean plain =
         scan.scope() != Scan.Scope.MISSED
