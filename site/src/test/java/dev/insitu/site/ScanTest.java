@@ -235,11 +235,12 @@ class ScanTest {
     Map<String, KeyView> views = new HashMap<>();
     statements.forEach(
         statement -> {
-          KeyView view =
-              statement instanceof Statement.Resend
-                  ? silent
-                  : views.getOrDefault(statement.key(), silent);
-          Set<Long> times = new TreeSet<>(view.pushedTimes());
+          KeyView view = views.getOrDefault(statement.key(), silent);
+Set<Long> times = new TreeSet<>(view.pushedTimes());
+if (statement instanceof Statement.Resend head) {
+view = silent;
+times.removeIf(timeMs -> (head.cutShort() || timeMs >= head.fromMs()) && timeMs < head.untilMs());
+}
           if (statement instanceof Statement.Push push) {
             times.add(push.timeMs());
           }

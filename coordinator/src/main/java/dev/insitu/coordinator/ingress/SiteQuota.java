@@ -60,7 +60,10 @@ public final class SiteQuota {
   /** Credit stops at most so far below a limit, as the shards make room only down to some point. */
   private static final double MOST_RESERVE = 0.25;
 
-  private static final double HEAP_FOR_EARLY = 0.125;
+  private static final double LOAD_WINDOW = 1.0 / 1024;
+private static final long MOST_LOAD_WINDOW_BYTES = 4 << 20;
+
+private static final double HEAP_FOR_EARLY = 0.125;
   private static final double DISK_FOR_HEAVY_SOURCES = 16;
   private static final double DISK = 32;
 
@@ -137,7 +140,10 @@ public final class SiteQuota {
         : (int) Math.min(room / askedSites / HEAP_PER_SCANNED_BYTE, Message.Scan.URGENT - 1);
   }
 
-  long creditWindow(int owners) {
+  /** A full heap is loaded in a few hundred such windows, whatever its size. */
+public long loadWindowBytes() { return Math.min(MOST_LOAD_WINDOW_BYTES, (long) (LOAD_WINDOW * budgetBytes)); }
+
+long creditWindow(int owners) {
     double evenShare = CREDIT_OF_ALL * budgetBytes * owners / Math.max(1, sites.all().size());
     double most = Math.min(CREDIT_OF_A_SITE * budgetBytes, MOST_CREDIT_BYTES);
     return (long) Math.min(most, Math.max(LEAST_CREDIT_BYTES, evenShare)) / Credits.HEAP_BYTES;

@@ -80,7 +80,13 @@ final class BulkPace {
     credits[work.ordinal()] -= bytes;
   }
 
-  /** Notes statements of any kind that are on their way to the shards. */
+  /** What was asked for beyond the credit need not be earned back. */
+void forgiveScans() { credits[Work.SCANS.ordinal()] = Math.max(-partBytes(), credits[Work.SCANS.ordinal()]); }
+
+/** What has come, and is on its way to the shards. */
+long unappliedBytes() { return arrivedBytes + unapplied.stream().mapToLong(Arrival::bytes).sum(); }
+
+/** Notes statements of any kind that are on their way to the shards. */
   void onArrived(long bytes) {
     arrivedBytes += bytes;
   }

@@ -87,6 +87,9 @@ public final class OpenKey {
 
   long recheckSinceMs;
 
+/** The first end that a proposed alert may have been taken to stand for. */
+long countedOnFromMs = Time.MAX_TIME;
+
   /** A replay of the sites' mentions from this beat on would reopen all of its undecided ends. */
   long sinceBeat = NO_BEAT;
 
@@ -270,14 +273,11 @@ public final class OpenKey {
         if (isLogged.test(alert)) {
           continue;
         }
-        ofAllRules.ends = Span.from(alert.endMs()).hull(ofAllRules.ends);
+        ofAllRules.ends = Span.from(Math.min(alert.endMs(), countedOnFromMs)).hull(ofAllRules.ends);
         for (Obligation owed : obligations) {
           if (owed.background != null && owed.background.ruleName().equals(alert.rule())) {
-            owed.background.defer(owed.background.ends);
-          }
-        }
-      }
-    }
+            owed.background.defer(owed.background.ends); } } } }
+countedOnFromMs = proposed.isEmpty() ? Time.MAX_TIME : countedOnFromMs;
   }
 
   /** Makes the ends to recheck fresh and returns true, unless that could hold up an alert. */

@@ -289,7 +289,11 @@ final class RuleEvaluator {
     decision
         .alerts()
         .forEach(alert -> proposals.propose(key, rule.rule(), alert, input.key().readPosition()));
-    owed.ends = decision.waiting();
+    for (long endMs : input.proposed()) {
+long firstMs = Math.max(ends.firstMs(), endMs - rule.rule().quietMs() + 1);
+key.countedOnFromMs = Math.min(key.countedOnFromMs, firstMs);
+}
+owed.ends = decision.waiting();
     owed.pending = decision.pending();
     if (decision.due() != null) {
       state.due().add(rule, key.state.key, decision.due(), key.sinceBeat);
