@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -93,7 +94,7 @@ class LaggingRuleTest {
       stage.pass(20_000);
     }
 
-    assertThat(stage.world.sites.get("s0").get(0).site().laggingRules()).isEmpty();
+    assertThat(stage.world.sites.get("s0").get(0).site().rules().lagging()).isEmpty();
     assertThat(slipped()).isEmpty();
     assertThat(state("slip")).isEqualTo(State.LAGGING);
     assertThat(state("busy")).isEqualTo(State.LIVE);
@@ -117,7 +118,7 @@ class LaggingRuleTest {
     stage.save("s0", newPhones(600), 0.5, stage.active().nowMs());
     stage.pass(1_000);
 
-    assertThat(stage.world.sites.get("s0").get(0).site().laggingRules().contains("busy"))
+    assertThat(stage.world.sites.get("s0").get(0).site().rules().lagging().contains("busy"))
         .isEqualTo(lags);
   }
 
@@ -159,13 +160,14 @@ class LaggingRuleTest {
     }
 
     Site site = founded.world.sites.get("s0").get(0).site();
-    assertThat(site.laggingRules()).isEqualTo(hasOtherSource ? List.of() : List.of("slip"));
+    assertThat(site.rules().lagging()).isEqualTo(hasOtherSource ? List.of() : List.of("slip"));
     assertThat(site.estimate(founded.batch("s0", newPhones(100), 0, 0), 0).load().pushes())
         .isEqualTo(hasOtherSource ? 100 : 0);
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  @Tag("slow")
   void aSitesOneSourceIsNotRefusedForAnOldRule(boolean hasOtherSource) {
     Stage founded = new Stage(Stage.RULES + SLIP);
     int refused = 0;
@@ -236,6 +238,7 @@ class LaggingRuleTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  @Tag("slow")
   void aGapStandsForWhatExpiresFirst(boolean coordinatorsAreDown) {
     install(SLIP);
     stage.pass(Time.LATEST_MS - 300_000);
@@ -303,6 +306,7 @@ class LaggingRuleTest {
   }
 
   @Test
+  @Tag("slow")
   void aDeletedRuleLeavesAGapOnlyOnceItsBacklogHasExpired() {
     install(SLIP);
     stage.world.sites.get("s0").forEach(member -> member.setMostRulePace(1e-2));
