@@ -16,6 +16,9 @@ final class KeyObjects {
   private final List<Entry> changed = new ArrayList<>();
   private final SeatBytes bytes;
 
+/** The key that was added last, until it has an entry. Most are removed before they need one. */
+private @Nullable KeyState newest;
+
   KeyObjects(SeatBytes bytes) {
     this.bytes = bytes;
   }
@@ -48,27 +51,33 @@ final class KeyObjects {
   }
 
   int size() {
-    return byKey.size();
+    return byKey.size() + (newest == null ? 0 : 1);
   }
 
   @Nullable KeyState get(String key) {
-    Entry entry = byKey.get(key);
+    if (newest != null && newest.key.equals(key)) { return newest; }
+Entry entry = byKey.get(key);
     return entry == null ? null : entry.state;
   }
 
   Stream<KeyState> all() {
-    return byKey.values().stream().map(entry -> entry.state);
+    enterNewest(); return byKey.values().stream().map(entry -> entry.state);
   }
 
-  void add(KeyState state) {
-    Entry entry = new Entry(state);
-    byKey.put(state.key, entry);
-    state.onChange = entry;
-    entry.run();
-  }
+  void add(KeyState state) { enterNewest(); newest = state; }
+
+private void enterNewest() {
+if (newest != null) {
+Entry entry = new Entry(newest);
+newest = null;
+byKey.put(entry.state.key, entry);
+entry.state.onChange = entry;
+entry.run();
+} }
 
   void remove(KeyState state) {
-    Entry entry = byKey.remove(state.key);
+    if (newest != null && newest.key.equals(state.key)) { newest = null; return; }
+Entry entry = byKey.remove(state.key);
     if (entry == null) {
       return;
     }
@@ -83,7 +92,7 @@ final class KeyObjects {
     }
   }
 
-  void countChanged() {
+  void countChanged() { enterNewest();
     for (Entry entry : changed) {
       entry.place = -1;
       entry.uncount();

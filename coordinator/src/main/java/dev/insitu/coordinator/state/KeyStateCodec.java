@@ -68,9 +68,11 @@ final class KeyStateCodec {
     return prefixLength(packed) == packed.length;
   }
 
-  static int flagsOf(byte[] packed) {
-    return packed[prefixLength(packed)];
-  }
+  /** Of the packed state that begins at this offset. */
+static int flagsOf(byte[] bytes, int offset) {
+ByteReader in = new ByteReader(bytes, offset);
+return bytes[in.readVarInt() + in.position()];
+}
 
   /** See {@link KeyState#lastBeat}. */
   static long lastBeatOf(byte[] packed) {

@@ -200,9 +200,7 @@ public final class KeyStateStore {
   private long spillPart(int part, long beforeBeat, long bytes) {
     List<byte[]> old = new ArrayList<>();
     packed.forEachIn(
-        part,
-        one -> {
-          if (KeyStateCodec.lastBeatOf(one) < beforeBeat) {
+        part, any -> true, one -> { if (KeyStateCodec.lastBeatOf(one) < beforeBeat) {
             old.add(one);
           }
         });
@@ -303,9 +301,7 @@ public final class KeyStateStore {
       pageBytes = 0;
       spilled.scan(part, after, this::addSpilled);
       packed.forEachIn(
-          part,
-          one -> {
-            if (selection.admits(KeyStateCodec.flagsOf(one)) && isOnPage(one, after)) {
+          part, selection::admits, one -> { if ( isOnPage(one, after)) {
               page.add(KeyStateCodec.keyOf(one));
             }
           });
@@ -317,7 +313,7 @@ public final class KeyStateStore {
     }
 
     private boolean addSpilled(byte[] one) {
-      if (selection.admits(KeyStateCodec.flagsOf(one))) {
+      if (selection.admits(KeyStateCodec.flagsOf(one, 0))) {
         page.add(KeyStateCodec.keyOf(one));
       }
       pageBytes += PackedKeys.heapBytes(one);

@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.state;
 
+import java.util.function.IntPredicate;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -64,10 +65,10 @@ public final class PackedKeys {
   }
 
   /** The visitor must not add or remove keys. */
-  void forEachIn(int number, Consumer<byte[]> visitor) {
+  void forEachIn(int number, IntPredicate flags, Consumer<byte[]> visitor) {
     PackedPart part = parts[number];
     if (part != null) {
-      part.forEach(visitor);
+      part.forEach(flags, visitor);
     }
   }
 

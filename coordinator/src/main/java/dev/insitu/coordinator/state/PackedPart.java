@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.state;
 
+import java.util.function.IntPredicate;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -97,14 +98,14 @@ final class PackedPart {
     return packed;
   }
 
-  /** The visitor must not change the table. */
-  void forEach(Consumer<byte[]> visitor) {
-    for (long slot : slots) {
-      if (slot != 0) {
-        visitor.accept(bytesAt((int) slot));
-      }
-    }
-  }
+  /** Visits the keys whose flags pass a test. The visitor must not change the table. */
+void forEach(IntPredicate flags, Consumer<byte[]> visitor) {
+for (long slot : slots) {
+if (slot != 0 && flags.test(flagsAt((int) slot))) { visitor.accept(bytesAt((int) slot)); } } }
+
+private int flagsAt(int place) {
+return KeyStateCodec.flagsOf(place < 0 ? longs.get(~place) : shorts, Math.max(0, place));
+}
 
   private int slotOf(KeyName name) {
     int mask = slots.length - 1;

@@ -21,7 +21,7 @@ class PackedPartTest {
       KeyName name = KeyName.of("+" + key);
       assertThat(part.remove(name)).isEqualTo(model.remove(key));
       if (random.nextInt(100) < (step / 20_000 % 2 == 0 ? 90 : 2)) {
-        byte[] packed = new byte[name.prefix.length + random.nextInt(300)];
+        byte[] packed = new byte[name.prefix.length + 1 + random.nextInt(300)];
         random.nextBytes(packed);
         System.arraycopy(name.prefix, 0, packed, 0, name.prefix.length);
         part.add(name, packed);
@@ -30,7 +30,7 @@ class PackedPartTest {
       assertThat(part.get(name)).isEqualTo(model.get(key));
     }
     List<byte[]> all = new ArrayList<>();
-    part.forEach(all::add);
+    part.forEach(any -> true, all::add);
     assertThat(all).containsExactlyInAnyOrderElementsOf(model.values());
   }
 }
