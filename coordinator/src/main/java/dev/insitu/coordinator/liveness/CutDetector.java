@@ -32,11 +32,6 @@ final class CutDetector {
    */
   private static final long CUT_GRACE_MS = Timeouts.ROUND_TRIP_MS;
 
-  private static final long PROBE_EVERY_MS = 1_000;
-
-  /** If a site's leader alone has twice in a row driven it out, it stays out for so long. */
-  private static final long HOLD_MS = 60_000;
-
   /** The sites that it last found to answer only others. Any thread may read this. */
   volatile List<String> missed = List.of();
 
@@ -55,6 +50,7 @@ final class CutDetector {
   /** When it last gave way although the site's followers answered. */
   private long shunnedMs = Time.MIN_TIME;
 
+  /** If a site's leader alone has twice in a row driven it out, it stays out until then. */
   private long heldUntilMs = Time.MIN_TIME;
 
   CutDetector(List<String> voters, Network network) {
@@ -121,7 +117,10 @@ final class CutDetector {
       if (nowMs - missedSinceMs.computeIfAbsent(site, unused -> nowMs) > graceMs + slackMs
           && lostSites.add(site)
           && reachesFollower.test(site)) {
-        heldUntilMs = nowMs - shunnedMs < HOLD_MS * 2 ? nowMs + HOLD_MS : heldUntilMs;
+        heldUntilMs =
+            nowMs - shunnedMs < Timeouts.LONG_OUTAGE_MS * 2
+                ? nowMs + Timeouts.LONG_OUTAGE_MS
+                : heldUntilMs;
         shunnedMs = nowMs;
       }
     }
@@ -146,7 +145,7 @@ final class CutDetector {
 
   /** Goes on probing the sites that it has lost, to learn when it may return. */
   void probe(Topology topology, long nowMs) {
-    if (lostSites.isEmpty() || nowMs - probedMs < PROBE_EVERY_MS) {
+    if (lostSites.isEmpty() || nowMs - probedMs < Timeouts.IDLE_INTERVAL_MS) {
       return;
     }
     probedMs = nowMs;

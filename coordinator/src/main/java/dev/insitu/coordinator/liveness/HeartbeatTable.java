@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What each coordinator last said of itself, and when. Times are a {@link PauseMonitor}'s. */
 final class HeartbeatTable {
+  /** A location that is not active is taken for dead after this much silence. */
+  static final long IDLE_TIMEOUT_MS = 5 * Timeouts.IDLE_INTERVAL_MS / 2;
+
   /** The statuses that came in one heartbeat. The first is its sender's. */
   private record Heard(List<MemberStatus> members, long atMs, long slackMs) {}
 
@@ -20,6 +23,9 @@ final class HeartbeatTable {
   private final int location;
   private final Map<String, Heard> near = new HashMap<>();
   private final Map<Integer, Heard> distant = new HashMap<>();
+
+  /** Since when each other location has said that it can commit, but hears no active one. */
+  private final Map<Integer, Long> missingSinceMs = new HashMap<>();
 
   /** The members of this location that have been at work since this one started. */
   private final Set<String> workers = new HashSet<>();
@@ -53,7 +59,52 @@ final class HeartbeatTable {
       }
     } else {
       distant.put(from, heard);
+      MemberStatus speaker = members.get(0);
+      if (speaker.fit() && speaker.commits() && !speaker.hearsActive()) {
+        missingSinceMs.putIfAbsent(from, nowMs);
+      } else {
+        missingSinceMs.remove(from);
+      }
     }
+  }
+
+  /** The live members of each location. */
+  List<List<MemberStatus>> live(MemberStatus own, int active) {
+    List<List<MemberStatus>> live = new ArrayList<>();
+    for (int other = 0; other < topology.get().teams().size(); other++) {
+      if (other == location) {
+        live.add(near(own, Timeouts.SESSION_TIMEOUT_MS));
+      } else if (other != active) {
+        live.add(distant(other, IDLE_TIMEOUT_MS));
+      } else {
+        List<MemberStatus> team = distant(other, Timeouts.SESSION_TIMEOUT_MS);
+        live.add(own.commits() && isCutFromTheLog(active, team) ? List.of() : team);
+      }
+    }
+    return live;
+  }
+
+  /**
+   * An election also stops a lead's commits. But if a location that does commit has lost touch with
+   * it, the link is to blame, and its team is as good as dead.
+   */
+  private boolean isCutFromTheLog(int active, List<MemberStatus> team) {
+    return !team.isEmpty()
+        && team.get(0).fit()
+        && !team.get(0).commits()
+        && missingSinceMs.keySet().stream().anyMatch(it -> it != active && missesActive(it));
+  }
+
+  private boolean missesActive(int other) {
+    long missedMs = nowMs - missingSinceMs.getOrDefault(other, nowMs);
+    return missedMs > Timeouts.SUSPICION_MS + ownSlackMs
+        && !distant(other, Timeouts.SUSPICION_MS).isEmpty();
+  }
+
+  /** Whether the link to another location seems to work both ways. */
+  boolean isLinked(int other) {
+    return !missesActive(other)
+        && !distant(other, Timeouts.IDLE_INTERVAL_MS + Timeouts.HEARTBEAT_INTERVAL_MS).isEmpty();
   }
 
   /** The live members of this location, this one included, in the order of the topology. */

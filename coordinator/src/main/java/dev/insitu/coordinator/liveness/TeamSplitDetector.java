@@ -37,9 +37,6 @@ final class TeamSplitDetector {
   /** So much silence is enough on a connection that has been steady, if nothing of it waits. */
   private static final long SUDDEN_SILENCE_MS = PROBE_EVERY_MS + Timeouts.ROUND_TRIP_MS;
 
-  /** A connection is steady once no probe has been late for so long. */
-  private static final long STEADY_AFTER_MS = 5_000;
-
   /** What has come from one teammate on the connection for reports. */
   private static final class Arrivals {
     /** When the last probe came, or else when the teammate's heartbeats began. */
@@ -59,7 +56,7 @@ final class TeamSplitDetector {
     }
 
     boolean haveCeased(long slackMs, long nowMs) {
-      boolean steady = probedMs - punctualSinceMs >= STEADY_AFTER_MS;
+      boolean steady = probedMs - punctualSinceMs >= Timeouts.PATIENCE_MS;
       return nowMs - probedMs > PROBE_SILENCE_MS + slackMs
           || steady && nowMs - Math.max(probedMs, inputMs) > SUDDEN_SILENCE_MS + slackMs;
     }

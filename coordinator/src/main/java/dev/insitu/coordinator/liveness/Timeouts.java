@@ -8,6 +8,9 @@ public final class Timeouts {
   /** The matches that an outage of under a minute has held back are due so long after it. */
   public static final long CATCH_UP_MS = 5_000;
 
+  /** An outage from this length on has no deadline for its matches. */
+  public static final long LONG_OUTAGE_MS = 60_000;
+
   /** The longest round trip that is planned for, with the time to answer. */
   public static final long ROUND_TRIP_MS = 200;
 
@@ -26,8 +29,13 @@ public final class Timeouts {
   /** A voter that has not heard the alert log's leader for so long says that it can't commit. */
   public static final long LOG_SILENCE_MS = 750;
 
-  /** A location that is not active has nothing urgent to say, so its times are this much longer. */
-  static final int IDLE_FACTOR = 10;
+  /** A location that is not active has nothing urgent to say, and speaks only so often. */
+  static final long IDLE_INTERVAL_MS = ALERT_DEADLINE_MS / 2;
+
+  /**
+   * After this much silence a location votes against the active one, to be in time for a takeover.
+   */
+  static final long SUSPICION_MS = SESSION_TIMEOUT_MS - 3 * HEARTBEAT_INTERVAL_MS / 2;
 
   private Timeouts() {}
 }

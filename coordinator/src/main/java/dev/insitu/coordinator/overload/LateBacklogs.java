@@ -24,9 +24,6 @@ import java.util.Set;
  */
 public final class LateBacklogs {
 
-  /** Those of an outage that has lasted so long get as long again. */
-  private static final long LONG_OUTAGE_MS = 60_000;
-
   /** The late alerts of one rule since the last poll. */
   private static final class LateAlerts {
     final Set<String> keys = new HashSet<>();
@@ -39,6 +36,7 @@ public final class LateBacklogs {
   private final Map<String, LateAlerts> lateAlerts = new HashMap<>();
   private Map<String, Long> lateSinceMs = Map.of();
 
+  /** The matches of a long outage get as long again. */
   private long longOutageEndMs = Time.MIN_TIME;
 
   public LateBacklogs(ShardDispatcher shards) {
@@ -51,7 +49,7 @@ public final class LateBacklogs {
     }
     long savedMs = nowMs - alert.latencyMs();
     long backMs = outageEndMs();
-    if (savedMs < backMs - LONG_OUTAGE_MS) {
+    if (savedMs < backMs - Timeouts.LONG_OUTAGE_MS) {
       longOutageEndMs = backMs;
     }
     if (savedMs > backMs || !isCatchingUp(backMs, nowMs)) {
@@ -103,7 +101,7 @@ public final class LateBacklogs {
 
   /** Any lag is shown only from the deadline of an alert on, counted from when it was due. */
   private boolean isCatchingUp(long backMs, long nowMs) {
-    long allowedMs = backMs == longOutageEndMs ? LONG_OUTAGE_MS : Timeouts.CATCH_UP_MS;
+    long allowedMs = backMs == longOutageEndMs ? Timeouts.LONG_OUTAGE_MS : Timeouts.CATCH_UP_MS;
     return nowMs - backMs <= allowedMs + Timeouts.ALERT_DEADLINE_MS;
   }
 

@@ -26,6 +26,21 @@ final class SiteClockReadings {
             one -> readings.stream().filter(one::isBorneOutBy).count() > site.members().size() / 2)
         .max(
             Comparator.comparing(ClockOffsetEstimate::trust)
-                .thenComparingLong(one -> -one.roundTripMs()));
+                .thenComparingLong(one -> -one.roundTripMs()))
+        .or(() -> medianOfWallClocks(readings, site.members().size()));
+  }
+
+  /** Wall clocks drift apart in a power loss. Their median still lies between two honest ones. */
+  private static Optional<ClockOffsetEstimate> medianOfWallClocks(
+      List<ClockOffsetEstimate> readings, int members) {
+    List<ClockOffsetEstimate> sorted =
+        readings.stream()
+            .filter(one -> one.trust() == ClockSourceRank.WALL_MEMORY)
+            .sorted(Comparator.comparingLong(ClockOffsetEstimate::offsetMs))
+            .toList();
+    boolean areClose =
+        sorted.size() == members
+            && sorted.get(members - 1).offsetMs() - sorted.get(0).offsetMs() <= Time.EARLIEST_MS;
+    return areClose ? Optional.of(sorted.get((members - 1) / 2)) : Optional.empty();
   }
 }

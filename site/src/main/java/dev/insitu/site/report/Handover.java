@@ -24,8 +24,11 @@ import java.util.function.BooleanSupplier;
  * and the first that answers that it has room succeeds it.
  */
 public final class Handover {
-  /** The leader's probes may go unanswered for twice as long as the last took, within these. */
-  private static final long LEAST_PATIENCE_MS = 400;
+  /**
+   * The leader's probes may go unanswered for twice as long as the last took, within these. Each is
+   * just short of a multiple of the 400 ms between a gateway's tries.
+   */
+  private static final long LEAST_PATIENCE_MS = 350;
 
   private static final long MOST_PATIENCE_MS = 700;
 

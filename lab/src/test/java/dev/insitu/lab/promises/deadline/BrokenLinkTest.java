@@ -7,6 +7,7 @@ import dev.insitu.coordinator.liveness.Assignment;
 import dev.insitu.lab.promises.Stage;
 import dev.insitu.lab.simulator.CoordinatorMachine;
 import dev.insitu.lab.simulator.Machine;
+import dev.insitu.lab.simulator.Ordeal;
 import dev.insitu.lab.simulator.SiteMachine;
 import dev.insitu.lab.simulator.World;
 import dev.insitu.protocol.catalog.Plan;
@@ -69,6 +70,40 @@ class BrokenLinkTest {
     cut(activeVoter(), it -> it == world.alertLog.leader(), ways);
 
     assertAlertsGoOnAndAllReturn();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1 1 1, 1, OUT",
+    "1 1 1, 1, IN",
+    "1 1 1, 1, BOTH",
+    "1 1 1, 2, OUT",
+    "1 1 1, 2, IN",
+    "1 1 1, 2, BOTH",
+    "3 3 3, 1, OUT",
+    "3 3 3, 1, IN",
+    "3 3 3, 1, BOTH",
+    "3 3 3, 2, OUT",
+    "3 3 3, 2, IN",
+    "3 3 3, 2, BOTH"
+  })
+  void noAlertIsLateWhenTheActiveLocationLosesThatOfTheLogsLeader(
+      String teams, int far, Ways ways) {
+    start(teams);
+    while (!world.alertLog.leader().name.startsWith("c" + far)) {
+      replaceLeaderOfLog();
+    }
+    String leaders = world.alertLog.leader().location;
+    active().forEach(member -> cut(member, it -> it.location.equals(leaders), ways));
+
+    assertMatchesAreAlerted(2_000);
+    assertAlertsGoOnAndAllReturn();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {40_009_930_004L, 40_009_930_011L, 40_009_930_013L})
+  void ordealsWhoseBrokenLinksOnceMadeAlertsLate(long ordeal) {
+    assertThat(new Ordeal(ordeal, true, null).run().verdict().violations()).isEmpty();
   }
 
   @ParameterizedTest
