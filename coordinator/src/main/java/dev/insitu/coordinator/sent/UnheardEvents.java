@@ -41,7 +41,7 @@ public final class UnheardEvents {
 
   private static final int MOST_LONG_TRACES = 16;
 
-  final Keying keying;
+  Keying keying;
   private final int shard;
   private final AlertLogStateMachine alertLog;
   private final SentLog log;
@@ -60,8 +60,13 @@ public final class UnheardEvents {
     this.view = new IndexView(shard, keying, log);
   }
 
-  /** Call it when the lane's members change. */
-  public void forgetTraces() {
+  /** Call it when the lane's members change, or its streams gain columns. */
+  public void onChanged(Lane lane) {
+    keying = new Keying(lane.stream(), lane.key());
+    forgetTraces();
+  }
+
+  private void forgetTraces() {
     longTraces.clear();
     lastTrace = null;
   }

@@ -115,7 +115,7 @@ public final class LaneState {
     lacksAnUnheardSite = lacksAnUnheardSite();
     if (before != later.lane()) {
       leftovers.onChanged(before);
-      unheardEvents.forgetTraces();
+      unheardEvents.onChanged(later.lane());
     }
   }
 

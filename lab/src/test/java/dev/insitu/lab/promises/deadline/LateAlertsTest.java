@@ -70,6 +70,17 @@ class LateAlertsTest {
     assertOnTime(120_000, new PlannedFault(Action.KILL, "all-coordinators", 15_000, 55_000));
   }
 
+  /** An absent site had sent two calls for a join, and only a column added since rules them out. */
+  @Test
+  void noMatchWaitsForEventsThatANewColumnShowsToBeIrrelevant() {
+    assertOnTime(new Ordeal(970_000_000_634L, false, null).run().verdict().violations());
+  }
+
+  @Test
+  void aSiteWhoseWallClocksHaveDriftedApartSettlesTheTimeAtOnce() {
+    assertOnTime(new Ordeal(970_000_000_620L, false, null).run().verdict().violations());
+  }
+
   /** Each site's leader dies in turn, and then the active coordinator, at various paces. */
   @Test
   @ExpectedToFail(
