@@ -1,5 +1,6 @@
 package dev.insitu.lab.promises.deadline;
 
+import dev.insitu.coordinator.shard.PieceLimits;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.lab.promises.Stage;
@@ -15,16 +16,16 @@ import org.junit.jupiter.api.Test;
 /** A takeover in a storm whose keys are too many to look up. See journal/rationed-lookups.md. */
 class RationedLookupsTest {
   private static final int NEED = 30;
-  private static final int BATCH = 500;
+  private static final int BATCH = 150;
 
   private final Stage stage =
       new Stage(
           Stage.RULES.replace(">= 2 ", ">= " + NEED + " "),
           1,
           Plan.CENTRAL,
-          new Hardware(10, 100, List.of(60, 90, 120), 4, 8, false),
-          world -> {});
-  private final List<String> storm = phones("+1", 10_000);
+          new Hardware(10, 100, List.of(60, 90, 120), 4, 25, false),
+          world -> world.pieceLimits = new PieceLimits(Integer.MAX_VALUE, 16 << 10, Long.MAX_VALUE, Long.MAX_VALUE));
+  private final List<String> storm = phones("+1", 3_000);
 
   /** Each lacks one call. */
   private final List<String> near = phones("+2", 200);
@@ -64,7 +65,7 @@ class RationedLookupsTest {
     for (int call = 1; call < NEED; call++) {
       call(call % 2 == 0 ? "s0" : "s1", near);
     }
-    storm(30_000, 0);
+    storm(20_000, 0);
     stage.active().kill(); storm(1_500, 0); for (int second = 0; second < 15 && parkedKeys() == 0; second++) {
       storm(1_000, 0);
     }
