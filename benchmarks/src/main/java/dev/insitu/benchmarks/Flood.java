@@ -60,6 +60,9 @@ public final class Flood implements Callable<Integer> {
   @Option(names = "--rate", description = "Events a second.")
   private int rate = 5_000;
 
+  @Option(names = "--scenario", description = "It sets in at once.")
+  private Scenario scenario = Scenario.ORDINARY;
+
   @Option(names = "--seconds", description = "For how long to send at that rate.")
   private int seconds = 60;
 
@@ -92,7 +95,7 @@ public final class Flood implements Callable<Integer> {
   private long printedMs;
 
   public static void main(String[] arguments) {
-    System.exit(new CommandLine(new Flood()).setOverwrittenOptionsAllowed(true).execute(arguments));
+    System.exit(new CommandLine(new Flood()).setOverwrittenOptionsAllowed(true).setCaseInsensitiveEnumValuesAllowed(true).execute(arguments));
   }
 
   @Override
@@ -239,10 +242,11 @@ public final class Flood implements Callable<Integer> {
   }
 
   /** The calls of the most average site of 400, or of as many as the traffic has phones for. */
-  static Iterator<Event> calls(int rate) {
+  static Iterator<Event> calls(Scenario scenario, int rate) {
     int sites = Math.min(400, 100_000_000 / TrafficSpec.phonesFor(rate));
     int phones = sites * TrafficSpec.phonesFor(rate);
-    Traffic traffic = new Traffic(TrafficSpec.of(Scenario.ORDINARY, 1, sites, phones, 86_400_000));
+    TrafficSpec day = TrafficSpec.of(scenario, 1, sites, phones, 86_400_000);
+    Traffic traffic = new Traffic(day.withOnset(0, day.callers()));
     return traffic.atSite(
         IntStream.range(0, sites)
             .boxed()
@@ -258,7 +262,7 @@ public final class Flood implements Callable<Integer> {
       int rows = 0;
       long batches = 0;
       double credit = 0;
-      for (Iterator<Event> calls = calls(rate); calls.hasNext(); ) {
+      for (Iterator<Event> calls = calls(scenario, rate); calls.hasNext(); ) {
         Event call = calls.next();
         if (fillMinutes == 0 && call.time() > 1000L * seconds) {
           break;

@@ -1,5 +1,6 @@
 package dev.insitu.benchmarks;
 
+import dev.insitu.lab.traffic.Scenario;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.management.ThreadMXBean;
@@ -72,6 +73,9 @@ public final class Soak implements Network, Callable<Integer> {
 
   @Option(names = "--rate", description = "Events a second.")
   private int rate = 5_000;
+
+  @Option(names = "--scenario", description = "It sets in at once.")
+  private Scenario scenario = Scenario.ORDINARY;
 
   @Option(names = "--minutes")
   private int minutes = 20;
@@ -210,7 +214,7 @@ public final class Soak implements Network, Callable<Integer> {
     site.receive(
         "c0", new Message.Subscribe(Message.Subscribe.Action.TRY, 0, Message.Subscribe.LATEST));
     fillArchive(site, out);
-    Iterator<Event> calls = Flood.calls(rate);
+    Iterator<Event> calls = Flood.calls(scenario, rate);
     StringBuilder text = new StringBuilder();
     long nowMs = 0;
     for (long lineMs = 1000L * lineSeconds;
@@ -253,7 +257,7 @@ public final class Soak implements Network, Callable<Integer> {
     }
     Evaluator month =
         Evaluator.of(Script.parseRule(LONG_RULE.formatted(where), List.of(Traffic.CALLS)));
-    Iterator<Event> calls = Flood.calls(rate);
+    Iterator<Event> calls = Flood.calls(scenario, rate);
     List<Event> sample = Stream.generate(calls::next).limit(60L * rate).toList();
     List<Event> relevant = sample.stream().filter(month::isRelevant).toList();
     SplittableRandom random = new SplittableRandom(1);

@@ -1,5 +1,6 @@
 package dev.insitu.rules;
 
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +41,23 @@ public final class KeyedHash {
 
   public static long of(long number) {
     return hash(null, number, Long.BYTES, Secret.OF_PROCESS.low, Secret.OF_PROCESS.high);
+  }
+
+  /**
+   * Several times quicker than {@link #of(long)}, for tables whose hashes never leave the process.
+   * It is simple tabulation: each byte picks a secret word. Chains and linear probing then stay
+   * short for any numbers.
+   */
+  public static long forTable(long number) {
+    long hash = 0;
+    for (int place = 0; place < Long.BYTES; place++) {
+      hash ^= Tabulation.WORDS[place << Byte.SIZE | ((int) (number >>> Byte.SIZE * place) & 0xFF)];
+    }
+    return hash;
+  }
+
+  private static final class Tabulation {
+    static final long[] WORDS = LongStream.range(0, Long.BYTES << Byte.SIZE).map(KeyedHash::of).toArray();
   }
 
   /** Of the array's first bytes. */

@@ -1,5 +1,7 @@
 package dev.insitu.api.http;
 
+import dev.insitu.reference.Match;
+import io.netty.buffer.Unpooled;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.buffer.ByteBuf;
@@ -38,7 +40,7 @@ final class Exchange {
   private @Nullable Problem refusal;
 
   /** Null unless the body is being kept. */
-  private @Nullable ByteArrayOutputStream body;
+  private @Nullable ByteBuf body;
 
   private BufferBudget.@Nullable Lease lease;
   private @Nullable FileBody file;
@@ -64,7 +66,7 @@ final class Exchange {
     // A body that comes without a token is dropped, or strangers could use up the memory of all.
     // So is that of a GET, which means nothing, and which a long poll would hold while it waits.
     if (!token.isEmpty() && fits(announcedBytes) && !head.method().equals(HttpMethod.GET)) {
-      body = new ByteArrayOutputStream();
+      body = Unpooled.buffer(0, announcedBytes > 0 && !HttpUtil.isTransferEncodingChunked(head) ? (int) announcedBytes : server.limits.bodyBytes());
       lease = server.uploads.open(client, announcedBytes, this::onEvicted);
     }
   }
@@ -98,10 +100,10 @@ final class Exchange {
       refusingOnProblem(() -> target.add(part));
     } else if (body == null || lease == null) {
       tinyPartsDropped += bytes < TINY_PART_BYTES ? 1 : 0;
-    } else if (bytes > 0 && fits(body.size() + bytes)) {
+    } else if (bytes > 0 && fits(body.writerIndex() + bytes)) {
       lease.onProgress(bytes);
       if (lease.grow(bytes)) {
-        body.writeBytes(ByteBufUtil.getBytes(part));
+        body.writeBytes(part);
       }
     }
   }
@@ -146,7 +148,7 @@ final class Exchange {
     if (match == null || refusal != null) {
       return CompletableFuture.failedFuture(Objects.requireNonNull(refusal));
     }
-    byte[] bytes = body == null ? new byte[0] : body.toByteArray();
+    byte[] bytes = body == null ? new byte[0] : ByteBufUtil.getBytes(body, 0, body.writerIndex(), false);
     body = null;
     if (lease != null) {
       lease.pin();

@@ -90,11 +90,10 @@ public final class ByteReader {
     return readText(readByte());
   }
 
-  public byte[] readBytes() {
-    int length = readCount();
-    position += length;
-    return Arrays.copyOfRange(bytes, position - length, position);
-  }
+public byte[] readBytes() { return Arrays.copyOfRange(bytes, skipBytes(), position); }
+
+/** Passes over what {@link #readBytes} would give, and returns where that begins. */
+public int skipBytes() { int length = readCount(); position += length; return position - length; }
 
   public <T> List<T> readList(Supplier<T> readItem) {
     int count = readCount();

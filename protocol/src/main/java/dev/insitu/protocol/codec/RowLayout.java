@@ -26,6 +26,9 @@ public final class RowLayout {
   private int columns;
   private int rowBytes;
 
+/** Room for the rows that are being unpacked. */
+private byte[] rows = {};
+
   /** The bytes that follow a layout. */
   public interface Body {
     /** Fills the start of the target. */
@@ -106,7 +109,9 @@ public final class RowLayout {
   /** Adds a range of rows to a table of the same width, with the values of only these columns. */
   public void unpack(Body body, int fromRow, int untilRow, BitSet wanted, PackedEvents table) {
     int size = untilRow - fromRow;
-    byte[] rows = read(body, fromRow * rowBytes, size * rowBytes);
+    int bytes = size * rowBytes;
+if (bytes + BitField.SLACK_BYTES > rows.length) { rows = new byte[bytes + BitField.SLACK_BYTES]; }
+body.read(fromRow * rowBytes, rows, bytes);
     int first = table.extend(size);
     fields[TIME].getAll(rows, rowBytes, size, table.times, first, 1);
     for (int column = wanted.nextSetBit(0);
@@ -117,11 +122,11 @@ public final class RowLayout {
       fields[COLUMNS + 2 * column].getAll(rows, rowBytes, size, table.kinds, cell, columns);
     }
     if (size > 0 && mostRestBytes() > 0) {
-      unpackRest(body, rows, size, wanted, table);
+      unpackRest(body, size, wanted, table);
     }
   }
 
-  private void unpackRest(Body body, byte[] rows, int size, BitSet wanted, PackedEvents table) {
+  private void unpackRest(Body body, int size, BitSet wanted, PackedEvents table) {
     int last = (size - 1) * rowBytes;
     int from = (int) fields[REST_OFFSET].get(rows, 0);
     int until = (int) (fields[REST_OFFSET].get(rows, last) + fields[REST_LENGTH].get(rows, last));
@@ -142,6 +147,8 @@ public final class RowLayout {
   public int mostRestBytes() {
     return (int) fields[REST_LENGTH].most();
   }
+
+public int rowBytes() { return rowBytes; }
 
   /** What one event's values that are no numbers take. */
   public int restBytes(Body body, int row) {

@@ -55,7 +55,9 @@ public final class ScratchPages implements Pages, AutoCloseable {
   /** The only write in flight. It gives the first page that is still needed in memory. */
   private CompletableFuture<Long> writing = CompletableFuture.completedFuture(0L);
 
-  private boolean failing;
+  // Only the writer uses these.
+private final ByteBuffer stored = ByteBuffer.allocate(BLOCKS_PER_PAGE * STORED_BLOCK_BYTES);
+private boolean failing;
 
   // The blocks that were last read from a file. A read that goes on from them takes the page's
   // rest.
@@ -75,7 +77,7 @@ public final class ScratchPages implements Pages, AutoCloseable {
     newest.add(page);
     // A replay can outrun the disk, and then has to wait for it.
     if (writing.isDone() || newest.heldBytes() > 2 * memoryBytes) {
-      newest.discardBefore(writing.join());
+      newest.recycleBefore(writing.join());
       long excess = (newest.heldBytes() - memoryBytes) / PAGE_BYTES;
       if (excess > 0) {
         long first = newest.first();
@@ -136,6 +138,8 @@ public final class ScratchPages implements Pages, AutoCloseable {
           e);
     }
   }
+
+@Override public int touch(long page, int offset) { return newest.touch(page, offset); }
 
   @Override
   public void discardBefore(long page) {
@@ -224,8 +228,7 @@ public final class ScratchPages implements Pages, AutoCloseable {
     return (page % PAGES_PER_FILE * BLOCKS_PER_PAGE + block) * STORED_BLOCK_BYTES;
   }
 
-  private static ByteBuffer withChecksums(long page, byte[] bytes) {
-    ByteBuffer stored = ByteBuffer.allocate(BLOCKS_PER_PAGE * STORED_BLOCK_BYTES);
+  private ByteBuffer withChecksums(long page, byte[] bytes) { stored.clear();
     for (int block = 0; block < BLOCKS_PER_PAGE; block++) {
       stored.put(bytes, block * BLOCK_BYTES, BLOCK_BYTES);
       stored.putInt(checksum(page, block, bytes, block * BLOCK_BYTES));

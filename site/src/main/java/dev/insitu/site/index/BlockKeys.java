@@ -20,7 +20,7 @@ public final class BlockKeys {
 
   /** The hash of a key that has this {@link Numeral#codeOf code}. */
   public static long hashOf(String key, long code) {
-    return code == Numeral.NO_CODE ? KeyedHash.of(key) : KeyedHash.of(code);
+    return code == Numeral.NO_CODE ? KeyedHash.of(key) : KeyedHash.forTable(code);
   }
 
   static long hashOf(String key) {
@@ -34,7 +34,7 @@ public final class BlockKeys {
     for (int row = first(rows); row < MOST_ROWS; row = next(rows, row)) {
       codes[row] = column < 0 ? Numeral.NO_CODE : block.code(row, column);
       if (codes[row] != Numeral.NO_CODE) {
-        hashes[row] = KeyedHash.of(codes[row]);
+        hashes[row] = KeyedHash.forTable(codes[row]);
       } else if (lane.hasKey(block.event(row))) {
         texts[row] = lane.keyOf(block.event(row));
         codes[row] = Numeral.codeOf(texts[row]);

@@ -32,6 +32,12 @@ public interface EventIndex {
 
   void markIndexed(long untilSeq, long closedSeq);
 
+/**
+ * Begins an index with up to so many reported events that only a late event's window can hold,
+ * and spares weighing them. Returns whether there were any.
+ */
+default boolean skim(int events, long reportedSeq, long nowMs) { return false; }
+
   /**
    * Indexes up to so many of the events that a rule needs before the start. Returns whether any
    * did.

@@ -70,19 +70,20 @@ public final class Indexer {
     }
     List<LaneCache> unbuilt = lanes(false);
     unbuilt.removeIf(cache -> !mayGrow(cache));
-    if (!unbuilt.isEmpty()) {
-      indexSome(unbuilt);
+    limitTables();
+int events = state.limits().items(CATCH_UP_EVENTS);
+if (unbuilt.stream().anyMatch(cache -> cache.index().skim(events, state.reportedSeq(), state.closedMs()))) { shelveExcess(); return true; }
+if (!unbuilt.isEmpty()) { indexSome(unbuilt);
       unbuilt.forEach(cache -> cache.index().sweep(state.closedMs()));
       return true;
     }
-    limitTables();
     boolean extended =
         mayExtend
             && lanes(true).stream()
                 .anyMatch(
                     cache ->
                         mayGrow(cache)
-                            && cache.index().extendBack(state.limits().items(CATCH_UP_EVENTS)));
+                            && cache.index().extendBack(events));
     shelveExcess();
     mayExtend &= extended || !hasRoom;
     return extended;

@@ -34,7 +34,7 @@ final class KeyTable {
   /** What each place takes once all pages are made. */
   static final int BYTES_PER_EVENT = Integer.BYTES + 2 * Integer.BYTES / EVENTS_PER_BUCKET;
 
-  private static final long BLANK = -1;
+  private static final long BLANK = -1; private static final int INFINITE = Float.floatToRawIntBits(Float.POSITIVE_INFINITY);
 
   static final int MOST_EVENTS = (1 << Integer.SIZE - FINGERPRINT_BITS) - 1;
 
@@ -62,7 +62,8 @@ final class KeyTable {
     this.tape = tape;
     this.firstSeq = firstSeq;
     this.openedMs = openedMs;
-    this.capacity = capacity;
+    // An even number keeps the two words of each bucket on one page.
+this.capacity = capacity & -2;
     this.newestMs = newestMs;
     this.firstNewestMs = newestMs;
     this.buckets = capacity / EVENTS_PER_BUCKET;
@@ -84,15 +85,19 @@ final class KeyTable {
     return Math.max(savedAtMs - openedMs, newestMs - firstNewestMs);
   }
 
-  void add(long hash, long seq, long timeMs, double weight) {
-    lastSeq = seq;
-    newestMs = Math.max(newestMs, timeMs);
-    int bucket = bucketOf(hash);
-    int place = (int) (seq - firstSeq) + 1;
-    set(place - 1, word(bucket) << FINGERPRINT_BITS | ((int) hash & FINGERPRINT_MASK));
-    set(bucket, place);
-    set(bucket + 1, Float.floatToRawIntBits(Math.nextUp((float) (weightOf(hash) + weight))));
-  }
+void add(long hash, long seq, long timeMs, double weight) {
+lastSeq = seq;
+newestMs = Math.max(newestMs, timeMs);
+int bucket = bucketOf(hash);
+int[] page = pageFor(bucket);
+int at = bucket & (WORDS_PER_PAGE - 1);
+int event = (int) (seq - firstSeq);
+pageFor(event)[event & (WORDS_PER_PAGE - 1)] = page[at] << FINGERPRINT_BITS | ((int) hash & FINGERPRINT_MASK);
+page[at] = event + 1;
+// The next float up covers the rounding.
+int sum = Float.floatToRawIntBits((float) (Float.intBitsToFloat(page[at + 1]) + weight));
+page[at + 1] = Math.min(sum, INFINITE - 1) + 1;
+}
 
   double weightOf(long hash) {
     return Float.intBitsToFloat(word(bucketOf(hash) + 1));
@@ -188,10 +193,7 @@ final class KeyTable {
     return position == BLANK ? 0 : wordsOf(tape.read(position + offset, Integer.BYTES)).get();
   }
 
-  private void set(int index, int word) {
-    int[] page = pages[index >> PAGE_BITS];
-    (page != null ? page : makePage(index >> PAGE_BITS))[index & (WORDS_PER_PAGE - 1)] = word;
-  }
+private int[] pageFor(int index) { int[] page = pages[index >> PAGE_BITS]; return page != null ? page : makePage(index >> PAGE_BITS); }
 
   private int[] makePage(int number) {
     int[] page = new int[wordsOn(number)];

@@ -1,5 +1,6 @@
 package dev.insitu.site.index;
 
+import java.util.Arrays;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
@@ -26,7 +27,7 @@ public final class LaneIndex implements EventIndex {
   private Lane lane;
   private long resumeSeq;
   private long mostTableBytes = Long.MAX_VALUE;
-  private boolean built;
+  private boolean built; private boolean skimming = true;
 
   /** From this number on the index has every event, unless it {@link #isSparse}. */
   private long firstSeq;
@@ -135,17 +136,7 @@ public final class LaneIndex implements EventIndex {
     KeyIndex stretch = earlier;
     stretch.limitTables(mostTableBytes);
     long untilSeq = Math.min(firstSeq, earlierResumeSeq + events);
-    BlockKeys keys = new BlockKeys();
-    double[] none = new double[SavedBlock.MOST_ROWS];
-    store.scanBlocks(
-        lane.stream(),
-        lane.key().columns(),
-        earlierResumeSeq,
-        untilSeq,
-        block -> {
-          stretch.add(block, keys, keys.take(lane, block, block.rows()), none);
-          return true;
-        });
+addUnweighed(stretch, earlierResumeSeq, untilSeq);
     earlierResumeSeq = untilSeq;
     if (untilSeq == firstSeq) {
       index.replace(earlierFromSeq, firstSeq, stretch);
@@ -158,6 +149,34 @@ public final class LaneIndex implements EventIndex {
     }
     return true;
   }
+
+@Override public boolean skim(int events, long reportedSeq, long nowMs) {
+  long fromSeq = Math.max(resumeSeq, store.firstSeq());
+  long oldMs = oldBeforeMs(Math.min(nowMs, store.lastDatedMs()));
+  long untilSeq = skimming ? store.firstReaching(Math.min(oldMs, lane.untilMs()), fromSeq, Math.min(reportedSeq, fromSeq + events)) : fromSeq;
+  if (untilSeq > fromSeq) {
+    addUnweighed(index, fromSeq, untilSeq);
+    index.shelveBefore(oldMs);
+    resumeSeq = untilSeq;
+  } else if (skimming) {
+    skimming = false;
+    index.endTable();
+  }
+  return skimming;
+}
+
+private void addUnweighed(KeyIndex target, long fromSeq, long untilSeq) {
+  BlockKeys keys = new BlockKeys();
+  double[] unknown = new double[SavedBlock.MOST_ROWS];
+  Arrays.fill(unknown, Double.POSITIVE_INFINITY);
+  store.scanBlocks(lane.stream(), lane.key().columns(), fromSeq, untilSeq, block -> {
+    target.add(block, keys, keys.take(lane, block, block.rows()), unknown);
+    return true;
+  });
+}
+
+/** Only late events and pulls will look at events before the instant returned. */
+private long oldBeforeMs(long nowMs) { return nowMs - lane.withinMs() - Time.EARLIEST_MS; }
 
   @Override
   public KeyIndex.Weight weightAround(String key, long timeMs) {
@@ -203,7 +222,7 @@ public final class LaneIndex implements EventIndex {
   @Override
   public void sweep(long nowMs) {
     index.forgetBefore(store.firstSeq());
-    index.shelveBefore(Math.min(nowMs, newestMs()) - lane.withinMs() - Time.EARLIEST_MS);
+    index.shelveBefore(oldBeforeMs(Math.min(nowMs, newestMs())));
   }
 
   @Override

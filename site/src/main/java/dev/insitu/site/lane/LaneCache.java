@@ -287,6 +287,7 @@ public final class LaneCache {
     List<SavedEvent> events = new ArrayList<>();
     LongList candidates = index.numbered(key, fromSeq, untilSeq);
     for (int i = candidates.size() - 1; i >= 0; i--) {
+if ((candidates.size() - i) % SavedBlock.MOST_ROWS == 1) { store.prefetch(candidates.subList(Math.max(0, i + 1 - SavedBlock.MOST_ROWS), i + 1)); }
       SavedEvent saved = read(candidates.getLong(i));
       if (saved != null && key.equals(lane.keyOf(saved.event()))) {
         events.add(saved);

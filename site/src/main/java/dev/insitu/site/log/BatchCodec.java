@@ -1,5 +1,6 @@
 package dev.insitu.site.log;
 
+import dev.insitu.lab.client.Sender;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.codec.ByteReader;
 import dev.insitu.protocol.codec.ByteWriter;
@@ -64,9 +65,7 @@ public final class BatchCodec {
 
   /** Encodes a batch once and for all: the log and the cache both keep these bytes. */
   public static byte[] encode(Batch batch) {
-    ByteWriter out = new ByteWriter();
-
-    Batch.Identity identity = batch.identity();
+    ByteWriter out = new ByteWriter(256 + 3 * batch.events().size() * batch.stream().columns().size()); Batch.Identity identity = batch.identity();
     Batch.Bookmark bookmark = batch.bookmark();
     Batch.Sender sender = batch.sender();
     out.writeByte(

@@ -44,8 +44,7 @@ public final class EntryCodec {
 
   private EntryCodec() {}
 
-  public static byte[] encode(Entry entry) {
-    ByteWriter out = new ByteWriter();
+  public static byte[] encode(Entry entry) { ByteWriter out = new ByteWriter(entry instanceof Entry.Save save ? expectedBytes(save) : 64);
     if (entry instanceof Entry.Save save) {
       begin(out, SAVE, save.epoch());
       out.writeSignedLong(save.stampMs());
@@ -197,6 +196,11 @@ public final class EntryCodec {
     out.writeVarLong(type);
     out.writeSignedLong(step);
   }
+
+private static int expectedBytes(Entry.Save save) {
+int bytes = 32;
+for (Entry.Offer offer : save.offers()) { bytes += 32 + (offer instanceof Entry.Fresh fresh ? fresh.batch().length : 0); }
+return bytes; }
 
   private static void writeDoubt(ByteWriter out, RollbackCheck.Doubt doubt) {
     out.writeSignedLong(doubt.lastBeat());

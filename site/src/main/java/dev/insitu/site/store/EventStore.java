@@ -82,6 +82,10 @@ public final class EventStore {
   private final RowLayout.Body body = this::readLoaded;
   private PackedEvents unpacked;
 
+  /** Nobody reads it, but without it the compiler would drop a {@link #prefetch}. */
+  @SuppressWarnings("UnusedVariable")
+  private int fetched;
+
   private record IdempotencyKey(long high, long low) {
     IdempotencyKey(Batch.Identity identity) {
       this(identity.keyHigh(), identity.keyLow());
@@ -105,8 +109,7 @@ public final class EventStore {
       int count,
       StreamVersions.Version version,
       byte[] head,
-      int layoutOffset,
-      int mostRestBytes,
+      int layoutOffset, int rowBytes, int mostRestBytes,
       long position) {
     String stream() {
       return version.schema.name();
@@ -199,7 +202,7 @@ public final class EventStore {
     int layoutOffset = in.position();
     layout.load(in);
     byte[] head = Arrays.copyOf(batch, in.position());
-    long position = tape.append(in.readBytes());
+    long position = tape.append(batch, in.skipBytes(), in.position());
     Stored stored =
         new Stored(
             nextSeq,
@@ -210,8 +213,7 @@ public final class EventStore {
             header.count(),
             versions.of(in.readBytes()),
             head,
-            layoutOffset,
-            layout.mostRestBytes(),
+            layoutOffset, layout.rowBytes(), layout.mostRestBytes(),
             position);
     loaded = stored;
     mostEventBytes = Math.max(mostEventBytes, stored.mostEventBytes());
@@ -299,6 +301,9 @@ public final class EventStore {
             + load(stored).restBytes(body, (int) (seq - stored.firstSeq()));
   }
 
+/** Whether no event takes more than a call record. */
+boolean hasOnlyOrdinaryEvents() { return mostEventBytes <= ORDINARY_BYTES; }
+
   /** Whether these events together take more than so many bytes, by {@link #bytesOf}. */
   public boolean exceed(LongList seqs, long bytes) {
     if ((long) seqs.size() * mostEventBytes <= bytes) {
@@ -324,6 +329,29 @@ public final class EventStore {
     int row = (int) (seq - stored.firstSeq());
     return new SavedEvent(
         seq, stored.savedAtMs(), rows.rowOf(stored.stream(), read(stored, row, row + 1)[0]));
+  }
+
+  /**
+   * Brings these events into the processor's cache. Each is about ten cache misses in a row, so
+   * each step is taken for all of them, and their misses overlap.
+   */
+  public void prefetch(LongList seqs) {
+    int count = batches.isEmpty() ? 0 : seqs.size();
+    long[] wanted = seqs.toLongArray();
+    int[] numbers = new int[count];
+    for (int left = firstSeqs.size(); left > 1; left -= left / 2) {
+      for (int i = 0; i < count; i++) {
+        numbers[i] = narrow(wanted[i], numbers[i], left / 2);
+      }
+    }
+    for (int i = 0; i < count; i++) {
+      Stored stored = batches.get(numbers[i]);
+      wanted[i] = stored.position() + Math.max(0, wanted[i] - stored.firstSeq()) * stored.rowBytes();
+    }
+    for (int i = 0; i < count; i++) {
+      byte[] head = batches.get(numbers[i]).head();
+      fetched += head[head.length - 1] + tape.touch(wanted[i]);
+    }
   }
 
   /** Visits a stream's events in a range of numbers, for as long as the visitor returns true. */
@@ -450,6 +478,19 @@ public final class EventStore {
     int index = countWhile(stored -> stored.datedBeforeMs() <= timeMs);
     return index < batches.size() ? batches.get(index).firstSeq() : nextSeq;
   }
+
+/** The first number in a range whose batch has an event from this instant on, or else its end. */
+public long firstReaching(long timeMs, long fromSeq, long untilSeq) {
+  for (int i = batchOf(fromSeq); i < batches.size() && firstSeqs.getLong(i) < untilSeq; i++) {
+    if (batches.get(i).header().newestMs() >= timeMs) { return Math.max(fromSeq, firstSeqs.getLong(i)); }
+  }
+  return untilSeq;
+}
+
+/** The time of the last batch's newest event. */
+public long lastDatedMs() {
+  return batches.isEmpty() ? Time.MIN_TIME : batches.get(batches.size() - 1).header().newestMs();
+}
 
   /** This event and all earlier ones are dated before the instant returned. */
   public long datedBeforeMs(long seq) {
@@ -582,17 +623,16 @@ public final class EventStore {
   }
 
   private int batchOf(long seq) {
-    long[] firsts = firstSeqs.elements();
     int low = 0;
-    for (int high = firstSeqs.size() - 1; low < high; ) {
-      int middle = (low + high + 1) >>> 1;
-      if (firsts[middle] <= seq) {
-        low = middle;
-      } else {
-        high = middle - 1;
-      }
+    for (int left = firstSeqs.size(); left > 1; left -= left / 2) {
+      low = narrow(seq, low, left / 2);
     }
     return low;
+  }
+
+  /** One step of a binary search. It has no branch, as the processor would guess half of them wrong. */
+  private int narrow(long seq, int low, int half) {
+    return low + (half & ~(int) ((seq - firstSeqs.elements()[low + half]) >> 63));
   }
 
   /** The length of the prefix of batches that pass a test which only a prefix passes. */

@@ -17,6 +17,9 @@ public interface LaneEvents {
   /** The event with this number, unless it has expired or is not of this lane. */
   @Nullable SavedEvent get(long seq);
 
+  /** Makes it quicker to get these few events next. */
+  default void prefetch(LongList seqs) {}
+
   /** The time of an event of this lane. It is {@link Time#MAX_TIME} once that has expired. */
   long timeOf(long seq);
 

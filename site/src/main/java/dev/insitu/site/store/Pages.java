@@ -7,10 +7,13 @@ package dev.insitu.site.store;
 public interface Pages {
   int PAGE_BYTES = 1 << 16;
 
-  /** Takes the next page, and its array. */
+  /** Takes a copy of the next page. */
   void add(byte[] page);
 
   void read(long page, int offset, byte[] target, int targetOffset, int length);
+
+  /** Reads one byte if its page is in memory, so that the processor's cache has it. */
+  default int touch(long page, int offset) { return 0; }
 
   void discardBefore(long page);
 

@@ -37,6 +37,8 @@ public final class RecentEvents implements LaneEvents {
     return store.get(rows, seq);
   }
 
+@Override public void prefetch(LongList seqs) { store.prefetch(seqs); }
+
   @Override
   public long timeOf(long seq) {
     return store.timeOf(seq);
@@ -51,6 +53,8 @@ public final class RecentEvents implements LaneEvents {
   public int bytesOf(long seq) {
     return store.bytesOf(seq);
   }
+
+@Override public int excessBytesOf(long seq) { return store.hasOnlyOrdinaryEvents() ? 0 : LaneEvents.super.excessBytesOf(seq); }
 
   @Override
   public boolean exceed(LongList seqs, long bytes) {
