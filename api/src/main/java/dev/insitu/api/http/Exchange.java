@@ -1,6 +1,5 @@
 package dev.insitu.api.http;
 
-import dev.insitu.reference.Match;
 import io.netty.buffer.Unpooled;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 

@@ -77,7 +77,7 @@ default boolean skim(int events, long reportedSeq, long nowMs) { return false; }
   /** No table that is begun from now on grows much larger. */
   void limitTables(long bytes);
 
-  /** Frees the memory of one table, which is then read from the tape. */
+  /** Frees some memory. What lay there is then read from the tape. */
   void shelveOldest();
 
   /** The memory that {@link #shelveOldest} can free. */

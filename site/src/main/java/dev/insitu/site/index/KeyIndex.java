@@ -1,5 +1,6 @@
 package dev.insitu.site.index;
 
+import java.util.ArrayDeque;
 import static dev.insitu.rules.EventBlock.MOST_ROWS;
 import static dev.insitu.rules.EventBlock.first;
 import static dev.insitu.rules.EventBlock.next;
@@ -28,6 +29,9 @@ public final class KeyIndex {
 
   private final List<KeyTable> tables = new ArrayList<>();
   private final PagedLog tape;
+
+/** The pages of shelved tables, for the next. New ones would each be copied by the collector. */
+private final ArrayDeque<int[]> spare = new ArrayDeque<>(0);
   private long spanMs;
   private long mostTableBytes = Long.MAX_VALUE;
   private boolean tableEnded;
@@ -77,7 +81,7 @@ public final class KeyIndex {
   }
 
   long heldBytes() {
-    return tables.stream().mapToLong(KeyTable::heldBytes).sum();
+    return tables.stream().mapToLong(KeyTable::heldBytes).sum() + (long) KeyTable.PAGE_BYTES * spare.size();
   }
 
   /** Events must come in the order of their numbers. */
@@ -209,26 +213,26 @@ public final class KeyIndex {
     }
   }
 
-  /** Moves a table with nothing from this instant on to the tape, if there is a full one. */
+  /** Moves part of a table with nothing from this instant on to the tape, if there is a full one. */
   void shelveBefore(long timeMs) {
     for (int i = 0; i < tables.size() - 1 && tables.get(i).newestMs < timeMs; i++) {
       if (!tables.get(i).isShelved()) {
-        tables.get(i).shelve();
+        tables.get(i).shelveSome();
         return;
       }
     }
   }
 
-  /** Moves the oldest table that is in memory to the tape, even if it is not full. */
-  void shelveOldest() {
-    for (int i = 0; i < tables.size(); i++) {
-      if (!tables.get(i).isShelved()) {
-        tables.get(i).shelve();
-        tableEnded |= i == tables.size() - 1;
-        return;
-      }
-    }
-  }
+  /** Frees the spare pages, or else part of the oldest table that is in memory, even if it is not full. */
+void shelveOldest() {
+for (int i = 0; i < tables.size() && spare.isEmpty(); i++) {
+if (!tables.get(i).isShelved()) {
+tables.get(i).shelveSome();
+tableEnded |= i == tables.size() - 1;
+break;
+}}
+spare.clear();
+}
 
   private int capacityAfter(KeyTable last, long seq, long savedAtMs) {
     long events = seq - last.firstSeq;
@@ -243,8 +247,10 @@ public final class KeyIndex {
         tables.isEmpty()
             ? FEWEST_EVENTS
             : capacityAfter(tables.get(tables.size() - 1), seq, savedAtMs);
-    KeyTable table = new KeyTable(tape, seq, savedAtMs, events, Math.max(newestMs(), timeMs));
+    KeyTable table = new KeyTable(tape, spare, seq, savedAtMs, events, Math.max(newestMs(), timeMs));
     tables.add(table);
+// After a burst, more are spare than this table can use.
+while ((long) KeyTable.PAGE_BYTES * spare.size() > (long) KeyTable.BYTES_PER_EVENT * events) { spare.pop(); }
     tableEnded = false;
     return table;
   }

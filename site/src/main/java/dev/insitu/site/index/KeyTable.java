@@ -1,5 +1,6 @@
 package dev.insitu.site.index;
 
+import java.util.ArrayDeque;
 import static dev.insitu.rules.EventBlock.MOST_ROWS;
 import static dev.insitu.rules.EventBlock.first;
 import static dev.insitu.rules.EventBlock.next;
@@ -24,19 +25,24 @@ import org.jspecify.annotations.Nullable;
  * numbers of all the site's events, so a quiet stream's table has few pages.
  */
 final class KeyTable {
-  private static final int FINGERPRINT_BITS = 9;
-  private static final int FINGERPRINT_MASK = (1 << FINGERPRINT_BITS) - 1;
+  private static final int MOST_FINGERPRINT_BITS = 9;
+
+/** A large table's places leave only so many. More tables would each cost every event a cache miss. */
+private static final int FEWEST_FINGERPRINT_BITS = 6;
+
+/** Moving so many pages to the tape takes a few milliseconds. */
+private static final int PAGES_A_STEP = 256;
   private static final int EVENTS_PER_BUCKET = 8;
 
   private static final int PAGE_BITS = 12;
-  private static final int WORDS_PER_PAGE = 1 << PAGE_BITS;
+  private static final int WORDS_PER_PAGE = 1 << PAGE_BITS; static final int PAGE_BYTES = Integer.BYTES * WORDS_PER_PAGE;
 
   /** What each place takes once all pages are made. */
   static final int BYTES_PER_EVENT = Integer.BYTES + 2 * Integer.BYTES / EVENTS_PER_BUCKET;
 
   private static final long BLANK = -1; private static final int INFINITE = Float.floatToRawIntBits(Float.POSITIVE_INFINITY);
 
-  static final int MOST_EVENTS = (1 << Integer.SIZE - FINGERPRINT_BITS) - 1;
+  static final int MOST_EVENTS = (1 << Integer.SIZE - FEWEST_FINGERPRINT_BITS) - 1;
 
   final long firstSeq;
   private final long openedMs;
@@ -48,7 +54,7 @@ final class KeyTable {
   long newestMs;
 
   private final PagedLog tape;
-  private final int buckets;
+  private final ArrayDeque<int[]> spare; private final int buckets; private final int fingerprintBits; private final int fingerprintMask;
 
   /** A page is null while it is blank, and once it lies on the tape. */
   private final int[] @Nullable [] pages;
@@ -58,8 +64,9 @@ final class KeyTable {
 
   private long heldBytes;
 
-  KeyTable(PagedLog tape, long firstSeq, long openedMs, int capacity, long newestMs) {
-    this.tape = tape;
+  /** It takes its pages from the spare ones, and puts them there once they lie on the tape. */
+KeyTable(PagedLog tape, ArrayDeque<int[]> spare, long firstSeq, long openedMs, int capacity, long newestMs) {
+    this.tape = tape; this.spare = spare; this.fingerprintBits = Math.min(MOST_FINGERPRINT_BITS, Integer.numberOfLeadingZeros(capacity)); this.fingerprintMask = (1 << fingerprintBits) - 1;
     this.firstSeq = firstSeq;
     this.openedMs = openedMs;
     // An even number keeps the two words of each bucket on one page.
@@ -75,7 +82,7 @@ this.capacity = capacity & -2;
   }
 
   boolean isShelved() {
-    return positions != null;
+    return positions != null && heldBytes == 0;
   }
 
   /**
@@ -92,7 +99,7 @@ int bucket = bucketOf(hash);
 int[] page = pageFor(bucket);
 int at = bucket & (WORDS_PER_PAGE - 1);
 int event = (int) (seq - firstSeq);
-pageFor(event)[event & (WORDS_PER_PAGE - 1)] = page[at] << FINGERPRINT_BITS | ((int) hash & FINGERPRINT_MASK);
+pageFor(event)[event & (WORDS_PER_PAGE - 1)] = page[at] << fingerprintBits | ((int) hash & fingerprintMask);
 page[at] = event + 1;
 // The next float up covers the rounding.
 int sum = Float.floatToRawIntBits((float) (Float.intBitsToFloat(page[at + 1]) + weight));
@@ -118,10 +125,10 @@ page[at + 1] = Math.min(sum, INFINITE - 1) + 1;
     for (int place = word(bucketOf(hash));
         place != 0 && firstSeq + place > fromSeq && found.size() < most; ) {
       int link = word(place - 1);
-      if (((link ^ (int) hash) & FINGERPRINT_MASK) == 0) {
+      if (((link ^ (int) hash) & fingerprintMask) == 0) {
         found.add(firstSeq + place - 1);
       }
-      place = link >>> FINGERPRINT_BITS;
+      place = link >>> fingerprintBits;
     }
   }
 
@@ -139,10 +146,10 @@ page[at + 1] = Math.min(sum, INFINITE - 1) + 1;
         page = writtenPage(number);
       }
       int link = page[(place - 1) % WORDS_PER_PAGE];
-      if (((link ^ (int) hash) & FINGERPRINT_MASK) == 0 && firstSeq + place <= untilSeq) {
+      if (((link ^ (int) hash) & fingerprintMask) == 0 && firstSeq + place <= untilSeq) {
         found.add(firstSeq + place - 1);
       }
-      place = link >>> FINGERPRINT_BITS;
+      place = link >>> fingerprintBits;
     }
   }
 
@@ -156,11 +163,7 @@ page[at + 1] = Math.min(sum, INFINITE - 1) + 1;
     return page;
   }
 
-  private long write(int[] page) {
-    byte[] bytes = new byte[Integer.BYTES * page.length];
-    wordsOf(bytes).put(page);
-    return tape.append(bytes);
-  }
+
 
   private static IntBuffer wordsOf(byte[] bytes) {
     return ByteBuffer.wrap(bytes).order(ByteOrder.nativeOrder()).asIntBuffer();
@@ -170,13 +173,20 @@ page[at + 1] = Math.min(sum, INFINITE - 1) + 1;
     return Math.min(WORDS_PER_PAGE, capacity + 2 * buckets - number * WORDS_PER_PAGE);
   }
 
-  /** Nothing can be added afterward. */
-  void shelve() {
-    positions =
-        Arrays.stream(pages).mapToLong(page -> page == null ? BLANK : write(page)).toArray();
-    Arrays.fill(pages, null);
-    heldBytes = 0;
-  }
+  /** Moves some more of its pages to the tape. Nothing can be added afterward. */
+void shelveSome() {
+if (positions == null) { positions = new long[pages.length]; Arrays.fill(positions, BLANK); }
+byte[] bytes = new byte[Integer.BYTES * wordsOn(0)];
+for (int number = 0, left = PAGES_A_STEP; number < pages.length && left > 0; number++) {
+int[] page = pages[number];
+if (page != null) {
+wordsOf(bytes).put(page);
+positions[number] = tape.append(bytes, 0, Integer.BYTES * page.length);
+pages[number] = null;
+heldBytes -= (long) Integer.BYTES * page.length;
+left--;
+if (page.length == WORDS_PER_PAGE) { spare.push(page); }
+}}}
 
   private int bucketOf(long hash) {
     return capacity + 2 * (int) ((hash >>> 32) * buckets >>> 32);
@@ -196,8 +206,7 @@ page[at + 1] = Math.min(sum, INFINITE - 1) + 1;
 private int[] pageFor(int index) { int[] page = pages[index >> PAGE_BITS]; return page != null ? page : makePage(index >> PAGE_BITS); }
 
   private int[] makePage(int number) {
-    int[] page = new int[wordsOn(number)];
-    pages[number] = page;
+    int[] page = spare.isEmpty() || wordsOn(number) < WORDS_PER_PAGE ? new int[wordsOn(number)] : spare.pop(); Arrays.fill(page, 0); pages[number] = page;
     heldBytes += (long) Integer.BYTES * page.length;
     return page;
   }

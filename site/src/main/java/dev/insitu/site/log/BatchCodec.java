@@ -1,6 +1,5 @@
 package dev.insitu.site.log;
 
-import dev.insitu.lab.client.Sender;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.codec.ByteReader;
 import dev.insitu.protocol.codec.ByteWriter;
