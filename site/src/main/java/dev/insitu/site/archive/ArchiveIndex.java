@@ -1,5 +1,6 @@
 package dev.insitu.site.archive;
 
+import dev.insitu.site.index.LaneIndex;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.site.index.BlockKeys;
@@ -18,21 +19,26 @@ public final class ArchiveIndex implements EventIndex {
   /** A range of so many numbers has few enough events of any key to list them at once. */
   private static final long STRETCH = 1 << 20;
 
-  private final ArchivedEvents events;
+  /** Only the table that is being filled stays in memory. */
+private static final long RECENT_TABLE_BYTES = 2 << 20;
+
+private final ArchivedEvents events; private final LaneIndex recent;
   private final Archive archive;
   private final LongSupplier reportedSeq;
   private long resumeSeq;
   private boolean built;
 
   /** The filter has seen the events before {@code reportedSeq}. */
-  public ArchiveIndex(ArchivedEvents events, LongSupplier reportedSeq) {
+  public ArchiveIndex(ArchivedEvents events, LaneIndex recent, LongSupplier reportedSeq) { this.recent = recent;
     this.events = events;
     this.archive = events.archive;
     this.reportedSeq = reportedSeq;
   }
 
   @Override
-  public void update(Lane later) {}
+  public void update(Lane later) { recent.update(later); }
+
+@Override public EventIndex ofRecentEvents() { return built ? recent : this; }
 
   @Override
   public boolean isBuilt() {
@@ -73,10 +79,15 @@ public final class ArchiveIndex implements EventIndex {
 
   @Override
   public void markIndexed(long untilSeq, long closedSeq) {
-    archive.markFilled(untilSeq);
+    archive.markFilled(untilSeq); recent.addForLookups(untilSeq);
     resumeSeq = Math.max(resumeSeq(), untilSeq);
     built |= resumeSeq >= closedSeq;
   }
+
+@Override public boolean skim(int count, long reportedSeq, long nowMs) {
+  recent.addForLookups(Math.min(resumeSeq(), recent.resumeSeq() + count));
+  return recent.resumeSeq() < resumeSeq();
+}
 
   @Override
   public boolean extendBack(int count) {
@@ -127,17 +138,15 @@ public final class ArchiveIndex implements EventIndex {
   /** Several lanes may share the archive, so the site lets it expire. */
   @Override
   public void sweep(long nowMs) {
-    events.reader.endBeat();
+    events.reader.endBeat(); recent.sweep(nowMs);
   }
 
   @Override
-  public void limitTables(long bytes) {}
+  public void limitTables(long bytes) { recent.limitTables(Math.min(bytes, RECENT_TABLE_BYTES)); }
 
   @Override
-  public void shelveOldest() {}
+  public void shelveOldest() { recent.shelveOldest(); }
 
   @Override
-  public long heldBytes() {
-    return 0;
-  }
+  public long heldBytes() { return recent.heldBytes(); }
 }

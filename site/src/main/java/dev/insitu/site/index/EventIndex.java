@@ -16,7 +16,10 @@ public interface EventIndex {
   /** Whether it has every event with a key from {@link #firstSeq} until {@link #resumeSeq}. */
   boolean hasEveryEvent();
 
-  /** Whether it is built, and reaches back far enough for this rule. */
+  /** The index that has the events of the last hour, whether or not they are relevant. */
+default EventIndex ofRecentEvents() { return this; }
+
+/** Whether it is built, and reaches back far enough for this rule. */
   boolean serves(LaneRule rule);
 
   /** Earlier events may be indexed anew, without their weights. */

@@ -165,6 +165,13 @@ addUnweighed(stretch, earlierResumeSeq, untilSeq);
   return skimming;
 }
 
+/** Takes the events before this number, for an index that only people will search. */
+public void addForLookups(long untilSeq) {
+  if (resumeSeq < untilSeq) { addUnweighed(index, resumeSeq, untilSeq); }
+  index.shelveBefore(Time.MAX_TIME);
+  markIndexed(untilSeq, untilSeq);
+}
+
 private void addUnweighed(KeyIndex target, long fromSeq, long untilSeq) {
   BlockKeys keys = new BlockKeys();
   double[] unknown = new double[SavedBlock.MOST_ROWS];

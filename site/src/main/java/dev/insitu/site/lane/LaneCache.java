@@ -78,15 +78,15 @@ public final class LaneCache {
   public LaneCache(Lane lane, SiteState site, PagedLog tape, Archives archives) {
     this.site = site;
     this.lane = lane;
-    if (lane.selection() == null) {
-      this.store = new RecentEvents(site.store(), lane);
-      this.index = new LaneIndex(site.store(), tape, lane, site.closedSeq());
+    LaneIndex recent = new LaneIndex(site.store(), tape, lane, site.closedSeq());
+if (lane.selection() == null) { this.store = new RecentEvents(site.store(), lane);
+      this.index = recent;
       this.histories = new KeyHistories(store, tape);
     } else {
       ArchivedEvents events =
           new ArchivedEvents(archives, lane, site.catalog().extras().getFilledListsList());
       this.store = events;
-      this.index = new ArchiveIndex(events, site::reportedSeq);
+      this.index = new ArchiveIndex(events, recent, site::reportedSeq);
       this.histories = new StoredHistories(archives, lane.id(), store, index, site.closedMs());
     }
     this.floods = new FloodingKeys(site.floodLimits(), lane.plan());

@@ -90,7 +90,7 @@ public final class KeyLookup {
     EventIndex index =
         state.lanes().stream()
             .filter(cache -> cache.lane().hasKeyNamed(question.getStream(), question.getColumn()))
-            .map(LaneCache::index)
+            .map(cache -> cache.index().ofRecentEvents())
             .filter(EventIndex::hasEveryEvent)
             .min(Comparator.comparingLong(EventIndex::firstSeq))
             .orElse(null);
