@@ -101,7 +101,7 @@ private final ArchivedEvents events; private final LaneIndex recent;
 
   @Override
   public void weighAround(
-      SavedBlock block, BlockKeys keys, long rows, double[] totals, long[] firstSeqs) {
+      SavedBlock block, BlockKeys keys, long rows, boolean roughly, double[] totals, long[] firstSeqs) {
     Arrays.fill(totals, Double.POSITIVE_INFINITY);
   }
 

@@ -50,8 +50,8 @@ default boolean skim(int events, long reportedSeq, long nowMs) { return false; }
   /** It holds for every rule that the events were weighed for. */
   KeyIndex.Weight weightAround(String key, long timeMs);
 
-  /** The same for each of these rows. */
-  void weighAround(SavedBlock block, BlockKeys keys, long rows, double[] totals, long[] firstSeqs);
+  /** The same for each of these rows. A rough weight is higher, and quicker to find. */
+  void weighAround(SavedBlock block, BlockKeys keys, long rows, boolean roughly, double[] totals, long[] firstSeqs);
 
   /**
    * The numbers of so many of the key's events from an instant on, among others, the highest first.

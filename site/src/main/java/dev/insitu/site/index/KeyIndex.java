@@ -25,7 +25,7 @@ import java.util.List;
  */
 public final class KeyIndex {
   private static final int FEWEST_EVENTS = 64;
-  private static final int MOST_GROWTH = 16;
+  private static final int MOST_GROWTH = 16; private static final int PREFETCHED_CHAINS = 8; private static final int PREFETCHED_LINKS = 256;
 
   private final List<KeyTable> tables = new ArrayList<>();
   private final PagedLog tape;
@@ -106,8 +106,7 @@ private final ArrayDeque<int[]> spare = new ArrayDeque<>(0);
       SavedBlock block,
       BlockKeys keys,
       long rows,
-      long withinMs,
-      double[] totals,
+      long withinMs, boolean roughly, double[] totals,
       long[] firstSeqs) {
     Arrays.fill(totals, 0);
     long firstSeq = Long.MAX_VALUE;
@@ -119,7 +118,8 @@ private final ArrayDeque<int[]> spare = new ArrayDeque<>(0);
       }
       open &= ~done;
       if (open != 0) {
-        tables.get(i).addWeights(keys, open, totals);
+        // The last table's buckets have just been written to.
+if (roughly && i < tables.size() - 1) { tables.get(i).addPeaks(keys, open, totals); } else { tables.get(i).addWeights(keys, open, totals); }
         firstSeq = tables.get(i).firstSeq;
       }
     }
@@ -148,14 +148,25 @@ private final ArrayDeque<int[]> spare = new ArrayDeque<>(0);
   }
 
   /** The numbers of the key's events from an instant on, among others: so many of the highest. */
-  LongList newest(String key, long fromMs, int most) {
-    long hash = BlockKeys.hashOf(key);
+  LongList newest(String key, long fromMs, int most) { long hash = BlockKeys.hashOf(key); prefetchChains(hash, fromMs);
     LongList found = new LongArrayList();
     for (int i = tables.size() - 1; i >= 0 && tables.get(i).newestMs >= fromMs; i--) {
       tables.get(i).collect(hash, 0, most, found);
     }
     return found;
   }
+
+/** Each link of a chain is a cache miss. Those of different tables can overlap. */
+private void prefetchChains(long hash, long fromMs) {
+int last = tables.size() - 1;
+int[] places = new int[Math.min(tables.size(), PREFETCHED_CHAINS)];
+for (int i = 0; i < places.length && tables.get(last - i).newestMs >= fromMs; i++) { places[i] = tables.get(last - i).lastInMemory(hash); }
+for (int step = 0, open = 1; step < PREFETCHED_LINKS && open != 0; step++) {
+open = 0;
+for (int i = 0; i < places.length; i++) {
+places[i] = places[i] == 0 ? 0 : tables.get(last - i).placeBefore(places[i]);
+open |= places[i];
+}}}
 
   /** The numbers of all the key's events in a range, among others, the highest first. */
   LongList numbered(String key, long fromSeq, long untilSeq) {

@@ -54,7 +54,7 @@ private static final int PAGES_A_STEP = 256;
   long newestMs;
 
   private final PagedLog tape;
-  private final ArrayDeque<int[]> spare; private final int buckets; private final int fingerprintBits; private final int fingerprintMask;
+  private final ArrayDeque<int[]> spare; private final int buckets; private final BucketPeaks peaks; private final int fingerprintBits; private final int fingerprintMask;
 
   /** A page is null while it is blank, and once it lies on the tape. */
   private final int[] @Nullable [] pages;
@@ -73,7 +73,7 @@ KeyTable(PagedLog tape, ArrayDeque<int[]> spare, long firstSeq, long openedMs, i
 this.capacity = capacity & -2;
     this.newestMs = newestMs;
     this.firstNewestMs = newestMs;
-    this.buckets = capacity / EVENTS_PER_BUCKET;
+    this.buckets = capacity / EVENTS_PER_BUCKET; this.peaks = new BucketPeaks(buckets);
     this.pages = new int[(capacity + 2 * buckets) / WORDS_PER_PAGE + 1][];
   }
 
@@ -103,7 +103,7 @@ pageFor(event)[event & (WORDS_PER_PAGE - 1)] = page[at] << fingerprintBits | ((i
 page[at] = event + 1;
 // The next float up covers the rounding.
 int sum = Float.floatToRawIntBits((float) (Float.intBitsToFloat(page[at + 1]) + weight));
-page[at + 1] = Math.min(sum, INFINITE - 1) + 1;
+page[at + 1] = Math.min(sum, INFINITE - 1) + 1; peaks.raise(numberOf(hash), Float.intBitsToFloat(page[at + 1]));
 }
 
   double weightOf(long hash) {
@@ -119,6 +119,15 @@ page[at + 1] = Math.min(sum, INFINITE - 1) + 1;
       totals[row] += weightOf(keys.hash(row));
     }
   }
+
+/** The same with the {@link BucketPeaks}. */
+void addPeaks(BlockKeys keys, long rows, double[] totals) {
+for (int row = first(rows); row < MOST_ROWS; row = next(rows, row)) { totals[row] += peaks.bound(numberOf(keys.hash(row))); } }
+
+/** The place of the last event in a bucket, or 0 if that would have to be read from the tape. */
+int lastInMemory(long hash) { return positions == null ? word(bucketOf(hash)) : 0; }
+
+int placeBefore(int place) { return word(place - 1) >>> fingerprintBits; }
 
   /** Adds the numbers from {@code fromSeq} on, the highest first, until the list has so many. */
   void collect(long hash, long fromSeq, int most, LongList found) {
@@ -188,9 +197,10 @@ left--;
 if (page.length == WORDS_PER_PAGE) { spare.push(page); }
 }}}
 
-  private int bucketOf(long hash) {
-    return capacity + 2 * (int) ((hash >>> 32) * buckets >>> 32);
-  }
+/** The index of the bucket's first word. */
+private int bucketOf(long hash) { return capacity + 2 * numberOf(hash); }
+
+private int numberOf(long hash) { return (int) ((hash >>> 32) * buckets >>> 32); }
 
   private int word(int index) {
     int[] page = pages[index >> PAGE_BITS];

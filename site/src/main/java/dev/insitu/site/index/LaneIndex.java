@@ -192,8 +192,8 @@ private long oldBeforeMs(long nowMs) { return nowMs - lane.withinMs() - Time.EAR
 
   @Override
   public void weighAround(
-      SavedBlock block, BlockKeys keys, long rows, double[] totals, long[] firstSeqs) {
-    index.weighAround(block, keys, rows, lane.withinMs(), totals, firstSeqs);
+      SavedBlock block, BlockKeys keys, long rows, boolean roughly, double[] totals, long[] firstSeqs) {
+    index.weighAround(block, keys, rows, lane.withinMs(), roughly, totals, firstSeqs);
   }
 
   @Override

@@ -137,18 +137,23 @@ final class BlockScreen {
       unsure |= due[position];
     }
 
-    cache.index().weighAround(block, keys, unsure & ~doubted, totals, firstSeqs);
-    for (int position = 0; position < due.length; position++) {
-      RuleState state = cache.rules().get(position);
-      long open = due[position] & ~doubted;
-      for (int row = first(open); row < MOST_ROWS; row = next(open, row)) {
-        long timeMs = block.timeMs(row);
-        int ceiling = LaneCache.lowestCeiling(state, state.allowance(), histories[row], timeMs);
-        doubted |= state.fits(ceiling, timeMs, totals[row], firstSeqs[row]) ? 0 : 1L << row;
-      }
-    }
-    return doubted;
-  }
+return doubted | overweight(block, overweight(block, unsure & ~doubted, true), false);
+}
+
+/** Those of the rows whose buckets weigh too much for some rule that must check them. */
+private long overweight(SavedBlock block, long rows, boolean roughly) {
+long over = 0;
+cache.index().weighAround(block, keys, rows, roughly, totals, firstSeqs);
+for (int position = 0; position < due.length; position++) {
+RuleState state = cache.rules().get(position);
+long open = due[position] & rows & ~over;
+for (int row = first(open); row < MOST_ROWS; row = next(open, row)) {
+long timeMs = block.timeMs(row);
+int ceiling = LaneCache.lowestCeiling(state, state.allowance(), histories[row], timeMs);
+over |= state.fits(ceiling, timeMs, totals[row], firstSeqs[row]) ? 0 : 1L << row;
+}}
+return over;
+}
 
   private @Nullable KeyLoad loadOf(int row) {
     KeyHistory history = histories[row];

@@ -389,7 +389,8 @@ if ((candidates.size() - i) % SavedBlock.MOST_ROWS == 1) { store.prefetch(candid
    */
   public void carry(Statement.Restate carried, long startMs, long nowMs) {
     KeyHistory history = histories.open(carried.key(), nowMs);
-    histories.setTerms(history, carried.terms());
+    // Each new reference in an old history gives the collector work.
+if (!history.terms.equals(carried.terms())) { histories.setTerms(history, carried.terms()); }
     histories.mention(history, startMs, Time.MAX_TIME);
   }
 
