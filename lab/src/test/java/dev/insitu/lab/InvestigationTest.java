@@ -97,19 +97,25 @@ class InvestigationTest {
     }
   }
 
-@Test
-void aBusySiteGivesAllRecentEventsOfAKeyThatOnlyALongRuleHas() {
-  InvestigatedSites sites = new InvestigatedSites(1, "CREATE RULE r ON calls PARTITION BY caller WITHIN 3 DAYS WHERE duration < 0 HAVING COUNT(*) > 1000;");
-  for (int batch = 0; batch < 5; batch++) {
-    sites.save(0, IntStream.range(0, 10_000).mapToObj(i -> call(sites.nowMs, "k" + i % 1_000)).toList());
-    sites.pass(1_000);
+  @Test
+  void aBusySiteGivesAllRecentEventsOfAKeyThatOnlyALongRuleHas() {
+    InvestigatedSites sites =
+        new InvestigatedSites(
+            1,
+            "CREATE RULE r ON calls PARTITION BY caller WITHIN 3 DAYS WHERE duration < 0 HAVING COUNT(*) > 1000;");
+    for (int batch = 0; batch < 5; batch++) {
+      sites.save(
+          0, IntStream.range(0, 10_000).mapToObj(i -> call(sites.nowMs, "k" + i % 1_000)).toList());
+      sites.pass(1_000);
+    }
+
+    Findings found = sites.find(search("k1"));
+
+    assertThat(found.events())
+        .hasSize(50)
+        .hasSameElementsAs(sites.saved("k1", Time.MIN_TIME, Time.MAX_TIME));
+    assertThat(found.keptFromMs()).isEmpty();
   }
-
-  Findings found = sites.find(search("k1"));
-
-  assertThat(found.events()).hasSize(50).hasSameElementsAs(sites.saved("k1", Time.MIN_TIME, Time.MAX_TIME));
-  assertThat(found.keptFromMs()).isEmpty();
-}
 
   @Test
   void aSiteThatHasJustBeenCutOffIsNamed() {

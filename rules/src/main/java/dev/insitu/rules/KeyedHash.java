@@ -57,7 +57,8 @@ public final class KeyedHash {
   }
 
   private static final class Tabulation {
-    static final long[] WORDS = LongStream.range(0, Long.BYTES << Byte.SIZE).map(KeyedHash::of).toArray();
+    static final long[] WORDS =
+        LongStream.range(0, Long.BYTES << Byte.SIZE).map(KeyedHash::of).toArray();
   }
 
   /** Of the array's first bytes. */

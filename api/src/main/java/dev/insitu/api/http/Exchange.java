@@ -1,14 +1,13 @@
 package dev.insitu.api.http;
 
-import io.netty.buffer.Unpooled;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
-import java.io.ByteArrayOutputStream;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -65,7 +64,12 @@ final class Exchange {
     // A body that comes without a token is dropped, or strangers could use up the memory of all.
     // So is that of a GET, which means nothing, and which a long poll would hold while it waits.
     if (!token.isEmpty() && fits(announcedBytes) && !head.method().equals(HttpMethod.GET)) {
-      body = Unpooled.buffer(0, announcedBytes > 0 && !HttpUtil.isTransferEncodingChunked(head) ? (int) announcedBytes : server.limits.bodyBytes());
+      body =
+          Unpooled.buffer(
+              0,
+              announcedBytes > 0 && !HttpUtil.isTransferEncodingChunked(head)
+                  ? (int) announcedBytes
+                  : server.limits.bodyBytes());
       lease = server.uploads.open(client, announcedBytes, this::onEvicted);
     }
   }
@@ -147,7 +151,8 @@ final class Exchange {
     if (match == null || refusal != null) {
       return CompletableFuture.failedFuture(Objects.requireNonNull(refusal));
     }
-    byte[] bytes = body == null ? new byte[0] : ByteBufUtil.getBytes(body, 0, body.writerIndex(), false);
+    byte[] bytes =
+        body == null ? new byte[0] : ByteBufUtil.getBytes(body, 0, body.writerIndex(), false);
     body = null;
     if (lease != null) {
       lease.pin();

@@ -90,10 +90,16 @@ public sealed class ByteReader permits EntryReader {
     return readText(readByte());
   }
 
-public byte[] readBytes() { return Arrays.copyOfRange(bytes, skipBytes(), position); }
+  public byte[] readBytes() {
+    return Arrays.copyOfRange(bytes, skipBytes(), position);
+  }
 
-/** Passes over what {@link #readBytes} would give, and returns where that begins. */
-public int skipBytes() { int length = readCount(); position += length; return position - length; }
+  /** Passes over what {@link #readBytes} would give, and returns where that begins. */
+  public int skipBytes() {
+    int length = readCount();
+    position += length;
+    return position - length;
+  }
 
   public <T> List<T> readList(Supplier<T> readItem) {
     int count = readCount();

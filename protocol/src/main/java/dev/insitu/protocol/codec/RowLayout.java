@@ -26,8 +26,8 @@ public final class RowLayout {
   private int columns;
   private int rowBytes;
 
-/** Room for the rows that are being unpacked. */
-private byte[] rows = {};
+  /** Room for the rows that are being unpacked. */
+  private byte[] rows = {};
 
   /** The bytes that follow a layout. */
   public interface Body {
@@ -110,8 +110,10 @@ private byte[] rows = {};
   public void unpack(Body body, int fromRow, int untilRow, BitSet wanted, PackedEvents table) {
     int size = untilRow - fromRow;
     int bytes = size * rowBytes;
-if (bytes + BitField.SLACK_BYTES > rows.length) { rows = new byte[bytes + BitField.SLACK_BYTES]; }
-body.read(fromRow * rowBytes, rows, bytes);
+    if (bytes + BitField.SLACK_BYTES > rows.length) {
+      rows = new byte[bytes + BitField.SLACK_BYTES];
+    }
+    body.read(fromRow * rowBytes, rows, bytes);
     int first = table.extend(size);
     fields[TIME].getAll(rows, rowBytes, size, table.times, first, 1);
     for (int column = wanted.nextSetBit(0);
@@ -148,7 +150,9 @@ body.read(fromRow * rowBytes, rows, bytes);
     return (int) fields[REST_LENGTH].most();
   }
 
-public int rowBytes() { return rowBytes; }
+  public int rowBytes() {
+    return rowBytes;
+  }
 
   /** What one event's values that are no numbers take. */
   public int restBytes(Body body, int row) {

@@ -2,8 +2,8 @@ package dev.insitu.replication.disk;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.Arrays;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.zip.CRC32C;
 
@@ -48,14 +48,18 @@ public record LogRecord(LogPosition position, boolean listsMembers, ByteBuffer p
         new LogRecord(position, listsMembers, buffer.slice(buffer.position(), length)));
   }
 
-/** The same for the next record of a stream that has so many bytes left. */
-static Optional<LogRecord> read(InputStream in, long left, long index) throws IOException {
-byte[] header = in.readNBytes(HEADER_BYTES);
-int length = header.length < HEADER_BYTES ? -1 : ByteBuffer.wrap(header).getInt(Integer.BYTES);
-if (length < 0 || length > left - HEADER_BYTES) { return Optional.empty(); }
-byte[] bytes = Arrays.copyOf(header, HEADER_BYTES + length);
-return in.readNBytes(bytes, HEADER_BYTES, length) < length ? Optional.empty() : decode(bytes, 0, index);
-}
+  /** The same for the next record of a stream that has so many bytes left. */
+  static Optional<LogRecord> read(InputStream in, long left, long index) throws IOException {
+    byte[] header = in.readNBytes(HEADER_BYTES);
+    int length = header.length < HEADER_BYTES ? -1 : ByteBuffer.wrap(header).getInt(Integer.BYTES);
+    if (length < 0 || length > left - HEADER_BYTES) {
+      return Optional.empty();
+    }
+    byte[] bytes = Arrays.copyOf(header, HEADER_BYTES + length);
+    return in.readNBytes(bytes, HEADER_BYTES, length) < length
+        ? Optional.empty()
+        : decode(bytes, 0, index);
+  }
 
   /** Whether a sound record starts at this offset, which could follow the one with this index. */
   static boolean startsAt(byte[] bytes, int offset, long earlierIndex) {

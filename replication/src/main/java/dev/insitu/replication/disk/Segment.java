@@ -33,16 +33,19 @@ final class Segment {
   }
 
   /** Reads the records up to the first damage, and tells whether that is the whole file. */
-synchronized boolean load(Consumer<LogRecord> each) throws IOException {
-try (var in = new BufferedInputStream(new FileInputStream(path.toFile()), 64 << 10)) {
-for (long length = file.length(); size() < length; ) {
-Optional<LogRecord> record = LogRecord.read(in, length - size(), nextIndex());
-if (record.isEmpty()) { return false; }
-each.accept(record.get());
-added(record.get().size());
-}
-return true;
-}}
+  synchronized boolean load(Consumer<LogRecord> each) throws IOException {
+    try (var in = new BufferedInputStream(new FileInputStream(path.toFile()), 64 << 10)) {
+      for (long length = file.length(); size() < length; ) {
+        Optional<LogRecord> record = LogRecord.read(in, length - size(), nextIndex());
+        if (record.isEmpty()) {
+          return false;
+        }
+        each.accept(record.get());
+        added(record.get().size());
+      }
+      return true;
+    }
+  }
 
   /** Whether a sound record lies somewhere beyond those that {@link #load} could read. */
   synchronized boolean hasRecordsAfterDamage() throws IOException {

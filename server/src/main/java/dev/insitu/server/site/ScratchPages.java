@@ -56,8 +56,8 @@ public final class ScratchPages implements Pages, AutoCloseable {
   private CompletableFuture<Long> writing = CompletableFuture.completedFuture(0L);
 
   // Only the writer uses these.
-private final ByteBuffer stored = ByteBuffer.allocate(BLOCKS_PER_PAGE * STORED_BLOCK_BYTES);
-private boolean failing;
+  private final ByteBuffer stored = ByteBuffer.allocate(BLOCKS_PER_PAGE * STORED_BLOCK_BYTES);
+  private boolean failing;
 
   // The blocks that were last read from a file. A read that goes on from them takes the page's
   // rest.
@@ -139,7 +139,10 @@ private boolean failing;
     }
   }
 
-@Override public int touch(long page, int offset) { return newest.touch(page, offset); }
+  @Override
+  public int touch(long page, int offset) {
+    return newest.touch(page, offset);
+  }
 
   @Override
   public void discardBefore(long page) {
@@ -228,7 +231,8 @@ private boolean failing;
     return (page % PAGES_PER_FILE * BLOCKS_PER_PAGE + block) * STORED_BLOCK_BYTES;
   }
 
-  private ByteBuffer withChecksums(long page, byte[] bytes) { stored.clear();
+  private ByteBuffer withChecksums(long page, byte[] bytes) {
+    stored.clear();
     for (int block = 0; block < BLOCKS_PER_PAGE; block++) {
       stored.put(bytes, block * BLOCK_BYTES, BLOCK_BYTES);
       stored.putInt(checksum(page, block, bytes, block * BLOCK_BYTES));

@@ -1,11 +1,11 @@
 package dev.insitu.site.archive;
 
-import dev.insitu.site.index.LaneIndex;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.site.index.BlockKeys;
 import dev.insitu.site.index.EventIndex;
 import dev.insitu.site.index.KeyIndex;
+import dev.insitu.site.index.LaneIndex;
 import dev.insitu.site.store.SavedBlock;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
@@ -20,25 +20,32 @@ public final class ArchiveIndex implements EventIndex {
   private static final long STRETCH = 1 << 20;
 
   /** Only the table that is being filled stays in memory. */
-private static final long RECENT_TABLE_BYTES = 2 << 20;
+  private static final long RECENT_TABLE_BYTES = 2 << 20;
 
-private final ArchivedEvents events; private final LaneIndex recent;
+  private final ArchivedEvents events;
+  private final LaneIndex recent;
   private final Archive archive;
   private final LongSupplier reportedSeq;
   private long resumeSeq;
   private boolean built;
 
   /** The filter has seen the events before {@code reportedSeq}. */
-  public ArchiveIndex(ArchivedEvents events, LaneIndex recent, LongSupplier reportedSeq) { this.recent = recent;
+  public ArchiveIndex(ArchivedEvents events, LaneIndex recent, LongSupplier reportedSeq) {
+    this.recent = recent;
     this.events = events;
     this.archive = events.archive;
     this.reportedSeq = reportedSeq;
   }
 
   @Override
-  public void update(Lane later) { recent.update(later); }
+  public void update(Lane later) {
+    recent.update(later);
+  }
 
-@Override public EventIndex ofRecentEvents() { return built ? recent : this; }
+  @Override
+  public EventIndex ofRecentEvents() {
+    return built ? recent : this;
+  }
 
   @Override
   public boolean isBuilt() {
@@ -79,15 +86,17 @@ private final ArchivedEvents events; private final LaneIndex recent;
 
   @Override
   public void markIndexed(long untilSeq, long closedSeq) {
-    archive.markFilled(untilSeq); recent.addForLookups(untilSeq);
+    archive.markFilled(untilSeq);
+    recent.addForLookups(untilSeq);
     resumeSeq = Math.max(resumeSeq(), untilSeq);
     built |= resumeSeq >= closedSeq;
   }
 
-@Override public boolean skim(int count, long reportedSeq, long nowMs) {
-  recent.addForLookups(Math.min(resumeSeq(), recent.resumeSeq() + count));
-  return recent.resumeSeq() < resumeSeq();
-}
+  @Override
+  public boolean skim(int count, long reportedSeq, long nowMs) {
+    recent.addForLookups(Math.min(resumeSeq(), recent.resumeSeq() + count));
+    return recent.resumeSeq() < resumeSeq();
+  }
 
   @Override
   public boolean extendBack(int count) {
@@ -101,7 +110,12 @@ private final ArchivedEvents events; private final LaneIndex recent;
 
   @Override
   public void weighAround(
-      SavedBlock block, BlockKeys keys, long rows, boolean roughly, double[] totals, long[] firstSeqs) {
+      SavedBlock block,
+      BlockKeys keys,
+      long rows,
+      boolean roughly,
+      double[] totals,
+      long[] firstSeqs) {
     Arrays.fill(totals, Double.POSITIVE_INFINITY);
   }
 
@@ -138,15 +152,22 @@ private final ArchivedEvents events; private final LaneIndex recent;
   /** Several lanes may share the archive, so the site lets it expire. */
   @Override
   public void sweep(long nowMs) {
-    events.reader.endBeat(); recent.sweep(nowMs);
+    events.reader.endBeat();
+    recent.sweep(nowMs);
   }
 
   @Override
-  public void limitTables(long bytes) { recent.limitTables(Math.min(bytes, RECENT_TABLE_BYTES)); }
+  public void limitTables(long bytes) {
+    recent.limitTables(Math.min(bytes, RECENT_TABLE_BYTES));
+  }
 
   @Override
-  public void shelveOldest() { recent.shelveOldest(); }
+  public void shelveOldest() {
+    recent.shelveOldest();
+  }
 
   @Override
-  public long heldBytes() { return recent.heldBytes(); }
+  public long heldBytes() {
+    return recent.heldBytes();
+  }
 }

@@ -1,8 +1,9 @@
 package dev.insitu.site.index;
 
 /**
- * For each few buckets of a {@link KeyTable}, one byte that bounds the heaviest of them. That clears
- * most events, and unlike the buckets it fits the processor's cache and never leaves the heap.
+ * For each few buckets of a {@link KeyTable}, one byte that bounds the heaviest of them. That
+ * clears most events, and unlike the buckets it fits the processor's cache and never leaves the
+ * heap.
  */
 final class BucketPeaks {
   private static final int BUCKETS_PER_PEAK = 8;
@@ -27,7 +28,9 @@ final class BucketPeaks {
   /** No less than any weight that the bucket was raised to. */
   double bound(int bucket) {
     int peak = peakOf(bucket);
-    return peak == UNBOUNDED ? Double.POSITIVE_INFINITY : Float.intBitsToFloat((peak + LOWEST) << DROPPED_BITS);
+    return peak == UNBOUNDED
+        ? Double.POSITIVE_INFINITY
+        : Float.intBitsToFloat((peak + LOWEST) << DROPPED_BITS);
   }
 
   private int peakOf(int bucket) {

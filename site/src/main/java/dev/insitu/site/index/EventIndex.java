@@ -17,9 +17,11 @@ public interface EventIndex {
   boolean hasEveryEvent();
 
   /** The index that has the events of the last hour, whether or not they are relevant. */
-default EventIndex ofRecentEvents() { return this; }
+  default EventIndex ofRecentEvents() {
+    return this;
+  }
 
-/** Whether it is built, and reaches back far enough for this rule. */
+  /** Whether it is built, and reaches back far enough for this rule. */
   boolean serves(LaneRule rule);
 
   /** Earlier events may be indexed anew, without their weights. */
@@ -35,11 +37,13 @@ default EventIndex ofRecentEvents() { return this; }
 
   void markIndexed(long untilSeq, long closedSeq);
 
-/**
- * Begins an index with up to so many reported events that only a late event's window can hold,
- * and spares weighing them. Returns whether there were any.
- */
-default boolean skim(int events, long reportedSeq, long nowMs) { return false; }
+  /**
+   * Begins an index with up to so many reported events that only a late event's window can hold,
+   * and spares weighing them. Returns whether there were any.
+   */
+  default boolean skim(int events, long reportedSeq, long nowMs) {
+    return false;
+  }
 
   /**
    * Indexes up to so many of the events that a rule needs before the start. Returns whether any
@@ -51,7 +55,13 @@ default boolean skim(int events, long reportedSeq, long nowMs) { return false; }
   KeyIndex.Weight weightAround(String key, long timeMs);
 
   /** The same for each of these rows. A rough weight is higher, and quicker to find. */
-  void weighAround(SavedBlock block, BlockKeys keys, long rows, boolean roughly, double[] totals, long[] firstSeqs);
+  void weighAround(
+      SavedBlock block,
+      BlockKeys keys,
+      long rows,
+      boolean roughly,
+      double[] totals,
+      long[] firstSeqs);
 
   /**
    * The numbers of so many of the key's events from an instant on, among others, the highest first.

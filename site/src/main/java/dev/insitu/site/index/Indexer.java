@@ -71,19 +71,21 @@ public final class Indexer {
     List<LaneCache> unbuilt = lanes(false);
     unbuilt.removeIf(cache -> !mayGrow(cache));
     limitTables();
-int events = state.limits().items(CATCH_UP_EVENTS);
-if (unbuilt.stream().anyMatch(cache -> cache.index().skim(events, state.reportedSeq(), state.closedMs()))) { shelveExcess(); return true; }
-if (!unbuilt.isEmpty()) { indexSome(unbuilt);
+    int events = state.limits().items(CATCH_UP_EVENTS);
+    if (unbuilt.stream()
+        .anyMatch(cache -> cache.index().skim(events, state.reportedSeq(), state.closedMs()))) {
+      shelveExcess();
+      return true;
+    }
+    if (!unbuilt.isEmpty()) {
+      indexSome(unbuilt);
       unbuilt.forEach(cache -> cache.index().sweep(state.closedMs()));
       return true;
     }
     boolean extended =
         mayExtend
             && lanes(true).stream()
-                .anyMatch(
-                    cache ->
-                        mayGrow(cache)
-                            && cache.index().extendBack(events));
+                .anyMatch(cache -> mayGrow(cache) && cache.index().extendBack(events));
     shelveExcess();
     mayExtend &= extended || !hasRoom;
     return extended;

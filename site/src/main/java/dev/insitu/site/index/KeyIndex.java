@@ -1,6 +1,5 @@
 package dev.insitu.site.index;
 
-import java.util.ArrayDeque;
 import static dev.insitu.rules.EventBlock.MOST_ROWS;
 import static dev.insitu.rules.EventBlock.first;
 import static dev.insitu.rules.EventBlock.next;
@@ -10,6 +9,7 @@ import dev.insitu.site.store.PagedLog;
 import dev.insitu.site.store.SavedBlock;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -25,13 +25,16 @@ import java.util.List;
  */
 public final class KeyIndex {
   private static final int FEWEST_EVENTS = 64;
-  private static final int MOST_GROWTH = 16; private static final int PREFETCHED_CHAINS = 8; private static final int PREFETCHED_LINKS = 256;
+  private static final int MOST_GROWTH = 16;
+  private static final int PREFETCHED_CHAINS = 8;
+  private static final int PREFETCHED_LINKS = 256;
 
   private final List<KeyTable> tables = new ArrayList<>();
   private final PagedLog tape;
 
-/** The pages of shelved tables, for the next. New ones would each be copied by the collector. */
-private final ArrayDeque<int[]> spare = new ArrayDeque<>(0);
+  /** The pages of shelved tables, for the next. New ones would each be copied by the collector. */
+  private final ArrayDeque<int[]> spare = new ArrayDeque<>(0);
+
   private long spanMs;
   private long mostTableBytes = Long.MAX_VALUE;
   private boolean tableEnded;
@@ -81,7 +84,8 @@ private final ArrayDeque<int[]> spare = new ArrayDeque<>(0);
   }
 
   long heldBytes() {
-    return tables.stream().mapToLong(KeyTable::heldBytes).sum() + (long) KeyTable.PAGE_BYTES * spare.size();
+    return tables.stream().mapToLong(KeyTable::heldBytes).sum()
+        + (long) KeyTable.PAGE_BYTES * spare.size();
   }
 
   /** Events must come in the order of their numbers. */
@@ -106,7 +110,9 @@ private final ArrayDeque<int[]> spare = new ArrayDeque<>(0);
       SavedBlock block,
       BlockKeys keys,
       long rows,
-      long withinMs, boolean roughly, double[] totals,
+      long withinMs,
+      boolean roughly,
+      double[] totals,
       long[] firstSeqs) {
     Arrays.fill(totals, 0);
     long firstSeq = Long.MAX_VALUE;
@@ -119,7 +125,11 @@ private final ArrayDeque<int[]> spare = new ArrayDeque<>(0);
       open &= ~done;
       if (open != 0) {
         // The last table's buckets have just been written to.
-if (roughly && i < tables.size() - 1) { tables.get(i).addPeaks(keys, open, totals); } else { tables.get(i).addWeights(keys, open, totals); }
+        if (roughly && i < tables.size() - 1) {
+          tables.get(i).addPeaks(keys, open, totals);
+        } else {
+          tables.get(i).addWeights(keys, open, totals);
+        }
         firstSeq = tables.get(i).firstSeq;
       }
     }
@@ -148,7 +158,9 @@ if (roughly && i < tables.size() - 1) { tables.get(i).addPeaks(keys, open, total
   }
 
   /** The numbers of the key's events from an instant on, among others: so many of the highest. */
-  LongList newest(String key, long fromMs, int most) { long hash = BlockKeys.hashOf(key); prefetchChains(hash, fromMs);
+  LongList newest(String key, long fromMs, int most) {
+    long hash = BlockKeys.hashOf(key);
+    prefetchChains(hash, fromMs);
     LongList found = new LongArrayList();
     for (int i = tables.size() - 1; i >= 0 && tables.get(i).newestMs >= fromMs; i--) {
       tables.get(i).collect(hash, 0, most, found);
@@ -156,17 +168,21 @@ if (roughly && i < tables.size() - 1) { tables.get(i).addPeaks(keys, open, total
     return found;
   }
 
-/** Each link of a chain is a cache miss. Those of different tables can overlap. */
-private void prefetchChains(long hash, long fromMs) {
-int last = tables.size() - 1;
-int[] places = new int[Math.min(tables.size(), PREFETCHED_CHAINS)];
-for (int i = 0; i < places.length && tables.get(last - i).newestMs >= fromMs; i++) { places[i] = tables.get(last - i).lastInMemory(hash); }
-for (int step = 0, open = 1; step < PREFETCHED_LINKS && open != 0; step++) {
-open = 0;
-for (int i = 0; i < places.length; i++) {
-places[i] = places[i] == 0 ? 0 : tables.get(last - i).placeBefore(places[i]);
-open |= places[i];
-}}}
+  /** Each link of a chain is a cache miss. Those of different tables can overlap. */
+  private void prefetchChains(long hash, long fromMs) {
+    int last = tables.size() - 1;
+    int[] places = new int[Math.min(tables.size(), PREFETCHED_CHAINS)];
+    for (int i = 0; i < places.length && tables.get(last - i).newestMs >= fromMs; i++) {
+      places[i] = tables.get(last - i).lastInMemory(hash);
+    }
+    for (int step = 0, open = 1; step < PREFETCHED_LINKS && open != 0; step++) {
+      open = 0;
+      for (int i = 0; i < places.length; i++) {
+        places[i] = places[i] == 0 ? 0 : tables.get(last - i).placeBefore(places[i]);
+        open |= places[i];
+      }
+    }
+  }
 
   /** The numbers of all the key's events in a range, among others, the highest first. */
   LongList numbered(String key, long fromSeq, long untilSeq) {
@@ -224,7 +240,9 @@ open |= places[i];
     }
   }
 
-  /** Moves part of a table with nothing from this instant on to the tape, if there is a full one. */
+  /**
+   * Moves part of a table with nothing from this instant on to the tape, if there is a full one.
+   */
   void shelveBefore(long timeMs) {
     for (int i = 0; i < tables.size() - 1 && tables.get(i).newestMs < timeMs; i++) {
       if (!tables.get(i).isShelved()) {
@@ -234,16 +252,20 @@ open |= places[i];
     }
   }
 
-  /** Frees the spare pages, or else part of the oldest table that is in memory, even if it is not full. */
-void shelveOldest() {
-for (int i = 0; i < tables.size() && spare.isEmpty(); i++) {
-if (!tables.get(i).isShelved()) {
-tables.get(i).shelveSome();
-tableEnded |= i == tables.size() - 1;
-break;
-}}
-spare.clear();
-}
+  /**
+   * Frees the spare pages, or else part of the oldest table that is in memory, even if it is not
+   * full.
+   */
+  void shelveOldest() {
+    for (int i = 0; i < tables.size() && spare.isEmpty(); i++) {
+      if (!tables.get(i).isShelved()) {
+        tables.get(i).shelveSome();
+        tableEnded |= i == tables.size() - 1;
+        break;
+      }
+    }
+    spare.clear();
+  }
 
   private int capacityAfter(KeyTable last, long seq, long savedAtMs) {
     long events = seq - last.firstSeq;
@@ -258,10 +280,13 @@ spare.clear();
         tables.isEmpty()
             ? FEWEST_EVENTS
             : capacityAfter(tables.get(tables.size() - 1), seq, savedAtMs);
-    KeyTable table = new KeyTable(tape, spare, seq, savedAtMs, events, Math.max(newestMs(), timeMs));
+    KeyTable table =
+        new KeyTable(tape, spare, seq, savedAtMs, events, Math.max(newestMs(), timeMs));
     tables.add(table);
-// After a burst, more are spare than this table can use.
-while ((long) KeyTable.PAGE_BYTES * spare.size() > (long) KeyTable.BYTES_PER_EVENT * events) { spare.pop(); }
+    // After a burst, more are spare than this table can use.
+    while ((long) KeyTable.PAGE_BYTES * spare.size() > (long) KeyTable.BYTES_PER_EVENT * events) {
+      spare.pop();
+    }
     tableEnded = false;
     return table;
   }

@@ -1,6 +1,5 @@
 package dev.insitu.site.index;
 
-import java.util.ArrayDeque;
 import static dev.insitu.rules.EventBlock.MOST_ROWS;
 import static dev.insitu.rules.EventBlock.first;
 import static dev.insitu.rules.EventBlock.next;
@@ -10,6 +9,7 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.IntBuffer;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -27,20 +27,26 @@ import org.jspecify.annotations.Nullable;
 final class KeyTable {
   private static final int MOST_FINGERPRINT_BITS = 9;
 
-/** A large table's places leave only so many. More tables would each cost every event a cache miss. */
-private static final int FEWEST_FINGERPRINT_BITS = 6;
+  /**
+   * A large table's places leave only so many. More tables would each cost every event a cache
+   * miss.
+   */
+  private static final int FEWEST_FINGERPRINT_BITS = 6;
 
-/** Moving so many pages to the tape takes a few milliseconds. */
-private static final int PAGES_A_STEP = 256;
+  /** Moving so many pages to the tape takes a few milliseconds. */
+  private static final int PAGES_A_STEP = 256;
+
   private static final int EVENTS_PER_BUCKET = 8;
 
   private static final int PAGE_BITS = 12;
-  private static final int WORDS_PER_PAGE = 1 << PAGE_BITS; static final int PAGE_BYTES = Integer.BYTES * WORDS_PER_PAGE;
+  private static final int WORDS_PER_PAGE = 1 << PAGE_BITS;
+  static final int PAGE_BYTES = Integer.BYTES * WORDS_PER_PAGE;
 
   /** What each place takes once all pages are made. */
   static final int BYTES_PER_EVENT = Integer.BYTES + 2 * Integer.BYTES / EVENTS_PER_BUCKET;
 
-  private static final long BLANK = -1; private static final int INFINITE = Float.floatToRawIntBits(Float.POSITIVE_INFINITY);
+  private static final long BLANK = -1;
+  private static final int INFINITE = Float.floatToRawIntBits(Float.POSITIVE_INFINITY);
 
   static final int MOST_EVENTS = (1 << Integer.SIZE - FEWEST_FINGERPRINT_BITS) - 1;
 
@@ -54,7 +60,11 @@ private static final int PAGES_A_STEP = 256;
   long newestMs;
 
   private final PagedLog tape;
-  private final ArrayDeque<int[]> spare; private final int buckets; private final BucketPeaks peaks; private final int fingerprintBits; private final int fingerprintMask;
+  private final ArrayDeque<int[]> spare;
+  private final int buckets;
+  private final BucketPeaks peaks;
+  private final int fingerprintBits;
+  private final int fingerprintMask;
 
   /** A page is null while it is blank, and once it lies on the tape. */
   private final int[] @Nullable [] pages;
@@ -65,15 +75,25 @@ private static final int PAGES_A_STEP = 256;
   private long heldBytes;
 
   /** It takes its pages from the spare ones, and puts them there once they lie on the tape. */
-KeyTable(PagedLog tape, ArrayDeque<int[]> spare, long firstSeq, long openedMs, int capacity, long newestMs) {
-    this.tape = tape; this.spare = spare; this.fingerprintBits = Math.min(MOST_FINGERPRINT_BITS, Integer.numberOfLeadingZeros(capacity)); this.fingerprintMask = (1 << fingerprintBits) - 1;
+  KeyTable(
+      PagedLog tape,
+      ArrayDeque<int[]> spare,
+      long firstSeq,
+      long openedMs,
+      int capacity,
+      long newestMs) {
+    this.tape = tape;
+    this.spare = spare;
+    this.fingerprintBits = Math.min(MOST_FINGERPRINT_BITS, Integer.numberOfLeadingZeros(capacity));
+    this.fingerprintMask = (1 << fingerprintBits) - 1;
     this.firstSeq = firstSeq;
     this.openedMs = openedMs;
     // An even number keeps the two words of each bucket on one page.
-this.capacity = capacity & -2;
+    this.capacity = capacity & -2;
     this.newestMs = newestMs;
     this.firstNewestMs = newestMs;
-    this.buckets = capacity / EVENTS_PER_BUCKET; this.peaks = new BucketPeaks(buckets);
+    this.buckets = capacity / EVENTS_PER_BUCKET;
+    this.peaks = new BucketPeaks(buckets);
     this.pages = new int[(capacity + 2 * buckets) / WORDS_PER_PAGE + 1][];
   }
 
@@ -92,19 +112,21 @@ this.capacity = capacity & -2;
     return Math.max(savedAtMs - openedMs, newestMs - firstNewestMs);
   }
 
-void add(long hash, long seq, long timeMs, double weight) {
-lastSeq = seq;
-newestMs = Math.max(newestMs, timeMs);
-int bucket = bucketOf(hash);
-int[] page = pageFor(bucket);
-int at = bucket & (WORDS_PER_PAGE - 1);
-int event = (int) (seq - firstSeq);
-pageFor(event)[event & (WORDS_PER_PAGE - 1)] = page[at] << fingerprintBits | ((int) hash & fingerprintMask);
-page[at] = event + 1;
-// The next float up covers the rounding.
-int sum = Float.floatToRawIntBits((float) (Float.intBitsToFloat(page[at + 1]) + weight));
-page[at + 1] = Math.min(sum, INFINITE - 1) + 1; peaks.raise(numberOf(hash), Float.intBitsToFloat(page[at + 1]));
-}
+  void add(long hash, long seq, long timeMs, double weight) {
+    lastSeq = seq;
+    newestMs = Math.max(newestMs, timeMs);
+    int bucket = bucketOf(hash);
+    int[] page = pageFor(bucket);
+    int at = bucket & (WORDS_PER_PAGE - 1);
+    int event = (int) (seq - firstSeq);
+    pageFor(event)[event & (WORDS_PER_PAGE - 1)] =
+        page[at] << fingerprintBits | ((int) hash & fingerprintMask);
+    page[at] = event + 1;
+    // The next float up covers the rounding.
+    int sum = Float.floatToRawIntBits((float) (Float.intBitsToFloat(page[at + 1]) + weight));
+    page[at + 1] = Math.min(sum, INFINITE - 1) + 1;
+    peaks.raise(numberOf(hash), Float.intBitsToFloat(page[at + 1]));
+  }
 
   double weightOf(long hash) {
     return Float.intBitsToFloat(word(bucketOf(hash) + 1));
@@ -120,14 +142,21 @@ page[at + 1] = Math.min(sum, INFINITE - 1) + 1; peaks.raise(numberOf(hash), Floa
     }
   }
 
-/** The same with the {@link BucketPeaks}. */
-void addPeaks(BlockKeys keys, long rows, double[] totals) {
-for (int row = first(rows); row < MOST_ROWS; row = next(rows, row)) { totals[row] += peaks.bound(numberOf(keys.hash(row))); } }
+  /** The same with the {@link BucketPeaks}. */
+  void addPeaks(BlockKeys keys, long rows, double[] totals) {
+    for (int row = first(rows); row < MOST_ROWS; row = next(rows, row)) {
+      totals[row] += peaks.bound(numberOf(keys.hash(row)));
+    }
+  }
 
-/** The place of the last event in a bucket, or 0 if that would have to be read from the tape. */
-int lastInMemory(long hash) { return positions == null ? word(bucketOf(hash)) : 0; }
+  /** The place of the last event in a bucket, or 0 if that would have to be read from the tape. */
+  int lastInMemory(long hash) {
+    return positions == null ? word(bucketOf(hash)) : 0;
+  }
 
-int placeBefore(int place) { return word(place - 1) >>> fingerprintBits; }
+  int placeBefore(int place) {
+    return word(place - 1) >>> fingerprintBits;
+  }
 
   /** Adds the numbers from {@code fromSeq} on, the highest first, until the list has so many. */
   void collect(long hash, long fromSeq, int most, LongList found) {
@@ -172,8 +201,6 @@ int placeBefore(int place) { return word(place - 1) >>> fingerprintBits; }
     return page;
   }
 
-
-
   private static IntBuffer wordsOf(byte[] bytes) {
     return ByteBuffer.wrap(bytes).order(ByteOrder.nativeOrder()).asIntBuffer();
   }
@@ -183,24 +210,35 @@ int placeBefore(int place) { return word(place - 1) >>> fingerprintBits; }
   }
 
   /** Moves some more of its pages to the tape. Nothing can be added afterward. */
-void shelveSome() {
-if (positions == null) { positions = new long[pages.length]; Arrays.fill(positions, BLANK); }
-byte[] bytes = new byte[Integer.BYTES * wordsOn(0)];
-for (int number = 0, left = PAGES_A_STEP; number < pages.length && left > 0; number++) {
-int[] page = pages[number];
-if (page != null) {
-wordsOf(bytes).put(page);
-positions[number] = tape.append(bytes, 0, Integer.BYTES * page.length);
-pages[number] = null;
-heldBytes -= (long) Integer.BYTES * page.length;
-left--;
-if (page.length == WORDS_PER_PAGE) { spare.push(page); }
-}}}
+  void shelveSome() {
+    if (positions == null) {
+      positions = new long[pages.length];
+      Arrays.fill(positions, BLANK);
+    }
+    byte[] bytes = new byte[Integer.BYTES * wordsOn(0)];
+    for (int number = 0, left = PAGES_A_STEP; number < pages.length && left > 0; number++) {
+      int[] page = pages[number];
+      if (page != null) {
+        wordsOf(bytes).put(page);
+        positions[number] = tape.append(bytes, 0, Integer.BYTES * page.length);
+        pages[number] = null;
+        heldBytes -= (long) Integer.BYTES * page.length;
+        left--;
+        if (page.length == WORDS_PER_PAGE) {
+          spare.push(page);
+        }
+      }
+    }
+  }
 
-/** The index of the bucket's first word. */
-private int bucketOf(long hash) { return capacity + 2 * numberOf(hash); }
+  /** The index of the bucket's first word. */
+  private int bucketOf(long hash) {
+    return capacity + 2 * numberOf(hash);
+  }
 
-private int numberOf(long hash) { return (int) ((hash >>> 32) * buckets >>> 32); }
+  private int numberOf(long hash) {
+    return (int) ((hash >>> 32) * buckets >>> 32);
+  }
 
   private int word(int index) {
     int[] page = pages[index >> PAGE_BITS];
@@ -213,10 +251,18 @@ private int numberOf(long hash) { return (int) ((hash >>> 32) * buckets >>> 32);
     return position == BLANK ? 0 : wordsOf(tape.read(position + offset, Integer.BYTES)).get();
   }
 
-private int[] pageFor(int index) { int[] page = pages[index >> PAGE_BITS]; return page != null ? page : makePage(index >> PAGE_BITS); }
+  private int[] pageFor(int index) {
+    int[] page = pages[index >> PAGE_BITS];
+    return page != null ? page : makePage(index >> PAGE_BITS);
+  }
 
   private int[] makePage(int number) {
-    int[] page = spare.isEmpty() || wordsOn(number) < WORDS_PER_PAGE ? new int[wordsOn(number)] : spare.pop(); Arrays.fill(page, 0); pages[number] = page;
+    int[] page =
+        spare.isEmpty() || wordsOn(number) < WORDS_PER_PAGE
+            ? new int[wordsOn(number)]
+            : spare.pop();
+    Arrays.fill(page, 0);
+    pages[number] = page;
     heldBytes += (long) Integer.BYTES * page.length;
     return page;
   }

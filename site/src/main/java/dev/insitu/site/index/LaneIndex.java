@@ -1,6 +1,5 @@
 package dev.insitu.site.index;
 
-import java.util.Arrays;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
@@ -8,6 +7,7 @@ import dev.insitu.site.store.EventStore;
 import dev.insitu.site.store.PagedLog;
 import dev.insitu.site.store.SavedBlock;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -27,7 +27,8 @@ public final class LaneIndex implements EventIndex {
   private Lane lane;
   private long resumeSeq;
   private long mostTableBytes = Long.MAX_VALUE;
-  private boolean built; private boolean skimming = true;
+  private boolean built;
+  private boolean skimming = true;
 
   /** From this number on the index has every event, unless it {@link #isSparse}. */
   private long firstSeq;
@@ -136,7 +137,7 @@ public final class LaneIndex implements EventIndex {
     KeyIndex stretch = earlier;
     stretch.limitTables(mostTableBytes);
     long untilSeq = Math.min(firstSeq, earlierResumeSeq + events);
-addUnweighed(stretch, earlierResumeSeq, untilSeq);
+    addUnweighed(stretch, earlierResumeSeq, untilSeq);
     earlierResumeSeq = untilSeq;
     if (untilSeq == firstSeq) {
       index.replace(earlierFromSeq, firstSeq, stretch);
@@ -150,40 +151,54 @@ addUnweighed(stretch, earlierResumeSeq, untilSeq);
     return true;
   }
 
-@Override public boolean skim(int events, long reportedSeq, long nowMs) {
-  long fromSeq = Math.max(resumeSeq, store.firstSeq());
-  long oldMs = oldBeforeMs(Math.min(nowMs, store.lastDatedMs()));
-  long untilSeq = skimming ? store.firstReaching(Math.min(oldMs, lane.untilMs()), fromSeq, Math.min(reportedSeq, fromSeq + events)) : fromSeq;
-  if (untilSeq > fromSeq) {
-    addUnweighed(index, fromSeq, untilSeq);
-    index.shelveBefore(oldMs);
-    resumeSeq = untilSeq;
-  } else if (skimming) {
-    skimming = false;
-    index.endTable();
+  @Override
+  public boolean skim(int events, long reportedSeq, long nowMs) {
+    long fromSeq = Math.max(resumeSeq, store.firstSeq());
+    long oldMs = oldBeforeMs(Math.min(nowMs, store.lastDatedMs()));
+    long untilSeq =
+        skimming
+            ? store.firstReaching(
+                Math.min(oldMs, lane.untilMs()), fromSeq, Math.min(reportedSeq, fromSeq + events))
+            : fromSeq;
+    if (untilSeq > fromSeq) {
+      addUnweighed(index, fromSeq, untilSeq);
+      index.shelveBefore(oldMs);
+      resumeSeq = untilSeq;
+    } else if (skimming) {
+      skimming = false;
+      index.endTable();
+    }
+    return skimming;
   }
-  return skimming;
-}
 
-/** Takes the events before this number, for an index that only people will search. */
-public void addForLookups(long untilSeq) {
-  if (resumeSeq < untilSeq) { addUnweighed(index, resumeSeq, untilSeq); }
-  index.shelveBefore(Time.MAX_TIME);
-  markIndexed(untilSeq, untilSeq);
-}
+  /** Takes the events before this number, for an index that only people will search. */
+  public void addForLookups(long untilSeq) {
+    if (resumeSeq < untilSeq) {
+      addUnweighed(index, resumeSeq, untilSeq);
+    }
+    index.shelveBefore(Time.MAX_TIME);
+    markIndexed(untilSeq, untilSeq);
+  }
 
-private void addUnweighed(KeyIndex target, long fromSeq, long untilSeq) {
-  BlockKeys keys = new BlockKeys();
-  double[] unknown = new double[SavedBlock.MOST_ROWS];
-  Arrays.fill(unknown, Double.POSITIVE_INFINITY);
-  store.scanBlocks(lane.stream(), lane.key().columns(), fromSeq, untilSeq, block -> {
-    target.add(block, keys, keys.take(lane, block, block.rows()), unknown);
-    return true;
-  });
-}
+  private void addUnweighed(KeyIndex target, long fromSeq, long untilSeq) {
+    BlockKeys keys = new BlockKeys();
+    double[] unknown = new double[SavedBlock.MOST_ROWS];
+    Arrays.fill(unknown, Double.POSITIVE_INFINITY);
+    store.scanBlocks(
+        lane.stream(),
+        lane.key().columns(),
+        fromSeq,
+        untilSeq,
+        block -> {
+          target.add(block, keys, keys.take(lane, block, block.rows()), unknown);
+          return true;
+        });
+  }
 
-/** Only late events and pulls will look at events before the instant returned. */
-private long oldBeforeMs(long nowMs) { return nowMs - lane.withinMs() - Time.EARLIEST_MS; }
+  /** Only late events and pulls will look at events before the instant returned. */
+  private long oldBeforeMs(long nowMs) {
+    return nowMs - lane.withinMs() - Time.EARLIEST_MS;
+  }
 
   @Override
   public KeyIndex.Weight weightAround(String key, long timeMs) {
@@ -192,7 +207,12 @@ private long oldBeforeMs(long nowMs) { return nowMs - lane.withinMs() - Time.EAR
 
   @Override
   public void weighAround(
-      SavedBlock block, BlockKeys keys, long rows, boolean roughly, double[] totals, long[] firstSeqs) {
+      SavedBlock block,
+      BlockKeys keys,
+      long rows,
+      boolean roughly,
+      double[] totals,
+      long[] firstSeqs) {
     index.weighAround(block, keys, rows, lane.withinMs(), roughly, totals, firstSeqs);
   }
 

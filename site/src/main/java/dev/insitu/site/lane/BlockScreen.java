@@ -137,23 +137,24 @@ final class BlockScreen {
       unsure |= due[position];
     }
 
-return doubted | overweight(block, overweight(block, unsure & ~doubted, true), false);
-}
+    return doubted | overweight(block, overweight(block, unsure & ~doubted, true), false);
+  }
 
-/** Those of the rows whose buckets weigh too much for some rule that must check them. */
-private long overweight(SavedBlock block, long rows, boolean roughly) {
-long over = 0;
-cache.index().weighAround(block, keys, rows, roughly, totals, firstSeqs);
-for (int position = 0; position < due.length; position++) {
-RuleState state = cache.rules().get(position);
-long open = due[position] & rows & ~over;
-for (int row = first(open); row < MOST_ROWS; row = next(open, row)) {
-long timeMs = block.timeMs(row);
-int ceiling = LaneCache.lowestCeiling(state, state.allowance(), histories[row], timeMs);
-over |= state.fits(ceiling, timeMs, totals[row], firstSeqs[row]) ? 0 : 1L << row;
-}}
-return over;
-}
+  /** Those of the rows whose buckets weigh too much for some rule that must check them. */
+  private long overweight(SavedBlock block, long rows, boolean roughly) {
+    long over = 0;
+    cache.index().weighAround(block, keys, rows, roughly, totals, firstSeqs);
+    for (int position = 0; position < due.length; position++) {
+      RuleState state = cache.rules().get(position);
+      long open = due[position] & rows & ~over;
+      for (int row = first(open); row < MOST_ROWS; row = next(open, row)) {
+        long timeMs = block.timeMs(row);
+        int ceiling = LaneCache.lowestCeiling(state, state.allowance(), histories[row], timeMs);
+        over |= state.fits(ceiling, timeMs, totals[row], firstSeqs[row]) ? 0 : 1L << row;
+      }
+    }
+    return over;
+  }
 
   private @Nullable KeyLoad loadOf(int row) {
     KeyHistory history = histories[row];

@@ -79,7 +79,8 @@ public final class LaneCache {
     this.site = site;
     this.lane = lane;
     LaneIndex recent = new LaneIndex(site.store(), tape, lane, site.closedSeq());
-if (lane.selection() == null) { this.store = new RecentEvents(site.store(), lane);
+    if (lane.selection() == null) {
+      this.store = new RecentEvents(site.store(), lane);
       this.index = recent;
       this.histories = new KeyHistories(store, tape);
     } else {
@@ -287,7 +288,9 @@ if (lane.selection() == null) { this.store = new RecentEvents(site.store(), lane
     List<SavedEvent> events = new ArrayList<>();
     LongList candidates = index.numbered(key, fromSeq, untilSeq);
     for (int i = candidates.size() - 1; i >= 0; i--) {
-if ((candidates.size() - i) % SavedBlock.MOST_ROWS == 1) { store.prefetch(candidates.subList(Math.max(0, i + 1 - SavedBlock.MOST_ROWS), i + 1)); }
+      if ((candidates.size() - i) % SavedBlock.MOST_ROWS == 1) {
+        store.prefetch(candidates.subList(Math.max(0, i + 1 - SavedBlock.MOST_ROWS), i + 1));
+      }
       SavedEvent saved = read(candidates.getLong(i));
       if (saved != null && key.equals(lane.keyOf(saved.event()))) {
         events.add(saved);
@@ -390,7 +393,9 @@ if ((candidates.size() - i) % SavedBlock.MOST_ROWS == 1) { store.prefetch(candid
   public void carry(Statement.Restate carried, long startMs, long nowMs) {
     KeyHistory history = histories.open(carried.key(), nowMs);
     // Each new reference in an old history gives the collector work.
-if (!history.terms.equals(carried.terms())) { histories.setTerms(history, carried.terms()); }
+    if (!history.terms.equals(carried.terms())) {
+      histories.setTerms(history, carried.terms());
+    }
     histories.mention(history, startMs, Time.MAX_TIME);
   }
 

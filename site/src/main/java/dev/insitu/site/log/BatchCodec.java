@@ -64,7 +64,9 @@ public final class BatchCodec {
 
   /** Encodes a batch once and for all: the log and the cache both keep these bytes. */
   public static byte[] encode(Batch batch) {
-    ByteWriter out = new ByteWriter(256 + 3 * batch.events().size() * batch.stream().columns().size()); Batch.Identity identity = batch.identity();
+    ByteWriter out =
+        new ByteWriter(256 + 3 * batch.events().size() * batch.stream().columns().size());
+    Batch.Identity identity = batch.identity();
     Batch.Bookmark bookmark = batch.bookmark();
     Batch.Sender sender = batch.sender();
     out.writeByte(

@@ -44,7 +44,8 @@ public final class EntryCodec {
 
   private EntryCodec() {}
 
-  public static byte[] encode(Entry entry) { ByteWriter out = new ByteWriter(entry instanceof Entry.Save save ? expectedBytes(save) : 64);
+  public static byte[] encode(Entry entry) {
+    ByteWriter out = new ByteWriter(entry instanceof Entry.Save save ? expectedBytes(save) : 64);
     if (entry instanceof Entry.Save save) {
       begin(out, SAVE, save.epoch());
       out.writeSignedLong(save.stampMs());
@@ -197,10 +198,13 @@ public final class EntryCodec {
     out.writeSignedLong(step);
   }
 
-private static int expectedBytes(Entry.Save save) {
-int bytes = 32;
-for (Entry.Offer offer : save.offers()) { bytes += 32 + (offer instanceof Entry.Fresh fresh ? fresh.batch().length : 0); }
-return bytes; }
+  private static int expectedBytes(Entry.Save save) {
+    int bytes = 32;
+    for (Entry.Offer offer : save.offers()) {
+      bytes += 32 + (offer instanceof Entry.Fresh fresh ? fresh.batch().length : 0);
+    }
+    return bytes;
+  }
 
   private static void writeDoubt(ByteWriter out, RollbackCheck.Doubt doubt) {
     out.writeSignedLong(doubt.lastBeat());

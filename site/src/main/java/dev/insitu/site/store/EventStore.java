@@ -109,7 +109,9 @@ public final class EventStore {
       int count,
       StreamVersions.Version version,
       byte[] head,
-      int layoutOffset, int rowBytes, int mostRestBytes,
+      int layoutOffset,
+      int rowBytes,
+      int mostRestBytes,
       long position) {
     String stream() {
       return version.schema.name();
@@ -213,7 +215,9 @@ public final class EventStore {
             header.count(),
             versions.of(in.readBytes()),
             head,
-            layoutOffset, layout.rowBytes(), layout.mostRestBytes(),
+            layoutOffset,
+            layout.rowBytes(),
+            layout.mostRestBytes(),
             position);
     loaded = stored;
     mostEventBytes = Math.max(mostEventBytes, stored.mostEventBytes());
@@ -301,8 +305,10 @@ public final class EventStore {
             + load(stored).restBytes(body, (int) (seq - stored.firstSeq()));
   }
 
-/** Whether no event takes more than a call record. */
-boolean hasOnlyOrdinaryEvents() { return mostEventBytes <= ORDINARY_BYTES; }
+  /** Whether no event takes more than a call record. */
+  boolean hasOnlyOrdinaryEvents() {
+    return mostEventBytes <= ORDINARY_BYTES;
+  }
 
   /** Whether these events together take more than so many bytes, by {@link #bytesOf}. */
   public boolean exceed(LongList seqs, long bytes) {
@@ -346,7 +352,8 @@ boolean hasOnlyOrdinaryEvents() { return mostEventBytes <= ORDINARY_BYTES; }
     }
     for (int i = 0; i < count; i++) {
       Stored stored = batches.get(numbers[i]);
-      wanted[i] = stored.position() + Math.max(0, wanted[i] - stored.firstSeq()) * stored.rowBytes();
+      wanted[i] =
+          stored.position() + Math.max(0, wanted[i] - stored.firstSeq()) * stored.rowBytes();
     }
     for (int i = 0; i < count; i++) {
       byte[] head = batches.get(numbers[i]).head();
@@ -479,18 +486,20 @@ boolean hasOnlyOrdinaryEvents() { return mostEventBytes <= ORDINARY_BYTES; }
     return index < batches.size() ? batches.get(index).firstSeq() : nextSeq;
   }
 
-/** The first number in a range whose batch has an event from this instant on, or else its end. */
-public long firstReaching(long timeMs, long fromSeq, long untilSeq) {
-  for (int i = batchOf(fromSeq); i < batches.size() && firstSeqs.getLong(i) < untilSeq; i++) {
-    if (batches.get(i).header().newestMs() >= timeMs) { return Math.max(fromSeq, firstSeqs.getLong(i)); }
+  /** The first number in a range whose batch has an event from this instant on, or else its end. */
+  public long firstReaching(long timeMs, long fromSeq, long untilSeq) {
+    for (int i = batchOf(fromSeq); i < batches.size() && firstSeqs.getLong(i) < untilSeq; i++) {
+      if (batches.get(i).header().newestMs() >= timeMs) {
+        return Math.max(fromSeq, firstSeqs.getLong(i));
+      }
+    }
+    return untilSeq;
   }
-  return untilSeq;
-}
 
-/** The time of the last batch's newest event. */
-public long lastDatedMs() {
-  return batches.isEmpty() ? Time.MIN_TIME : batches.get(batches.size() - 1).header().newestMs();
-}
+  /** The time of the last batch's newest event. */
+  public long lastDatedMs() {
+    return batches.isEmpty() ? Time.MIN_TIME : batches.get(batches.size() - 1).header().newestMs();
+  }
 
   /** This event and all earlier ones are dated before the instant returned. */
   public long datedBeforeMs(long seq) {
@@ -630,7 +639,9 @@ public long lastDatedMs() {
     return low;
   }
 
-  /** One step of a binary search. It has no branch, as the processor would guess half of them wrong. */
+  /**
+   * One step of a binary search. It has no branch, as the processor would guess half of them wrong.
+   */
   private int narrow(long seq, int low, int half) {
     return low + (half & ~(int) ((seq - firstSeqs.elements()[low + half]) >> 63));
   }

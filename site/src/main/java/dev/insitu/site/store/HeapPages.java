@@ -3,17 +3,17 @@ package dev.insitu.site.store;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 
 /** Pages that stay in memory. */
 public final class HeapPages implements Pages {
   private static final int MOST_SPARE = 32;
 
-/** A page lives long enough to be copied by the collector many times, so its array is used again. */
-private final ArrayDeque<byte[]> spare = new ArrayDeque<>(0);
+  /**
+   * A page lives long enough to be copied by the collector many times, so its array is used again.
+   */
+  private final ArrayDeque<byte[]> spare = new ArrayDeque<>(0);
 
-/** A ring, whose length is a power of 2. */
+  /** A ring, whose length is a power of 2. */
   private byte[] @Nullable [] pages = new byte[1][];
 
   private long first;
@@ -39,8 +39,8 @@ private final ArrayDeque<byte[]> spare = new ArrayDeque<>(0);
       pages = wider;
     }
     byte[] copy = spare.isEmpty() ? new byte[PAGE_BYTES] : spare.pop();
-System.arraycopy(page, 0, copy, 0, PAGE_BYTES);
-pages[(int) end++ & (pages.length - 1)] = copy;
+    System.arraycopy(page, 0, copy, 0, PAGE_BYTES);
+    pages[(int) end++ & (pages.length - 1)] = copy;
   }
 
   @Override
@@ -60,11 +60,13 @@ pages[(int) end++ & (pages.length - 1)] = copy;
     }
   }
 
-/** The same for pages whose arrays nobody is reading. */
-public void recycleBefore(long page) {
-  for (long old = first; old < page && spare.size() < MOST_SPARE; old++) { spare.push(get(old)); }
-  discardBefore(page);
-}
+  /** The same for pages whose arrays nobody is reading. */
+  public void recycleBefore(long page) {
+    for (long old = first; old < page && spare.size() < MOST_SPARE; old++) {
+      spare.push(get(old));
+    }
+    discardBefore(page);
+  }
 
   @Override
   public long heldBytes() {

@@ -27,25 +27,27 @@ public final class PagedLog {
   }
 
   /** Returns the position of the first byte. */
-public long append(byte[] bytes) { return append(bytes, 0, bytes.length); }
+  public long append(byte[] bytes) {
+    return append(bytes, 0, bytes.length);
+  }
 
-/** The same for a range of them. */
-public long append(byte[] bytes, int from, int until) {
-for (int done = from; done < until; ) {
-int offset = (int) (end % PAGE_BYTES);
-int length = Math.min(until - done, PAGE_BYTES - offset);
-if (offset + length > open.length) {
-open = Arrays.copyOf(open, Math.min(PAGE_BYTES, 2 * (offset + length)));
-}
-System.arraycopy(bytes, done, open, offset, length);
-done += length;
-end += length;
-if (offset + length == PAGE_BYTES) {
-pages.add(open);
-}
-}
-return end - (until - from);
-}
+  /** The same for a range of them. */
+  public long append(byte[] bytes, int from, int until) {
+    for (int done = from; done < until; ) {
+      int offset = (int) (end % PAGE_BYTES);
+      int length = Math.min(until - done, PAGE_BYTES - offset);
+      if (offset + length > open.length) {
+        open = Arrays.copyOf(open, Math.min(PAGE_BYTES, 2 * (offset + length)));
+      }
+      System.arraycopy(bytes, done, open, offset, length);
+      done += length;
+      end += length;
+      if (offset + length == PAGE_BYTES) {
+        pages.add(open);
+      }
+    }
+    return end - (until - from);
+  }
 
   public byte[] read(long position, int count) {
     byte[] bytes = new byte[count];
@@ -68,8 +70,10 @@ return end - (until - from);
     }
   }
 
-/** See {@link Pages#touch}. */
-int touch(long position) { return pages.touch(position / PAGE_BYTES, (int) (position % PAGE_BYTES)); }
+  /** See {@link Pages#touch}. */
+  int touch(long position) {
+    return pages.touch(position / PAGE_BYTES, (int) (position % PAGE_BYTES));
+  }
 
   /** Nothing from this position on is discarded, until another is given. */
   public void keepFrom(long position) {

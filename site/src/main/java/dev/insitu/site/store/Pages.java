@@ -13,7 +13,9 @@ public interface Pages {
   void read(long page, int offset, byte[] target, int targetOffset, int length);
 
   /** Reads one byte if its page is in memory, so that the processor's cache has it. */
-  default int touch(long page, int offset) { return 0; }
+  default int touch(long page, int offset) {
+    return 0;
+  }
 
   void discardBefore(long page);
 

@@ -37,7 +37,10 @@ public final class RecentEvents implements LaneEvents {
     return store.get(rows, seq);
   }
 
-@Override public void prefetch(LongList seqs) { store.prefetch(seqs); }
+  @Override
+  public void prefetch(LongList seqs) {
+    store.prefetch(seqs);
+  }
 
   @Override
   public long timeOf(long seq) {
@@ -54,7 +57,10 @@ public final class RecentEvents implements LaneEvents {
     return store.bytesOf(seq);
   }
 
-@Override public int excessBytesOf(long seq) { return store.hasOnlyOrdinaryEvents() ? 0 : LaneEvents.super.excessBytesOf(seq); }
+  @Override
+  public int excessBytesOf(long seq) {
+    return store.hasOnlyOrdinaryEvents() ? 0 : LaneEvents.super.excessBytesOf(seq);
+  }
 
   @Override
   public boolean exceed(LongList seqs, long bytes) {
