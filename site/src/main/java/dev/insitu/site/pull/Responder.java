@@ -102,7 +102,7 @@ public final class Responder {
     double need = unsent.peak(pull.fromMs(), Time.MAX_TIME);
     if (pull.untilMs() == pull.fromMs() && !rule.rule().isTight() && !rule.rule().countsSites()) {
       if (Boolean.getBoolean("bind") && need > WeightLevel.weight(pull.level()) && unsent.size() <= 2 * FEW_EVENTS) {
-        limit(rule, pull.fromMs(), Time.ceil(nowMs + 2 * rule.rule().withinMs()), pull.level());
+        limit(rule, pull.fromMs(), Time.ceil(nowMs + 2 * rule.rule().withinMs()), rule.levelFor(need));
         return;
       }
       tighten(rule, pull);
