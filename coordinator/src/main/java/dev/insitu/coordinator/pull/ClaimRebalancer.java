@@ -20,7 +20,7 @@ import java.util.function.Consumer;
 /** Makes the requests that only save bytes: no verdict depends on them, and none is repeated. */
 public final class ClaimRebalancer {
   /** Claims are shrunk before they add up to so much that they alone would call for a pull. */
-  private static final double CROWDED = Integer.getInteger("crowded", 70) / 100.0;
+  private static final double CROWDED = 0.7;
 
   private static final int CROWD = 5;
   private static final double AFTER_SHRINKING = 0.45;

@@ -25,7 +25,6 @@ public final class PullPlanner {
    */
   private static final double LEAST_USEFUL = 1.0 / 4096;
 
-  private static final int AMPLE = WeightLevel.atMost(1.0 / Integer.getInteger("ample", 1));
   private static final int FEW_CLAIMANTS = 12;
   private static final int RUSH_EVENTS = 2_048;
   private static final double RUSH_WEIGHT = 0.25;
@@ -117,7 +116,7 @@ public final class PullPlanner {
     int level =
         sure != null
                 || (plan != null && plan.level() == WeightLevel.NONE)
-                || (urgent && input.answeredRounds() > (askedNeeds() ? 1 : 0) && !(Boolean.getBoolean("back") && input.lastPull() != null && events.firstMs() < input.lastPull().events().firstMs()))
+                || (urgent && input.answeredRounds() > 0)
                 || (!urgent && wasDeclined(doubted))
                 || (urgent && isRush(firstMs))
                 || lane.plan() != Plan.ADAPTIVE
@@ -149,12 +148,6 @@ public final class PullPlanner {
                 plan.urgent(),
                 true,
                 false);
-      } else if (plan != null
-          && !member.isTight()
-          && input.answeredRounds() == 0
-          && (!Boolean.getBoolean("busy") || input.key().ownCeilings().values().stream().anyMatch(c -> WeightLevel.weight(c.highest(events.firstMs(), events.lastMs())) > 0.25))
-          && plan.level() >= Math.max(AMPLE, highestAllowance())) {
-        plan = new PullPlan(plan.events(), plan.level(), true, true, false);
       }
     }
     return doubted.lastMs();
@@ -205,11 +198,6 @@ public final class PullPlanner {
                 <= FEW_CLAIMANTS);
   }
 
-  private boolean askedNeeds() {
-    PullPlan last = input.lastPull();
-    return !member.isTight() && last != null && last.asksNeeds() && input.answeredRounds() > 0;
-  }
-
   private int highestAllowance() {
     return context.allowances().crowds(member).keySet().stream()
         .mapToInt(allowance -> allowance.highest(Time.MIN_TIME, Time.MAX_TIME))
@@ -232,6 +220,6 @@ public final class PullPlanner {
       }
     }
     // A first claim may hide a heavy event, and one that turned up later would take another round.
-    return Math.min(low - MARGIN_LEVELS, member.isTight() || askedNeeds() ? low : Lane.STANDARD_CLAIM - 1);
+    return Math.min(low - MARGIN_LEVELS, member.isTight() ? low : Lane.STANDARD_CLAIM - 1);
   }
 }

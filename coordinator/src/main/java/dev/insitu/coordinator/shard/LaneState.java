@@ -292,7 +292,7 @@ public final class LaneState {
         }
       }
     }
-    if (from.kind() == ShardBatch.Kind.NEWS && own.get(own.size() - 1) instanceof Statement.Claim c && (!Boolean.getBoolean("first") || c.rule() == -1 && c.level() <= Lane.STANDARD_CLAIM)) {
+    if (from.kind() == ShardBatch.Kind.NEWS && own.get(own.size() - 1) instanceof Statement.Claim) {
       rebalancer.shrinkClaims(state, context);
     }
     for (Statement.OfKey statement : own) {

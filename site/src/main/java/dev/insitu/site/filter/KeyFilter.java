@@ -32,7 +32,6 @@ public final class KeyFilter {
   /** A key that had this many events pushed in one window is cheaper to claim generously. */
   private static final int MANY_PUSHES = 6;
 
-  private static final boolean RESTORE = Boolean.getBoolean("restore");
   private static final int MANY_RULES = 16;
 
   /** It holds all but the longest of ordinary calls. */
@@ -366,16 +365,6 @@ public final class KeyFilter {
     } else if (isHabit(rule.rule(), unsent, index) && window.weight() < MOST_FOR_A_HABIT) {
       level = Math.max(level, rule.levelFor(window.weight()));
     }
-    if (RESTORE
-        && level <= ceiling
-        && !rule.rule().isTight()
-        && ceiling > WeightLevel.NONE
-        && ceiling < Lane.STANDARD_CLAIM
-        && rule.allowance().at(timeMs) == WeightLevel.NONE
-        && unsent.sentBefore(timeMs) == 0
-        && window.weight() <= WeightLevel.weight(Math.min(limit, Lane.STANDARD_CLAIM))) {
-      level = Lane.STANDARD_CLAIM;
-    }
     level = Math.min(level, limit);
     int shared = Math.min(level, Lane.STANDARD_CLAIM);
     if (level <= ceiling) {
@@ -450,7 +439,6 @@ public final class KeyFilter {
     }
     int heaviest = window.heaviest();
     return window.weight() - WeightLevel.weight(ceiling) > 16 * unsent.weight(heaviest)
-        || Boolean.getBoolean("newest") && unsent.weight(last) >= unsent.weight(heaviest) * (1 - (unsent.timeMs(last) - unsent.timeMs(heaviest)) / (double) rule.rule().withinMs())
         ? last
         : heaviest;
   }

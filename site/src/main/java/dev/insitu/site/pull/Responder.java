@@ -42,9 +42,6 @@ public final class Responder {
   /** A claim is tightened no further, as harmless events would soon outgrow it. */
   private static final int TIGHTEST = WeightLevel.atMost(1.0 / 512);
 
-  private static final long HOLD_MS = 1000L * Integer.getInteger("hold", 1 << 30);
-  private static final int DROP = Integer.getInteger("drop", 64);
-
   /** All other keys wait behind an answer, so a large key is sent in several rounds. */
   private static final int MOST_PER_ANSWER = 8_192;
 
@@ -100,18 +97,9 @@ public final class Responder {
 
   private void lower(RuleFilter rule, Request.Pull pull, UnsentEvents unsent) {
     double need = unsent.peak(pull.fromMs(), Time.MAX_TIME);
-    if (pull.untilMs() == pull.fromMs() && !rule.rule().isTight() && !rule.rule().countsSites()) {
-      if (Boolean.getBoolean("bind") && need > WeightLevel.weight(pull.level()) && unsent.size() <= 2 * FEW_EVENTS) {
-        limit(rule, pull.fromMs(), Time.ceil(nowMs + 2 * rule.rule().withinMs()), rule.levelFor(need));
-        return;
-      }
-      tighten(rule, pull);
-      return;
-    }
     if (pull.untilMs() > pull.fromMs()
         && (need <= WeightLevel.weight(pull.level()) || fitsAfterFewPushes(pull, unsent))) {
-      boolean brief = !rule.rule().isTight() && rule.allowance().last() <= pull.level();
-      limit(rule, pull.fromMs(), brief ? Math.min(pull.untilMs(), Time.ceil(Math.max(nowMs, pull.fromMs() + 1) + HOLD_MS)) : pull.untilMs(), pull.level());
+      limit(rule, pull.fromMs(), pull.untilMs(), pull.level());
       if (!rule.rule().countsSites()) {
         if (!rule.rule().isTight()) {
           tighten(rule, pull);
@@ -146,17 +134,14 @@ public final class Responder {
     UnsentEvents rest = filter.unsent(rule.rule(), pull.fromMs());
     rest.removeHeavy(pull.fromMs(), FEW_EVENTS)
         .forEach(heavy -> filter.pushes().add(rule, heavy, false));
-    double need = rest.peak(pull.fromMs(), Time.MAX_TIME);
-    int level = Math.max(Math.max(TIGHTEST, pull.level() - DROP), rule.levelFor(2 * need));
-    if (pull.untilMs() == pull.fromMs()) {
-      limit(rule, pull.fromMs(), pull.fromMs(), Math.max(Math.min(level, pull.level()), rule.levelFor(MARGIN * need)));
-    } else if (level < pull.level()) {
+    int level = Math.max(TIGHTEST, rule.levelFor(2 * rest.peak(pull.fromMs(), Time.MAX_TIME)));
+    if (level < pull.level()) {
       limit(rule, pull.fromMs(), pull.fromMs(), level);
     }
   }
 
   private static boolean fitsAfterFewPushes(Request.Pull pull, UnsentEvents unsent) {
-    unsent.removeHeaviest(Time.MIN_TIME, Math.max(FEW_EVENTS, unsent.size() / Integer.getInteger("part", 2)));
+    unsent.removeHeaviest(Time.MIN_TIME, Math.max(FEW_EVENTS, unsent.size() / 2));
     return unsent.peak(pull.fromMs(), Time.MAX_TIME) <= WeightLevel.weight(pull.level());
   }
 
