@@ -10,6 +10,7 @@ import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.Request;
+import dev.insitu.protocol.message.Statement;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -72,9 +73,12 @@ public final class ClaimRebalancer {
     return rule.heaviest() * HOT < 8 ? HOT : 8 * HOT;
   }
 
-  /** After a new claim, asks all but the newest of a crowd of claimants to make room. */
-  public void shrinkClaims(KeyState state, EvaluationContext context) {
-    if (state.parties().size() < CROWD) {
+  /**
+   * After a first claim, asks all but the newest of a crowd of claimants to make room. A claim that
+   * grows does not call for that, as the same sites have been asked already.
+   */
+  public void shrinkClaims(Statement.Claim claim, KeyState state, EvaluationContext context) {
+    if (claim.rule() != Statement.ALL_RULES || claim.level() > Lane.STANDARD_CLAIM || state.parties().size() < CROWD) {
       return;
     }
     List<KeyState.Party> claimants = new ArrayList<>();

@@ -25,6 +25,10 @@ public final class PullPlanner {
    */
   private static final double LEAST_USEFUL = 1.0 / 4096;
 
+  // Far from a hit, each site's share is at least this level, and the known events weigh less.
+  private static final int AMPLE = WeightLevel.atMost(1.0 / 32);
+  private static final double FAR_WEIGHT = 0.75;
+
   private static final int FEW_CLAIMANTS = 12;
   private static final int RUSH_EVENTS = 2_048;
   private static final double RUSH_WEIGHT = 0.25;
@@ -116,8 +120,7 @@ public final class PullPlanner {
     int level =
         sure != null
                 || (plan != null && plan.level() == WeightLevel.NONE)
-                || (urgent && input.answeredRounds() > 0)
-                || (!urgent && wasDeclined(doubted))
+                || hasDealtInVain(doubted, urgent)
                 || (urgent && isRush(firstMs))
                 || lane.plan() != Plan.ADAPTIVE
             ? WeightLevel.NONE
@@ -148,6 +151,8 @@ public final class PullPlanner {
                 plan.urgent(),
                 true,
                 false);
+      } else if (plan != null && isFarFromHit(plan.level(), firstMs)) {
+        plan = new PullPlan(plan.events(), plan.level(), plan.urgent(), true, false);
       }
     }
     return doubted.lastMs();
@@ -176,11 +181,35 @@ public final class PullPlanner {
   }
 
   /**
-   * Whether a site has answered the last pull of these ends with a higher level than was asked for.
+   * Whether a level has been dealt, and the answers leave these ends in doubt. The events in an
+   * answer can also put earlier ends in doubt. Those get a level of their own: to pull all of their
+   * events would do the same to the window before, and so on through the hour.
    */
-  private boolean wasDeclined(Span doubted) {
+  private boolean hasDealtInVain(Span doubted, boolean urgent) {
     PullPlan last = input.lastPull();
-    return last != null && input.answeredRounds() > 0 && last.events().contains(doubted);
+    if (last == null || input.answeredRounds() == 0 || knowsNeeds()) {
+      return false;
+    }
+    return urgent
+        ? doubted.events(member.withinMs()).firstMs() >= last.events().firstMs()
+        : last.events().contains(doubted);
+  }
+
+  /**
+   * Whether the doubt comes from a few claims, and not from known events. The sites are then first
+   * asked what they need, as an equal share would make a busy one push most of its harmless events.
+   */
+  private boolean isFarFromHit(int level, long endMs) {
+    return !member.isTight()
+        && input.answeredRounds() == 0
+        && level >= Math.max(AMPLE, highestAllowance())
+        && heard.under(WeightLevel.NONE).weight(endMs) < FAR_WEIGHT;
+  }
+
+  /** Whether the last round only asked that. */
+  private boolean knowsNeeds() {
+    PullPlan last = input.lastPull();
+    return !member.isTight() && last != null && last.asksNeeds() && input.answeredRounds() > 0;
   }
 
   /**
@@ -220,6 +249,6 @@ public final class PullPlanner {
       }
     }
     // A first claim may hide a heavy event, and one that turned up later would take another round.
-    return Math.min(low - MARGIN_LEVELS, member.isTight() ? low : Lane.STANDARD_CLAIM - 1);
+    return Math.min(low - MARGIN_LEVELS, member.isTight() || knowsNeeds() ? low : Lane.STANDARD_CLAIM - 1);
   }
 }

@@ -290,8 +290,8 @@ public final class LaneState {
         }
       }
     }
-    if (from.kind() == ShardBatch.Kind.NEWS && own.get(own.size() - 1) instanceof Statement.Claim) {
-      rebalancer.shrinkClaims(state, context);
+    if (from.kind() == ShardBatch.Kind.NEWS && own.get(0) instanceof Statement.Claim claim) {
+      rebalancer.shrinkClaims(claim, state, context);
     }
     for (Statement.OfKey statement : own) {
       if (statement instanceof Statement.Limit answer) {

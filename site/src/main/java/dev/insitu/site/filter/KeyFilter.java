@@ -364,12 +364,16 @@ public final class KeyFilter {
       level = rule.roomFor(window.weight());
     } else if (isHabit(rule.rule(), unsent, index) && window.weight() < MOST_FOR_A_HABIT) {
       level = Math.max(level, rule.levelFor(window.weight()));
+    } else if (isCalm(rule, unsent, timeMs)
+        && window.weight() <= WeightLevel.weight(Math.min(limit, Lane.STANDARD_CLAIM))) {
+      level = Lane.STANDARD_CLAIM;
     }
     level = Math.min(level, limit);
     int shared = Math.min(level, Lane.STANDARD_CLAIM);
     if (level <= ceiling) {
       if (!rule.noteHeavyEvent()
           || window.weight() > WeightLevel.weight(WIDE_CLAIM)
+          || !sharesClaim(rule, timeMs)
           || !isCalm(rule, unsent, timeMs)) {
         return;
       }
@@ -377,9 +381,7 @@ public final class KeyFilter {
     }
     long fromMs = claimedFromMs(timeMs, nowMs);
     // A rule whose claim was cut apart from the others must not raise theirs, nor they its.
-    if (terms.shared().at(timeMs) < shared
-        && own.claimed().at(timeMs) == terms.shared().at(timeMs)
-        && limit == WeightLevel.UNLIMITED) {
+    if (terms.shared().at(timeMs) < shared && sharesClaim(rule, timeMs)) {
       say(new Statement.Claim(lane.id(), history.key, Statement.ALL_RULES, fromMs, shared));
     }
     if (terms.of(rule.id()).claimed().at(timeMs) < level) {
@@ -398,18 +400,21 @@ public final class KeyFilter {
   }
 
   /**
-   * Whether the key has a claim that all rules share, and nothing shows it to be near a hit. A
-   * wider claim is then cheaper than a push. Beside allowances, it would soon call for a pull of
-   * all sites.
+   * Whether the key has a claim, and nothing of it was pushed in a window. A higher claim is then
+   * cheaper than a push. Beside allowances, it would soon call for a pull of all sites.
    */
   private boolean isCalm(RuleFilter rule, UnsentEvents unsent, long timeMs) {
-    Terms.OfRule own = terms.of(rule.id());
     return !rule.rule().isTight()
         && rule.allowance().at(timeMs) == WeightLevel.NONE
-        && own.claimed().at(timeMs) > WeightLevel.NONE
-        && own.claimed().at(timeMs) == terms.shared().at(timeMs)
-        && own.limit().at(timeMs) == WeightLevel.UNLIMITED
+        && terms.of(rule.id()).claimed().at(timeMs) > WeightLevel.NONE
         && unsent.sentBefore(timeMs) == 0;
+  }
+
+  /** Whether the rule has the claim that all share, and no limit. */
+  private boolean sharesClaim(RuleFilter rule, long timeMs) {
+    Terms.OfRule own = terms.of(rule.id());
+    return own.claimed().at(timeMs) == terms.shared().at(timeMs)
+        && own.limit().at(timeMs) == WeightLevel.UNLIMITED;
   }
 
   /**
@@ -429,7 +434,8 @@ public final class KeyFilter {
   }
 
   /**
-   * The heaviest event, unless it would take many such; pushing the last always ends its violation.
+   * The heaviest event, unless it would take many such, or it leaves the window so soon that the
+   * last makes more room in the long run. Pushing the last always ends its violation.
    */
   private int cheapestCure(
       RuleFilter rule, UnsentEvents unsent, UnsentEvents.Window window, int last) {
@@ -438,7 +444,9 @@ public final class KeyFilter {
       return last;
     }
     int heaviest = window.heaviest();
+    double aged = (unsent.timeMs(last) - unsent.timeMs(heaviest)) / (double) rule.rule().withinMs();
     return window.weight() - WeightLevel.weight(ceiling) > 16 * unsent.weight(heaviest)
+            || unsent.weight(last) >= (1 - aged) * unsent.weight(heaviest)
         ? last
         : heaviest;
   }

@@ -85,6 +85,8 @@ public final class Responder {
     } else if (stray && pull.untilMs() > pull.fromMs()) {
       // It costs nothing to promise all, and spares the site the next round.
       limit(rule, pull.fromMs(), pull.untilMs(), WeightLevel.NONE);
+    } else if (pull.untilMs() <= pull.fromMs() && !rule.rule().isTight() && !rule.rule().countsSites()) {
+      tellNeed(rule, pull, unsent);
     } else {
       lower(rule, pull, unsent);
     }
@@ -131,13 +133,37 @@ public final class Responder {
    * limit.
    */
   private void tighten(RuleFilter rule, Request.Pull pull) {
-    UnsentEvents rest = filter.unsent(rule.rule(), pull.fromMs());
-    rest.removeHeavy(pull.fromMs(), FEW_EVENTS)
-        .forEach(heavy -> filter.pushes().add(rule, heavy, false));
-    int level = Math.max(TIGHTEST, rule.levelFor(2 * rest.peak(pull.fromMs(), Time.MAX_TIME)));
-    if (level < pull.level()) {
-      limit(rule, pull.fromMs(), pull.fromMs(), level);
+    double need = pushHeavy(rule, pull.fromMs(), filter.unsent(rule.rule(), pull.fromMs()));
+    if (tightFor(rule, need) < pull.level()) {
+      limit(rule, pull.fromMs(), pull.fromMs(), tightFor(rule, need));
     }
+  }
+
+  /**
+   * Pushes the heavy events, and cuts the claim to what the rest needs, even if that is more than
+   * the site's share. If a few events make up so much, the site also keeps to it, since pushing the
+   * next costs less than another round of pulls.
+   */
+  private void tellNeed(RuleFilter rule, Request.Pull pull, UnsentEvents unsent) {
+    long fromMs = pull.fromMs();
+    double need = pushHeavy(rule, fromMs, unsent);
+    if (need > WeightLevel.weight(pull.level()) && unsent.size() <= 2 * FEW_EVENTS) {
+      long untilMs = Time.ceil(Math.max(nowMs, fromMs) + 2 * rule.rule().withinMs());
+      limit(rule, fromMs, untilMs, rule.levelFor(need));
+    } else {
+      int roomy = Math.min(tightFor(rule, need), pull.level());
+      limit(rule, fromMs, fromMs, Math.max(roomy, rule.levelFor(MARGIN * need)));
+    }
+  }
+
+  /** Returns the most that the other events weigh in a window that ends from this instant on. */
+  private double pushHeavy(RuleFilter rule, long fromMs, UnsentEvents unsent) {
+    unsent.removeHeavy(fromMs, FEW_EVENTS).forEach(heavy -> filter.pushes().add(rule, heavy, false));
+    return unsent.peak(fromMs, Time.MAX_TIME);
+  }
+
+  private static int tightFor(RuleFilter rule, double need) {
+    return Math.max(TIGHTEST, rule.levelFor(2 * need));
   }
 
   private static boolean fitsAfterFewPushes(Request.Pull pull, UnsentEvents unsent) {
