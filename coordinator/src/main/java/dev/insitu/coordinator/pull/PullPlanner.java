@@ -203,6 +203,7 @@ public final class PullPlanner {
     return !member.isTight()
         && input.answeredRounds() == 0
         && level >= Math.max(AMPLE, highestAllowance())
+        && !heard.hasUnlimited()
         && heard.under(WeightLevel.NONE).weight(endMs) < FAR_WEIGHT;
   }
 

@@ -290,12 +290,11 @@ public final class LaneState {
         }
       }
     }
-    if (from.kind() == ShardBatch.Kind.NEWS && own.get(0) instanceof Statement.Claim claim) {
-      rebalancer.shrinkClaims(claim, state, context);
-    }
     for (Statement.OfKey statement : own) {
       if (statement instanceof Statement.Limit answer) {
         pacer.onAnswer(from.site(), answer.rule(), state);
+      } else if (statement instanceof Statement.Claim claim && from.kind() == ShardBatch.Kind.NEWS) {
+        rebalancer.shrinkClaims(claim, state, context);
       }
     }
     if (isReopenedAlready(from, own)) {

@@ -19,12 +19,11 @@ import org.junit.jupiter.api.Test;
 /** What sites say of a few calls, where they are too many to start with allowances. */
 class ClaimSizesTest {
   /** A sure call of 1,920 s weighs 1. */
-  private static final Script SCRIPT =
-      Script.parse(
+  private static final String RULE =
           """
           CREATE STREAM calls (caller TEXT, duration INT, premium UNCERTAIN BOOLEAN);
-          CREATE RULE long ON calls PARTITION BY caller WITHIN 10 MINUTES
-          WHERE premium HAVING SUM(duration) >= 2400 WITH PROBABILITY >= 0.8;""");
+          CREATE RULE long ON calls PARTITION BY caller WITHIN %d MINUTES
+          WHERE premium HAVING SUM(duration) >= 2400 WITH PROBABILITY >= 0.8;""";
 
   private final List<Event> calls = new ArrayList<>();
   private final List<Object> sent = new ArrayList<>();
@@ -66,13 +65,65 @@ class ClaimSizesTest {
     assertThat(sent(Statement.Push.class)).hasSize(4);
   }
 
+  @Test
+  void aBusyPhoneThatMovesOnKeepsItsHarmlessCalls() {
+    IntStream.range(0, 600).forEach(turn -> callAt(0, "+1", "s0", 100, turn % 6 == 0 ? 0.08 : 0.001));
+    IntStream.range(1, 5).forEach(site -> callAt(1_000L * site, "+1", "s" + site, 10, 0.001));
+    play();
+
+    assertThat(sent(Request.Pull.class)).isNotEmpty();
+    assertThat(sent(Statement.Push.class)).isEmpty();
+  }
+
+  @Test
+  void aClaimThatWasCutGrowsBackRatherThanHaveCallsPushed() {
+    IntStream.range(0, 4).forEach(site -> call("+1", "s" + site, 10, 0.001));
+    call("+1", "s4", 1_300, 1);
+    callAt(8_000, "+1", "s0", 100, 0.5);
+    play();
+
+    assertThat(sent(Statement.Limit.class)).isNotEmpty();
+    assertThat(sent(Statement.Push.class)).hasSize(1);
+  }
+
+  @Test
+  void ofEqualCallsThatOverflowAClaimTheNewestIsPushed() {
+    IntStream.range(0, 3).forEach(turn -> callAt(10_000L * turn, "+1", "s0", 202 - turn, 1));
+    play();
+
+    assertThat(sent(Statement.Push.class)).extracting(Statement.Push::timeMs).containsExactly(20_000L);
+  }
+
+  @Test
+  void aPullForAnAlertDoesNotWalkBackThroughEarlierWindows() {
+    int perWindow = 120;
+    for (int turn = 0; turn <= 7 * perWindow; turn++) {
+      callAt(500L * turn, "+1", "s0", 300, turn % 3 == 0 ? 0.003 : 0.0002);
+      if (turn % 30 == 0) {
+        callAt(500L * turn, "+1", "s4", 700, turn < 7 * perWindow ? 0.93 : 0.999);
+      }
+    }
+    play(1);
+
+    assertThat(sent(Statement.Push.class)).hasSizeBetween(perWindow, 3 * perWindow);
+  }
+
   private void call(String phone, String site, int seconds, double premium) {
+    callAt(1_000L * calls.size(), phone, site, seconds, premium);
+  }
+
+  private void callAt(long timeMs, String phone, String site, int seconds, double premium) {
     List<Value> values =
         List.of(new Value.Text(phone), new Value.Int(seconds), new Value.Chance(premium));
-    calls.add(new Event(1_000L * calls.size(), site, values));
+    calls.add(new Event(timeMs, site, values));
   }
 
   private void play() {
+    play(10);
+  }
+
+  private void play(int windowMinutes) {
+    Script script = Script.parse(RULE.formatted(windowMinutes));
     List<String> sites = IntStream.range(0, 60).mapToObj(site -> "s" + site).toList();
     // A site with no other calls would find that filtering does not pay.
     List<Value> harmless = List.of(new Value.Text(""), new Value.Int(0), new Value.Chance(0.001));
@@ -80,7 +131,7 @@ class ClaimSizesTest {
     IntStream.range(0, 5_000).forEach(turn -> all.add(new Event(0, "s" + turn % 5, harmless)));
     all.addAll(calls);
     new Replay(
-            SCRIPT, SCRIPT.streams().get(0), sites, Replay.Settings.of(Plan.ADAPTIVE), record -> {})
+            script, script.streams().get(0), sites, Replay.Settings.of(Plan.ADAPTIVE), record -> {})
         .tap(
             (atMs, from, to, message) -> {
               if (message instanceof Message.Reports reports) {

@@ -444,7 +444,8 @@ public final class KeyFilter {
       return last;
     }
     int heaviest = window.heaviest();
-    double aged = (unsent.timeMs(last) - unsent.timeMs(heaviest)) / (double) rule.rule().withinMs();
+    // Under a ceiling that was lowered for the past, that would push all events from its start on.
+    double aged = recheckFromMs.containsKey(rule) ? 0 : (unsent.timeMs(last) - unsent.timeMs(heaviest)) / (double) rule.rule().withinMs();
     return window.weight() - WeightLevel.weight(ceiling) > 16 * unsent.weight(heaviest)
             || unsent.weight(last) >= (1 - aged) * unsent.weight(heaviest)
         ? last
