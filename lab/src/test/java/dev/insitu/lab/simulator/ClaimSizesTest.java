@@ -95,6 +95,7 @@ class ClaimSizesTest {
   }
 
   @Test
+  @Tag("slow")
   void aPullForAnAlertDoesNotWalkBackThroughEarlierWindows() {
     int perWindow = 120;
     for (int turn = 0; turn <= 7 * perWindow; turn++) {
