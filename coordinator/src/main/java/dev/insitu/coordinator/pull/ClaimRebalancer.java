@@ -78,7 +78,9 @@ public final class ClaimRebalancer {
    * grows does not call for that, as the same sites have been asked already.
    */
   public void shrinkClaims(Statement.Claim claim, KeyState state, EvaluationContext context) {
-    if (claim.rule() != Statement.ALL_RULES || claim.level() > Lane.STANDARD_CLAIM || state.parties().size() < CROWD) {
+    if (claim.rule() != Statement.ALL_RULES
+        || claim.level() > Lane.STANDARD_CLAIM
+        || state.parties().size() < CROWD) {
       return;
     }
     List<KeyState.Party> claimants = new ArrayList<>();

@@ -250,6 +250,7 @@ public final class PullPlanner {
       }
     }
     // A first claim may hide a heavy event, and one that turned up later would take another round.
-    return Math.min(low - MARGIN_LEVELS, member.isTight() || knowsNeeds() ? low : Lane.STANDARD_CLAIM - 1);
+    return Math.min(
+        low - MARGIN_LEVELS, member.isTight() || knowsNeeds() ? low : Lane.STANDARD_CLAIM - 1);
   }
 }

@@ -293,7 +293,8 @@ public final class LaneState {
     for (Statement.OfKey statement : own) {
       if (statement instanceof Statement.Limit answer) {
         pacer.onAnswer(from.site(), answer.rule(), state);
-      } else if (statement instanceof Statement.Claim claim && from.kind() == ShardBatch.Kind.NEWS) {
+      } else if (statement instanceof Statement.Claim claim
+          && from.kind() == ShardBatch.Kind.NEWS) {
         rebalancer.shrinkClaims(claim, state, context);
       }
     }

@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 class ClaimSizesTest {
   /** A sure call of 1,920 s weighs 1. */
   private static final String RULE =
-          """
+      """
           CREATE STREAM calls (caller TEXT, duration INT, premium UNCERTAIN BOOLEAN);
           CREATE RULE long ON calls PARTITION BY caller WITHIN %d MINUTES
           WHERE premium HAVING SUM(duration) >= 2400 WITH PROBABILITY >= 0.8;""";
@@ -67,7 +67,8 @@ class ClaimSizesTest {
 
   @Test
   void aBusyPhoneThatMovesOnKeepsItsHarmlessCalls() {
-    IntStream.range(0, 600).forEach(turn -> callAt(0, "+1", "s0", 100, turn % 6 == 0 ? 0.08 : 0.001));
+    IntStream.range(0, 600)
+        .forEach(turn -> callAt(0, "+1", "s0", 100, turn % 6 == 0 ? 0.08 : 0.001));
     IntStream.range(1, 5).forEach(site -> callAt(1_000L * site, "+1", "s" + site, 10, 0.001));
     play();
 
@@ -91,7 +92,9 @@ class ClaimSizesTest {
     IntStream.range(0, 3).forEach(turn -> callAt(10_000L * turn, "+1", "s0", 202 - turn, 1));
     play();
 
-    assertThat(sent(Statement.Push.class)).extracting(Statement.Push::timeMs).containsExactly(20_000L);
+    assertThat(sent(Statement.Push.class))
+        .extracting(Statement.Push::timeMs)
+        .containsExactly(20_000L);
   }
 
   @Test

@@ -445,7 +445,10 @@ public final class KeyFilter {
     }
     int heaviest = window.heaviest();
     // Under a ceiling that was lowered for the past, that would push all events from its start on.
-    double aged = recheckFromMs.containsKey(rule) ? 0 : (unsent.timeMs(last) - unsent.timeMs(heaviest)) / (double) rule.rule().withinMs();
+    double aged =
+        recheckFromMs.containsKey(rule)
+            ? 0
+            : (unsent.timeMs(last) - unsent.timeMs(heaviest)) / (double) rule.rule().withinMs();
     return window.weight() - WeightLevel.weight(ceiling) > 16 * unsent.weight(heaviest)
             || unsent.weight(last) >= (1 - aged) * unsent.weight(heaviest)
         ? last

@@ -85,7 +85,9 @@ public final class Responder {
     } else if (stray && pull.untilMs() > pull.fromMs()) {
       // It costs nothing to promise all, and spares the site the next round.
       limit(rule, pull.fromMs(), pull.untilMs(), WeightLevel.NONE);
-    } else if (pull.untilMs() <= pull.fromMs() && !rule.rule().isTight() && !rule.rule().countsSites()) {
+    } else if (pull.untilMs() <= pull.fromMs()
+        && !rule.rule().isTight()
+        && !rule.rule().countsSites()) {
       tellNeed(rule, pull, unsent);
     } else {
       lower(rule, pull, unsent);
@@ -158,7 +160,9 @@ public final class Responder {
 
   /** Returns the most that the other events weigh in a window that ends from this instant on. */
   private double pushHeavy(RuleFilter rule, long fromMs, UnsentEvents unsent) {
-    unsent.removeHeavy(fromMs, FEW_EVENTS).forEach(heavy -> filter.pushes().add(rule, heavy, false));
+    unsent
+        .removeHeavy(fromMs, FEW_EVENTS)
+        .forEach(heavy -> filter.pushes().add(rule, heavy, false));
     return unsent.peak(fromMs, Time.MAX_TIME);
   }
 
