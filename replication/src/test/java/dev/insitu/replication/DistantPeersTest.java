@@ -40,6 +40,43 @@ class DistantPeersTest {
     }
   }
 
+  @Test
+  void onlyEveryOtherHeartbeatIsAnswered() throws Exception {
+    try (Group group = new Group(root, 3, Profile.WIDE, 0)) {
+      group.startAll();
+      Group.await(
+          "unanswered heartbeats",
+          () -> {
+            String leader = group.leader();
+            long unanswered = group.log(leader).counters().get(Count.SENT_DATAGRAMS);
+            for (String follower : group.except(leader)) {
+              unanswered -= group.log(follower).counters().get(Count.SENT_DATAGRAMS);
+            }
+            return unanswered >= 16;
+          });
+    }
+  }
+
+  @Test
+  void aLeaderKnowsThatItsNextSnapshotWouldTrimWhatAMemberLacks() throws Exception {
+    try (Group group = new Group(root, 3, Profile.WIDE, 0)) {
+      group.startAll();
+      String absent = group.except(group.leader()).get(0);
+      List<String> others = group.except(absent);
+      group.stop(absent);
+      group.write(others.get(0), "missed");
+      group.awaitCaughtUp(others);
+      assertThat(others).noneMatch(name -> group.log(name).hasLaggard());
+
+      others.forEach(name -> group.log(name).snapshot());
+      Group.await("a laggard", () -> group.log(group.leaderAmong(others)).hasLaggard());
+
+      group.start(absent);
+      Group.await("no laggard", () -> !group.log(group.leader()).hasLaggard());
+      group.assertAllHold(List.of("missed"));
+    }
+  }
+
   /**
    * Without a probe, only a long silence would show the loss, by when a leader has been replaced.
    */

@@ -5,6 +5,7 @@ import com.alipay.sofa.jraft.entity.RaftOutter.EntryMeta;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.insitu.protocol.codec.WireException;
 import dev.insitu.protocol.codec.coding.Coder;
 import dev.insitu.protocol.codec.coding.FlagModel;
 import dev.insitu.protocol.codec.coding.NumberModel;
@@ -55,14 +56,36 @@ final class AppendModel {
     }
   }
 
+  /** A request, and the entries that its data is made of. */
+  record Parts(AppendEntriesRequest request, List<byte[]> entries) {
+    static final Parts BLANK = new Parts(AppendEntriesRequest.getDefaultInstance(), List.of());
+
+    Append asUsual() {
+      return new Append(
+          request.getTerm(),
+          request.getPrevLogTerm(),
+          request.getPrevLogIndex(),
+          request.getCommittedIndex(),
+          request.hasData(),
+          entries);
+    }
+
+    byte[] toBytes() {
+      ByteString data = ByteString.copyFrom(entries.stream().map(ByteString::copyFrom).toList());
+      return request.toBuilder().setData(data).build().toByteArray();
+    }
+  }
+
   private enum Field {
     TERM,
     PREVIOUS_TERM,
     PREVIOUS_INDEX,
     COMMITTED_INDEX,
-    ENTRIES
+    ENTRIES,
+    BYTES
   }
 
+  private final Coder coder;
   private final NumberModel numbers;
   private final FlagModel hasData;
   private final FlagModel isEmpty;
@@ -71,14 +94,14 @@ final class AppendModel {
   private long nextIndex;
 
   AppendModel(Coder coder, UnaryOperator<byte[]> codeEntry) {
+    this.coder = coder;
     this.numbers = new NumberModel(coder, Field.values().length);
     this.hasData = new FlagModel(coder, 2);
     this.isEmpty = new FlagModel(coder, 1);
     this.codeEntry = codeEntry;
   }
 
-  /** Empty unless the very same bytes can be made of the result again. */
-  static Optional<Append> parse(byte[] bytes) {
+  static Optional<Parts> split(byte[] bytes) {
     if (bytes.length == 0) {
       return Optional.empty();
     }
@@ -91,18 +114,29 @@ final class AppendModel {
         entries.add(request.getData().substring(from, until).toByteArray());
         from = until;
       }
-      return Optional.of(
-              new Append(
-                  request.getTerm(),
-                  request.getPrevLogTerm(),
-                  request.getPrevLogIndex(),
-                  request.getCommittedIndex(),
-                  request.hasData(),
-                  entries))
-          .filter(append -> Arrays.equals(append.toBytes(), bytes));
+      return Optional.of(new Parts(request, entries));
     } catch (InvalidProtocolBufferException | IndexOutOfBoundsException unusual) {
       return Optional.empty();
     }
+  }
+
+  /** For any request with data, such as one that catches a follower up across an election. */
+  byte[] code(Parts given) {
+    byte[] rest = given.request().toBuilder().clearData().buildPartial().toByteArray();
+    rest = coder.bytes(number(Field.BYTES, 0, rest.length), rest);
+    try {
+      return new Parts(AppendEntriesRequest.parseFrom(rest), entries(given.entries())).toBytes();
+    } catch (InvalidProtocolBufferException garbled) {
+      throw new WireException("an append is garbled");
+    }
+  }
+
+  private List<byte[]> entries(List<byte[]> given) {
+    return numbers.list(
+        Field.ENTRIES.ordinal(),
+        given,
+        NONE,
+        entry -> isEmpty.code(0, entry.length == 0) ? NONE : codeEntry.apply(entry));
   }
 
   Append code(Append given) {
@@ -110,12 +144,7 @@ final class AppendModel {
     long previousTerm = number(Field.PREVIOUS_TERM, term, given.previousTerm());
     long previousIndex = number(Field.PREVIOUS_INDEX, nextIndex - 1, given.previousIndex());
     long committedIndex = number(Field.COMMITTED_INDEX, previousIndex, given.committedIndex());
-    List<byte[]> entries =
-        numbers.list(
-            Field.ENTRIES.ordinal(),
-            given.entries(),
-            NONE,
-            entry -> isEmpty.code(0, entry.length == 0) ? NONE : codeEntry.apply(entry));
+    List<byte[]> entries = entries(given.entries());
     nextIndex = previousIndex + entries.size() + 1;
     return new Append(
         term,

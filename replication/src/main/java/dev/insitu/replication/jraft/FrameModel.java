@@ -38,11 +38,13 @@ final class FrameModel {
   private enum Flag {
     MODELLED_APPEND,
     FORWARDED,
-    NOTICE
+    NOTICE,
+    MODELLED_ENTRIES
   }
 
   private final Coder coder;
   private final KindBytes meter;
+  private final boolean isFormat19;
   private final NumberModel numbers;
   private final NumberModel shortBytes;
   private final FlagModel flags;
@@ -67,6 +69,7 @@ final class FrameModel {
       Map<Integer, byte[]> forwardedOtherWay) {
     this.coder = coder;
     this.meter = meter;
+    this.isFormat19 = coder.format() >= FeatureLevel.V11.linkFormat();
     this.forwardedSameWay = forwardedSameWay;
     this.forwardedOtherWay = forwardedOtherWay;
     this.numbers = new NumberModel(coder, Field.values().length);
@@ -84,7 +87,7 @@ final class FrameModel {
       return new Frame(type, lastAnswered, bytes(given.body()));
     }
     if (type == Call.APPEND_ENTRIES.ordinal()
-        && coder.format() >= FeatureLevel.V11.linkFormat()
+        && isFormat19
         && flag(Flag.NOTICE, given.number() == Frame.UNANSWERED)) {
       return new Frame(type, Frame.UNANSWERED, append(given.body()));
     }
@@ -100,11 +103,18 @@ final class FrameModel {
         type == Call.APPEND_ENTRIES.ordinal() ? append(given.body()) : bytes(given.body()));
   }
 
+  /** A form is used only if the very same bytes can be made of it again. */
   private byte[] append(byte[] given) {
-    Optional<AppendModel.Append> append =
-        given.length > MOST_MODELLED_BYTES ? Optional.empty() : AppendModel.parse(given);
-    return flag(Flag.MODELLED_APPEND, append.isPresent())
-        ? appends.code(append.orElse(AppendModel.BLANK)).toBytes()
+    Optional<AppendModel.Parts> parts =
+        given.length > MOST_MODELLED_BYTES ? Optional.empty() : AppendModel.split(given);
+    Optional<AppendModel.Append> usual =
+        parts.map(AppendModel.Parts::asUsual).filter(it -> Arrays.equals(it.toBytes(), given));
+    if (flag(Flag.MODELLED_APPEND, usual.isPresent())) {
+      return appends.code(usual.orElse(AppendModel.BLANK)).toBytes();
+    }
+    parts = parts.filter(it -> Arrays.equals(it.toBytes(), given));
+    return isFormat19 && flag(Flag.MODELLED_ENTRIES, parts.isPresent())
+        ? appends.code(parts.orElse(AppendModel.Parts.BLANK))
         : bytes(given);
   }
 

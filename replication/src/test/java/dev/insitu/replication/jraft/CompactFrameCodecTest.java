@@ -15,7 +15,9 @@ import dev.insitu.replication.peers.Frame;
 import dev.insitu.replication.peers.FrameCodec;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -43,6 +45,31 @@ class CompactFrameCodecTest {
               + carry(follower, leader, new Frame(Frame.ANSWER, number, new byte[] {8, 7, 16, 1}));
     }
     assertThat(bytes).isEqualTo(2);
+  }
+
+  @Test
+  void soDoesANoticeBetweenThem() {
+    int bytes = 0;
+    for (int number = 1; number < 40; number++) {
+      carry(leader, follower, new Frame(APPEND, number, append(700)));
+      bytes = carry(leader, follower, new Frame(APPEND, Frame.UNANSWERED, append(700)));
+    }
+    assertThat(bytes).isOne();
+  }
+
+  @Test
+  void entriesOfAnEarlierTermAreCodedToo() {
+    byte[][] entries = new byte[200][];
+    for (int beat = 0; beat < entries.length; beat++) {
+      Map<String, Long> beats = new TreeMap<>();
+      for (int site = 0; site < 40; site++) {
+        beats.put("s" + site, (long) beat);
+      }
+      entries[beat] = CommandCodec.encode(List.of(new Command.Heard(beats)));
+    }
+    byte[] request = inLaterTerm(append(700, entries));
+
+    assertThat(carry(leader, follower, new Frame(APPEND, 1, request))).isLessThan(request.length / 5);
   }
 
   @Test
@@ -96,6 +123,8 @@ class CompactFrameCodecTest {
             new Frame(APPEND, 3, append(3, ENTRY, new byte[0], command)),
             new Frame(APPEND, 4, ENTRY),
             new Frame(FORWARD, 5, command),
+            new Frame(APPEND, 6, inLaterTerm(append(6, ENTRY, command))),
+            new Frame(APPEND, Frame.UNANSWERED, append(8)),
             new Frame(Frame.REFUSAL, 1, ENTRY))
         .forEach(frame -> out.writeBytes(sender.encode(frame)));
     return Stream.of(out.toByteArray());
@@ -104,6 +133,10 @@ class CompactFrameCodecTest {
   private static byte[] append(long index, byte[]... entries) {
     return new AppendModel.Append(7, 7, index, index, entries.length > 0, List.of(entries))
         .toBytes();
+  }
+
+  private static byte[] inLaterTerm(byte[] append) {
+    return AppendModel.split(append).orElseThrow().request().toBuilder().setTerm(8).build().toByteArray();
   }
 
   /** Returns the coded size. */
