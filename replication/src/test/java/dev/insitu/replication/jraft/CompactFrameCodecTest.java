@@ -69,7 +69,8 @@ class CompactFrameCodecTest {
     }
     byte[] request = inLaterTerm(append(700, entries));
 
-    assertThat(carry(leader, follower, new Frame(APPEND, 1, request))).isLessThan(request.length / 5);
+    assertThat(carry(leader, follower, new Frame(APPEND, 1, request)))
+        .isLessThan(request.length / 5);
   }
 
   @Test
@@ -136,7 +137,10 @@ class CompactFrameCodecTest {
   }
 
   private static byte[] inLaterTerm(byte[] append) {
-    return AppendModel.split(append).orElseThrow().request().toBuilder().setTerm(8).build().toByteArray();
+    return AppendModel.split(append).orElseThrow().request().toBuilder()
+        .setTerm(8)
+        .build()
+        .toByteArray();
   }
 
   /** Returns the coded size. */
