@@ -236,11 +236,12 @@ class ScanTest {
     statements.forEach(
         statement -> {
           KeyView view = views.getOrDefault(statement.key(), silent);
-Set<Long> times = new TreeSet<>(view.pushedTimes());
-if (statement instanceof Statement.Resend head) {
-view = silent;
-times.removeIf(timeMs -> (head.cutShort() || timeMs >= head.fromMs()) && timeMs < head.untilMs());
-}
+          Set<Long> times = new TreeSet<>(view.pushedTimes());
+          if (statement instanceof Statement.Resend head) {
+            view = silent;
+            times.removeIf(
+                timeMs -> (head.cutShort() || timeMs >= head.fromMs()) && timeMs < head.untilMs());
+          }
           if (statement instanceof Statement.Push push) {
             times.add(push.timeMs());
           }

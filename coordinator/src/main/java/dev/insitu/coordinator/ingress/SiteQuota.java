@@ -61,9 +61,9 @@ public final class SiteQuota {
   private static final double MOST_RESERVE = 0.25;
 
   private static final double LOAD_WINDOW = 1.0 / 1024;
-private static final long MOST_LOAD_WINDOW_BYTES = 4 << 20;
+  private static final long MOST_LOAD_WINDOW_BYTES = 4 << 20;
 
-private static final double HEAP_FOR_EARLY = 0.125;
+  private static final double HEAP_FOR_EARLY = 0.125;
   private static final double DISK_FOR_HEAVY_SOURCES = 16;
   private static final double DISK = 32;
 
@@ -141,9 +141,11 @@ private static final double HEAP_FOR_EARLY = 0.125;
   }
 
   /** A full heap is loaded in a few hundred such windows, whatever its size. */
-public long loadWindowBytes() { return Math.min(MOST_LOAD_WINDOW_BYTES, (long) (LOAD_WINDOW * budgetBytes)); }
+  public long loadWindowBytes() {
+    return Math.min(MOST_LOAD_WINDOW_BYTES, (long) (LOAD_WINDOW * budgetBytes));
+  }
 
-long creditWindow(int owners) {
+  long creditWindow(int owners) {
     double evenShare = CREDIT_OF_ALL * budgetBytes * owners / Math.max(1, sites.all().size());
     double most = Math.min(CREDIT_OF_A_SITE * budgetBytes, MOST_CREDIT_BYTES);
     return (long) Math.min(most, Math.max(LEAST_CREDIT_BYTES, evenShare)) / Credits.HEAP_BYTES;

@@ -81,12 +81,16 @@ final class BulkPace {
   }
 
   /** What was asked for beyond the credit need not be earned back. */
-void forgiveScans() { credits[Work.SCANS.ordinal()] = Math.max(-partBytes(), credits[Work.SCANS.ordinal()]); }
+  void forgiveScans() {
+    credits[Work.SCANS.ordinal()] = Math.max(-partBytes(), credits[Work.SCANS.ordinal()]);
+  }
 
-/** What has come, and is on its way to the shards. */
-long unappliedBytes() { return arrivedBytes + unapplied.stream().mapToLong(Arrival::bytes).sum(); }
+  /** What has come, and is on its way to the shards. */
+  long unappliedBytes() {
+    return arrivedBytes + unapplied.stream().mapToLong(Arrival::bytes).sum();
+  }
 
-/** Notes statements of any kind that are on their way to the shards. */
+  /** Notes statements of any kind that are on their way to the shards. */
   void onArrived(long bytes) {
     arrivedBytes += bytes;
   }

@@ -33,7 +33,8 @@ public final class LinePace {
   }
 
   /** Notes the last page of a part that was so many times as large as this pace allows. */
-  void onPart(long tookMs, int stretch) { double lineMs = Math.max(PART_MS * 2.0 / 3, (double) (tookMs - leastRoundTripMs) / stretch);
+  void onPart(long tookMs, int stretch) {
+    double lineMs = Math.max(PART_MS * 2.0 / 3, (double) (tookMs - leastRoundTripMs) / stretch);
     bytes = (int) Math.max(LEAST_BYTES, Math.min(MOST_BYTES, bytes * PART_MS / lineMs));
   }
 

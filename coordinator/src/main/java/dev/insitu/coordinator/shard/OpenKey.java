@@ -87,8 +87,8 @@ public final class OpenKey {
 
   long recheckSinceMs;
 
-/** The first end that a proposed alert may have been taken to stand for. */
-long countedOnFromMs = Time.MAX_TIME;
+  /** The first end that a proposed alert may have been taken to stand for. */
+  long countedOnFromMs = Time.MAX_TIME;
 
   /** A replay of the sites' mentions from this beat on would reopen all of its undecided ends. */
   long sinceBeat = NO_BEAT;
@@ -276,8 +276,12 @@ long countedOnFromMs = Time.MAX_TIME;
         ofAllRules.ends = Span.from(Math.min(alert.endMs(), countedOnFromMs)).hull(ofAllRules.ends);
         for (Obligation owed : obligations) {
           if (owed.background != null && owed.background.ruleName().equals(alert.rule())) {
-            owed.background.defer(owed.background.ends); } } } }
-countedOnFromMs = proposed.isEmpty() ? Time.MAX_TIME : countedOnFromMs;
+            owed.background.defer(owed.background.ends);
+          }
+        }
+      }
+    }
+    countedOnFromMs = proposed.isEmpty() ? Time.MAX_TIME : countedOnFromMs;
   }
 
   /** Makes the ends to recheck fresh and returns true, unless that could hold up an alert. */

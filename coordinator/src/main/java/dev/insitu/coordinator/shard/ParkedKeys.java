@@ -1,9 +1,9 @@
 package dev.insitu.coordinator.shard;
 
-import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.memory.MemoryBudget;
+import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.coordinator.state.KeyState.Parked;
 import dev.insitu.coordinator.state.KeyState.Parked.Awaited;
 import dev.insitu.coordinator.state.KeyStateStore;

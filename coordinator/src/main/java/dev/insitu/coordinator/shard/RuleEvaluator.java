@@ -290,10 +290,10 @@ final class RuleEvaluator {
         .alerts()
         .forEach(alert -> proposals.propose(key, rule.rule(), alert, input.key().readPosition()));
     for (long endMs : input.proposed()) {
-long firstMs = Math.max(ends.firstMs(), endMs - rule.rule().quietMs() + 1);
-key.countedOnFromMs = Math.min(key.countedOnFromMs, firstMs);
-}
-owed.ends = decision.waiting();
+      long firstMs = Math.max(ends.firstMs(), endMs - rule.rule().quietMs() + 1);
+      key.countedOnFromMs = Math.min(key.countedOnFromMs, firstMs);
+    }
+    owed.ends = decision.waiting();
     owed.pending = decision.pending();
     if (decision.due() != null) {
       state.due().add(rule, key.state.key, decision.due(), key.sinceBeat);

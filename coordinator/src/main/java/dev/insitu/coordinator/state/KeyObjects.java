@@ -16,8 +16,8 @@ final class KeyObjects {
   private final List<Entry> changed = new ArrayList<>();
   private final SeatBytes bytes;
 
-/** The key that was added last, until it has an entry. Most are removed before they need one. */
-private @Nullable KeyState newest;
+  /** The key that was added last, until it has an entry. Most are removed before they need one. */
+  private @Nullable KeyState newest;
 
   KeyObjects(SeatBytes bytes) {
     this.bytes = bytes;
@@ -55,29 +55,39 @@ private @Nullable KeyState newest;
   }
 
   @Nullable KeyState get(String key) {
-    if (newest != null && newest.key.equals(key)) { return newest; }
-Entry entry = byKey.get(key);
+    if (newest != null && newest.key.equals(key)) {
+      return newest;
+    }
+    Entry entry = byKey.get(key);
     return entry == null ? null : entry.state;
   }
 
   Stream<KeyState> all() {
-    enterNewest(); return byKey.values().stream().map(entry -> entry.state);
+    enterNewest();
+    return byKey.values().stream().map(entry -> entry.state);
   }
 
-  void add(KeyState state) { enterNewest(); newest = state; }
+  void add(KeyState state) {
+    enterNewest();
+    newest = state;
+  }
 
-private void enterNewest() {
-if (newest != null) {
-Entry entry = new Entry(newest);
-newest = null;
-byKey.put(entry.state.key, entry);
-entry.state.onChange = entry;
-entry.run();
-} }
+  private void enterNewest() {
+    if (newest != null) {
+      Entry entry = new Entry(newest);
+      newest = null;
+      byKey.put(entry.state.key, entry);
+      entry.state.onChange = entry;
+      entry.run();
+    }
+  }
 
   void remove(KeyState state) {
-    if (newest != null && newest.key.equals(state.key)) { newest = null; return; }
-Entry entry = byKey.remove(state.key);
+    if (newest != null && newest.key.equals(state.key)) {
+      newest = null;
+      return;
+    }
+    Entry entry = byKey.remove(state.key);
     if (entry == null) {
       return;
     }
@@ -92,7 +102,8 @@ Entry entry = byKey.remove(state.key);
     }
   }
 
-  void countChanged() { enterNewest();
+  void countChanged() {
+    enterNewest();
     for (Entry entry : changed) {
       entry.place = -1;
       entry.uncount();

@@ -69,10 +69,10 @@ final class KeyStateCodec {
   }
 
   /** Of the packed state that begins at this offset. */
-static int flagsOf(byte[] bytes, int offset) {
-ByteReader in = new ByteReader(bytes, offset);
-return bytes[in.readVarInt() + in.position()];
-}
+  static int flagsOf(byte[] bytes, int offset) {
+    ByteReader in = new ByteReader(bytes, offset);
+    return bytes[in.readVarInt() + in.position()];
+  }
 
   /** See {@link KeyState#lastBeat}. */
   static long lastBeatOf(byte[] packed) {

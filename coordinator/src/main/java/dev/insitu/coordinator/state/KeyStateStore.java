@@ -200,7 +200,10 @@ public final class KeyStateStore {
   private long spillPart(int part, long beforeBeat, long bytes) {
     List<byte[]> old = new ArrayList<>();
     packed.forEachIn(
-        part, any -> true, one -> { if (KeyStateCodec.lastBeatOf(one) < beforeBeat) {
+        part,
+        any -> true,
+        one -> {
+          if (KeyStateCodec.lastBeatOf(one) < beforeBeat) {
             old.add(one);
           }
         });
@@ -301,7 +304,10 @@ public final class KeyStateStore {
       pageBytes = 0;
       spilled.scan(part, after, this::addSpilled);
       packed.forEachIn(
-          part, selection::admits, one -> { if ( isOnPage(one, after)) {
+          part,
+          selection::admits,
+          one -> {
+            if (isOnPage(one, after)) {
               page.add(KeyStateCodec.keyOf(one));
             }
           });

@@ -1,7 +1,7 @@
 package dev.insitu.coordinator.state;
 
-import java.util.function.IntPredicate;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**

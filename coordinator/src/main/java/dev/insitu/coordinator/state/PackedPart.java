@@ -1,12 +1,12 @@
 package dev.insitu.coordinator.state;
 
-import java.util.function.IntPredicate;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,13 +99,17 @@ final class PackedPart {
   }
 
   /** Visits the keys whose flags pass a test. The visitor must not change the table. */
-void forEach(IntPredicate flags, Consumer<byte[]> visitor) {
-for (long slot : slots) {
-if (slot != 0 && flags.test(flagsAt((int) slot))) { visitor.accept(bytesAt((int) slot)); } } }
+  void forEach(IntPredicate flags, Consumer<byte[]> visitor) {
+    for (long slot : slots) {
+      if (slot != 0 && flags.test(flagsAt((int) slot))) {
+        visitor.accept(bytesAt((int) slot));
+      }
+    }
+  }
 
-private int flagsAt(int place) {
-return KeyStateCodec.flagsOf(place < 0 ? longs.get(~place) : shorts, Math.max(0, place));
-}
+  private int flagsAt(int place) {
+    return KeyStateCodec.flagsOf(place < 0 ? longs.get(~place) : shorts, Math.max(0, place));
+  }
 
   private int slotOf(KeyName name) {
     int mask = slots.length - 1;

@@ -1,13 +1,13 @@
 package dev.insitu.lab.promises.deadline;
 
-import dev.insitu.coordinator.shard.PieceLimits;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.insitu.coordinator.shard.PieceLimits;
+import dev.insitu.coordinator.shard.ShardStats;
 import dev.insitu.lab.promises.Stage;
 import dev.insitu.lab.simulator.Hardware;
 import dev.insitu.lab.simulator.Machine;
 import dev.insitu.protocol.catalog.Plan;
-import dev.insitu.coordinator.shard.ShardStats;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -24,7 +24,9 @@ class RationedLookupsTest {
           1,
           Plan.CENTRAL,
           new Hardware(10, 100, List.of(60, 90, 120), 4, 25, false),
-          world -> world.pieceLimits = new PieceLimits(Integer.MAX_VALUE, 16 << 10, Long.MAX_VALUE, Long.MAX_VALUE));
+          world ->
+              world.pieceLimits =
+                  new PieceLimits(Integer.MAX_VALUE, 16 << 10, Long.MAX_VALUE, Long.MAX_VALUE));
   private final List<String> storm = phones("+1", 3_000);
 
   /** Each lacks one call. */
@@ -44,7 +46,9 @@ class RationedLookupsTest {
     assertThat(stage.active().coordinator().loadingShards()).isZero();
     assertThat(parkedKeys()).isZero();
     stage.pass(1_500);
-    assertThat(stage.alerts()).extracting(it -> it.key()).containsExactlyInAnyOrderElementsOf(completed);
+    assertThat(stage.alerts())
+        .extracting(it -> it.key())
+        .containsExactlyInAnyOrderElementsOf(completed);
   }
 
   @Test
@@ -66,7 +70,9 @@ class RationedLookupsTest {
       call(call % 2 == 0 ? "s0" : "s1", near);
     }
     storm(20_000, 0);
-    stage.active().kill(); storm(1_500, 0); for (int second = 0; second < 15 && parkedKeys() == 0; second++) {
+    stage.active().kill();
+    storm(1_500, 0);
+    for (int second = 0; second < 15 && parkedKeys() == 0; second++) {
       storm(1_000, 0);
     }
     assertThat(parkedKeys()).as("keys without a lookup").isPositive();
