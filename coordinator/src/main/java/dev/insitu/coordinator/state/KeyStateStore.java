@@ -201,6 +201,7 @@ public final class KeyStateStore {
     List<byte[]> old = new ArrayList<>();
     packed.forEachIn(
         part,
+        any -> true,
         one -> {
           if (KeyStateCodec.lastBeatOf(one) < beforeBeat) {
             old.add(one);
@@ -304,8 +305,9 @@ public final class KeyStateStore {
       spilled.scan(part, after, this::addSpilled);
       packed.forEachIn(
           part,
+          selection::admits,
           one -> {
-            if (selection.admits(KeyStateCodec.flagsOf(one)) && isOnPage(one, after)) {
+            if (isOnPage(one, after)) {
               page.add(KeyStateCodec.keyOf(one));
             }
           });
@@ -317,7 +319,7 @@ public final class KeyStateStore {
     }
 
     private boolean addSpilled(byte[] one) {
-      if (selection.admits(KeyStateCodec.flagsOf(one))) {
+      if (selection.admits(KeyStateCodec.flagsOf(one, 0))) {
         page.add(KeyStateCodec.keyOf(one));
       }
       pageBytes += PackedKeys.heapBytes(one);
