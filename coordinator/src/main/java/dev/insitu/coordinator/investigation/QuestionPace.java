@@ -6,17 +6,20 @@ import java.util.Map;
 
 /**
  * How many questions a second go to all sites together. With hundreds of sites the messages cost
- * the coordinators more than the live reports do, so the rate is halved whenever most answers come
+ * the coordinators more than the live reports do, so the rate falls to a quarter whenever most answers come
  * late. A few slow sites change nothing.
  */
 public final class QuestionPace {
   private static final long PERIOD_MS = 500;
   private static final double RISE_PER_PERIOD = 100;
 
-  /** Up to 40 sites never need more. */
-  private static final double LEAST_PER_SECOND = 200;
+  /** Up to ten sites never need more. */
+private static final double LEAST_PER_SECOND = 50;
 
-  private final double mostPerSecond;
+  /** A round of 400 sites is paid for in full, even at the least rate. */
+private static final int MOST_BURSTS_OWED = 8;
+
+private final double mostPerSecond;
   private final long burstMs;
   private final long toleratedMs;
   private final Map<String, Long> askedMs = new HashMap<>();
@@ -38,12 +41,12 @@ public final class QuestionPace {
 
   /** For a person who waits. A few rounds of all sites may go at once. */
   public static QuestionPace urgent() {
-    return new QuestionPace(1_000, 1_000, 1_000, 500);
+    return new QuestionPace(1_000, 1_000, 1_000, 250);
   }
 
   /** For bulk work, which is spread evenly, starts slowly and gives way first. */
   public static QuestionPace patient() {
-    return new QuestionPace(LEAST_PER_SECOND, 2_000, 50, 150);
+    return new QuestionPace(200, 2_000, 50, 150);
   }
 
   public boolean allows(long nowMs) {
@@ -54,7 +57,8 @@ public final class QuestionPace {
   void onAsked(String site, long nowMs) {
     askedMs.putIfAbsent(site, nowMs);
     paidUntilMs = Math.max(paidUntilMs, (double) (nowMs - burstMs)) + 1000 / perSecond;
-    paidUntilMs = Math.min(paidUntilMs, (double) (nowMs + burstMs));
+paidUntilMs = Math.min(paidUntilMs, (double) (nowMs + MOST_BURSTS_OWED * burstMs));
+    
   }
 
   void onAnswered(String site, long nowMs) {
@@ -68,7 +72,7 @@ public final class QuestionPace {
     if (nowMs >= periodEndMs) {
       double next =
           2 * lateAnswers > answers
-              ? perSecond / 2
+              ? perSecond / 4
               : perSecond + (hasRefused ? RISE_PER_PERIOD : 0);
       perSecond = Math.max(LEAST_PER_SECOND, Math.min(mostPerSecond, next));
       periodEndMs = nowMs + PERIOD_MS;

@@ -24,7 +24,7 @@ class QuestionPaceTest {
   void onlyMostSitesBeingLateSlowsTheQuestionsAndOnlyWhileThatLasts() {
     assertThat(rateAfterTenSeconds(site -> 80)).isBetween(1800, 2100);
     assertThat(rateAfterTenSeconds(site -> site < 100 ? 900 : 80)).isBetween(1800, 2100);
-    assertThat(rateAfterTenSeconds(site -> 300)).isBetween(150, 250);
+    assertThat(rateAfterTenSeconds(site -> 300)).isBetween(40, 60);
     assertThat(rateAfterTenSeconds(site -> 80)).isBetween(1800, 2100);
   }
 
