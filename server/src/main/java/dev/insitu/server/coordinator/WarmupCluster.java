@@ -1,5 +1,6 @@
 package dev.insitu.server.coordinator;
 
+import java.lang.management.ManagementFactory;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.insitu.coordinator.Coordinator;
@@ -46,7 +47,7 @@ final class WarmupCluster implements Workers {
   private static final Logger LOG = LoggerFactory.getLogger(WarmupCluster.class);
   private static final String COORDINATOR = "coordinator";
   private static final List<String> SITES = List.of("one", "two", "three", "four");
-  private static final int BEATS = 22;
+  static final int BEATS = 22;
   private static final int BEATS_PER_TAKEOVER = 6;
   private static final int POLLS_PER_BEAT = 10;
   private static final int KEYS_PER_BEAT = 100;
@@ -108,7 +109,7 @@ final class WarmupCluster implements Workers {
   static void runInBackground() {
     if (!STARTED.getAndSet(true)) {
       ThreadFactory threads = new DefaultThreadFactory("warm-up", true);
-      DONE.completeAsync(WarmupCluster::run, task -> threads.newThread(task).start())
+      DONE.completeAsync(() -> run(hasOptimizer() ? BEATS : BEATS_PER_TAKEOVER + 2), task -> threads.newThread(task).start())
           .whenComplete(
               (alerts, bug) -> {
                 if (bug != null) {
@@ -118,14 +119,19 @@ final class WarmupCluster implements Workers {
     }
   }
 
-  static boolean isDone() {
+  /** Where nodes share few cores, they have only the quick compiler, which needs few runs. */
+private static boolean hasOptimizer() {
+  return !ManagementFactory.getRuntimeMXBean().getInputArguments().contains("-XX:TieredStopAtLevel=1");
+}
+
+static boolean isDone() {
     return DONE.isDone();
   }
 
   /** Returns the number of alerts that were raised. */
-  static long run() {
+  static long run(int beats) {
     WarmupCluster cluster = new WarmupCluster();
-    for (int beat = 0; beat < BEATS; beat++) {
+    for (int beat = 0; beat < beats; beat++) {
       if (beat % BEATS_PER_TAKEOVER == BEATS_PER_TAKEOVER - 1) {
         cluster.coordinator = cluster.newCoordinator();
       }

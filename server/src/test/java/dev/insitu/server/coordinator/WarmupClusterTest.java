@@ -7,6 +7,6 @@ import org.junit.jupiter.api.Test;
 class WarmupClusterTest {
   @Test
   void itReachesTheCodeThatRaisesAlerts() {
-    assertThat(WarmupCluster.run()).isGreaterThan(1_000);
+    assertThat(WarmupCluster.run(WarmupCluster.BEATS)).isGreaterThan(1_000);
   }
 }
