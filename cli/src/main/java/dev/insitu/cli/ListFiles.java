@@ -37,7 +37,7 @@ public final class ListFiles {
     script.rules().stream()
         .flatMap(rule -> rule.lists().stream())
         .distinct()
-        .filter(list -> !entries.containsKey(list))
+        .filter(list -> entries.getOrDefault(list, Set.of()).isEmpty())
         .forEach(
             list ->
                 notes.accept(
