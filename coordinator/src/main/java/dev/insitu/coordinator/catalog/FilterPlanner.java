@@ -185,7 +185,7 @@ public final class FilterPlanner {
     IntToDoubleFunction cost =
         it ->
             rule.isCertain() && countsSites.test(it)
-                ? Math.min(weights[it], MOVES * filters.get(it).heaviest())
+                ? MOVES * weights[it]
                 : weights[it];
     FilterChoice now = FilterChoice.of(rule.spec().filter());
     int lightest =

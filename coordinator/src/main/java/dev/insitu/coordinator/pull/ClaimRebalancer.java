@@ -25,6 +25,9 @@ public final class ClaimRebalancer {
   private static final int CROWD = 5;
   private static final double AFTER_SHRINKING = 0.45;
 
+  /** More claimants have been dealt limits by then, and would be asked again and again in vain. */
+  private static final int LARGEST_CROWD = 24;
+
   /** A key with this many events in a window is worth leaving alone while an alert stands. */
   private static final int HOT = 512;
 
@@ -52,8 +55,7 @@ public final class ClaimRebalancer {
       return;
     }
     for (KeyState.Party party : state.parties()) {
-      if (context.hears(party.site)
-          && party.terms().of(rule.id()).claimed().at(untilMs - 1) < WeightLevel.UNLIMITED) {
+      if (context.hears(party.site) && party.contributes() && party.terms().of(rule.id()).claimed().at(untilMs - 1) < WeightLevel.UNLIMITED) {
         output.accept(
             new ShardOutput.ToSite(
                 party.site,
@@ -85,8 +87,7 @@ public final class ClaimRebalancer {
         claimed += WeightLevel.weight(standingClaim(party));
       }
     }
-    if (claimants.size() < CROWD
-        || claimed < CROWDED
+    if (claimants.size() < CROWD || claimants.size() > LARGEST_CROWD || claimed < CROWDED
         || isRecent(shrunkMs, state.key, 2 * Request.LINGER_MS, context.nowMs())) {
       return;
     }

@@ -116,7 +116,7 @@ public final class PullPlanner {
     int level =
         sure != null
                 || (plan != null && plan.level() == WeightLevel.NONE)
-                || (urgent && input.answeredRounds() > 0)
+                || (urgent && input.answeredRounds() > (isCrowd() ? 1 : 0))
                 || (!urgent && wasDeclined(doubted))
                 || (urgent && isRush(firstMs))
                 || lane.plan() != Plan.ADAPTIVE
@@ -172,7 +172,7 @@ public final class PullPlanner {
    * lower ceilings would put off thousands of events to the moment at which the alert is due.
    */
   private boolean isRush(long endMs) {
-    return heard.window(endMs).size() > RUSH_EVENTS && heard.weight(endMs) > RUSH_WEIGHT;
+    return member.heaviest() * RUSH_EVENTS < 1 && heard.window(endMs).size() > RUSH_EVENTS && heard.weight(endMs) > RUSH_WEIGHT;
   }
 
   /**
@@ -196,6 +196,11 @@ public final class PullPlanner {
                     .filter(ceiling -> ceiling.highest(Time.MIN_TIME, Time.MAX_TIME) > allowance)
                     .count()
                 <= FEW_CLAIMANTS);
+  }
+
+  /** All events of a crowd take longer to come than a second round of levels does. */
+  private boolean isCrowd() {
+    return !Boolean.getBoolean("nocrowd") && member.isTight() && input.key().ownCeilings().size() > FEW_CLAIMANTS;
   }
 
   private int highestAllowance() {

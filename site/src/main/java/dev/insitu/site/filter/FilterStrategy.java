@@ -49,6 +49,9 @@ public final class FilterStrategy {
   /** Filtering is given up once it has overspent this share of what pushing costs in a horizon. */
   private static final double OVERDRAFT = 0.04;
 
+  /** An overhead of this share of what pushing takes on the site's link is never too much. */
+  private static final double TOLERATED = 0.1;
+
   /** A quiet site may overspend by up to as much again, for one window of one key. */
   private static final double LEEWAY = 48 * EVENT;
 
@@ -95,8 +98,11 @@ public final class FilterStrategy {
   private double recentSaid;
   private double recentLightClaims;
 
-  /** What was said, with the requests for it and its copies in the alert log. */
-  private double recentSpent;
+  /** What the claims, requests and replies have cost: all that pushing everything would spare. */
+  private double recentOverhead;
+
+  /** What the events would have cost that were not pushed. A pull of old ones makes it negative. */
+  private double recentSpared;
 
   public FilterStrategy(Mode mode, long nowMs) {
     this(mode, 1, nowMs);
@@ -140,7 +146,8 @@ public final class FilterStrategy {
     updatedMs = nowMs;
     recentIfPushed = recentIfPushed * fade + events * EVENT;
     recentSaid = recentSaid * fade + said;
-    recentSpent = recentSpent * fade + said + pushes * LOGGED + requests * REQUEST;
+    recentOverhead = recentOverhead * fade + claims * CLAIM + replies * REPLY + requests * REQUEST;
+    recentSpared = recentSpared * fade + (events - pushes) * (EVENT + LOGGED);
     recentLightClaims *= fade;
 
     credit =
@@ -191,8 +198,8 @@ public final class FilterStrategy {
         && (allowancePaid || nowMs - triedAllowanceMs > HORIZON_MS)) {
       mistaken = allowancePaid ? 2 * mistaken - credit : mistaken;
       tryAllowance(nowMs);
-    } else if (2 * recentSpent < recentIfPushed / EVENT * (EVENT + LOGGED)) {
-      // The claims were not pulled after all. Even one for each event costs far less than pushing.
+    } else if (recentOverhead < LEEWAY + Math.max(recentSpared, TOLERATED * recentIfPushed)) {
+      // Events that had to be sent are no reason to send the others too.
       credit = 0;
     } else {
       boolean relapse = nowMs - changedMs < pushingForMs;

@@ -228,7 +228,7 @@ public final class KeyFilter {
           || watched && rule.rule().isHeavy(saved.event())) {
         push(rule, saved);
       } else if (mayStay || !isSurelyUnder(rule, timeMs)) {
-        if (hurried && ceilingAt(rule, timeMs) == limit.at(timeMs)) {
+        if (hurried && limit.at(timeMs) < WeightLevel.UNLIMITED && ceilingAt(rule, timeMs) == limit.at(timeMs)) {
           push(rule, saved);
         } else {
           fromMs = Math.min(fromMs, timeMs);
@@ -375,7 +375,7 @@ public final class KeyFilter {
       }
       shared = WIDE_CLAIM;
     }
-    long fromMs = claimedFromMs(timeMs, nowMs);
+    long fromMs = claimedFromMs(timeMs, unsent.get(index).savedAtMs());
     // A rule whose claim was cut apart from the others must not raise theirs, nor they its.
     if (terms.shared().at(timeMs) < shared
         && own.claimed().at(timeMs) == terms.shared().at(timeMs)
@@ -413,19 +413,19 @@ public final class KeyFilter {
   }
 
   /**
-   * Whether a certain event is like one that was pushed before: of the same value under a distinct
-   * count, or else in an earlier window. One claim then holds all that follow.
+   * Whether one claim is likely to hold many certain events like this: it counts for a distinct
+   * value, or one was pushed in an earlier window.
    */
   private boolean isHabit(LaneRule rule, UnsentEvents unsent, int index) {
     return rule.isCertain()
-        && (unsent.repeatsSentValue(index)
+        && (rule.filters().get(rule.filterInUse()).group(unsent.get(index).event()) != null
             || history.sentCount() > 0
                 && history.newestSentMs <= unsent.timeMs(index) - rule.withinMs());
   }
 
   /** Where one event is late, others are: reach back as far again, rather than claim for each. */
-  static long claimedFromMs(long eventMs, long nowMs) {
-    return Time.floor(eventMs - Math.max(0, nowMs - eventMs - Time.GRAIN_MS));
+  static long claimedFromMs(long eventMs, long savedMs) {
+    return Time.floor(eventMs - Math.max(0, savedMs - eventMs - Time.GRAIN_MS));
   }
 
   /**

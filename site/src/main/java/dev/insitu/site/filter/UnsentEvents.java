@@ -127,15 +127,6 @@ public final class UnsentEvents {
     return indexOf(sent, endMs + 1) - indexOf(sent, endMs - rule.withinMs() + 1);
   }
 
-  /** Whether a distinct count takes an event for the same as one of the last few that were sent. */
-  boolean repeatsSentValue(int index) {
-    Filter inUse = rule.filters().get(rule.filterInUse());
-    Object value = inUse.group(get(index).event());
-    return value != null
-        && sent.subList(Math.max(0, sent.size() - MANY_EVENTS), sent.size()).stream()
-            .anyMatch(saved -> value.equals(inUse.group(saved.event())));
-  }
-
   /** The most that a window weighs that ends in this span, or -1 if no event ends one. */
   public double peak(long firstMs, long lastMs) {
     double peak = -1;
