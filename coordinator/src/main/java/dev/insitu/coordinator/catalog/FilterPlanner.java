@@ -183,10 +183,7 @@ public final class FilterPlanner {
     List<Filter> filters = rule.candidates();
     IntPredicate countsSites = it -> filters.get(it).mostAtOneSite() < Double.POSITIVE_INFINITY;
     IntToDoubleFunction cost =
-        it ->
-            rule.isCertain() && countsSites.test(it)
-                ? MOVES * weights[it]
-                : weights[it];
+        it -> rule.isCertain() && countsSites.test(it) ? MOVES * weights[it] : weights[it];
     FilterChoice now = FilterChoice.of(rule.spec().filter());
     int lightest =
         IntStream.range(0, weights.length)

@@ -575,12 +575,19 @@ public final class ShardDispatcher {
     if (!Objects.equals(allowance.level(), before)) {
       entry.allowances = entry.allowances.with(entry.lane, rule, site, allowance.level());
       long openedFromMs = rule.joinsRunningLane() ? rule.fromMs() : Time.MAX_TIME;
+      // A site forgets the steps that no window holds any more, which is no rise.
+      long floorMs = polledMs - Time.KEPT_MS - entry.lane.withinMs();
       if (!restated) {
         rescan(
             Shards.ALL,
             new RescanRequest(
                 new RescanRequest.Scope(allowance.lane(), rule.id()),
-                before == null ? openedFromMs : allowance.level().firstAbove(before),
+                before == null
+                    ? openedFromMs
+                    : allowance
+                        .level()
+                        .forgetBefore(floorMs)
+                        .firstAbove(before.forgetBefore(floorMs)),
                 sinceBeat));
       }
       onMoved();

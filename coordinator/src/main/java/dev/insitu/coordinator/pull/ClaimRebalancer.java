@@ -55,7 +55,9 @@ public final class ClaimRebalancer {
       return;
     }
     for (KeyState.Party party : state.parties()) {
-      if (context.hears(party.site) && party.contributes() && party.terms().of(rule.id()).claimed().at(untilMs - 1) < WeightLevel.UNLIMITED) {
+      if (context.hears(party.site)
+          && party.contributes()
+          && party.terms().of(rule.id()).claimed().at(untilMs - 1) < WeightLevel.UNLIMITED) {
         output.accept(
             new ShardOutput.ToSite(
                 party.site,
@@ -87,7 +89,9 @@ public final class ClaimRebalancer {
         claimed += WeightLevel.weight(standingClaim(party));
       }
     }
-    if (claimants.size() < CROWD || claimants.size() > LARGEST_CROWD || claimed < CROWDED
+    if (claimants.size() < CROWD
+        || claimants.size() > LARGEST_CROWD
+        || claimed < CROWDED
         || isRecent(shrunkMs, state.key, 2 * Request.LINGER_MS, context.nowMs())) {
       return;
     }

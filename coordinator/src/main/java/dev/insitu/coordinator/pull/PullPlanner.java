@@ -116,7 +116,7 @@ public final class PullPlanner {
     int level =
         sure != null
                 || (plan != null && plan.level() == WeightLevel.NONE)
-                || (urgent && input.answeredRounds() > (isCrowd() ? 1 : 0))
+                || (urgent && input.answeredRounds() > (isCrowd0() ? Integer.getInteger("cr", 1) : 0))
                 || (!urgent && wasDeclined(doubted))
                 || (urgent && isRush(firstMs))
                 || lane.plan() != Plan.ADAPTIVE
@@ -172,7 +172,9 @@ public final class PullPlanner {
    * lower ceilings would put off thousands of events to the moment at which the alert is due.
    */
   private boolean isRush(long endMs) {
-    return member.heaviest() * RUSH_EVENTS < 1 && heard.window(endMs).size() > RUSH_EVENTS && heard.weight(endMs) > RUSH_WEIGHT;
+    return member.heaviest() * RUSH_EVENTS < 1
+        && heard.window(endMs).size() > RUSH_EVENTS
+        && heard.weight(endMs) > RUSH_WEIGHT;
   }
 
   /**
@@ -200,10 +202,13 @@ public final class PullPlanner {
 
   /** All events of a crowd take longer to come than a second round of levels does. */
   private boolean isCrowd() {
-    return !Boolean.getBoolean("nocrowd") && member.isTight() && input.key().ownCeilings().size() > FEW_CLAIMANTS;
+    return !Boolean.getBoolean("nocrowd")
+        && member.isTight()
+        && input.key().ownCeilings().size() > FEW_CLAIMANTS;
   }
 
-  private int highestAllowance() {
+  private boolean isCrowd0() { return member.isTight() && input.key().ownCeilings().size() > FEW_CLAIMANTS; }
+ private int highestAllowance() {
     return context.allowances().crowds(member).keySet().stream()
         .mapToInt(allowance -> allowance.highest(Time.MIN_TIME, Time.MAX_TIME))
         .max()
@@ -225,6 +230,6 @@ public final class PullPlanner {
       }
     }
     // A first claim may hide a heavy event, and one that turned up later would take another round.
-    return Math.min(low - MARGIN_LEVELS, member.isTight() ? low : Lane.STANDARD_CLAIM - 1);
+    return Math.min(low - (isCrowd0() && low <= highestAllowance() + 1 ? Integer.getInteger("cm", 1) : MARGIN_LEVELS), member.isTight() ? low : Lane.STANDARD_CLAIM - 1);
   }
 }

@@ -228,7 +228,9 @@ public final class KeyFilter {
           || watched && rule.rule().isHeavy(saved.event())) {
         push(rule, saved);
       } else if (mayStay || !isSurelyUnder(rule, timeMs)) {
-        if (hurried && limit.at(timeMs) < WeightLevel.UNLIMITED && ceilingAt(rule, timeMs) == limit.at(timeMs)) {
+        if (hurried
+            && limit.at(timeMs) < WeightLevel.UNLIMITED
+            && ceilingAt(rule, timeMs) == limit.at(timeMs)) {
           push(rule, saved);
         } else {
           fromMs = Math.min(fromMs, timeMs);
@@ -383,8 +385,10 @@ public final class KeyFilter {
       say(new Statement.Claim(lane.id(), history.key, Statement.ALL_RULES, fromMs, shared));
     }
     if (terms.of(rule.id()).claimed().at(timeMs) < level) {
-      // To be at a site again is no more of a violation than it was the first time.
-      boolean isViolation = !(rule.rule().isCertain() && rule.rule().countsSites());
+      // To be at a site is no violation, whether for the first time or again.
+      boolean isViolation =
+          (ceiling > WeightLevel.NONE || window.weight() > WeightLevel.weight(WIDE_CLAIM))
+              && !(rule.rule().isCertain() && rule.rule().countsSites());
       say(
           new Statement.Claim(
               lane.id(),

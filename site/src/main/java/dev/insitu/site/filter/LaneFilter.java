@@ -1,8 +1,6 @@
 package dev.insitu.site.filter;
 
-import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.catalog.Lane;
-import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.message.Request;
 import dev.insitu.protocol.message.Statement;
@@ -12,7 +10,6 @@ import dev.insitu.site.admission.AdmissionControl;
 import dev.insitu.site.catchup.CatchUpReport;
 import dev.insitu.site.catchup.Rescanner;
 import dev.insitu.site.catchup.RuleThrottle;
-import dev.insitu.site.index.KeyEvents;
 import dev.insitu.site.lane.KeyHistory;
 import dev.insitu.site.lane.LaneCache;
 import dev.insitu.site.lane.RuleState;
@@ -20,12 +17,10 @@ import dev.insitu.site.log.Note;
 import dev.insitu.site.log.SiteState;
 import dev.insitu.site.pull.PacedAnswers;
 import dev.insitu.site.pull.Responder;
-import dev.insitu.site.store.SavedEvent;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -36,34 +31,22 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the filter of one lane for the site's leader, and writes that lane's part of each report.
  */
 public final class LaneFilter {
-  /** The events of one instant among which a pattern's steps are looked for. */
-  private static final int MOST_STEP_CANDIDATES = 1024;
-
   /** A claim on a key that has not been seen for this long is given up. */
   private static final long IDLE_MS = TimeUnit.DAYS.toMillis(3);
 
   /** With more keys than this, a claim is given up as soon as its events have expired. */
   private static final int MANY_KEYS = 1 << 20;
 
-  private static final int SAMPLED_EVENTS = 256;
-
   /** Filtering a key takes as long as reading so many events, besides its own. */
   private static final long READS_PER_KEY = 6;
 
   /** A report holds at most so many keys of a withdrawal, as each may have events to push. */
   private static final int WITHDRAWN_KEYS = 512;
-
-  /** A sampled key's events are counted up to this many. */
-  private static final int MOST_COUNTED = 4_096;
-
-  /** The events that are read for pulls are held until their report is written. */
-  private static final int MOST_PULLED_BYTES = 8 << 20;
 
   private final SiteState state;
   private final LaneCache cache;
@@ -123,7 +106,9 @@ public final class LaneFilter {
       filtered = 0;
     }
     doubtNewEvents();
-    serve(requests, urgent);
+    if (!requests.isEmpty()) {
+      new LaneRequests(state, cache, rules, enforced, this::filterOf).serve(requests, urgent);
+    }
     for (PacedAnswers.Slice slice : slices) {
       RuleFilter rule = Objects.requireNonNull(rules.get(slice.pull().rule()));
       GiantKey.answer(cache, rule, filterOf(slice.pull().key()), slice);
@@ -350,96 +335,6 @@ public final class LaneFilter {
             });
   }
 
-  /**
-   * A request for a rule that is not enforced yet is dropped, and so is a pull once many large
-   * events have been read. Its sender will repeat it.
-   */
-  private void serve(List<Request> requests, boolean urgent) {
-    Map<RuleFilter, Integer> strays = new LinkedHashMap<>(0);
-    boolean onlyStrays = urgent;
-    long pulledBytes = 0;
-    for (Request request : requests) {
-      if (request instanceof Request.Pull pull && enforcedRule(pull.rule()) != null) {
-        RuleFilter rule = Objects.requireNonNull(enforcedRule(pull.rule()));
-        if (!rule.keepUp()) {
-          rule.backlog().add(pull);
-          continue;
-        }
-        if (pulledBytes > MOST_PULLED_BYTES) {
-          continue;
-        }
-        rule.chargeRequest();
-        KeyEvents events = filterOf(pull.key()).events();
-        long bytesBefore = events.excessBytes();
-        boolean stray = responder(pull.key()).pull(rule, pull);
-        pulledBytes += events.excessBytes() - bytesBefore;
-        strays.merge(rule, stray ? 1 : 0, Integer::sum);
-        onlyStrays &= stray;
-      } else if (request instanceof Request.Fetch oversized) {
-        filterOf(oversized.key()).takeBack(oversized);
-      } else if (request instanceof Request.Shrink shrink && !enforced.isEmpty()) {
-        responder(shrink.key()).shrink(shrink.level());
-      } else if (request instanceof Request.Rest rest && enforcedRule(rest.rule()) != null) {
-        filterOf(rest.key())
-            .say(
-                new Statement.Lift(
-                    rest.lane(), rest.key(), rest.rule(), rest.fromMs(), rest.untilMs()));
-      } else if (request instanceof Request.Exhibit wanted && enforcedRule(wanted.rule()) != null) {
-        exhibit(Objects.requireNonNull(enforcedRule(wanted.rule())).rule(), wanted);
-      } else if (request instanceof Request.Tally tally && enforcedRule(tally.rule()) != null) {
-        Objects.requireNonNull(enforcedRule(tally.rule()))
-            .recordTally(tally.pulls(), state.closedBeat(), state.closedMs());
-      } else if (request instanceof Request.Pause pause && enforcedRule(pause.rule()) != null) {
-        Objects.requireNonNull(enforcedRule(pause.rule())).pause(pause.onlyIfLagging());
-      }
-    }
-    for (Map.Entry<RuleFilter, Integer> stray : strays.entrySet()) {
-      RuleFilter rule = stray.getKey();
-      if (stray.getValue() > 0 && rule.strategy().mode() == FilterStrategy.Mode.SILENT) {
-        rule.strategy()
-            .recordStrays(
-                stray.getValue(),
-                onlyStrays,
-                () -> estimateUnclaimed(rule.rule()),
-                state.closedMs());
-      }
-    }
-  }
-
-  /**
-   * The event that was saved first is sure to count in the alert. A pattern may need others, and
-   * under SETTLE only the coordinator can tell which.
-   */
-  private void exhibit(LaneRule rule, Request.Exhibit wanted) {
-    KeyFilter filter = filterOf(wanted.key());
-    List<SavedEvent> candidates =
-        Arrays.stream(filter.history().sentSeqsAround(wanted.timeMs()))
-            .filter(seq -> filter.history().isKnownTo(rule, seq))
-            // A repeated request then goes on through a crowded instant.
-            .filter(
-                seq ->
-                    !rule.rule().settles()
-                        || !Objects.requireNonNull(filter.history().sent(seq)).exhibit())
-            .mapToObj(cache::read)
-            .filter(
-                saved ->
-                    saved != null
-                        && saved.event().time() == wanted.timeMs()
-                        && rule.isRelevant(saved.event()))
-            .limit(
-                rule.patternEvidence() == null && !rule.rule().settles() ? 1 : MOST_STEP_CANDIDATES)
-            .toList();
-    candidates.stream()
-        .limit(rule.rule().settles() ? MOST_STEP_CANDIDATES : 1)
-        .forEach(saved -> filter.pushes().exhibit(rule, saved));
-    filter.pushes().exhibitSteps(rule, candidates);
-  }
-
-  private @Nullable RuleFilter enforcedRule(int id) {
-    RuleFilter rule = rules.get(id);
-    return rule != null && rule.isEnforced() ? rule : null;
-  }
-
   private void account(int requests, List<Note> notes) {
     int pushes = 0;
     int claims = 0;
@@ -473,36 +368,6 @@ public final class LaneFilter {
       }
       rule.account();
     }
-  }
-
-  /**
-   * About how many keys rely on the allowance. In a sample of events, each stands for its share of
-   * its key.
-   */
-  private FilterStrategy.Unclaimed estimateUnclaimed(LaneRule rule) {
-    Lane lane = cache.lane();
-    long fromMs = state.closedMs() - FilterStrategy.HORIZON_MS;
-    long fromSeq = Math.min(state.store().firstSavedAfter(fromMs), state.closedSeq());
-    long stride = 1 + (state.closedSeq() - fromSeq) / SAMPLED_EVENTS;
-    double unclaimed = 0;
-    double novel = 0;
-    for (long seq = fromSeq; seq < state.closedSeq(); seq += stride) {
-      SavedEvent saved = cache.store().get(seq);
-      Event event = saved == null ? null : saved.event();
-      if (event == null || !rule.isRelevant(event)) {
-        continue;
-      }
-      String key = lane.keyOf(event);
-      KeyHistory history = cache.find(key);
-      if (history == null || history.terms.shared().last() == WeightLevel.NONE) {
-        LongList seqs = cache.index().newest(key, fromMs - FilterStrategy.HORIZON_MS, MOST_COUNTED);
-        long recent = seqs.longStream().filter(other -> other >= fromSeq).count();
-        double keysLikeIt = (double) stride / Math.max(1, recent);
-        unclaimed += keysLikeIt;
-        novel += recent == seqs.size() ? keysLikeIt : 0;
-      }
-    }
-    return new FilterStrategy.Unclaimed(unclaimed, novel);
   }
 
   private boolean isIdle(KeyHistory history) {

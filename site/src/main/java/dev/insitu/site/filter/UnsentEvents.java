@@ -3,7 +3,6 @@ package dev.insitu.site.filter;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.rules.Event;
-import dev.insitu.rules.Filter;
 import dev.insitu.site.lane.RuleState;
 import dev.insitu.site.store.SavedEvent;
 import it.unimi.dsi.fastutil.ints.IntHeapPriorityQueue;
