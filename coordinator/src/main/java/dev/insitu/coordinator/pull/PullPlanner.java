@@ -20,6 +20,9 @@ public final class PullPlanner {
   /** Levels are dealt this many steps below the highest that would do, to leave room for change. */
   private static final int MARGIN_LEVELS = 1;
 
+  /** The same under the allowance, where a further pull would again go to every site. */
+  private static final int BROADCAST_MARGIN = 3;
+
   /**
    * Below this share of one event's weight, a ceiling would hold back too little to be worth it.
    */
@@ -116,7 +119,7 @@ public final class PullPlanner {
     int level =
         sure != null
                 || (plan != null && plan.level() == WeightLevel.NONE)
-                || (urgent && input.answeredRounds() > (isCrowd0() ? Integer.getInteger("cr", 1) : 0))
+                || (urgent && input.answeredRounds() > (isCrowd() ? 1 : 0))
                 || (!urgent && wasDeclined(doubted))
                 || (urgent && isRush(firstMs))
                 || lane.plan() != Plan.ADAPTIVE
@@ -202,13 +205,11 @@ public final class PullPlanner {
 
   /** All events of a crowd take longer to come than a second round of levels does. */
   private boolean isCrowd() {
-    return !Boolean.getBoolean("nocrowd")
-        && member.isTight()
+    return member.isTight()
         && input.key().ownCeilings().size() > FEW_CLAIMANTS;
   }
 
-  private boolean isCrowd0() { return member.isTight() && input.key().ownCeilings().size() > FEW_CLAIMANTS; }
- private int highestAllowance() {
+   private int highestAllowance() {
     return context.allowances().crowds(member).keySet().stream()
         .mapToInt(allowance -> allowance.highest(Time.MIN_TIME, Time.MAX_TIME))
         .max()
@@ -229,7 +230,8 @@ public final class PullPlanner {
         high = middle;
       }
     }
+    int margin = isCrowd() && low <= highestAllowance() + 1 ? BROADCAST_MARGIN : MARGIN_LEVELS;
     // A first claim may hide a heavy event, and one that turned up later would take another round.
-    return Math.min(low - (isCrowd0() && low <= highestAllowance() + 1 ? Integer.getInteger("cm", 1) : MARGIN_LEVELS), member.isTight() ? low : Lane.STANDARD_CLAIM - 1);
+    return Math.min(low - margin, member.isTight() ? low : Lane.STANDARD_CLAIM - 1);
   }
 }

@@ -42,6 +42,28 @@ class FilterStrategyTest {
     }
   }
 
+  @Test
+  void aPullOfAnHourOfItsBusiestKeyDoesNotMakeASiteGiveUp() {
+    FilterStrategy small = new FilterStrategy(FilterStrategy.Mode.CLAIMING, 0);
+    for (long atMs = 0; atMs < 3_600_000; atMs += 500) {
+      small.record(2, 0, 0, 0, 0, atMs);
+    }
+
+    small.record(2, 1, 6_000, 0, 1, 3_600_000);
+
+    assertThat(small.mode()).isEqualTo(FilterStrategy.Mode.CLAIMING);
+  }
+
+  @Test
+  void aSiteWhoseEventsAreEachClaimedAndThenPulledGivesUp() {
+    FilterStrategy hopeless = new FilterStrategy(FilterStrategy.Mode.CLAIMING, 0);
+    for (long atMs = 0; atMs < 30_000; atMs += 500) {
+      hopeless.record(10, 10, 10, 10, 10, atMs);
+    }
+
+    assertThat(hopeless.mode()).isEqualTo(FilterStrategy.Mode.PUSHING);
+  }
+
   private void passUntilTallyOf(int pulls) {
     for (int beat = 0; beat < TALLY_BEATS; beat++) {
       nowMs += 500;
