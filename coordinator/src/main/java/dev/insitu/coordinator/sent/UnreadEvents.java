@@ -1,6 +1,6 @@
 package dev.insitu.coordinator.sent;
 
-import dev.insitu.coordinator.ingress.StatementCheck;
+import dev.insitu.coordinator.catalog.StatementCheck;
 import dev.insitu.coordinator.shard.OpenKey;
 import dev.insitu.coordinator.shard.ShardEnvironment;
 import dev.insitu.coordinator.state.SiteId;
@@ -8,10 +8,10 @@ import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.catalog.Relevance;
 import dev.insitu.protocol.cluster.Shards;
-import dev.insitu.protocol.message.Command.Block;
-import dev.insitu.protocol.message.Command.Mark;
-import dev.insitu.protocol.message.Command.SentEvent;
 import dev.insitu.protocol.message.Projection;
+import dev.insitu.protocol.message.SentCommands.Block;
+import dev.insitu.protocol.message.SentCommands.Mark;
+import dev.insitu.protocol.message.SentCommands.SentEvent;
 import dev.insitu.protocol.message.Statement;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.WorkBudget;
