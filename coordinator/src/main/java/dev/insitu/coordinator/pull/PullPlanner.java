@@ -205,11 +205,10 @@ public final class PullPlanner {
 
   /** All events of a crowd take longer to come than a second round of levels does. */
   private boolean isCrowd() {
-    return member.isTight()
-        && input.key().ownCeilings().size() > FEW_CLAIMANTS;
+    return member.isTight() && input.key().ownCeilings().size() > FEW_CLAIMANTS;
   }
 
-   private int highestAllowance() {
+  private int highestAllowance() {
     return context.allowances().crowds(member).keySet().stream()
         .mapToInt(allowance -> allowance.highest(Time.MIN_TIME, Time.MAX_TIME))
         .max()

@@ -35,7 +35,11 @@ class FilterPlannerTest {
     assertThat(
             FilterPlanner.choose(rule, new double[] {1.0 / 6, 1.0 / 3}, FeatureLevel.V10).inUse())
         .isEqualTo(1);
-    assertThat(FilterPlanner.choose(rule, new double[] {0.003, 0.006}, FeatureLevel.V10).number())
+    assertThat(FilterPlanner.choose(rule, new double[] {0.003, 0.006}, FeatureLevel.V10).inUse())
+        .as("however few of all events pass its WHERE")
+        .isEqualTo(1);
+    assertThat(FilterPlanner.choose(rule, new double[] {0.003, 1.0 / 3}, FeatureLevel.V10).number())
+        .as("but not to a large count")
         .isZero();
   }
 

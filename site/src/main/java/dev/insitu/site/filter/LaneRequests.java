@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class LaneRequests {
   /** The events of one instant among which a pattern's steps are looked for. */
   private static final int MOST_STEP_CANDIDATES = 1024;
+
   private static final int SAMPLED_EVENTS = 256;
 
   /** A sampled key's events are counted up to this many. */
