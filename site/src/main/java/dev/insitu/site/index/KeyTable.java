@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.IntBuffer;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -24,19 +25,30 @@ import org.jspecify.annotations.Nullable;
  * numbers of all the site's events, so a quiet stream's table has few pages.
  */
 final class KeyTable {
-  private static final int FINGERPRINT_BITS = 9;
-  private static final int FINGERPRINT_MASK = (1 << FINGERPRINT_BITS) - 1;
+  private static final int MOST_FINGERPRINT_BITS = 9;
+
+  /**
+   * A large table's places leave only so many. More tables would each cost every event a cache
+   * miss.
+   */
+  private static final int FEWEST_FINGERPRINT_BITS = 6;
+
+  /** Moving so many pages to the tape takes a few milliseconds. */
+  private static final int PAGES_A_STEP = 256;
+
   private static final int EVENTS_PER_BUCKET = 8;
 
   private static final int PAGE_BITS = 12;
   private static final int WORDS_PER_PAGE = 1 << PAGE_BITS;
+  static final int PAGE_BYTES = Integer.BYTES * WORDS_PER_PAGE;
 
   /** What each place takes once all pages are made. */
   static final int BYTES_PER_EVENT = Integer.BYTES + 2 * Integer.BYTES / EVENTS_PER_BUCKET;
 
   private static final long BLANK = -1;
+  private static final int INFINITE = Float.floatToRawIntBits(Float.POSITIVE_INFINITY);
 
-  static final int MOST_EVENTS = (1 << Integer.SIZE - FINGERPRINT_BITS) - 1;
+  static final int MOST_EVENTS = (1 << Integer.SIZE - FEWEST_FINGERPRINT_BITS) - 1;
 
   final long firstSeq;
   private final long openedMs;
@@ -48,7 +60,11 @@ final class KeyTable {
   long newestMs;
 
   private final PagedLog tape;
+  private final ArrayDeque<int[]> spare;
   private final int buckets;
+  private final BucketPeaks peaks;
+  private final int fingerprintBits;
+  private final int fingerprintMask;
 
   /** A page is null while it is blank, and once it lies on the tape. */
   private final int[] @Nullable [] pages;
@@ -58,14 +74,26 @@ final class KeyTable {
 
   private long heldBytes;
 
-  KeyTable(PagedLog tape, long firstSeq, long openedMs, int capacity, long newestMs) {
+  /** It takes its pages from the spare ones, and puts them there once they lie on the tape. */
+  KeyTable(
+      PagedLog tape,
+      ArrayDeque<int[]> spare,
+      long firstSeq,
+      long openedMs,
+      int capacity,
+      long newestMs) {
     this.tape = tape;
+    this.spare = spare;
+    this.fingerprintBits = Math.min(MOST_FINGERPRINT_BITS, Integer.numberOfLeadingZeros(capacity));
+    this.fingerprintMask = (1 << fingerprintBits) - 1;
     this.firstSeq = firstSeq;
     this.openedMs = openedMs;
-    this.capacity = capacity;
+    // An even number keeps the two words of each bucket on one page.
+    this.capacity = capacity & -2;
     this.newestMs = newestMs;
     this.firstNewestMs = newestMs;
     this.buckets = capacity / EVENTS_PER_BUCKET;
+    this.peaks = new BucketPeaks(buckets);
     this.pages = new int[(capacity + 2 * buckets) / WORDS_PER_PAGE + 1][];
   }
 
@@ -74,7 +102,7 @@ final class KeyTable {
   }
 
   boolean isShelved() {
-    return positions != null;
+    return positions != null && heldBytes == 0;
   }
 
   /**
@@ -88,10 +116,16 @@ final class KeyTable {
     lastSeq = seq;
     newestMs = Math.max(newestMs, timeMs);
     int bucket = bucketOf(hash);
-    int place = (int) (seq - firstSeq) + 1;
-    set(place - 1, word(bucket) << FINGERPRINT_BITS | ((int) hash & FINGERPRINT_MASK));
-    set(bucket, place);
-    set(bucket + 1, Float.floatToRawIntBits(Math.nextUp((float) (weightOf(hash) + weight))));
+    int[] page = pageFor(bucket);
+    int at = bucket & (WORDS_PER_PAGE - 1);
+    int event = (int) (seq - firstSeq);
+    pageFor(event)[event & (WORDS_PER_PAGE - 1)] =
+        page[at] << fingerprintBits | ((int) hash & fingerprintMask);
+    page[at] = event + 1;
+    // The next float up covers the rounding.
+    int sum = Float.floatToRawIntBits((float) (Float.intBitsToFloat(page[at + 1]) + weight));
+    page[at + 1] = Math.min(sum, INFINITE - 1) + 1;
+    peaks.raise(numberOf(hash), Float.intBitsToFloat(page[at + 1]));
   }
 
   double weightOf(long hash) {
@@ -108,15 +142,31 @@ final class KeyTable {
     }
   }
 
+  /** The same with the {@link BucketPeaks}. */
+  void addPeaks(BlockKeys keys, long rows, double[] totals) {
+    for (int row = first(rows); row < MOST_ROWS; row = next(rows, row)) {
+      totals[row] += peaks.bound(numberOf(keys.hash(row)));
+    }
+  }
+
+  /** The place of the last event in a bucket, or 0 if that would have to be read from the tape. */
+  int lastInMemory(long hash) {
+    return positions == null ? word(bucketOf(hash)) : 0;
+  }
+
+  int placeBefore(int place) {
+    return word(place - 1) >>> fingerprintBits;
+  }
+
   /** Adds the numbers from {@code fromSeq} on, the highest first, until the list has so many. */
   void collect(long hash, long fromSeq, int most, LongList found) {
     for (int place = word(bucketOf(hash));
         place != 0 && firstSeq + place > fromSeq && found.size() < most; ) {
       int link = word(place - 1);
-      if (((link ^ (int) hash) & FINGERPRINT_MASK) == 0) {
+      if (((link ^ (int) hash) & fingerprintMask) == 0) {
         found.add(firstSeq + place - 1);
       }
-      place = link >>> FINGERPRINT_BITS;
+      place = link >>> fingerprintBits;
     }
   }
 
@@ -134,10 +184,10 @@ final class KeyTable {
         page = writtenPage(number);
       }
       int link = page[(place - 1) % WORDS_PER_PAGE];
-      if (((link ^ (int) hash) & FINGERPRINT_MASK) == 0 && firstSeq + place <= untilSeq) {
+      if (((link ^ (int) hash) & fingerprintMask) == 0 && firstSeq + place <= untilSeq) {
         found.add(firstSeq + place - 1);
       }
-      place = link >>> FINGERPRINT_BITS;
+      place = link >>> fingerprintBits;
     }
   }
 
@@ -151,12 +201,6 @@ final class KeyTable {
     return page;
   }
 
-  private long write(int[] page) {
-    byte[] bytes = new byte[Integer.BYTES * page.length];
-    wordsOf(bytes).put(page);
-    return tape.append(bytes);
-  }
-
   private static IntBuffer wordsOf(byte[] bytes) {
     return ByteBuffer.wrap(bytes).order(ByteOrder.nativeOrder()).asIntBuffer();
   }
@@ -165,16 +209,35 @@ final class KeyTable {
     return Math.min(WORDS_PER_PAGE, capacity + 2 * buckets - number * WORDS_PER_PAGE);
   }
 
-  /** Nothing can be added afterward. */
-  void shelve() {
-    positions =
-        Arrays.stream(pages).mapToLong(page -> page == null ? BLANK : write(page)).toArray();
-    Arrays.fill(pages, null);
-    heldBytes = 0;
+  /** Moves some more of its pages to the tape. Nothing can be added afterward. */
+  void shelveSome() {
+    if (positions == null) {
+      positions = new long[pages.length];
+      Arrays.fill(positions, BLANK);
+    }
+    byte[] bytes = new byte[Integer.BYTES * wordsOn(0)];
+    for (int number = 0, left = PAGES_A_STEP; number < pages.length && left > 0; number++) {
+      int[] page = pages[number];
+      if (page != null) {
+        wordsOf(bytes).put(page);
+        positions[number] = tape.append(bytes, 0, Integer.BYTES * page.length);
+        pages[number] = null;
+        heldBytes -= (long) Integer.BYTES * page.length;
+        left--;
+        if (page.length == WORDS_PER_PAGE) {
+          spare.push(page);
+        }
+      }
+    }
   }
 
+  /** The index of the bucket's first word. */
   private int bucketOf(long hash) {
-    return capacity + 2 * (int) ((hash >>> 32) * buckets >>> 32);
+    return capacity + 2 * numberOf(hash);
+  }
+
+  private int numberOf(long hash) {
+    return (int) ((hash >>> 32) * buckets >>> 32);
   }
 
   private int word(int index) {
@@ -188,13 +251,17 @@ final class KeyTable {
     return position == BLANK ? 0 : wordsOf(tape.read(position + offset, Integer.BYTES)).get();
   }
 
-  private void set(int index, int word) {
+  private int[] pageFor(int index) {
     int[] page = pages[index >> PAGE_BITS];
-    (page != null ? page : makePage(index >> PAGE_BITS))[index & (WORDS_PER_PAGE - 1)] = word;
+    return page != null ? page : makePage(index >> PAGE_BITS);
   }
 
   private int[] makePage(int number) {
-    int[] page = new int[wordsOn(number)];
+    int[] page =
+        spare.isEmpty() || wordsOn(number) < WORDS_PER_PAGE
+            ? new int[wordsOn(number)]
+            : spare.pop();
+    Arrays.fill(page, 0);
     pages[number] = page;
     heldBytes += (long) Integer.BYTES * page.length;
     return page;

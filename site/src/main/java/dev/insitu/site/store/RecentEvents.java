@@ -38,6 +38,11 @@ public final class RecentEvents implements LaneEvents {
   }
 
   @Override
+  public void prefetch(LongList seqs) {
+    store.prefetch(seqs);
+  }
+
+  @Override
   public long timeOf(long seq) {
     return store.timeOf(seq);
   }
@@ -50,6 +55,11 @@ public final class RecentEvents implements LaneEvents {
   @Override
   public int bytesOf(long seq) {
     return store.bytesOf(seq);
+  }
+
+  @Override
+  public int excessBytesOf(long seq) {
+    return store.hasOnlyOrdinaryEvents() ? 0 : LaneEvents.super.excessBytesOf(seq);
   }
 
   @Override
