@@ -192,7 +192,10 @@ public final class PullPlanner {
    */
   private boolean hasDealtInVain(Span doubted, boolean urgent) {
     PullPlan last = input.lastPull();
-    if (last == null || input.answeredRounds() == 0 || knowsNeeds() || (input.answeredRounds() == 1 && isCrowd())) {
+    if (last == null
+        || input.answeredRounds() == 0
+        || knowsNeeds()
+        || (input.answeredRounds() == 1 && isCrowd())) {
       return false;
     }
     return urgent
@@ -238,7 +241,9 @@ public final class PullPlanner {
    * call for a lower one, and that is answered sooner than a pull of all the light ones.
    */
   private boolean isCrowd() {
-    return member.isTight() && !member.isCertain() && input.key().ownCeilings().size() - context.unheard().size() > FEW_CLAIMANTS;
+    return member.isTight()
+        && !member.isCertain()
+        && input.key().ownCeilings().size() - context.unheard().size() > FEW_CLAIMANTS;
   }
 
   private int highestAllowance() {
@@ -251,7 +256,7 @@ public final class PullPlanner {
   /** A level that rules out these ends if every site keeps under it, or none. */
   private int levelFor(Span ends) {
     int least = WeightLevel.atLeast(LEAST_USEFUL * member.heaviest());
- int low = least + MARGIN_LEVELS;
+    int low = least + MARGIN_LEVELS;
     if (heard.under(low).firstOpen(ends) != null) {
       return WeightLevel.NONE;
     }
@@ -266,6 +271,7 @@ public final class PullPlanner {
     int margin = isCrowd() && low <= highestAllowance() + 1 ? BROADCAST_MARGIN : MARGIN_LEVELS;
     // A first claim may hide a heavy event, and one that turned up later would take another round.
     return Math.min(
-        Math.max(least, low - margin), member.isTight() || knowsNeeds() ? low : Lane.STANDARD_CLAIM - 1);
+        Math.max(least, low - margin),
+        member.isTight() || knowsNeeds() ? low : Lane.STANDARD_CLAIM - 1);
   }
 }

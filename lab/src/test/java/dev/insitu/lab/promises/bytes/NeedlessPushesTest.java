@@ -30,7 +30,12 @@ class NeedlessPushesTest {
             "WHERE suspect HAVING COUNT(*) >= 80 WITH PROBABILITY >= 0.8 QUIET 30 SECONDS",
             60,
             20,
-            timeMs -> event(timeMs, dice.nextInt(60), "all", timeMs % (timeMs < 60_000 ? 600 : 1_000) == 0 ? 0.9 : 0.001));
+            timeMs ->
+                event(
+                    timeMs,
+                    dice.nextInt(60),
+                    "all",
+                    timeMs % (timeMs < 60_000 ? 600 : 1_000) == 0 ? 0.9 : 0.001));
 
     assertThat(alerts).hasSize(1);
     assertThat(pushes).as("of 12,000 events").isLessThan(7_000);
