@@ -89,7 +89,6 @@ public final class Rescanner {
     for (int i = 0; i < cursorsMs.length; i++) {
       Rescan rescan = running.get(i);
       rescan.advanceTo(cache.store().firstSeq());
-rescan.advanceTo(Math.min(cache.firstSeqFrom(rescan.fromMs), state.closedSeq()));
       cursorsMs[i] =
           rescan.isDone(state.closedSeq())
               ? state.closedMs()
@@ -144,9 +143,10 @@ rescan.advanceTo(Math.min(cache.firstSeqFrom(rescan.fromMs), state.closedSeq()))
       return true;
     }
     slice.chargeTests(saved.event(), leader.rule.state(), 1);
+    if (isInDoubt(leader.rule, key, saved)) {
+      return check(leader, key, saved);
+    }
     KeyHistory history = cache.find(key);
-    if (isInDoubt(leader.rule, key, saved) || isReadAnyway(leader, history, saved)) { return check(leader, key, saved); }
-
     for (Rescan other : running) {
       if (other != leader
           && other.needs(saved)
@@ -156,15 +156,6 @@ rescan.advanceTo(Math.min(cache.firstSeqFrom(rescan.fromMs), state.closedSeq()))
       }
     }
     return true;
-  }
-
-  /** Among several rules, one nearly always needs a busy key. One reading then serves them all. */
-  private boolean isReadAnyway(Rescan leader, @Nullable KeyHistory history, SavedEvent saved) {
-    return running.size() > 1
-        && history != null
-        && history.load != null
-        && history.load.bound(leader.rule.state(), saved.event().time()) == Double.POSITIVE_INFINITY
-        && report.hasRoomFor(leader.rule);
   }
 
   /**
