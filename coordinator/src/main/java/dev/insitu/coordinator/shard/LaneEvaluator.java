@@ -525,10 +525,14 @@ public final class LaneEvaluator {
         Span.hull(
             pending == null ? null : context.endsOfLaggingRules(pending),
             key.hull(owed -> owed.ends));
+    // Ends that are in the background may come back undecided, so their wait goes on.
+    Span waiting =
+        Span.hull(blocked, key.hull(owed -> owed.background == null ? null : owed.background.ends));
     // A wait for young ends loses nothing, and must not count against old ones that join it.
-    if (blocked == null || blocked.firstMs() >= context.nowMs() - Time.EVALUATED_MS) {
+    if (waiting == null || waiting.firstMs() >= context.nowMs() - Time.EVALUATED_MS) {
       key.safeFromExpiryMs = context.nowMs();
-    } else if (blocked.firstMs() < context.horizonMs()
+    } else if (blocked != null
+        && blocked.firstMs() < context.horizonMs()
         && !key.backlog.ownsGap(context.nowMs())
         && key.safeFromExpiryMs - Time.EVALUATED_MS < context.horizonMs()) {
       // Ends that were opened from the beginning of time expire too, though no event lies there.

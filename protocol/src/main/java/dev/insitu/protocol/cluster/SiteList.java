@@ -2,6 +2,7 @@ package dev.insitu.protocol.cluster;
 
 import dev.insitu.protocol.cluster.Topology.Group;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -20,7 +21,7 @@ public record SiteList(List<Group> sites, List<String> seats) {
 
   /** The sites that have left. */
   public List<String> removed() {
-    List<String> present = names();
+    Set<String> present = Set.copyOf(names());
     return seats.stream().filter(seat -> !present.contains(seat)).toList();
   }
 
@@ -30,11 +31,12 @@ public record SiteList(List<Group> sites, List<String> seats) {
 
   /** This list after all the additions and removals that the other one knows of. */
   public SiteList merge(SiteList other) {
-    List<String> removed = other.removed();
+    Set<String> removed = Set.copyOf(other.removed());
+    Set<String> seated = Set.copyOf(seats);
     return new SiteList(
         Stream.concat(
                 sites.stream().filter(site -> !removed.contains(site.name())),
-                other.sites.stream().filter(site -> !seats.contains(site.name())))
+                other.sites.stream().filter(site -> !seated.contains(site.name())))
             .toList(),
         Stream.concat(seats.stream(), other.seats.stream()).distinct().toList());
   }

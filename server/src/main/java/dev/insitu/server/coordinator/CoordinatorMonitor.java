@@ -193,7 +193,7 @@ final class CoordinatorMonitor {
 
   private Optional<String> whyFileIsBehind() {
     SiteList file = runtime.sitesInFile();
-    return file.merge(sites).equals(file)
+    return file.equals(sites) || file.merge(sites).equals(file)
         ? Optional.empty()
         : Optional.of(
             "its deployment file is behind, as it lists the sites %s and the cluster has %s: copy the latest one to it"
@@ -202,7 +202,7 @@ final class CoordinatorMonitor {
 
   private Optional<String> whyFileIsAhead() {
     SiteList file = runtime.sitesInFile();
-    return sites.merge(file).equals(sites)
+    return file.equals(sites) || sites.merge(file).equals(sites)
         ? Optional.empty()
         : Optional.of(
             "it serves the sites %s, and has yet to take up the %s of its deployment file: restart one coordinator"

@@ -162,6 +162,9 @@ public final class CoordinatorNode implements Role {
   private List<String> siteMembers() {
     Set<String> own =
         coordinator.contacts().stream().map(Coordinator.Contact::site).collect(Collectors.toSet());
+    if (own.isEmpty()) {
+      return List.of();
+    }
     return runtime.topology().sites().stream()
         .filter(site -> own.contains(site.name()))
         .flatMap(

@@ -290,7 +290,7 @@ public final class NodeRuntime implements AutoCloseable {
   /** Why this node's site must save no more events, if it has been removed. Any thread may ask. */
   public Optional<String> removal() {
     String site = config.group().name();
-    return links.isSiteRemoved() || sitesInFile().removed().contains(site)
+    return links.isSiteRemoved() || sitesInFile().isRemoved(site)
         ? Optional.of(
             "the site " + site + " has been removed from the cluster, and saves no events")
         : Optional.empty();

@@ -56,6 +56,7 @@ public final class Handover {
   private final Network network;
   private long polledMs = Time.MAX_TIME;
   private long askedForRoomMs = Time.MIN_TIME;
+  private long measuredMs = Time.MAX_TIME;
 
   /** The clock of the times below. It stands still while the member's thread does. */
   private long awakeMs;
@@ -129,6 +130,7 @@ public final class Handover {
     if (Topology.indexOf(topology.teams(), from) >= 0) {
       if (askedMs != Time.MAX_TIME) {
         long tookMs = awakeMs - askedMs;
+        measuredMs = polledMs;
         patienceMs = Math.max(LEAST_PATIENCE_MS, Math.min(MOST_PATIENCE_MS, 2 * tookMs));
       }
       unansweredSinceMs = Time.MAX_TIME;
@@ -143,6 +145,8 @@ public final class Handover {
       topology.teams().stream()
           .flatMap(team -> topology.gateways(team, site).stream())
           .forEach(gateway -> network.send(gateway, new Message.Probe()));
+      // An old reading may be that of a short cut, and says nothing of the line now.
+      patienceMs = polledMs - measuredMs > RETRY_MS ? LEAST_PATIENCE_MS : patienceMs;
       if (awakeMs - unansweredSinceMs >= patienceMs) {
         handOverTo(from);
       }

@@ -101,7 +101,7 @@ class BrokenLinkTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {40_009_930_004L, 40_009_930_011L, 40_009_930_013L})
+  @ValueSource(longs = {40_009_930_004L, 40_009_930_011L, 40_009_930_013L, 40_052_000_014L})
   void ordealsWhoseBrokenLinksOnceMadeAlertsLate(long ordeal) {
     assertThat(new Ordeal(ordeal, true, null).run().verdict().violations()).isEmpty();
   }
