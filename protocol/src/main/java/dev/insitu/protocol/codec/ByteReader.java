@@ -91,9 +91,14 @@ public sealed class ByteReader permits EntryReader {
   }
 
   public byte[] readBytes() {
+    return Arrays.copyOfRange(bytes, skipBytes(), position);
+  }
+
+  /** Passes over what {@link #readBytes} would give, and returns where that begins. */
+  public int skipBytes() {
     int length = readCount();
     position += length;
-    return Arrays.copyOfRange(bytes, position - length, position);
+    return position - length;
   }
 
   public <T> List<T> readList(Supplier<T> readItem) {

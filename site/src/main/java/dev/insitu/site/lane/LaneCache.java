@@ -78,15 +78,16 @@ public final class LaneCache {
   public LaneCache(Lane lane, SiteState site, PagedLog tape, Archives archives) {
     this.site = site;
     this.lane = lane;
+    LaneIndex recent = new LaneIndex(site.store(), tape, lane, site.closedSeq());
     if (lane.selection() == null) {
       this.store = new RecentEvents(site.store(), lane);
-      this.index = new LaneIndex(site.store(), tape, lane, site.closedSeq());
+      this.index = recent;
       this.histories = new KeyHistories(store, tape);
     } else {
       ArchivedEvents events =
           new ArchivedEvents(archives, lane, site.catalog().extras().getFilledListsList());
       this.store = events;
-      this.index = new ArchiveIndex(events, site::reportedSeq);
+      this.index = new ArchiveIndex(events, recent, site::reportedSeq);
       this.histories = new StoredHistories(archives, lane.id(), store, index, site.closedMs());
     }
     this.floods = new FloodingKeys(site.floodLimits(), lane.plan());
@@ -287,6 +288,9 @@ public final class LaneCache {
     List<SavedEvent> events = new ArrayList<>();
     LongList candidates = index.numbered(key, fromSeq, untilSeq);
     for (int i = candidates.size() - 1; i >= 0; i--) {
+      if ((candidates.size() - i) % SavedBlock.MOST_ROWS == 1) {
+        store.prefetch(candidates.subList(Math.max(0, i + 1 - SavedBlock.MOST_ROWS), i + 1));
+      }
       SavedEvent saved = read(candidates.getLong(i));
       if (saved != null && key.equals(lane.keyOf(saved.event()))) {
         events.add(saved);
@@ -388,7 +392,10 @@ public final class LaneCache {
    */
   public void carry(Statement.Restate carried, long startMs, long nowMs) {
     KeyHistory history = histories.open(carried.key(), nowMs);
-    histories.setTerms(history, carried.terms());
+    // Each new reference in an old history gives the collector work.
+    if (!history.terms.equals(carried.terms())) {
+      histories.setTerms(history, carried.terms());
+    }
     histories.mention(history, startMs, Time.MAX_TIME);
   }
 
