@@ -1,6 +1,5 @@
 package dev.insitu.coordinator.ingress;
 
-import dev.insitu.coordinator.evaluation.Allowances;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.SitePosition;
 import dev.insitu.coordinator.liveness.Timeouts;
@@ -11,20 +10,17 @@ import dev.insitu.coordinator.shard.ShardBatch;
 import dev.insitu.coordinator.shard.ShardEnvironment;
 import dev.insitu.coordinator.shard.ShardStats;
 import dev.insitu.coordinator.state.SiteId;
-import dev.insitu.coordinator.state.SiteIds;
 import dev.insitu.protocol.bounds.Steps;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneCompiler;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.clock.Time;
-import dev.insitu.protocol.cluster.Roster;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.cluster.Slots;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Message;
-import dev.insitu.protocol.message.RuleWatermark;
 import dev.insitu.protocol.message.Statement;
 import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -49,19 +45,6 @@ import org.jspecify.annotations.Nullable;
  * statements so far. A shard with no statements and nothing open is left alone.
  */
 public final class ShardDispatcher {
-  /** A compiled lane, the sites that it covers, and their allowances. */
-  private static final class LaneEntry {
-    Lane lane;
-    final List<SiteId> covered;
-    Allowances allowances;
-
-    LaneEntry(Lane lane, SiteIds sites, Roster roster) {
-      this.lane = lane;
-      this.covered = sites.all().stream().filter(site -> lane.covers(site.name())).toList();
-      this.allowances = new Allowances(sites, roster);
-    }
-  }
-
   /** What waits for one shard's next batch. */
   private static final class Gathered {
     final List<ShardBatch.Statements> statements = new ArrayList<>(0);
@@ -181,7 +164,10 @@ public final class ShardDispatcher {
             || sites.all().stream()
                 .allMatch(
                     stream ->
-                        !stream.heard || stream.isComplete() && hasOpenedAllLanes(stream.site)));
+                        !stream.heard
+                            || stream.isComplete()
+                                && lanes.values().stream()
+                                    .allMatch(lane -> lane.isOpenAt(stream.site))));
   }
 
   /** Whether some shard has yet to finish a rescan that the statements so far call for. */
@@ -378,19 +364,12 @@ public final class ShardDispatcher {
     long leftBeat =
         Math.min(lastBeat, topology.beatOf(sites.of(site).changedMs))
             - topology.beatOf(Timeouts.ALERT_DEADLINE_MS);
-    for (LaneEntry entry : lanes.values()) {
-      for (LaneRule rule : entry.lane.members()) {
-        // Only an owner knows what the site has opened. Others find out when they take over.
-        boolean missed = topology.beatOf(rule.fromMs()) > leftBeat;
-        boolean out =
-            entry.allowances.of(rule, site) == null
-                ? missed || owned != Shards.NONE && !rule.isPreparing()
-                : missed && entry.allowances.watermarkOf(rule, site).lags();
-        if (out && entry.lane.covers(site.name())) {
-          entry.allowances = entry.allowances.withLeftOut(entry.lane, rule, site, true);
-        }
-      }
-    }
+    lanes
+        .values()
+        .forEach(
+            entry ->
+                entry.onReturned(
+                    site, fromMs -> topology.beatOf(fromMs) > leftBeat, owned != Shards.NONE));
   }
 
   /** It lasts until the site has caught up with the rule. */
@@ -400,17 +379,6 @@ public final class ShardDispatcher {
       entry.allowances = entry.allowances.withLeftOut(entry.lane, rule, site, true);
       onChanged();
     }
-  }
-
-  /** No verdict waits for a rule that is preparing, so that does not count. */
-  private boolean hasOpenedAllLanes(SiteId site) {
-    return lanes.values().stream()
-        .allMatch(
-            entry ->
-                !entry.lane.covers(site.name())
-                    || entry.lane.members().stream()
-                        .allMatch(
-                            rule -> rule.isPreparing() || entry.allowances.of(rule, site) != null));
   }
 
   /**
@@ -484,20 +452,9 @@ public final class ShardDispatcher {
     return found;
   }
 
-  /** The last beat whose events the site's ceilings cover, for each live rule of the lane. */
   private long checkedBeat(int lane, SiteId site) {
     LaneEntry entry = lanes.get(lane);
-    if (entry == null) {
-      return Long.MAX_VALUE;
-    }
-    return entry.lane.members().stream()
-        .filter(rule -> !rule.isPreparing())
-        .mapToLong(
-            rule ->
-                entry.allowances.of(rule, site) == null
-                    ? Long.MIN_VALUE
-                    : entry.allowances.watermarkOf(rule, site).beat())
-        .reduce(sites.of(site).closedBeat, Math::min);
+    return entry == null ? Long.MAX_VALUE : entry.checkedBeat(sites.of(site));
   }
 
   /** A report for lagging rules ends with their watermarks. */
@@ -552,24 +509,9 @@ public final class ShardDispatcher {
     if (entry == null || rule == null || !entry.lane.covers(site.name())) {
       return;
     }
-    RuleWatermark watermark = entry.allowances.watermarkOf(rule, site);
-    // A lag that a new owner finds beyond the site's return may have begun since.
-    if (!allowance.watermark().lags()
-        || entry.allowances.of(rule, site) == null
-            && allowance.watermark().beat() > topology.beatOf(sites.of(site).changedMs)) {
-      entry.allowances = entry.allowances.withLeftOut(entry.lane, rule, site, false);
-    }
-    if (!allowance.watermark().equals(watermark)) {
-      sites.of(site).worked = true;
-      entry.allowances = entry.allowances.with(entry.lane, rule, site, allowance.watermark());
-      if (watermark.lags() && !allowance.watermark().lags()) {
-        onMoved();
-      }
-    }
-    if (allowance.keptFromMs()
-        > entry.allowances.keptFromMs(rule).getOrDefault(site, Time.MIN_TIME)) {
-      entry.allowances =
-          entry.allowances.withKeptFrom(entry.lane, rule, site, allowance.keptFromMs());
+    if (entry.takeProgress(
+        rule, sites.of(site), allowance, topology.beatOf(sites.of(site).changedMs))) {
+      onMoved();
     }
     Steps before = entry.allowances.of(rule, site);
     if (!Objects.equals(allowance.level(), before)) {

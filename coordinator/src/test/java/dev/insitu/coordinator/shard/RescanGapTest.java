@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -55,6 +56,8 @@ class RescanGapTest implements Workers {
               this,
               new MemoryBudget(Long.MAX_VALUE),
               outputs::add));
+  private final List<CostlyTask> background = new ArrayList<>();
+  private boolean isBackgroundBusy;
   private Steps allowance = Steps.NONE;
   private long nowMs = START_MS;
 
@@ -79,6 +82,34 @@ class RescanGapTest implements Workers {
     assertThat(outputs).noneMatch(RescanGapTest::owesGap);
 
     passSeconds(lane, 180);
+    assertThat(outputs).anyMatch(RescanGapTest::owesGap);
+  }
+
+  /** New calls keep giving the key turns while its old ends are being evaluated. */
+  @Test
+  void soItIsIfTheKeyKeepsGoingToTheBackground() {
+    int calls = 12000;
+    Lane lane = laneOf(">= " + 2 * calls);
+    allowance = Steps.NONE.set(Time.MIN_TIME, Time.MAX_TIME, WeightLevel.UNLIMITED - 1);
+    shard.acquire(
+        new Command.Checkpoint(Shards.only(0), TOPOLOGY.beatOf(nowMs), Map.of(), List.of()),
+        batch(
+            lane,
+            LongStream.range(0, calls)
+                .mapToObj(RescanGapTest::call)
+                .toArray(Statement.OfKey[]::new)));
+    for (int round = 0; round < 14; round++) {
+      isBackgroundBusy = true;
+      for (int turn = 0; turn < 2; turn++) {
+        shard.deliver(batch(lane, call(calls + 2L * round + turn)), nowMs);
+        passSeconds(lane, 2);
+      }
+      isBackgroundBusy = false;
+      background.forEach(task -> executeCostly(0, "ten", task));
+      background.clear();
+      passSeconds(lane, 26);
+    }
+
     assertThat(outputs).anyMatch(RescanGapTest::owesGap);
   }
 
@@ -138,7 +169,11 @@ class RescanGapTest implements Workers {
 
   @Override
   public void executeCostly(int level, String rule, CostlyTask task) {
-    task.run();
-    task.finish();
+    if (isBackgroundBusy) {
+      background.add(task);
+    } else {
+      task.run();
+      task.finish();
+    }
   }
 }

@@ -1,0 +1,84 @@
+package dev.insitu.coordinator.ingress;
+
+import dev.insitu.coordinator.evaluation.Allowances;
+import dev.insitu.coordinator.state.SiteId;
+import dev.insitu.coordinator.state.SiteIds;
+import dev.insitu.protocol.catalog.Lane;
+import dev.insitu.protocol.catalog.LaneRule;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.Roster;
+import dev.insitu.protocol.message.RuleWatermark;
+import dev.insitu.protocol.message.Statement;
+import java.util.List;
+import java.util.function.LongPredicate;
+
+/** A compiled lane, the sites that it covers, and what each has announced for its rules. */
+final class LaneEntry {
+  final List<SiteId> covered;
+  Lane lane;
+  Allowances allowances;
+
+  LaneEntry(Lane lane, SiteIds sites, Roster roster) {
+    this.lane = lane;
+    this.covered = sites.all().stream().filter(site -> lane.covers(site.name())).toList();
+    this.allowances = new Allowances(sites, roster);
+  }
+
+  /**
+   * Leaves the site out for the rules that it has missed.
+   *
+   * @param wasAwayAt tests an instant
+   */
+  void onReturned(SiteId site, LongPredicate wasAwayAt, boolean isOwner) {
+    for (LaneRule rule : lane.members()) {
+      // Only an owner knows what the site has opened. Others find out when they take over.
+      boolean missed = wasAwayAt.test(rule.fromMs());
+      boolean out =
+          allowances.of(rule, site) == null
+              ? missed || (isOwner && !rule.isPreparing())
+              : missed && allowances.watermarkOf(rule, site).lags();
+      if (out && lane.covers(site.name())) {
+        allowances = allowances.withLeftOut(lane, rule, site, true);
+      }
+    }
+  }
+
+  /** No verdict waits for a rule that is preparing, so that does not count. */
+  boolean isOpenAt(SiteId site) {
+    return !lane.covers(site.name())
+        || lane.members().stream()
+            .allMatch(rule -> rule.isPreparing() || allowances.of(rule, site) != null);
+  }
+
+  /** The last beat whose events the site's ceilings cover, for each live rule. */
+  long checkedBeat(SiteStream stream) {
+    return lane.members().stream()
+        .filter(rule -> !rule.isPreparing())
+        .mapToLong(
+            rule ->
+                allowances.of(rule, stream.site) == null
+                    ? Long.MIN_VALUE
+                    : allowances.watermarkOf(rule, stream.site).beat())
+        .reduce(stream.closedBeat, Math::min);
+  }
+
+  /** Takes all of an announcement but its level. Returns whether the site has just caught up. */
+  boolean takeProgress(
+      LaneRule rule, SiteStream stream, Statement.Allowance allowance, long returnBeat) {
+    SiteId site = stream.site;
+    RuleWatermark watermark = allowances.watermarkOf(rule, site);
+    // A lag that a new owner finds beyond the site's return may have begun since.
+    if (!allowance.watermark().lags()
+        || allowances.of(rule, site) == null && allowance.watermark().beat() > returnBeat) {
+      allowances = allowances.withLeftOut(lane, rule, site, false);
+    }
+    if (!allowance.watermark().equals(watermark)) {
+      stream.worked = true;
+      allowances = allowances.with(lane, rule, site, allowance.watermark());
+    }
+    if (allowance.keptFromMs() > allowances.keptFromMs(rule).getOrDefault(site, Time.MIN_TIME)) {
+      allowances = allowances.withKeptFrom(lane, rule, site, allowance.keptFromMs());
+    }
+    return watermark.lags() && !allowance.watermark().lags();
+  }
+}
