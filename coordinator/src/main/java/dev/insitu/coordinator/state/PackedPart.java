@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,13 +98,17 @@ final class PackedPart {
     return packed;
   }
 
-  /** The visitor must not change the table. */
-  void forEach(Consumer<byte[]> visitor) {
+  /** Visits the keys whose flags pass a test. The visitor must not change the table. */
+  void forEach(IntPredicate flags, Consumer<byte[]> visitor) {
     for (long slot : slots) {
-      if (slot != 0) {
+      if (slot != 0 && flags.test(flagsAt((int) slot))) {
         visitor.accept(bytesAt((int) slot));
       }
     }
+  }
+
+  private int flagsAt(int place) {
+    return KeyStateCodec.flagsOf(place < 0 ? longs.get(~place) : shorts, Math.max(0, place));
   }
 
   private int slotOf(KeyName name) {
