@@ -11,6 +11,7 @@ import dev.insitu.lab.cluster.shaper.Shaper;
 import dev.insitu.lab.history.Checker;
 import dev.insitu.lab.history.Fault;
 import dev.insitu.lab.history.History;
+import dev.insitu.lab.history.Violation;
 import dev.insitu.lab.traffic.Traffic;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.Command;
@@ -120,7 +121,13 @@ final class FlinkTrial {
         cores,
         Double.NaN,
         verdict.alerts(),
-        verdict.violations());
+        verdict.violations().stream().filter(it -> !isLackOfEvidence(it)).toList());
+  }
+
+  /** Flink is spared the evidence that Insitu's alerts must show. */
+  private static boolean isLackOfEvidence(Violation violation) {
+    return violation.toString().endsWith(" shows no event")
+        || violation.toString().endsWith(" does not show each step, but only []");
   }
 
   /** As in the bench, the history is sent at once, and play goes on when it has been taken in. */
