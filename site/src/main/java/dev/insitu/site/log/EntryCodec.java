@@ -45,7 +45,7 @@ public final class EntryCodec {
   private EntryCodec() {}
 
   public static byte[] encode(Entry entry) {
-    ByteWriter out = new ByteWriter();
+    ByteWriter out = new ByteWriter(entry instanceof Entry.Save save ? expectedBytes(save) : 64);
     if (entry instanceof Entry.Save save) {
       begin(out, SAVE, save.epoch());
       out.writeSignedLong(save.stampMs());
@@ -196,6 +196,14 @@ public final class EntryCodec {
   private static void begin(ByteWriter out, int type, long step) {
     out.writeVarLong(type);
     out.writeSignedLong(step);
+  }
+
+  private static int expectedBytes(Entry.Save save) {
+    int bytes = 32;
+    for (Entry.Offer offer : save.offers()) {
+      bytes += 32 + (offer instanceof Entry.Fresh fresh ? fresh.batch().length : 0);
+    }
+    return bytes;
   }
 
   private static void writeDoubt(ByteWriter out, RollbackCheck.Doubt doubt) {
