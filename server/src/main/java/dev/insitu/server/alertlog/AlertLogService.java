@@ -150,8 +150,9 @@ public final class AlertLogService {
             folder.resolve("transfers"),
             runtime.links(),
             runtime::monotonicMs);
+    VoterChoice choice = new VoterChoice(runtime.topology().leadOf(runtime.config().name()), voter);
     ReplicatedLog log =
-        votes ? runtime.joinGroup(replica, applyThread) : new MirrorLog(voter, context);
+        votes ? runtime.joinGroup(replica, applyThread) : new MirrorLog(choice::voter, context);
     Mirroring end =
         log instanceof MirrorLog mirror
             ? mirror
@@ -159,7 +160,13 @@ public final class AlertLogService {
     mirroring = Optional.of(end);
     applyThread.repeat(NodeRuntime.POLL_MS, end::poll);
     applyThread.repeat(NodeRuntime.POLL_MS, this::writeColumns);
-    ledMs = runtime.monotonicMs();
+    long openedMs = runtime.monotonicMs();
+    ledMs = openedMs;
+    if (!votes) {
+    applyThread.repeat(
+        NodeRuntime.POLL_MS,
+        () -> choice.update(log.isCaughtUp(), log.failure().isEmpty(), runtime.monotonicMs() - openedMs));
+    }
     applyThread.repeat(NodeRuntime.POLL_MS, () -> watchLeader(log));
     return log;
   }
