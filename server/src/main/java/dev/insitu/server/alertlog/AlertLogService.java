@@ -163,9 +163,11 @@ public final class AlertLogService {
     long openedMs = runtime.monotonicMs();
     ledMs = openedMs;
     if (!votes) {
-    applyThread.repeat(
-        NodeRuntime.POLL_MS,
-        () -> choice.update(log.isCaughtUp(), log.failure().isEmpty(), runtime.monotonicMs() - openedMs));
+      applyThread.repeat(
+          NodeRuntime.POLL_MS,
+          () ->
+              choice.update(
+                  log.isCaughtUp(), log.failure().isEmpty(), runtime.monotonicMs() - openedMs));
     }
     applyThread.repeat(NodeRuntime.POLL_MS, () -> watchLeader(log));
     return log;

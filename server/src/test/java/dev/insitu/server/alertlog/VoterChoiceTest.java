@@ -10,7 +10,12 @@ class VoterChoiceTest {
   private final VoterChoice choice = new VoterChoice("lead", () -> "distant");
 
   @ParameterizedTest
-  @CsvSource({"false, 4000, lead", "false, 6000, distant", "true, 29000, lead", "true, 31000, distant"})
+  @CsvSource({
+    "false, 4000, lead",
+    "false, 6000, distant",
+    "true, 29000, lead",
+    "true, 31000, distant"
+  })
   void aMirrorThatStartsWaitsAWhileForItsLead(boolean isAnswered, long runningMs, String voter) {
     choice.update(false, isAnswered, runningMs);
 
