@@ -134,7 +134,7 @@ public final class PullPlanner {
       lastMs += member.withinMs();
     } else if (sure != null && !rule.settles() && sure.firstMs() + rule.quietMs() > lastMs) {
       lastMs = sure.firstMs();
-    } else if (level > WeightLevel.NONE) {
+    } else if (level > WeightLevel.NONE || Boolean.getBoolean("hold") && member.isTight() && input.key().ownCeilings().size() - context.unheard().size() > FEW_CLAIMANTS) {
       // Held for a window beyond the doubt: the hysteresis that keeps a storm from flapping.
       lastMs += member.withinMs();
     }
@@ -229,8 +229,7 @@ public final class PullPlanner {
     int allowance = highestAllowance();
     return member.isTight()
         && level >= allowance
-        && (member.isCertain()
-            || input.key().ownCeilings().values().stream()
+        && (member.isCertain() && !Boolean.getBoolean("deal") || input.key().ownCeilings().values().stream()
                     .filter(ceiling -> ceiling.highest(Time.MIN_TIME, Time.MAX_TIME) > allowance)
                     .count()
                 <= FEW_CLAIMANTS);
@@ -242,7 +241,7 @@ public final class PullPlanner {
    */
   private boolean isCrowd() {
     return member.isTight()
-        && !member.isCertain()
+        && (!member.isCertain() || Boolean.getBoolean("deal"))
         && input.key().ownCeilings().size() - context.unheard().size() > FEW_CLAIMANTS;
   }
 

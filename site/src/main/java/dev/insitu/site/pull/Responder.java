@@ -34,7 +34,7 @@ public final class Responder {
   private static final int MOST_TIDIED = 1 << 14;
 
   /** A claim that is cut keeps this much more than it needs. */
-  private static final double MARGIN = 1.15;
+  private static final double MARGIN = Integer.getInteger("mg",115)/100.0;
 
   /** Near a hit, a wider margin would have all events pulled. A further claim costs far less. */
   private static final double MOST_MARGIN = 0.005;
