@@ -134,7 +134,7 @@ public final class PullPlanner {
       lastMs += member.withinMs();
     } else if (sure != null && !rule.settles() && sure.firstMs() + rule.quietMs() > lastMs) {
       lastMs = sure.firstMs();
-    } else if (level > WeightLevel.NONE || Boolean.getBoolean("hold") && member.isTight() && input.key().ownCeilings().size() - context.unheard().size() > FEW_CLAIMANTS) {
+    } else if (level > WeightLevel.NONE || (isCrowd() && member.isCertain())) {
       // Held for a window beyond the doubt: the hysteresis that keeps a storm from flapping.
       lastMs += member.withinMs();
     }
@@ -195,9 +195,12 @@ public final class PullPlanner {
     if (last == null
         || input.answeredRounds() == 0
         || knowsNeeds()
-        || (input.answeredRounds() == 1 && isCrowd())) {
-      return false;
-    }
+        ) {
+return false;
+} else if (input.answeredRounds() == 1 && isCrowd() && !member.isCertain()) {
+// The heavy events that a level brings out often call for a lower one.
+return false;
+}
     return urgent
         ? doubted.events(member.withinMs()).firstMs() >= last.events().firstMs()
         : last.events().contains(doubted);
@@ -229,19 +232,18 @@ public final class PullPlanner {
     int allowance = highestAllowance();
     return member.isTight()
         && level >= allowance
-        && (member.isCertain() && !Boolean.getBoolean("deal") || input.key().ownCeilings().values().stream()
+        && (member.isCertain()
+            || input.key().ownCeilings().values().stream()
                     .filter(ceiling -> ceiling.highest(Time.MIN_TIME, Time.MAX_TIME) > allowance)
                     .count()
                 <= FEW_CLAIMANTS);
   }
 
   /**
-   * Whether many sites have a part in an uncertain count. The events that a level brings out often
-   * call for a lower one, and that is answered sooner than a pull of all the light ones.
+   * Whether many sites have a part in a count.
    */
   private boolean isCrowd() {
     return member.isTight()
-        && (!member.isCertain() || Boolean.getBoolean("deal"))
         && input.key().ownCeilings().size() - context.unheard().size() > FEW_CLAIMANTS;
   }
 

@@ -33,11 +33,10 @@ public final class Responder {
   /** A key with more events than this is too dear to read for the sake of tidiness. */
   private static final int MOST_TIDIED = 1 << 14;
 
-  /** A claim that is cut keeps this much more than it needs. */
-  private static final double MARGIN = Integer.getInteger("mg",115)/100.0;
+  /** A claim that is cut keeps this much more than it needs, unless its rule is tight. There the margins would soon have all events pulled. */
+  private static final double MARGIN = 1.15;
 
-  /** Near a hit, a wider margin would have all events pulled. A further claim costs far less. */
-  private static final double MOST_MARGIN = 0.005;
+  
 
   /** Claims under this level are not worth telling apart: it takes dozens of them to matter. */
   private static final int TRIFLE = WeightLevel.atMost(1.0 / 64);
@@ -119,7 +118,7 @@ public final class Responder {
           rule,
           pull.fromMs(),
           pull.fromMs(),
-          need < 0 ? WeightLevel.NONE : rule.levelFor(Math.min(MARGIN * need, need + MOST_MARGIN)));
+          need < 0 ? WeightLevel.NONE : rule.levelFor(rule.rule().isTight() ? need : MARGIN * need));
     }
     long lastMs = unsent.size() == 0 ? Time.MIN_TIME : unsent.timeMs(unsent.size() - 1);
     if (lastMs < nowMs - LEFT_AFTER_MS
