@@ -284,26 +284,6 @@ public final class KeyFilter {
         push(rule, unsent.get(cure));
       }
     }
-    if (first < unsent.size() && history.load != null && history.load.wasJustRead()) {
-      makeRoom(rule, unsent, window, history.load);
-    }
-  }
-
-  /**
-   * A busy key at its limit has every new event pushed until it may be read again. So it pushes a
-   * few weighty ones ahead of need, and is then read once more to find the room that they left.
-   */
-  private void makeRoom(RuleFilter rule, UnsentEvents unsent, UnsentEvents.Window window, KeyLoad load) {
-    int last = unsent.size() - 1;
-    double limit = WeightLevel.weight(terms.of(rule.id()).limit().at(unsent.timeMs(last)));
-    while (!unsent.isRemoved(last)
-        && window.weight() > 0.85 * limit
-        && unsent.weight(window.heaviest()) > limit / 128) {
-      int heaviest = window.heaviest();
-      window.remove(heaviest);
-      push(rule, unsent.get(heaviest));
-      load.markRead(0);
-    }
   }
 
   /**
