@@ -214,7 +214,7 @@ public final class KeyFilter {
     Steps limit = terms.of(rule.id()).limit();
     boolean watched = rule.rule().isNearHit(terms);
     // A busy key at its limit would be read in full for every beat.
-    boolean hurried = history.load != null && history.load.wasJustRead();
+    boolean hurried = history.load != null && history.load.isCheaperToPush();
     for (SavedEvent saved : fresh) {
       long timeMs = saved.event().time();
       boolean mayStay = !watched && !rule.pushesAll() && limit.at(timeMs) > WeightLevel.NONE;

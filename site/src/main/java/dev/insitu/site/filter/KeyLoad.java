@@ -87,6 +87,11 @@ public final class KeyLoad {
     return read > 1024 && added < read / 16;
   }
 
+  /** Whether they are so few that even pushing each of them costs less. */
+  boolean isCheaperToPush() {
+    return read > 1024 && added < read / 256;
+  }
+
   /** Whether the key is being read several times as often as its window turns over. */
   public boolean isReadOften() {
     return read >= 32 && added < read / 4;
