@@ -55,11 +55,11 @@ class ScanTest {
   }
 
   @Property(tries = 30)
-  void theFirstTwoPassesBringAllTermsWhateverIsSaidBetweenThem(@ForAll long seed) {
+  void theTwoPassesBringAllWhateverIsSaidBetweenThem(@ForAll long seed) {
     SplittableRandom random = new SplittableRandom(seed);
     SiteTest.Harness site = live(random, 20, 500);
     long beat = mentions(site).get(mentions(site).size() - 1).beat();
-    List<Statement.OfKey> taken = scan(site, random, Scan.Scope.NEAR, Shards.ALL, beat);
+    List<Statement.OfKey> taken = scan(site, random, Scan.Scope.NEAR, Shards.ALL, Scan.EVERYTHING);
     int before = mentions(site).size();
     goOn(site, random, 20, 500);
     mentions(site).stream().skip(before).forEach(mention -> taken.add(mention.statement()));
@@ -72,8 +72,6 @@ class ScanTest {
             assertThat(known.containsKey(key) ? known.get(key).terms() : Terms.SILENT)
                 .isEqualTo(view.terms()));
 
-    taken.addAll(scan(site, random, Scan.Scope.EVENTS, Shards.ALL, Scan.EVERYTHING));
-    said.values().removeIf(view -> view.pushedTimes().size() <= 2);
     assertThat(viewOf(taken.stream())).containsAllEntriesOf(said);
   }
 
@@ -237,11 +235,13 @@ class ScanTest {
     Map<String, KeyView> views = new HashMap<>();
     statements.forEach(
         statement -> {
-          KeyView view =
-              statement instanceof Statement.Resend
-                  ? silent
-                  : views.getOrDefault(statement.key(), silent);
+          KeyView view = views.getOrDefault(statement.key(), silent);
           Set<Long> times = new TreeSet<>(view.pushedTimes());
+          if (statement instanceof Statement.Resend head) {
+            view = silent;
+            times.removeIf(
+                timeMs -> (head.cutShort() || timeMs >= head.fromMs()) && timeMs < head.untilMs());
+          }
           if (statement instanceof Statement.Push push) {
             times.add(push.timeMs());
           }

@@ -87,6 +87,9 @@ public final class OpenKey {
 
   long recheckSinceMs;
 
+  /** The first end that a proposed alert may have been taken to stand for. */
+  long countedOnFromMs = Time.MAX_TIME;
+
   /** A replay of the sites' mentions from this beat on would reopen all of its undecided ends. */
   long sinceBeat = NO_BEAT;
 
@@ -95,6 +98,12 @@ public final class OpenKey {
    * before the other keys of its class: for a lookup, for a turn, and on the sites' lines.
    */
   public boolean holdsHit;
+
+  /** While lookups are rationed, the ends that have yet to be searched for a known hit. */
+  @Nullable Span news;
+
+  /** Likewise, the most that a statement has added toward a hit. It ranks the key's lookup. */
+  double gain;
 
   /** Whether the last owner's checkpoint lists it, so that it has long been undecided. */
   public boolean isInherited;
@@ -264,7 +273,7 @@ public final class OpenKey {
         if (isLogged.test(alert)) {
           continue;
         }
-        ofAllRules.ends = Span.from(alert.endMs()).hull(ofAllRules.ends);
+        ofAllRules.ends = Span.from(Math.min(alert.endMs(), countedOnFromMs)).hull(ofAllRules.ends);
         for (Obligation owed : obligations) {
           if (owed.background != null && owed.background.ruleName().equals(alert.rule())) {
             owed.background.defer(owed.background.ends);
@@ -272,6 +281,7 @@ public final class OpenKey {
         }
       }
     }
+    countedOnFromMs = proposed.isEmpty() ? Time.MAX_TIME : countedOnFromMs;
   }
 
   /** Makes the ends to recheck fresh and returns true, unless that could hold up an alert. */
