@@ -205,6 +205,12 @@ public class SiteTest {
     checkPromise(seed, new Weather(701, 25, 12, 300_000, 0.08), false);
   }
 
+  /** Its windows hold hundreds of events, so that its load ebbs. */
+  @Property(tries = 20)
+  void thePromiseHoldsForABusyKey(@ForAll long seed) {
+    checkPromise(seed, new Weather(301, 100, 1, 3_000, 0.03, 10), false);
+  }
+
   /** The lane is left without a rule in force now and then, and its index thins out meanwhile. */
   @Property(tries = 60)
   void thePromiseHoldsWhenRulesAreDeletedAndOthersJoinLater(@ForAll long seed) {
@@ -219,7 +225,11 @@ public class SiteTest {
   }
 
   private record Weather(
-      int beats, int checkEvery, int keys, long latestMs, double highestChance) {}
+      int beats, int checkEvery, int keys, long latestMs, double highestChance, int mostInABeat) {
+    Weather(int beats, int checkEvery, int keys, long latestMs, double highestChance) {
+      this(beats, checkEvery, keys, latestMs, highestChance, 3);
+    }
+  }
 
   private static void checkPromise(long seed, Weather weather, boolean deletes) {
     checkPromise(seed, weather, deletes, FloodLimits.USUAL);
@@ -236,7 +246,7 @@ public class SiteTest {
     Map<String, Terms> terms = new HashMap<>();
     Map<Integer, Steps> allowances = new HashMap<>();
     for (int beat = 0; beat < weather.beats(); beat++) {
-      for (int count = random.nextInt(4); count > 0; count--) {
+      for (int count = random.nextInt(weather.mostInABeat() + 1); count > 0; count--) {
         long aheadMs = deletes && random.nextInt(5) == 0 ? random.nextLong(Time.EARLIEST_MS) : 0;
         Event event =
             call(
@@ -364,6 +374,29 @@ public class SiteTest {
     assertThat(harness.append(harness.entry(new Batch.Identity(1, 2, 4), call(1, "b", 0.1))))
         .isEqualTo(new Receipt.KeyReused());
     assertThat(harness.site.heldEvents()).isEqualTo(1);
+  }
+
+  @Test
+  void afterAReplayALateEventIsAddedToTheOldOnesOfItsWindow() {
+    Harness leader = new Harness();
+    leader.append(leader.entry(null, call(1, "a", 0.08)));
+    leader.pass(1_000);
+    leader.pass(300_000);
+    leader.append(leader.entry(null, call(leader.nowMs, "b", 0.001)));
+    leader.pass(1_000);
+    Harness successor = new Harness(leader);
+    while (successor.site.catchUp()) {}
+
+    for (Harness member : List.of(leader, successor)) {
+      member.pass(1_000);
+      member.said.clear();
+      member.append(member.entry(null, call(2, "a", 0.08), call(2, "c", 0.08)));
+      member.pass(1_000);
+      assertThat(member.said)
+          .filteredOn(Statement.OfKey.class::isInstance)
+          .extracting(said -> ((Statement.OfKey) said).key())
+          .containsOnly("a");
+    }
   }
 
   @Test

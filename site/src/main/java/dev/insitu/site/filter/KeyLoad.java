@@ -11,19 +11,26 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.objects.Object2LongMap;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * For one key, and each filter of each rule, an upper bound on the weight of the unsent events in
- * any window that ends from some instant on. New events are added and old ones are never taken off.
- * When a bound passes its ceiling, the key's events are read and it is worked out again. So a key
- * costs four bytes for each filter, however many events it has, and a claim of twice its weight has
- * it read about once in a window.
+ * any window that ends from some instant on. New events are added, and old ones are taken off only
+ * by an {@link Ebb}. When a bound passes its ceiling, the key's events are read and it is worked
+ * out again. So a key costs four bytes for each filter, however many events it has, and a claim of
+ * twice its weight has it read about once in a window.
  *
  * <p>This is a cache, which each member of a site keeps for itself.
  */
 public final class KeyLoad {
+  private static final int MOST_EBBS = 4;
+  private static final Ebb[] NO_EBBS = {};
+
   private float[] bounds = {};
+
+  /** Of the slots that were measured last, the latest first. */
+  private Ebb[] ebbs = NO_EBBS;
 
   /**
    * For distinct counts, by subject: the values that keep coming, each with an instant from which
@@ -106,9 +113,23 @@ public final class KeyLoad {
     int slot = rule.firstSlot + filter;
     makeRoom(rule.endSlot());
     bounds[slot] = Math.nextUp((float) weight);
+    dropEbb(slot);
     if (union || unions != null) {
       unions = unions == null ? new BitSet() : unions;
       unions.set(slot, union);
+    }
+  }
+
+  /** Its slot must just have been set. */
+  void addEbb(Ebb ebb) {
+    ebbs = Stream.concat(Stream.of(ebb), Arrays.stream(ebbs)).limit(MOST_EBBS).toArray(Ebb[]::new);
+  }
+
+  private void dropEbb(int slot) {
+    for (Ebb ebb : ebbs) {
+      if (ebb.slot == slot) {
+        ebbs = Arrays.stream(ebbs).filter(other -> other.slot != slot).toArray(Ebb[]::new);
+      }
     }
   }
 
@@ -118,7 +139,11 @@ public final class KeyLoad {
   public void lower(RuleState rule, double[] sums) {
     makeRoom(sums.length);
     for (int slot = rule.firstSlot; slot < rule.endSlot(); slot++) {
-      bounds[slot] = Math.min(bounds[slot], Math.nextUp((float) sums[slot]));
+      float sum = Math.nextUp((float) sums[slot]);
+      if (sum < bounds[slot]) {
+        bounds[slot] = sum;
+        dropEbb(slot);
+      }
     }
   }
 
@@ -160,6 +185,9 @@ public final class KeyLoad {
     for (int slot = state.firstSlot; slot < Math.min(bounds.length, state.endSlot()); slot++) {
       if (unions == null || !unions.get(slot) || !isCounted(state, slot, row, weigher)) {
         bounds[slot] = Math.nextUp((float) (bounds[slot] + weigher.weight(slot, row)));
+      } else {
+        // It stands for an older event, which must therefore stay in the bound.
+        dropEbb(slot);
       }
     }
   }
@@ -189,6 +217,9 @@ public final class KeyLoad {
     double bound = 0;
     for (int filter = 0; filter < state.mostWeight.length; filter++) {
       double own = bounds[state.firstSlot + filter];
+      for (Ebb ebb : ebbs) {
+        own -= ebb.slot == state.firstSlot + filter ? ebb.goneBy(timeMs) : 0;
+      }
       // Math.min and Math.max are several times slower on doubles, as they mind NaN and -0.0.
       own = own < state.mostWeight[filter] ? own : state.mostWeight[filter];
       bound = own > bound ? own : bound;
@@ -197,6 +228,10 @@ public final class KeyLoad {
   }
 
   public int heldBytes() {
-    return 56 + Float.BYTES * bounds.length + recurringBytes;
+    int bytes = 56 + Float.BYTES * bounds.length + recurringBytes;
+    for (Ebb ebb : ebbs) {
+      bytes += ebb.heldBytes();
+    }
+    return bytes;
   }
 }

@@ -28,6 +28,8 @@ public final class UnsentEvents {
   /** With fewer events than this, reading them again is cheaper than remembering their groups. */
   private static final int MANY_EVENTS = 12;
 
+  private static final int EBB_STEPS = 64;
+
   private final LaneRule rule;
   private final List<SavedEvent> events = new ArrayList<>();
   private final List<SavedEvent> sent = new ArrayList<>(0);
@@ -190,7 +192,11 @@ public final class UnsentEvents {
               && groups[filter][0] >= 0
               && state.mostWeight[filter] == Double.POSITIVE_INFINITY
               && all.weight(filter) <= 1.25 * peaks[filter];
-      load.set(state, filter, union ? all.weight(filter) : peaks[filter], union);
+      double bound = union ? all.weight(filter) : peaks[filter];
+      load.set(state, filter, bound, union);
+      if (size() >= EBB_STEPS && bound < most[filter]) {
+        load.addEbb(ebb(state.firstSlot + filter, filter, bound, load.fromMs()));
+      }
       if (union) {
         load.addRecurring(
             weigher.nameOf(state.firstSlot + filter),
@@ -198,6 +204,21 @@ public final class UnsentEvents {
             load.fromMs() - Math.max(Time.LATEST_MS, rule.withinMs()));
       }
     }
+  }
+
+  private Ebb ebb(int slot, int filter, double bound, long fromMs) {
+    Window rest = new Window(Time.MIN_TIME);
+    int steps = Math.max(EBB_STEPS, size() / 16);
+    return new Ebb(
+        slot,
+        bound,
+        fromMs,
+        rule.withinMs(),
+        steps,
+        endMs -> {
+          rest.moveTo(size() - 1, endMs);
+          return rest.weight(filter);
+        });
   }
 
   /**
