@@ -60,7 +60,7 @@ public final class Soak implements Network, Callable<Integer> {
   private static final long WARM_MS = 60_000;
 
   private static final String LONG_RULE =
-      "CREATE RULE month ON calls PARTITION BY caller WITHIN 30 DAYS WHERE %s HAVING SUM(duration) > 100000000 QUIET 1 DAY;";
+      "CREATE RULE month ON calls PARTITION BY caller WITHIN %d DAYS WHERE %s HAVING SUM(duration) > 100000000 QUIET 1 DAY;";
 
   private static final long INDEX_BYTES = Runtime.getRuntime().maxMemory() / 4;
 
@@ -94,7 +94,7 @@ public final class Soak implements Network, Callable<Integer> {
 
   @Option(
       names = "--days",
-      description = "Adds a rule of 30 days, and first gives it so many days of its calls.")
+      description = "Adds a rule of so many days, fills its window first, and retunes it at the end.")
   private int days = -1;
 
   @Option(names = "--where", description = "What that rule reads.")
@@ -197,13 +197,32 @@ public final class Soak implements Network, Callable<Integer> {
       lanes.add(LaneSpec.of(lanes.size(), Plan.ADAPTIVE, group));
     }
     if (days >= 0) {
-      List<Rule> month = List.of(Script.parseRule(LONG_RULE.formatted(where), script.streams()));
+      List<Rule> month = List.of(Script.parseRule(longRule(), script.streams()));
       lanes.add(
           LaneSpec.of(lanes.size(), Plan.ADAPTIVE, month)
-              .keeping(new LaneSpec.Keep(LONG_RULE.formatted(where), Time.MIN_TIME)));
+              .keeping(new LaneSpec.Keep(longRule(), Time.MIN_TIME)));
     }
     return new Message.Catalog(1, 0, script.streams(), lanes);
   }
+
+private String longRule() { return LONG_RULE.formatted(Math.max(1, days), where); }
+
+/** Gives the long rule a second version, and times its way through the archive. */
+private void retune(Site site, long nowMs, DataOutputStream out) throws IOException {
+List<LaneSpec> lanes = new ArrayList<>(site.catalog().lanes());
+LaneSpec lane = lanes.remove(lanes.size() - 1);
+LaneSpec.Member first = lane.members().get(0);
+lanes.add(lane.with(List.of(first, new LaneSpec.Member(1, first.text().replace("100000000", "90000000"), 2, first.filter(), nowMs, Time.MAX_TIME, false))));
+site.receive("c0", new Message.Catalog(2, 0, site.catalog().streams(), lanes));
+long atMs = nowMs;
+for (core.longestNanos = 0; atMs < nowMs + 2_000 || !site.rules().lagging().isEmpty(); atMs += 10) {
+long pollMs = atMs;
+core.time(() -> site.poll(pollMs));
+applyAll(site, out);
+}
+System.out.printf("a new version takes %.1f s of the core; longest task %d ms%n", core.nanos / 1e9, core.longestNanos / 1_000_000);
+core.take(1);
+}
 
   private void play(Site site, DataOutputStream out) throws IOException {
     site.onLeadership(true);
@@ -243,9 +262,8 @@ public final class Soak implements Network, Callable<Integer> {
           site.heldBytes() >> 20,
           statements,
           parsing.take(events),
-          core.take(events),
-          core.longestNanos / 1_000_000);
-    }
+          core.take(events), core.longestNanos / 1_000_000); }
+if (days >= 0) { retune(site, startMs + nowMs, out); }
   }
 
   /**
@@ -256,7 +274,7 @@ public final class Soak implements Network, Callable<Integer> {
       return;
     }
     Evaluator month =
-        Evaluator.of(Script.parseRule(LONG_RULE.formatted(where), List.of(Traffic.CALLS)));
+        Evaluator.of(Script.parseRule(longRule(), List.of(Traffic.CALLS)));
     Iterator<Event> calls = Flood.calls(scenario, rate);
     List<Event> sample = Stream.generate(calls::next).limit(60L * rate).toList();
     List<Event> relevant = sample.stream().filter(month::isRelevant).toList();

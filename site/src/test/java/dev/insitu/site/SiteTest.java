@@ -21,6 +21,8 @@ import dev.insitu.protocol.message.Statement;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
+import dev.insitu.site.archive.HeapStore;
+import dev.insitu.site.archive.SortedStore;
 import dev.insitu.site.lane.FloodLimits;
 import dev.insitu.site.log.Batch;
 import dev.insitu.site.log.BatchCodec;
@@ -92,10 +94,15 @@ public class SiteTest {
     }
 
     Harness(FloodLimits limits, Pages pages) {
+      this(limits, pages, new HeapStore(), LANE);
+    }
+
+    Harness(FloodLimits limits, Pages pages, SortedStore archives, LaneSpec lane) {
       site = newSite(limits, pages);
+      site.keepArchivesIn(archives);
       site.onLeadership(true);
       pass(0);
-      offer(LANE);
+      offer(lane);
       tell(SUBSCRIBE);
       tell(RESTATE_ALL);
     }
@@ -382,7 +389,7 @@ public class SiteTest {
     leader.append(leader.entry(null, call(1, "a", 0.08)));
     leader.pass(1_000);
     leader.pass(300_000);
-    leader.append(leader.entry(null, call(leader.nowMs, "b", 0.001)));
+    leader.append(leader.entry(null, call(leader.nowMs, "other", 0.001)));
     leader.pass(1_000);
     Harness successor = new Harness(leader);
     while (successor.site.catchUp()) {}
@@ -390,7 +397,7 @@ public class SiteTest {
     for (Harness member : List.of(leader, successor)) {
       member.pass(1_000);
       member.said.clear();
-      member.append(member.entry(null, call(2, "a", 0.08), call(2, "c", 0.08)));
+      member.append(member.entry(null, call(2, "a", 0.08)));
       member.pass(1_000);
       assertThat(member.said)
           .filteredOn(Statement.OfKey.class::isInstance)

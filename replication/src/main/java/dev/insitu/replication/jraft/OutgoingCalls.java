@@ -97,8 +97,7 @@ final class OutgoingCalls implements RpcClient {
   private CompletableFuture<Message> call(String member, Message request, long timeoutMs) {
     RaftCall kind = RaftCall.of(request);
     return node.peers
-        .call(member, kind.call(), request.toByteArray())
-        .orTimeout(timeoutMs, TimeUnit.MILLISECONDS)
+        .call(member, kind.call(), request.toByteArray(), timeoutMs)
         .thenApply(bytes -> parse(kind, bytes));
   }
 

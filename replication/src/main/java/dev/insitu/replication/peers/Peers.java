@@ -1,5 +1,8 @@
 package dev.insitu.replication.peers;
 
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeoutException;
 import dev.insitu.host.Timers;
 import dev.insitu.host.config.Address;
 import dev.insitu.protocol.cluster.Topology;
@@ -282,6 +285,16 @@ public final class Peers implements AutoCloseable {
       Timers.schedule(thread, task, delayMs, TimeUnit.MILLISECONDS);
     }
   }
+
+/** A call that fails unless it is answered in time. Unlike {@code orTimeout}, it wakes no other thread. */
+public CompletableFuture<byte[]> call(String member, Call call, byte[] body, long timeoutMs) {
+CompletableFuture<byte[]> answer = call(member, call, body);
+try {
+Future<?> timer = Timers.schedule(thread, () -> answer.completeExceptionally(new TimeoutException()), timeoutMs, TimeUnit.MILLISECONDS);
+var unused = answer.whenComplete((result, failure) -> timer.cancel(false));
+} catch (RejectedExecutionException closed) { answer.completeExceptionally(closed); }
+return answer;
+}
 
   @Override
   public void close() {

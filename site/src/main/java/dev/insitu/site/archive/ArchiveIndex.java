@@ -126,7 +126,7 @@ public final class ArchiveIndex implements EventIndex {
 
   @Override
   public LongList numbered(String key, long fromSeq, long untilSeq) {
-    return before(key, fromSeq, untilSeq, Integer.MAX_VALUE);
+    return events.reader.all(key, Math.max(fromSeq, firstSeq()), untilSeq);
   }
 
   @Override

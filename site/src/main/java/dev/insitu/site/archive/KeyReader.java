@@ -67,6 +67,15 @@ final class KeyReader {
         own.seqs.elements(), 0, Math.min(most, found < 0 ? -found - 1 : found + 1));
   }
 
+  /**
+   * The numbers of all of them, whose rows are about to be read. Fetching each row by its number
+   * would take ten times as long as reading the key again.
+   */
+  LongList all(String key, long fromSeq, long untilSeq) {
+    LongList seqs = before(key, fromSeq, untilSeq, Integer.MAX_VALUE);
+    return rows.keySet().containsAll(seqs) ? seqs : read(key, fromSeq, untilSeq, Integer.MAX_VALUE);
+  }
+
   private Known takeUpToDate(String key, int most) {
     Known own = known.remove(key);
     if (own != null) {

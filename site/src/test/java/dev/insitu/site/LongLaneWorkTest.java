@@ -1,0 +1,112 @@
+package dev.insitu.site;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.insitu.protocol.catalog.Lane;
+import dev.insitu.protocol.catalog.LaneSpec;
+import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.message.Request;
+import dev.insitu.rules.Event;
+import dev.insitu.site.archive.HeapStore;
+import dev.insitu.site.archive.SortedStore;
+import dev.insitu.site.lane.FloodLimits;
+import dev.insitu.site.store.HeapPages;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** How much a long lane reads from its archive. */
+class LongLaneWorkTest {
+  private static final int EVENTS = 10_000;
+  private static final String RULE =
+      "CREATE RULE slow ON calls PARTITION BY caller WITHIN 30 DAYS WHERE premium HAVING COUNT(*) >= %d WITH PROBABILITY >= 0.8;";
+
+  private final CountingStore store = new CountingStore();
+  private final LaneSpec.Member first =
+      new LaneSpec.Member(0, RULE.formatted(1000), 1, 0, Time.MIN_TIME, Time.MAX_TIME, false);
+  private final LaneSpec lane =
+      new LaneSpec(
+          0, Plan.ADAPTIVE, List.of(first), new LaneSpec.Keep(first.text(), Time.MIN_TIME));
+  private final SiteTest.Harness leader =
+      new SiteTest.Harness(FloodLimits.USUAL, new HeapPages(), store, lane);
+
+  @BeforeEach
+  void archiveABusyKey() {
+    Event[] calls = new Event[EVENTS];
+    Arrays.fill(calls, SiteTest.call(1, "busy", 0.001));
+    leader.append(leader.entry(null, calls));
+    passBeats();
+    store.gets = 0;
+    store.scanned = 0;
+  }
+
+  @Test
+  void aBusyKeyIsReadAgainInOneScan() {
+    leader.tell(
+        new Message.Requests(
+            true, List.of(new Request.Pull(0, "busy", 0, 0, 10_000, Lane.STANDARD_CLAIM, 0))));
+    passBeats();
+
+    assertThat(store.scanned).isBetween(EVENTS, 2 * EVENTS);
+    assertThat(store.gets).isLessThan(100);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aVersionWithAHigherBoundNeedsNoOldEvents() {
+    leader.offer(
+        lane.with(
+            List.of(
+                first,
+                new LaneSpec.Member(
+                    1, RULE.formatted(2000), 2, 0, leader.nowMs, Time.MAX_TIME, false))));
+    passBeats();
+
+    assertThat(store.scanned).isLessThan(EVENTS);
+  }
+
+  private void passBeats() {
+    for (int beat = 0; beat < 6; beat++) {
+      leader.pass(500);
+    }
+  }
+
+  private static final class CountingStore implements SortedStore {
+    private final HeapStore rows = new HeapStore();
+    int gets;
+    int scanned;
+
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+      gets++;
+      return rows.get(key);
+    }
+
+    @Override
+    public void scan(byte[] from, byte[] until, BiPredicate<byte[], byte[]> visitor) {
+      rows.scan(
+          from,
+          until,
+          (key, row) -> {
+            scanned++;
+            return visitor.test(key, row);
+          });
+    }
+
+    @Override
+    public void write(List<SortedStore.Write> writes) {
+      rows.write(writes);
+    }
+
+    @Override
+    public void clear() {
+      rows.clear();
+    }
+  }
+}
