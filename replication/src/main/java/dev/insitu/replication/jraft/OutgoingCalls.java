@@ -18,7 +18,6 @@ import dev.insitu.replication.election.ElectionMonitor;
 import dev.insitu.replication.peers.Peers;
 import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 
 /** Carries the library's calls over {@link Peers}, unless this member may not make them. */
 @SuppressWarnings("NullAway.Init") // The library calls init first.

@@ -1,8 +1,5 @@
 package dev.insitu.replication.peers;
 
-import java.util.concurrent.Future;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.TimeoutException;
 import dev.insitu.host.Timers;
 import dev.insitu.host.config.Address;
 import dev.insitu.protocol.cluster.Topology;
@@ -25,7 +22,10 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -286,15 +286,25 @@ public final class Peers implements AutoCloseable {
     }
   }
 
-/** A call that fails unless it is answered in time. Unlike {@code orTimeout}, it wakes no other thread. */
-public CompletableFuture<byte[]> call(String member, Call call, byte[] body, long timeoutMs) {
-CompletableFuture<byte[]> answer = call(member, call, body);
-try {
-Future<?> timer = Timers.schedule(thread, () -> answer.completeExceptionally(new TimeoutException()), timeoutMs, TimeUnit.MILLISECONDS);
-var unused = answer.whenComplete((result, failure) -> timer.cancel(false));
-} catch (RejectedExecutionException closed) { answer.completeExceptionally(closed); }
-return answer;
-}
+  /**
+   * A call that fails unless it is answered in time. Unlike {@code orTimeout}, it wakes no other
+   * thread.
+   */
+  public CompletableFuture<byte[]> call(String member, Call call, byte[] body, long timeoutMs) {
+    CompletableFuture<byte[]> answer = call(member, call, body);
+    try {
+      Future<?> timer =
+          Timers.schedule(
+              thread,
+              () -> answer.completeExceptionally(new TimeoutException()),
+              timeoutMs,
+              TimeUnit.MILLISECONDS);
+      var unused = answer.whenComplete((result, failure) -> timer.cancel(false));
+    } catch (RejectedExecutionException closed) {
+      answer.completeExceptionally(closed);
+    }
+    return answer;
+  }
 
   @Override
   public void close() {
