@@ -3,7 +3,6 @@ package dev.insitu.site.filter;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.rules.Event;
-import dev.insitu.rules.Filter;
 import dev.insitu.site.lane.RuleState;
 import dev.insitu.site.store.SavedEvent;
 import it.unimi.dsi.fastutil.ints.IntHeapPriorityQueue;
@@ -27,6 +26,8 @@ public final class UnsentEvents {
 
   /** With fewer events than this, reading them again is cheaper than remembering their groups. */
   private static final int MANY_EVENTS = 12;
+
+  private static final int EBB_STEPS = 64;
 
   private final LaneRule rule;
   private final List<SavedEvent> events = new ArrayList<>();
@@ -127,15 +128,6 @@ public final class UnsentEvents {
     return indexOf(sent, endMs + 1) - indexOf(sent, endMs - rule.withinMs() + 1);
   }
 
-  /** Whether a distinct count takes an event for the same as one of the last few that were sent. */
-  boolean repeatsSentValue(int index) {
-    Filter inUse = rule.filters().get(rule.filterInUse());
-    Object value = inUse.group(get(index).event());
-    return value != null
-        && sent.subList(Math.max(0, sent.size() - MANY_EVENTS), sent.size()).stream()
-            .anyMatch(saved -> value.equals(inUse.group(saved.event())));
-  }
-
   /** The most that a window weighs that ends in this span, or -1 if no event ends one. */
   public double peak(long firstMs, long lastMs) {
     double peak = -1;
@@ -190,7 +182,11 @@ public final class UnsentEvents {
               && groups[filter][0] >= 0
               && state.mostWeight[filter] == Double.POSITIVE_INFINITY
               && all.weight(filter) <= 1.25 * peaks[filter];
-      load.set(state, filter, union ? all.weight(filter) : peaks[filter], union);
+      double bound = union ? all.weight(filter) : peaks[filter];
+      load.set(state, filter, bound, union);
+      if (size() >= EBB_STEPS && bound < most[filter]) {
+        load.addEbb(ebb(state.firstSlot + filter, filter, bound, load.fromMs()));
+      }
       if (union) {
         load.addRecurring(
             weigher.nameOf(state.firstSlot + filter),
@@ -198,6 +194,21 @@ public final class UnsentEvents {
             load.fromMs() - Math.max(Time.LATEST_MS, rule.withinMs()));
       }
     }
+  }
+
+  private Ebb ebb(int slot, int filter, double bound, long fromMs) {
+    Window rest = new Window(Time.MIN_TIME);
+    int steps = Math.max(EBB_STEPS, size() / 16);
+    return new Ebb(
+        slot,
+        bound,
+        fromMs,
+        rule.withinMs(),
+        steps,
+        endMs -> {
+          rest.moveTo(size() - 1, endMs);
+          return rest.weight(filter);
+        });
   }
 
   /**
