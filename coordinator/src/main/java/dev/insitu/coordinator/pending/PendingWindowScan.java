@@ -250,8 +250,7 @@ public final class PendingWindowScan {
             && (isUnlisted
                 || lane.state.parked().isOverdue(parked)
                 || !page.key().isEmpty() && parked.awaited() == KeyState.Parked.Awaited.REPLAY)
-            && !hasListedWindow(lane, rule, key)
-        ? firstEndMs(lane.state, rule, key, parked.ends())
+            && (lane.state.parked().awaitsLoad() && parked.awaited() != KeyState.Parked.Awaited.SITES || !hasListedWindow(lane, rule, key)) ? firstEndMs(lane.state, rule, key, parked.ends())
         : Time.MAX_TIME;
   }
 
@@ -308,7 +307,9 @@ public final class PendingWindowScan {
     if (awaitsSlowPull(context, rule, owed, ends)) {
       return ends.firstMs();
     }
-    return isHeldUp(evaluator, rule, key, ends) && !hasListedWindow(evaluator, rule, key.state.key)
+    // Its listed windows are from before its news.
+boolean isStale = key.awaitsLookup() && (lane.coverage().isRationed() || key.hasNews() && key.ofAllRules.isOverdue(context.nowMs()));
+return isHeldUp(evaluator, rule, key, ends) && (isStale || !hasListedWindow(evaluator, rule, key.state.key))
         ? firstEndMs(lane, rule, key.state.key, ends)
         : Time.MAX_TIME;
   }

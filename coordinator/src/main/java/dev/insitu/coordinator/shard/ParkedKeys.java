@@ -146,8 +146,7 @@ public final class ParkedKeys {
             Parked.ANY_RULE,
             0,
             was.listedRules(),
-            was.awaited(),
-            was.epoch());
+            was.awaited() == Awaited.REPLAY && !mayWaitForASite(key, more) ? Awaited.REPLAY : Awaited.VERDICT, was.epoch());
     count(key.parked, 1);
     count(was, -1);
   }
@@ -155,7 +154,7 @@ public final class ParkedKeys {
   /**
    * Whether some may have got no lookup. Their rules then lag, as too many are late to be listed.
    */
-  boolean awaitsLoad() {
+  public boolean awaitsLoad() {
     return awaitsLoad;
   }
 
@@ -202,11 +201,13 @@ public final class ParkedKeys {
     }
     return !lane.coverage().isComplete(key.state.key)
             && (lane.coverage().isRationed() || !key.isUrgent() && key.state.parties().size() == 1)
-            && lane.lane().members().stream()
-                .noneMatch(rule -> lane.mayWaitForASite(key.state.key, rule, ends))
-        ? Awaited.REPLAY
-        : Awaited.VERDICT;
-  }
+            && !mayWaitForASite(key.state, ends) ? Awaited.REPLAY : Awaited.VERDICT; }
+
+/** The log may have yet to get the events that an unheard site has sent. */
+private boolean mayWaitForASite(KeyState key, Span ends) {
+return !lane.context().unheard().isEmpty() && (key.parties().stream().anyMatch(party -> !lane.context().hears(party.site))
+|| lane.lane().members().stream().anyMatch(rule -> lane.mayWaitForASite(key.key, rule, ends)));
+}
 
   /** Opens a key, if it is still parked. */
   public void resume(String key) {

@@ -94,7 +94,7 @@ class OrdealTest {
 
   /** A key that is parked for lack of heap waits for its turn, so these may be late too. */
   @ParameterizedTest
-  @ValueSource(longs = {6, 7, 10, 12})
+  @ValueSource(longs = {6, 7, 10, 12, 13})
   void everyAnswerIsRightWhileCoordinatorsWorkInTinyPieces(long offset) {
     everyAnswerIsRightWhileSitesWorkInTinyPieces(Ordeal.FIRST_CRAMPED_COORDINATOR_SEED + offset);
   }
