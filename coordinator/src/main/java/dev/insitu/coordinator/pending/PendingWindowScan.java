@@ -250,7 +250,10 @@ public final class PendingWindowScan {
             && (isUnlisted
                 || lane.state.parked().isOverdue(parked)
                 || !page.key().isEmpty() && parked.awaited() == KeyState.Parked.Awaited.REPLAY)
-            && (lane.state.parked().awaitsLoad() && parked.awaited() != KeyState.Parked.Awaited.SITES || !hasListedWindow(lane, rule, key)) ? firstEndMs(lane.state, rule, key, parked.ends())
+            && (lane.state.parked().awaitsLoad()
+                    && parked.awaited() != KeyState.Parked.Awaited.SITES
+                || !hasListedWindow(lane, rule, key))
+        ? firstEndMs(lane.state, rule, key, parked.ends())
         : Time.MAX_TIME;
   }
 
@@ -308,8 +311,12 @@ public final class PendingWindowScan {
       return ends.firstMs();
     }
     // Its listed windows are from before its news.
-boolean isStale = key.awaitsLookup() && (lane.coverage().isRationed() || key.hasNews() && key.ofAllRules.isOverdue(context.nowMs()));
-return isHeldUp(evaluator, rule, key, ends) && (isStale || !hasListedWindow(evaluator, rule, key.state.key))
+    boolean isStale =
+        key.awaitsLookup()
+            && (lane.coverage().isRationed()
+                || key.hasNews() && key.ofAllRules.isOverdue(context.nowMs()));
+    return isHeldUp(evaluator, rule, key, ends)
+            && (isStale || !hasListedWindow(evaluator, rule, key.state.key))
         ? firstEndMs(lane, rule, key.state.key, ends)
         : Time.MAX_TIME;
   }

@@ -146,7 +146,10 @@ public final class ParkedKeys {
             Parked.ANY_RULE,
             0,
             was.listedRules(),
-            was.awaited() == Awaited.REPLAY && !mayWaitForASite(key, more) ? Awaited.REPLAY : Awaited.VERDICT, was.epoch());
+            was.awaited() == Awaited.REPLAY && !mayWaitForASite(key, more)
+                ? Awaited.REPLAY
+                : Awaited.VERDICT,
+            was.epoch());
     count(key.parked, 1);
     count(was, -1);
   }
@@ -201,13 +204,18 @@ public final class ParkedKeys {
     }
     return !lane.coverage().isComplete(key.state.key)
             && (lane.coverage().isRationed() || !key.isUrgent() && key.state.parties().size() == 1)
-            && !mayWaitForASite(key.state, ends) ? Awaited.REPLAY : Awaited.VERDICT; }
+            && !mayWaitForASite(key.state, ends)
+        ? Awaited.REPLAY
+        : Awaited.VERDICT;
+  }
 
-/** The log may have yet to get the events that an unheard site has sent. */
-private boolean mayWaitForASite(KeyState key, Span ends) {
-return !lane.context().unheard().isEmpty() && (key.parties().stream().anyMatch(party -> !lane.context().hears(party.site))
-|| lane.lane().members().stream().anyMatch(rule -> lane.mayWaitForASite(key.key, rule, ends)));
-}
+  /** The log may have yet to get the events that an unheard site has sent. */
+  private boolean mayWaitForASite(KeyState key, Span ends) {
+    return !lane.context().unheard().isEmpty()
+        && (key.parties().stream().anyMatch(party -> !lane.context().hears(party.site))
+            || lane.lane().members().stream()
+                .anyMatch(rule -> lane.mayWaitForASite(key.key, rule, ends)));
+  }
 
   /** Opens a key, if it is still parked. */
   public void resume(String key) {
