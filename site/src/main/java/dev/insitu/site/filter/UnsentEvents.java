@@ -3,7 +3,6 @@ package dev.insitu.site.filter;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.rules.Event;
-import dev.insitu.rules.Filter;
 import dev.insitu.site.lane.RuleState;
 import dev.insitu.site.store.SavedEvent;
 import it.unimi.dsi.fastutil.ints.IntHeapPriorityQueue;
@@ -125,15 +124,6 @@ public final class UnsentEvents {
   /** How many relevant events the rule knew already in the window that ends at this instant. */
   int sentBefore(long endMs) {
     return indexOf(sent, endMs + 1) - indexOf(sent, endMs - rule.withinMs() + 1);
-  }
-
-  /** Whether a distinct count takes an event for the same as one of the last few that were sent. */
-  boolean repeatsSentValue(int index) {
-    Filter inUse = rule.filters().get(rule.filterInUse());
-    Object value = inUse.group(get(index).event());
-    return value != null
-        && sent.subList(Math.max(0, sent.size() - MANY_EVENTS), sent.size()).stream()
-            .anyMatch(saved -> value.equals(inUse.group(saved.event())));
   }
 
   /** The most that a window weighs that ends in this span, or -1 if no event ends one. */
