@@ -192,15 +192,12 @@ public final class PullPlanner {
    */
   private boolean hasDealtInVain(Span doubted, boolean urgent) {
     PullPlan last = input.lastPull();
-    if (last == null
-        || input.answeredRounds() == 0
-        || knowsNeeds()
-        ) {
-return false;
-} else if (input.answeredRounds() == 1 && isCrowd() && !member.isCertain()) {
-// The heavy events that a level brings out often call for a lower one.
-return false;
-}
+    if (last == null || input.answeredRounds() == 0 || knowsNeeds()) {
+      return false;
+    } else if (input.answeredRounds() == 1 && isCrowd() && !member.isCertain()) {
+      // The heavy events that a level brings out often call for a lower one.
+      return false;
+    }
     return urgent
         ? doubted.events(member.withinMs()).firstMs() >= last.events().firstMs()
         : last.events().contains(doubted);
@@ -239,9 +236,7 @@ return false;
                 <= FEW_CLAIMANTS);
   }
 
-  /**
-   * Whether many sites have a part in a count.
-   */
+  /** Whether many sites have a part in a count. */
   private boolean isCrowd() {
     return member.isTight()
         && input.key().ownCeilings().size() - context.unheard().size() > FEW_CLAIMANTS;

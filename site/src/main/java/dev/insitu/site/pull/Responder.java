@@ -33,10 +33,11 @@ public final class Responder {
   /** A key with more events than this is too dear to read for the sake of tidiness. */
   private static final int MOST_TIDIED = 1 << 14;
 
-  /** A claim that is cut keeps this much more than it needs, unless its rule is tight. There the margins would soon have all events pulled. */
+  /**
+   * A claim that is cut keeps this much more than it needs, unless its rule is tight. There the
+   * margins would soon have all events pulled.
+   */
   private static final double MARGIN = 1.15;
-
-  
 
   /** Claims under this level are not worth telling apart: it takes dozens of them to matter. */
   private static final int TRIFLE = WeightLevel.atMost(1.0 / 64);
@@ -118,7 +119,9 @@ public final class Responder {
           rule,
           pull.fromMs(),
           pull.fromMs(),
-          need < 0 ? WeightLevel.NONE : rule.levelFor(rule.rule().isTight() ? need : MARGIN * need));
+          need < 0
+              ? WeightLevel.NONE
+              : rule.levelFor(rule.rule().isTight() ? need : MARGIN * need));
     }
     long lastMs = unsent.size() == 0 ? Time.MIN_TIME : unsent.timeMs(unsent.size() - 1);
     if (lastMs < nowMs - LEFT_AFTER_MS
