@@ -22,6 +22,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - [The full size](full-size.md): 400 sites on real machines, and [how such a run is checked](field-test.md).
 - [The full size, on limited lines](full-size-on-limited-lines.md): what only many machines showed.
 - [The full size again, and takeovers with full windows](full-size-with-a-line-scheduler.md).
+- [Takeovers at the full size](full-size-takeovers.md).
 - [Fifty sites](fifty-sites.md) on the sharded coordinator: bytes, faults and six failures, and [what it can carry](coordinator-capacity.md).
 
 **Keeping data**
