@@ -1,30 +1,29 @@
 package dev.insitu.coordinator.ingress;
 
-import dev.insitu.coordinator.evaluation.Allowances;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.SitePosition;
 import dev.insitu.coordinator.liveness.Timeouts;
+import dev.insitu.coordinator.sent.UnreadEvents;
 import dev.insitu.coordinator.shard.RescanRequest;
 import dev.insitu.coordinator.shard.Shard;
 import dev.insitu.coordinator.shard.ShardBatch;
 import dev.insitu.coordinator.shard.ShardEnvironment;
 import dev.insitu.coordinator.shard.ShardStats;
 import dev.insitu.coordinator.state.SiteId;
-import dev.insitu.coordinator.state.SiteIds;
 import dev.insitu.protocol.bounds.Steps;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneCompiler;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.clock.Time;
-import dev.insitu.protocol.cluster.Roster;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.cluster.Slots;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Message;
-import dev.insitu.protocol.message.RuleWatermark;
 import dev.insitu.protocol.message.Statement;
+import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -36,7 +35,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -47,19 +45,6 @@ import org.jspecify.annotations.Nullable;
  * statements so far. A shard with no statements and nothing open is left alone.
  */
 public final class ShardDispatcher {
-  /** A compiled lane, the sites that it covers, and their allowances. */
-  private static final class LaneEntry {
-    Lane lane;
-    final List<SiteId> covered;
-    Allowances allowances;
-
-    LaneEntry(Lane lane, SiteIds sites, Roster roster) {
-      this.lane = lane;
-      this.covered = sites.all().stream().filter(site -> lane.covers(site.name())).toList();
-      this.allowances = new Allowances(sites, roster);
-    }
-  }
-
   /** What waits for one shard's next batch. */
   private static final class Gathered {
     final List<ShardBatch.Statements> statements = new ArrayList<>(0);
@@ -77,7 +62,8 @@ public final class ShardDispatcher {
   private final SiteStreams sites;
   private final List<Shard> shards;
   private final SiteQuota quota;
-  private final Map<Integer, LaneEntry> lanes = new TreeMap<>();
+  private final UnreadEvents unread;
+  private final Int2ObjectMap<LaneEntry> lanes = new Int2ObjectAVLTreeMap<>();
   private final LaneCompiler compiler = new LaneCompiler();
   private final List<Gathered> gathered = new ArrayList<>();
   private long statements;
@@ -115,10 +101,24 @@ public final class ShardDispatcher {
         IntStream.range(0, Shards.COUNT).mapToObj(id -> new Shard(id, environment)).toList();
     shards.forEach(shard -> gathered.add(new Gathered()));
     this.quota = new SiteQuota(environment.memory(), environment.sites());
+    this.unread =
+        new UnreadEvents(environment, topology.beatMs(), (long) (2 * quota.mostOverdraftBytes()));
   }
 
   public SiteQuota quota() {
     return quota;
+  }
+
+  UnreadEvents unread() {
+    return unread;
+  }
+
+  /** Logs the events among statements that no shard gets. */
+  void logUnread(SiteId site, List<Statement> dropped, boolean isReadable, long nowMs) {
+    if (!dropped.isEmpty()) {
+      List<Lane> all = lanes.values().stream().map(entry -> entry.lane).toList();
+      unread.log(site, dropped, id -> isReadable ? lane(id) : null, all, nowMs);
+    }
   }
 
   /** Brings all shards up to date, and has them do their slow chores. */
@@ -164,7 +164,10 @@ public final class ShardDispatcher {
             || sites.all().stream()
                 .allMatch(
                     stream ->
-                        !stream.heard || stream.isComplete() && hasOpenedAllLanes(stream.site)));
+                        !stream.heard
+                            || stream.isComplete()
+                                && lanes.values().stream()
+                                    .allMatch(lane -> lane.isOpenAt(stream.site))));
   }
 
   /** Whether some shard has yet to finish a rescan that the statements so far call for. */
@@ -222,6 +225,8 @@ public final class ShardDispatcher {
 
   /** Drops all other shards, and the allowances too if no more reports will come. */
   public void retain(long kept, boolean active) {
+    // A shard still logs the events that were gathered for it.
+    dispatch(withStatements & ~kept, Math.max(polledMs, acquiredMs));
     Shards.forEach(
         owned & ~kept,
         id -> {
@@ -359,19 +364,12 @@ public final class ShardDispatcher {
     long leftBeat =
         Math.min(lastBeat, topology.beatOf(sites.of(site).changedMs))
             - topology.beatOf(Timeouts.ALERT_DEADLINE_MS);
-    for (LaneEntry entry : lanes.values()) {
-      for (LaneRule rule : entry.lane.members()) {
-        // Only an owner knows what the site has opened. Others find out when they take over.
-        boolean missed = topology.beatOf(rule.fromMs()) > leftBeat;
-        boolean out =
-            entry.allowances.of(rule, site) == null
-                ? missed || owned != Shards.NONE && !rule.isPreparing()
-                : missed && entry.allowances.watermarkOf(rule, site).lags();
-        if (out && entry.lane.covers(site.name())) {
-          entry.allowances = entry.allowances.withLeftOut(entry.lane, rule, site, true);
-        }
-      }
-    }
+    lanes
+        .values()
+        .forEach(
+            entry ->
+                entry.onReturned(
+                    site, fromMs -> topology.beatOf(fromMs) > leftBeat, owned != Shards.NONE));
   }
 
   /** It lasts until the site has caught up with the rule. */
@@ -383,19 +381,12 @@ public final class ShardDispatcher {
     }
   }
 
-  /** No verdict waits for a rule that is preparing, so that does not count. */
-  private boolean hasOpenedAllLanes(SiteId site) {
-    return lanes.values().stream()
-        .allMatch(
-            entry ->
-                !entry.lane.covers(site.name())
-                    || entry.lane.members().stream()
-                        .allMatch(
-                            rule -> rule.isPreparing() || entry.allowances.of(rule, site) != null));
-  }
-
-  /** A replay from the given beat would reopen all that the statements open. */
-  void add(SiteId site, List<Statement> more, long sinceBeat, ShardBatch.Kind kind) {
+  /**
+   * A replay from the given beat would reopen all that the statements open. Returns those whose
+   * shard or lane is not here.
+   */
+  List<Statement> add(SiteId site, List<Statement> more, long sinceBeat, ShardBatch.Kind kind) {
+    List<Statement> strays = new ArrayList<>(0);
     statements += more.size();
 
     long begun = Shards.NONE;
@@ -412,7 +403,9 @@ public final class ShardDispatcher {
             sinceBeat);
       } else if (statement instanceof Statement.OfKey ofKey) {
         int id = Shards.of(ofKey.key());
-        if (Shards.contains(owned, id)) {
+        if (!Shards.contains(owned, id) || !lanes.containsKey(ofKey.lane())) {
+          strays.add(statement);
+        } else {
           List<ShardBatch.Statements> list = gathered.get(id).statements;
           if (!Shards.contains(begun, id)) {
             begun |= Shards.only(id);
@@ -435,6 +428,7 @@ public final class ShardDispatcher {
     sites.of(site).worked |=
         begun != Shards.NONE && (kind == ShardBatch.Kind.NEWS || kind == ShardBatch.Kind.ANSWERS);
     behind |= kind == ShardBatch.Kind.RECENT;
+    return strays;
   }
 
   /**
@@ -458,20 +452,9 @@ public final class ShardDispatcher {
     return found;
   }
 
-  /** The last beat whose events the site's ceilings cover, for each live rule of the lane. */
   private long checkedBeat(int lane, SiteId site) {
     LaneEntry entry = lanes.get(lane);
-    if (entry == null) {
-      return Long.MAX_VALUE;
-    }
-    return entry.lane.members().stream()
-        .filter(rule -> !rule.isPreparing())
-        .mapToLong(
-            rule ->
-                entry.allowances.of(rule, site) == null
-                    ? Long.MIN_VALUE
-                    : entry.allowances.watermarkOf(rule, site).beat())
-        .reduce(sites.of(site).closedBeat, Math::min);
+    return entry == null ? Long.MAX_VALUE : entry.checkedBeat(sites.of(site));
   }
 
   /** A report for lagging rules ends with their watermarks. */
@@ -526,24 +509,9 @@ public final class ShardDispatcher {
     if (entry == null || rule == null || !entry.lane.covers(site.name())) {
       return;
     }
-    RuleWatermark watermark = entry.allowances.watermarkOf(rule, site);
-    // A lag that a new owner finds beyond the site's return may have begun since.
-    if (!allowance.watermark().lags()
-        || entry.allowances.of(rule, site) == null
-            && allowance.watermark().beat() > topology.beatOf(sites.of(site).changedMs)) {
-      entry.allowances = entry.allowances.withLeftOut(entry.lane, rule, site, false);
-    }
-    if (!allowance.watermark().equals(watermark)) {
-      sites.of(site).worked = true;
-      entry.allowances = entry.allowances.with(entry.lane, rule, site, allowance.watermark());
-      if (watermark.lags() && !allowance.watermark().lags()) {
-        onMoved();
-      }
-    }
-    if (allowance.keptFromMs()
-        > entry.allowances.keptFromMs(rule).getOrDefault(site, Time.MIN_TIME)) {
-      entry.allowances =
-          entry.allowances.withKeptFrom(entry.lane, rule, site, allowance.keptFromMs());
+    if (entry.takeProgress(
+        rule, sites.of(site), allowance, topology.beatOf(sites.of(site).changedMs))) {
+      onMoved();
     }
     Steps before = entry.allowances.of(rule, site);
     if (!Objects.equals(allowance.level(), before)) {

@@ -60,6 +60,9 @@ public final class SiteQuota {
   /** Credit stops at most so far below a limit, as the shards make room only down to some point. */
   private static final double MOST_RESERVE = 0.25;
 
+  private static final double LOAD_WINDOW = 1.0 / 1024;
+  private static final long MOST_LOAD_WINDOW_BYTES = 4 << 20;
+
   private static final double HEAP_FOR_EARLY = 0.125;
   private static final double DISK_FOR_HEAVY_SOURCES = 16;
   private static final double DISK = 32;
@@ -137,6 +140,11 @@ public final class SiteQuota {
         : (int) Math.min(room / askedSites / HEAP_PER_SCANNED_BYTE, Message.Scan.URGENT - 1);
   }
 
+  /** A full heap is loaded in a few hundred such windows, whatever its size. */
+  public long loadWindowBytes() {
+    return Math.min(MOST_LOAD_WINDOW_BYTES, (long) (LOAD_WINDOW * budgetBytes));
+  }
+
   long creditWindow(int owners) {
     double evenShare = CREDIT_OF_ALL * budgetBytes * owners / Math.max(1, sites.all().size());
     double most = Math.min(CREDIT_OF_A_SITE * budgetBytes, MOST_CREDIT_BYTES);
@@ -150,7 +158,7 @@ public final class SiteQuota {
     return hasRoom;
   }
 
-  boolean admits(SiteStream stream, Message message, long bytes, long nowMs) {
+  boolean admits(SiteStream stream, Message.Stretch message, long bytes, long nowMs) {
     if (bytes == 0) {
       return true;
     } else if (!(message instanceof Message.Reports)) {
@@ -164,15 +172,8 @@ public final class SiteQuota {
     return admitted;
   }
 
-  /** Whether the events of a dropped message may still wait for their shards to log them. */
-  boolean admitsToLog(SiteStream stream, long bytes) {
-    long waiting = unappliedBytes.get(stream.site.seat()) == 0 ? 0 : stream.droppedBytes;
-    stream.droppedBytes = waiting + bytes;
-    return waiting <= mostOverdraftBytes();
-  }
-
   /** A teammate may have renewed the site's credit once more before it hears that room is short. */
-  private double mostOverdraftBytes() {
+  double mostOverdraftBytes() {
     return 2 * CREDIT_OF_A_SITE * budgetBytes + LARGEST_REPORT_BYTES;
   }
 

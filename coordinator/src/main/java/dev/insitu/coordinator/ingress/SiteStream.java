@@ -18,16 +18,13 @@ public final class SiteStream {
   public final SiteId site;
 
   /** Messages that wait for the alert log to reach their catalog. */
-  public final ArrayDeque<Message> early = new ArrayDeque<>();
+  public final ArrayDeque<Message.Stretch> early = new ArrayDeque<>();
 
   /** What those take, by {@link SiteQuota#bytesToKeep}. */
   long earlyBytes;
 
   /** What its reports have taken since the {@link SiteQuota} last had room for it. */
   long overdraftBytes;
-
-  /** What the quota has dropped of it since the shards last had nothing of it to apply. */
-  long droppedBytes;
 
   /** Whether the quota has dropped a message of it, which it has yet to make up for. */
   public boolean isRefused;
@@ -40,10 +37,9 @@ public final class SiteStream {
   public final ScanCursor suspects = new ScanCursor(this, Scan.Scope.SUSPECTS, Map.of());
   public final ScanCursor replay = new ScanCursor(this, Scan.Scope.MENTIONS, Map.of());
 
-  // The three passes of a snapshot. Before V9 the second is the only one, and brings all.
+  // The two passes of a snapshot. Before V9 the second is the only one, and brings all.
   public final ScanCursor nearKeys = new ScanCursor(this, Scan.Scope.NEAR, Map.of());
   public final ScanCursor snapshot = new ScanCursor(this, Scan.Scope.SNAPSHOT, Map.of());
-  public final ScanCursor events = new ScanCursor(this, Scan.Scope.EVENTS, Map.of());
 
   /** No page of the near keys shows the site as it was before this beat. */
   public long nearKeysBeat = Long.MAX_VALUE;
@@ -54,7 +50,7 @@ public final class SiteStream {
   public final LinePace pace = new LinePace();
 
   private final List<ScanCursor> scans =
-      List.of(recent, suspects, heavySuspects, replay, nearKeys, snapshot, events);
+      List.of(recent, suspects, heavySuspects, replay, nearKeys, snapshot);
 
   /** The next report wanted. */
   public long cursor = Message.Subscribe.LATEST;
@@ -97,7 +93,7 @@ public final class SiteStream {
   }
 
   public boolean hasUnfinishedScans() {
-    return (recent.shards() | suspects.shards() | replay.shards() | unrestated()) != Shards.NONE;
+    return (recent.shards() | suspects.shards() | replay.shards() | loading()) != Shards.NONE;
   }
 
   /** The shards whose near keys it has yet to restate. */
@@ -105,12 +101,7 @@ public final class SiteStream {
     return snapshot.scope() == Scan.Scope.SNAPSHOT ? snapshot.shards() : nearKeys.shards();
   }
 
-  /** The shards of which it has yet to restate some terms or events. */
-  public long unrestated() {
-    return loading() | events.shards();
-  }
-
-  /** The shards of which it has yet to restate some terms. */
+  /** The shards of which it has yet to restate some keys. */
   public long loading() {
     return nearKeys.shards() | snapshot.shards();
   }
@@ -141,6 +132,6 @@ public final class SiteStream {
 
   SitePosition position() {
     return new SitePosition(
-        heard, closedBeat, recent.shards(), unrestated(), changedMs, reconnectedMs, busyMs);
+        heard, closedBeat, recent.shards(), loading(), changedMs, reconnectedMs, busyMs);
   }
 }

@@ -17,8 +17,8 @@ import dev.insitu.protocol.codec.ByteReader;
 import dev.insitu.protocol.codec.ByteWriter;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
-import dev.insitu.protocol.message.Command.Block;
-import dev.insitu.protocol.message.Command.Mark;
+import dev.insitu.protocol.message.SentCommands.Block;
+import dev.insitu.protocol.message.SentCommands.Mark;
 import dev.insitu.rules.KeyedHash;
 import dev.insitu.rules.Rule;
 import java.util.ArrayList;
@@ -112,7 +112,7 @@ public final class Format8Rows {
             Block block = decode(row, value);
             if (block.marks().stream()
                 .anyMatch(it -> it.meets(wanted.firstMs(), wanted.lastMs()))) {
-              action.accept(WrappedMarks.unwrap(row, block));
+              action.accept(WrappedMarks.unwrap(row, block, overlaps));
             }
           });
     }
@@ -214,7 +214,8 @@ public final class Format8Rows {
     batch.put(MARKS, row, value.toByteArray());
     for (Mark mark : more.marks()) {
       for (Period period : Period.meeting(Period.SHORT_BITS, mark.firstMs(), mark.lastMs())) {
-        onWritten.accept(new SentLog.Shelf(period, mark.site()), WrappedMarks.unwrap(row, more));
+        onWritten.accept(
+            new SentLog.Shelf(period, mark.site()), WrappedMarks.unwrap(row, more, overlaps));
       }
     }
   }

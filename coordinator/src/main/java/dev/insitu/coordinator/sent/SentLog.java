@@ -14,9 +14,9 @@ import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.codec.ByteWriter;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
-import dev.insitu.protocol.message.Command.Block;
-import dev.insitu.protocol.message.Command.Mark;
-import dev.insitu.protocol.message.Command.SentEvent;
+import dev.insitu.protocol.message.SentCommands.Block;
+import dev.insitu.protocol.message.SentCommands.Mark;
+import dev.insitu.protocol.message.SentCommands.SentEvent;
 import dev.insitu.rules.Rule;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -175,7 +175,7 @@ public final class SentLog implements StateHandler {
     }
     return row[0] == PREFIX[0]
         ? decode(value)
-        : WrappedMarks.unwrap(row, Format8Rows.decode(row, value)).block;
+        : WrappedMarks.unwrap(row, Format8Rows.decode(row, value), overlaps).block;
   }
 
   /** Returns whether the visitor went on through all rows after a position. */

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.function.Supplier;
 
 /** Reads what a {@link ByteWriter} wrote. Bad bytes cause nothing but a {@link WireException}. */
-public final class ByteReader {
+public sealed class ByteReader permits EntryReader {
   private final byte[] bytes;
   private int position;
 
@@ -91,9 +91,14 @@ public final class ByteReader {
   }
 
   public byte[] readBytes() {
+    return Arrays.copyOfRange(bytes, skipBytes(), position);
+  }
+
+  /** Passes over what {@link #readBytes} would give, and returns where that begins. */
+  public int skipBytes() {
     int length = readCount();
     position += length;
-    return Arrays.copyOfRange(bytes, position - length, position);
+    return position - length;
   }
 
   public <T> List<T> readList(Supplier<T> readItem) {

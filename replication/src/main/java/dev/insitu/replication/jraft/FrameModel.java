@@ -1,5 +1,6 @@
 package dev.insitu.replication.jraft;
 
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.codec.WireException;
 import dev.insitu.protocol.codec.coding.Coder;
 import dev.insitu.protocol.codec.coding.FlagModel;
@@ -36,10 +37,14 @@ final class FrameModel {
 
   private enum Flag {
     MODELLED_APPEND,
-    FORWARDED
+    FORWARDED,
+    NOTICE,
+    MODELLED_ENTRIES
   }
 
   private final Coder coder;
+  private final KindBytes meter;
+  private final boolean isFormat19;
   private final NumberModel numbers;
   private final NumberModel shortBytes;
   private final FlagModel flags;
@@ -63,6 +68,8 @@ final class FrameModel {
       Map<Integer, byte[]> forwardedSameWay,
       Map<Integer, byte[]> forwardedOtherWay) {
     this.coder = coder;
+    this.meter = meter;
+    this.isFormat19 = coder.format() >= FeatureLevel.V11.linkFormat();
     this.forwardedSameWay = forwardedSameWay;
     this.forwardedOtherWay = forwardedOtherWay;
     this.numbers = new NumberModel(coder, Field.values().length);
@@ -79,6 +86,11 @@ final class FrameModel {
       forwardedOtherWay.remove(lastAnswered);
       return new Frame(type, lastAnswered, bytes(given.body()));
     }
+    if (type == Call.APPEND_ENTRIES.ordinal()
+        && isFormat19
+        && flag(Flag.NOTICE, given.number() == Frame.UNANSWERED)) {
+      return new Frame(type, Frame.UNANSWERED, append(given.body()));
+    }
     lastCall = number(Field.CALL_NUMBER, lastCall + 1, given.number());
     if (type == Call.FORWARD.ordinal()) {
       byte[] entry = entries.code(given.body());
@@ -91,11 +103,18 @@ final class FrameModel {
         type == Call.APPEND_ENTRIES.ordinal() ? append(given.body()) : bytes(given.body()));
   }
 
+  /** A form is used only if the very same bytes can be made of it again. */
   private byte[] append(byte[] given) {
-    Optional<AppendModel.Append> append =
-        given.length > MOST_MODELLED_BYTES ? Optional.empty() : AppendModel.parse(given);
-    return flag(Flag.MODELLED_APPEND, append.isPresent())
-        ? appends.code(append.orElse(AppendModel.BLANK)).toBytes()
+    Optional<AppendModel.Parts> parts =
+        given.length > MOST_MODELLED_BYTES ? Optional.empty() : AppendModel.split(given);
+    Optional<AppendModel.Append> usual =
+        parts.map(AppendModel.Parts::asUsual).filter(it -> Arrays.equals(it.toBytes(), given));
+    if (flag(Flag.MODELLED_APPEND, usual.isPresent())) {
+      return appends.code(usual.orElse(AppendModel.BLANK)).toBytes();
+    }
+    parts = parts.filter(it -> Arrays.equals(it.toBytes(), given));
+    return isFormat19 && flag(Flag.MODELLED_ENTRIES, parts.isPresent())
+        ? appends.code(parts.orElse(AppendModel.Parts.BLANK))
         : bytes(given);
   }
 
@@ -121,6 +140,7 @@ final class FrameModel {
   private byte[] bytes(byte[] given) {
     int size = number(Field.SIZE, 0, given.length);
     if (size < 0 || size > SHORT_BYTES) {
+      meter.add(given, given.length);
       return coder.bytes(size, given);
     }
     for (int i = 0; i < size; i++) {

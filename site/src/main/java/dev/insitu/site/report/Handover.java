@@ -24,8 +24,11 @@ import java.util.function.BooleanSupplier;
  * and the first that answers that it has room succeeds it.
  */
 public final class Handover {
-  /** The leader's probes may go unanswered for twice as long as the last took, within these. */
-  private static final long LEAST_PATIENCE_MS = 400;
+  /**
+   * The leader's probes may go unanswered for twice as long as the last took, within these. Each is
+   * just short of a multiple of the 400 ms between a gateway's tries.
+   */
+  private static final long LEAST_PATIENCE_MS = 350;
 
   private static final long MOST_PATIENCE_MS = 700;
 
@@ -53,6 +56,7 @@ public final class Handover {
   private final Network network;
   private long polledMs = Time.MAX_TIME;
   private long askedForRoomMs = Time.MIN_TIME;
+  private long measuredMs = Time.MAX_TIME;
 
   /** The clock of the times below. It stands still while the member's thread does. */
   private long awakeMs;
@@ -126,6 +130,7 @@ public final class Handover {
     if (Topology.indexOf(topology.teams(), from) >= 0) {
       if (askedMs != Time.MAX_TIME) {
         long tookMs = awakeMs - askedMs;
+        measuredMs = polledMs;
         patienceMs = Math.max(LEAST_PATIENCE_MS, Math.min(MOST_PATIENCE_MS, 2 * tookMs));
       }
       unansweredSinceMs = Time.MAX_TIME;
@@ -140,6 +145,8 @@ public final class Handover {
       topology.teams().stream()
           .flatMap(team -> topology.gateways(team, site).stream())
           .forEach(gateway -> network.send(gateway, new Message.Probe()));
+      // An old reading may be that of a short cut, and says nothing of the line now.
+      patienceMs = polledMs - measuredMs > RETRY_MS ? LEAST_PATIENCE_MS : patienceMs;
       if (awakeMs - unansweredSinceMs >= patienceMs) {
         handOverTo(from);
       }
