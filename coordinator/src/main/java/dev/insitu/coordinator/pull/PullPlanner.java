@@ -20,6 +20,9 @@ public final class PullPlanner {
   /** Levels are dealt this many steps below the highest that would do, to leave room for change. */
   private static final int MARGIN_LEVELS = 1;
 
+  /** The same under the allowance, where a further pull would again go to every site. */
+  private static final int BROADCAST_MARGIN = 3;
+
   /**
    * Below this share of one event's weight, a ceiling would hold back too little to be worth it.
    */
@@ -177,7 +180,9 @@ public final class PullPlanner {
    * lower ceilings would put off thousands of events to the moment at which the alert is due.
    */
   private boolean isRush(long endMs) {
-    return heard.window(endMs).size() > RUSH_EVENTS && heard.weight(endMs) > RUSH_WEIGHT;
+    return member.heaviest() * RUSH_EVENTS < 1
+        && heard.window(endMs).size() > RUSH_EVENTS
+        && heard.weight(endMs) > RUSH_WEIGHT;
   }
 
   /**
@@ -187,7 +192,10 @@ public final class PullPlanner {
    */
   private boolean hasDealtInVain(Span doubted, boolean urgent) {
     PullPlan last = input.lastPull();
-    if (last == null || input.answeredRounds() == 0 || knowsNeeds()) {
+    if (last == null
+        || input.answeredRounds() == 0
+        || knowsNeeds()
+        || (input.answeredRounds() == 1 && isCrowd())) {
       return false;
     }
     return urgent
@@ -228,6 +236,16 @@ public final class PullPlanner {
                 <= FEW_CLAIMANTS);
   }
 
+  /**
+   * Whether many sites have a part in an uncertain count. The events that a level brings out often
+   * call for a lower one, and that is answered sooner than a pull of all the light ones.
+   */
+  private boolean isCrowd() {
+    return member.isTight()
+        && !member.isCertain()
+        && input.key().ownCeilings().size() - context.unheard().size() > FEW_CLAIMANTS;
+  }
+
   private int highestAllowance() {
     return context.allowances().crowds(member).keySet().stream()
         .mapToInt(allowance -> allowance.highest(Time.MIN_TIME, Time.MAX_TIME))
@@ -237,7 +255,8 @@ public final class PullPlanner {
 
   /** A level that rules out these ends if every site keeps under it, or none. */
   private int levelFor(Span ends) {
-    int low = WeightLevel.atLeast(LEAST_USEFUL * member.heaviest()) + MARGIN_LEVELS;
+    int least = WeightLevel.atLeast(LEAST_USEFUL * member.heaviest());
+    int low = least + MARGIN_LEVELS;
     if (heard.under(low).firstOpen(ends) != null) {
       return WeightLevel.NONE;
     }
@@ -249,8 +268,10 @@ public final class PullPlanner {
         high = middle;
       }
     }
+    int margin = isCrowd() && low <= highestAllowance() + 1 ? BROADCAST_MARGIN : MARGIN_LEVELS;
     // A first claim may hide a heavy event, and one that turned up later would take another round.
     return Math.min(
-        low - MARGIN_LEVELS, member.isTight() || knowsNeeds() ? low : Lane.STANDARD_CLAIM - 1);
+        Math.max(least, low - margin),
+        member.isTight() || knowsNeeds() ? low : Lane.STANDARD_CLAIM - 1);
   }
 }

@@ -228,7 +228,9 @@ public final class KeyFilter {
           || watched && rule.rule().isHeavy(saved.event())) {
         push(rule, saved);
       } else if (mayStay || !isSurelyUnder(rule, timeMs)) {
-        if (hurried && ceilingAt(rule, timeMs) == limit.at(timeMs)) {
+        if (hurried
+            && limit.at(timeMs) < WeightLevel.UNLIMITED
+            && ceilingAt(rule, timeMs) == limit.at(timeMs)) {
           push(rule, saved);
         } else {
           fromMs = Math.min(fromMs, timeMs);
@@ -379,14 +381,16 @@ public final class KeyFilter {
       }
       shared = WIDE_CLAIM;
     }
-    long fromMs = claimedFromMs(timeMs, nowMs);
+    long fromMs = claimedFromMs(timeMs, unsent.get(index).savedAtMs());
     // A rule whose claim was cut apart from the others must not raise theirs, nor they its.
     if (terms.shared().at(timeMs) < shared && sharesClaim(rule, timeMs)) {
       say(new Statement.Claim(lane.id(), history.key, Statement.ALL_RULES, fromMs, shared));
     }
     if (terms.of(rule.id()).claimed().at(timeMs) < level) {
-      // To be at a site again is no more of a violation than it was the first time.
-      boolean isViolation = !(rule.rule().isCertain() && rule.rule().countsSites());
+      // To be at a site is no violation, whether for the first time or again.
+      boolean isViolation =
+          (ceiling > WeightLevel.NONE || window.weight() > WeightLevel.weight(WIDE_CLAIM))
+              && !(rule.rule().isCertain() && rule.rule().countsSites());
       say(
           new Statement.Claim(
               lane.id(),
@@ -418,19 +422,19 @@ public final class KeyFilter {
   }
 
   /**
-   * Whether a certain event is like one that was pushed before: of the same value under a distinct
-   * count, or else in an earlier window. One claim then holds all that follow.
+   * Whether one claim is likely to hold many certain events like this: it counts for a distinct
+   * value, or one was pushed in an earlier window.
    */
   private boolean isHabit(LaneRule rule, UnsentEvents unsent, int index) {
     return rule.isCertain()
-        && (unsent.repeatsSentValue(index)
+        && (rule.filters().get(rule.filterInUse()).group(unsent.get(index).event()) != null
             || history.sentCount() > 0
                 && history.newestSentMs <= unsent.timeMs(index) - rule.withinMs());
   }
 
   /** Where one event is late, others are: reach back as far again, rather than claim for each. */
-  static long claimedFromMs(long eventMs, long nowMs) {
-    return Time.floor(eventMs - Math.max(0, nowMs - eventMs - Time.GRAIN_MS));
+  static long claimedFromMs(long eventMs, long savedMs) {
+    return Time.floor(eventMs - Math.max(0, savedMs - eventMs - Time.GRAIN_MS));
   }
 
   /**
