@@ -133,10 +133,11 @@ final class FormulaCompiler {
           junction.needsAll(), parts, parts.stream().mapToInt(OutcomeMask::tests).sum());
     }
     int other = clause.reads().stream().filter(read -> read != column).findAny().orElse(column);
+    boolean isKept = clause.reads().cardinality() <= 2;
     int slot = tables.size();
     return tables.computeIfAbsent(
         List.of(clause, column),
-        unknown -> new OutcomeMask.Table(slot, column, other, clause.condition(), clause.tests()));
+        unknown -> new OutcomeMask.Table(slot, column, other, isKept, clause.condition(), clause.tests()));
   }
 
   private static BitSet unsettled(Clause clause, BitSet settled) {
