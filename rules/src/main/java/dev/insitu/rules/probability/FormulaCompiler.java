@@ -137,7 +137,8 @@ final class FormulaCompiler {
     int slot = tables.size();
     return tables.computeIfAbsent(
         List.of(clause, column),
-        unknown -> new OutcomeMask.Table(slot, column, other, isKept, clause.condition(), clause.tests()));
+        unknown ->
+            new OutcomeMask.Table(slot, column, other, isKept, clause.condition(), clause.tests()));
   }
 
   private static BitSet unsettled(Clause clause, BitSet settled) {

@@ -19,14 +19,16 @@ sealed interface OutcomeMask {
   }
 
   /**
-   * A clause that reads the column. If it reads at most one other uncertain one, its masks are worked out
-   * once for an event, however often the columns around it are settled anew.
+   * A clause that reads the column. If it reads at most one other uncertain one, its masks are
+   * worked out once for an event, however often the columns around it are settled anew.
    *
    * @param slot where the world keeps the masks
    * @param other the other column, or the same one if there is none
-   * @param isKept false if it reads further uncertain columns, so that {@code other} does not decide the mask
+   * @param isKept false if it reads further uncertain columns, so that {@code other} does not
+   *     decide the mask
    */
-  record Table(int slot, int column, int other, boolean isKept, Condition condition, int conditionTests)
+  record Table(
+      int slot, int column, int other, boolean isKept, Condition condition, int conditionTests)
       implements OutcomeMask {
     @Override
     public long of(World world) {
@@ -47,7 +49,10 @@ sealed interface OutcomeMask {
       return 1;
     }
 
-    /** The work of filling the table for one event. One that is not kept takes more, but a higher price would refuse rules that are stored already. */
+    /**
+     * The work of filling the table for one event. One that is not kept takes more, but a higher
+     * price would refuse rules that are stored already.
+     */
     double units(IntUnaryOperator outcomes) {
       double rows = other == column ? 1 : outcomes.applyAsInt(other);
       return Long.SIZE + rows * outcomes.applyAsInt(column) * Formula.TEST_UNITS * conditionTests;

@@ -32,7 +32,8 @@ class CaseOverUncertainColumnsTest {
                 """
         CREATE STREAM s (risky UNCERTAIN BOOLEAN, remote UNCERTAIN BOOLEAN, size UNCERTAIN INT);
         CREATE RULE r ON s WITHIN 1 MINUTE WHERE %s
-        HAVING COUNT(*) >= 1 WITH PROBABILITY >= 0.5""".formatted(where))
+        HAVING COUNT(*) >= 1 WITH PROBABILITY >= 0.5"""
+                    .formatted(where))
             .rules()
             .get(0);
     Value size =
