@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RecordColumns {
   /** The columns are rows of the term index, so that retention removes them with it. */
-  private static final long TERM = RecordLog.GAP_TERM - 1;
+  private static final long TERM = TermIndex.GAP_TERM - 1;
 
   // Where each column begins.
   private static final int KINDS = 0;
@@ -80,7 +80,7 @@ final class RecordColumns {
         filter.key() == null
             ? null
             : Stream.concat(Stream.of(filter.key()), filter.spellings().stream())
-                .mapToLong(RecordLog::keyTerm)
+                .mapToLong(TermIndex::keyTerm)
                 .toArray();
     BitSet places = new BitSet(BLOCK_RECORDS);
     for (int place = 0; place < BLOCK_RECORDS; place++) {
@@ -142,7 +142,7 @@ final class RecordColumns {
             columns.putShort(RULES + Short.BYTES * place, (short) rule);
             columns.putLong(ENDS + Long.BYTES * place, alert.endMs());
             columns.putDouble(PROBABILITIES + Double.BYTES * place, alert.probability());
-            columns.putLong(KEYS + Long.BYTES * place, RecordLog.keyTerm(alert.key()));
+            columns.putLong(KEYS + Long.BYTES * place, TermIndex.keyTerm(alert.key()));
           } else {
             columns.put(KINDS + place, GAP);
           }
@@ -156,6 +156,6 @@ final class RecordColumns {
   }
 
   private static byte[] rowOf(long block) {
-    return RecordLog.termRow(TERM, block * BLOCK_RECORDS, block);
+    return TermIndex.termRow(TERM, block * BLOCK_RECORDS, block);
   }
 }

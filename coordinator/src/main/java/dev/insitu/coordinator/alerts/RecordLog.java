@@ -32,8 +32,7 @@ import org.jspecify.annotations.Nullable;
  * The records that clients read, with their indexes. Any thread may read it.
  *
  * <p>Every table is ordered by offset first, so writes go to its end and retention is one range
- * deletion. The term index is cut into segments of offsets for that purpose, and a search seeks
- * once in each. The time index has only the range of window ends in each block of records. Each
+ * deletion. The time index has only the range of window ends in each block of records. Each
  * full block also gets its {@link RecordColumns}.
  *
  * <p>Offsets are consecutive, except for a jump wherever the log may have lost records. A restore
@@ -43,11 +42,6 @@ public final class RecordLog {
   private static final int READ_BYTES = 1 << 20;
 
   static final int BLOCK_RECORDS = 1 << 10;
-  static final int SEGMENT_RECORDS = 1 << 18;
-
-  /** The term under which gaps are indexed. No rule or key has it. */
-  static final long GAP_TERM = Long.MAX_VALUE;
-
   /** What a record's indexes take on disk, at most. */
   private static final int INDEX_BYTES = 48;
 
@@ -57,7 +51,7 @@ public final class RecordLog {
    * The extent of the log. It counts the bytes of all records since offset 0, and has the range of
    * window ends in the last block, which the time index lacks until that block is full.
    */
-  private record Bounds(
+  record Bounds(
       long first, long next, long bytes, long leastMs, long mostMs, SkippedOffsets skipped) {
     static final Bounds EMPTY =
         new Bounds(0, 0, 0, Time.MAX_TIME, Time.MIN_TIME, SkippedOffsets.NONE);
@@ -138,26 +132,7 @@ public final class RecordLog {
   }
 
   /** The offsets of a key's records that end in a span, and of any key with the same hash. */
-  public NavigableMap<Long, List<Long>> offsetsByEnd(String key, long fromMs, long untilMs) {
-    Bounds bounds = visible;
-    NavigableMap<Long, List<Long>> offsets = new TreeMap<>();
-    for (long from = bounds.skipped.firstUsedFrom(bounds.first); from < bounds.next; ) {
-      long until = (from / SEGMENT_RECORDS + 1) * SEGMENT_RECORDS;
-      store.scan(
-          TERM_INDEX,
-          termRow(keyTerm(key), from, from),
-          termRow(keyTerm(key), from, until),
-          (row, end) -> {
-            long endMs = Rows.number(end, 1);
-            if (fromMs <= endMs && endMs <= untilMs) {
-              offsets.computeIfAbsent(endMs, unseen -> new ArrayList<>()).add(Rows.number(row, 1));
-            }
-            return true;
-          });
-      from = bounds.skipped.firstUsedFrom(until);
-    }
-    return offsets;
-  }
+  public NavigableMap<Long, List<Long>> offsetsByEnd(String key, long fromMs, long untilMs) { Bounds bounds = visible; return TermIndex.offsetsByEnd(store, bounds, key, fromMs, untilMs); }
 
   /**
    * The first records from an offset on, as a backup holds them. It ends with the one that passes a
@@ -341,7 +316,7 @@ public final class RecordLog {
     long offset = written.next;
     byte[] encoded = CommandCodec.encode(List.of(record));
     batch.put(RECORDS, Rows.of(offset), Rows.of(encoded, written.bytes));
-    index(batch, offset, record);
+    TermIndex.add(batch, offset, record);
     long leastMs = Math.min(written.leastMs, leastMs(record));
     long mostMs = Math.max(written.mostMs, mostMs(record));
     if ((offset + 1) % BLOCK_RECORDS == 0) {
@@ -351,16 +326,6 @@ public final class RecordLog {
     }
     long bytes = written.bytes + encoded.length + INDEX_BYTES;
     write(batch, new Bounds(written.first, offset + 1, bytes, leastMs, mostMs, written.skipped));
-  }
-
-  private static void index(Batch batch, long offset, Command.Published record) {
-    if (record instanceof Command.Alert alert) {
-      byte[] end = Rows.of(alert.endMs());
-      batch.put(TERM_INDEX, termRow(ruleTerm(alert.rule()), offset, offset), end);
-      batch.put(TERM_INDEX, termRow(keyTerm(alert.key()), offset, offset), end);
-    } else {
-      batch.put(TERM_INDEX, termRow(GAP_TERM, offset, offset), new byte[0]);
-    }
   }
 
   private static long leastMs(Command.Published record) {
@@ -397,7 +362,7 @@ public final class RecordLog {
     for (AlertPage.Item item : items) {
       byte[] encoded = CommandCodec.encode(List.of(item.record()));
       batch.put(RECORDS, Rows.of(item.offset()), Rows.of(encoded, bytesBefore + bytes));
-      index(batch, item.offset(), item.record());
+      TermIndex.add(batch, item.offset(), item.record());
       bytes += encoded.length + INDEX_BYTES;
     }
     restored = restored.with(batch, new RestoredRuns.Run(run.from(), until, bytes));
@@ -498,18 +463,4 @@ public final class RecordLog {
     return (Command.Published) CommandCodec.decode(record.getCommand().toByteArray()).get(0);
   }
 
-  // A term is a hash, so that long keys cost no more than short ones. A search checks each record.
-
-  static long ruleTerm(String rule) {
-    return 2 * KeyedHash.shared(rule);
-  }
-
-  public static long keyTerm(String key) {
-    return 2 * KeyedHash.shared(key) + 1;
-  }
-
-  /** The row for an offset under a term, in the segment that holds another offset. */
-  static byte[] termRow(long term, long inSegmentOf, long offset) {
-    return Rows.of(inSegmentOf / SEGMENT_RECORDS, term, offset);
-  }
 }

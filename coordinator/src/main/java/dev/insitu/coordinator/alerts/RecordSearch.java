@@ -1,7 +1,7 @@
 package dev.insitu.coordinator.alerts;
 
 import static dev.insitu.coordinator.alerts.RecordLog.BLOCK_RECORDS;
-import static dev.insitu.coordinator.alerts.RecordLog.SEGMENT_RECORDS;
+import static dev.insitu.coordinator.alerts.TermIndex.SEGMENT_RECORDS;
 import static dev.insitu.coordinator.log.KeyValueStore.Table.RECORDS;
 import static dev.insitu.coordinator.log.KeyValueStore.Table.TERM_INDEX;
 import static dev.insitu.coordinator.log.KeyValueStore.Table.TIME_INDEX;
@@ -43,14 +43,14 @@ final class RecordSearch {
     next = from;
     while (next < until && hasRoom()) {
       if (filter.key() != null) {
-        scanTerm(RecordLog.keyTerm(filter.key()), until);
+        scanTerm(TermIndex.keyTerm(filter.key()), until);
         continue;
       }
       long stop = byTime ? Math.min(until, skipBlocks(until)) : until;
       if (filter.isByProbability()) {
         scanColumns(Math.min(stop, (next / BLOCK_RECORDS + 1) * BLOCK_RECORDS));
       } else if (filter.rule() != null) {
-        scanTerm(RecordLog.ruleTerm(filter.rule()), stop);
+        scanTerm(TermIndex.ruleTerm(filter.rule()), stop);
       } else {
         scanRecords(stop);
       }
@@ -77,14 +77,14 @@ final class RecordSearch {
 
   private void scanTerm(long term, long until) {
     long segmentEnd = Math.min(until, (next / SEGMENT_RECORDS + 1) * SEGMENT_RECORDS);
-    long stop = filter.withGaps() ? nextUnder(RecordLog.GAP_TERM, segmentEnd) : segmentEnd;
+    long stop = filter.withGaps() ? nextUnder(TermIndex.GAP_TERM, segmentEnd) : segmentEnd;
     for (String spelling : filter.spellings()) {
-      stop = spelling.equals(filter.key()) ? stop : nextUnder(RecordLog.keyTerm(spelling), stop);
+      stop = spelling.equals(filter.key()) ? stop : nextUnder(TermIndex.keyTerm(spelling), stop);
     }
     store.scan(
         TERM_INDEX,
-        RecordLog.termRow(term, next, next),
-        RecordLog.termRow(term, next, stop),
+        TermIndex.termRow(term, next, next),
+        TermIndex.termRow(term, next, stop),
         (key, end) -> {
           long offset = Rows.number(key, 1);
           long endMs = Rows.number(end, 1);
@@ -102,8 +102,8 @@ final class RecordSearch {
     long[] found = {until};
     store.scan(
         TERM_INDEX,
-        RecordLog.termRow(term, next, next),
-        RecordLog.termRow(term, next, until),
+        TermIndex.termRow(term, next, next),
+        TermIndex.termRow(term, next, until),
         (key, empty) -> {
           found[0] = Rows.number(key, 1);
           return false;

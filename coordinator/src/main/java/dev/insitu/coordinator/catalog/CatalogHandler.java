@@ -49,11 +49,11 @@ public final class CatalogHandler implements StateHandler {
     router.on(Command.PutStream.class, (batch, put) -> change(batch, book -> book.put(put)));
     router.on(
         Command.PutRule.class,
-        (batch, put) -> change(batch, book -> book.put(put, leastVersionAt(put.atMs()))));
+        (batch, put) -> change(batch, book -> book.versions().put(put, leastVersionAt(put.atMs()))));
     router.on(
-        Command.RefuseRule.class, (batch, refuse) -> change(batch, book -> book.refuse(refuse)));
+        Command.RefuseRule.class, (batch, refuse) -> change(batch, book -> book.versions().refuse(refuse)));
     router.on(
-        Command.DeleteRule.class, (batch, delete) -> change(batch, book -> book.delete(delete)));
+        Command.DeleteRule.class, (batch, delete) -> change(batch, book -> book.versions().delete(delete)));
     router.on(
         Command.Refilter.class, (batch, filter) -> change(batch, book -> book.refilter(filter)));
     router.on(
@@ -143,7 +143,7 @@ public final class CatalogHandler implements StateHandler {
   }
 
   private void changeRule(Batch batch, ChangeRule change) {
-    change(batch, book -> book.change(change, leastVersionAt(change.getAtMs())));
+    change(batch, book -> book.versions().change(change, leastVersionAt(change.getAtMs())));
     if (change.hasSet()) {
       // The last put of a set may activate it.
       gaps.extendGapsForEvents(batch, change.getAtMs() + RuleSupervisor.NOTICE_MS);
@@ -151,7 +151,7 @@ public final class CatalogHandler implements StateHandler {
   }
 
   private void activate(Batch batch, Command.ActivateRule activate) {
-    catalog.rulebook().activate(activate);
+    catalog.rulebook().versions().activate(activate);
     gaps.extendGapsForEvents(batch, activate.fromMs());
     save(batch);
   }

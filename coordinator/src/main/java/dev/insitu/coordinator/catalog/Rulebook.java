@@ -123,29 +123,11 @@ public final class Rulebook {
     return rules.named(name).running().stream().anyMatch(running -> running.version() == version);
   }
 
-  /** The longest window of any rule that is preparing or in force. */
-  public long longestWindowMs() {
-    return rules.all().values().stream()
-        .flatMap(rule -> rule.running().stream())
-        .mapToLong(it -> it.rule().withinMs())
-        .max()
-        .orElse(0);
-  }
+  public AnsweredWindows windows() { return new AnsweredWindows(rules, lanes); }
 
-  /** The last end that any version answers for whose window can hold such an event of the site. */
-  public long lastEndHolding(String site, long eventMs) {
-    long lastMs = Time.MIN_TIME;
-    for (LaneSpec.Member member : lanes.members().filter(it -> !it.preparing()).toList()) {
-      Rule rule = rules.ruleOf(member);
-      long endMs = Math.min(eventMs + rule.withinMs(), member.untilMs());
-      if (rule.covers(site) && endMs >= member.fromMs()) {
-        lastMs = Math.max(lastMs, endMs);
-      }
-    }
-    return lastMs;
-  }
+public VersionChanges versions() { return new VersionChanges(rules, history, this::parse, this::publish); }
 
-  public RuleSet ruleSet() {
+public RuleSet ruleSet() {
     Map<RuleHistory.VersionId, Long> untilMs =
         lanes
             .members()
@@ -200,129 +182,9 @@ public final class Rulebook {
     }
   }
 
-  /** Does nothing if the rule lacks the expected tag, unless this is a repeat. */
-  public void change(ChangeRule change, int leastVersion) {
-    String name = change.getName();
-    NamedRule before = rules.named(name);
-    if (change.hasExpectedTag()
-        && !change.getExpectedTag().equals(before.tag().orElse(""))
-        && !before.isAlready(change.getText())) {
-      return;
-    }
-    long atMs = change.getAtMs();
-    if (change.getText().isEmpty()) {
-      delete(new Command.DeleteRule(name, atMs, change.getAskedMs(), change.getSeenMs()));
-      return;
-    }
-    put(
-        new Command.PutRule(change.getText(), atMs, change.getAskedMs(), change.getSeenMs()),
-        leastVersion);
-    NamedRule after = rules.named(name);
-    if (change.hasSet() && after.isAlready(change.getText())) {
-      history.putSetMember(
-          name,
-          ChangeSetMember.newBuilder()
-              .setSet(change.getSet())
-              .setVersion(after.newest().orElseThrow().version())
-              .setPutMs(atMs)
-              .build());
-      activateSetOf(after, atMs + RuleSupervisor.NOTICE_MS);
-    }
-  }
-
-  /** A new version gets at least the number {@code leastVersion}. */
-  public void put(Command.PutRule put, int leastVersion) {
-    Rule rule = parse(put.text()).orElse(null);
-    if (rule == null || history.isOvertaken(rule.name(), put.askedMs())) {
-      return;
-    }
-    if (rules.named(rule.name()).isAlready(rule.text())) {
-      history.noteAsked(rule.name(), put.seenMs());
-    } else if (rules.named(rule.name()).hasCurrent(rule.text())) {
-      history.noteAsked(rule.name(), put.seenMs());
-      rules.dropCandidate(rule.name());
-      publish(put.atMs());
-    } else if (rules.held().overtaking(rule.name()).refusal(rule, put.atMs()).isEmpty()
-        && PreparationLimit.hasRoom(rules.all().values(), history, rule.name(), put.atMs())) {
-      history.noteAsked(rule.name(), put.seenMs());
-      rules.prepare(rules.enter(rule, put.atMs(), leastVersion));
-      publish(put.atMs());
-    }
-  }
-
-  public void activate(Command.ActivateRule activate) {
-    NamedRule rule = rules.named(activate.name());
-    ChangeSetMember member = history.setMemberOf(rule).orElse(null);
-    if (member == null) {
-      rules
-          .activate(rule.name(), activate.version(), activate.fromMs())
-          .ifPresent(
-              fromMs -> {
-                publish(fromMs);
-                endPromotedShadow(rule.name(), fromMs);
-              });
-    } else if (member.getVersion() == activate.version()) {
-      history.putSetMember(rule.name(), member.toBuilder().setReady(true).build());
-      activateSetOf(rule, activate.fromMs());
-    }
-  }
-
-  private void activateSetOf(NamedRule rule, long fromMs) {
-    ChangeSet set = ChangeSet.of(rule, rules.all().values(), history).orElseThrow();
-    if (set.isReady()) {
-      LongStream.Builder liveMs = LongStream.builder();
-      for (ChangeSet.Member member : set.members()) {
-        rules.activate(member.rule().name(), member.row().getVersion(), fromMs).ifPresent(liveMs);
-      }
-      liveMs
-          .build()
-          .max()
-          .ifPresent(
-              lastMs -> {
-                publish(lastMs);
-                set.members().forEach(member -> endPromotedShadow(member.rule().name(), lastMs));
-              });
-    }
-  }
-
-  /** A shadow runs until its text is in force, so a promotion that is refused loses nothing. */
-  private void endPromotedShadow(String name, long fromMs) {
-    NamedRule shadow = rules.named(Shadow.nameOf(name));
-    RuleVersion current = rules.named(name).current();
-    RuleVersion wanted = shadow.preparing() != null ? shadow.preparing() : shadow.current();
-    if (current != null
-        && wanted != null
-        && Shadow.plainText(wanted.rule().text()).equals(current.rule().text())) {
-      long askedMs = history.lastAskedMs(shadow.name());
-      delete(new Command.DeleteRule(shadow.name(), fromMs, askedMs, askedMs));
-    }
-  }
-
   /** Adds a backup's version to the history. */
   public void remember(SavedRule saved) {
     history.remember(saved, isRunning(saved.getName(), saved.getVersion()));
-  }
-
-  public void refuse(Command.RefuseRule refuse) {
-    if (rules.refuse(refuse.name(), refuse.version(), refuse.reason())) {
-      publish(refuse.atMs());
-    }
-  }
-
-  public void delete(Command.DeleteRule delete) {
-    if (rules.all().containsKey(delete.name())
-        && !history.isOvertaken(delete.name(), delete.askedMs())) {
-      history.noteAsked(delete.name(), delete.seenMs());
-      NamedRule rule = rules.named(delete.name());
-      long fromMs =
-          rule.current() == null
-              ? Math.max(delete.fromMs(), history.of(delete.name()).changedMs())
-              : history.changeInTurn(delete.name(), delete.fromMs(), delete.fromMs());
-      int version = Objects.requireNonNullElse(rule.current(), rule.candidate()).version();
-      history.noteDeleted(delete.name(), new RuleSet.Deleted(version, fromMs));
-      rules.remove(delete.name(), fromMs);
-      publish(fromMs);
-    }
   }
 
   /**
@@ -338,34 +200,6 @@ public final class Rulebook {
       publish(catalog.changedMs());
     }
     return any;
-  }
-
-  /**
-   * One gap for each rule that has waited for a site in the span of its gap, because it waits for
-   * all sites. Only the versions count that end by the given instant.
-   */
-  public Collection<Command.Gap> heldBack(Command.Gap ofSite, long endingByMs) {
-    Map<String, Command.Gap> gaps = new TreeMap<>();
-    for (LaneSpec.Member member : lanes.members().filter(it -> !it.preparing()).toList()) {
-      Rule rule = rules.ruleOf(member);
-      long fromMs = Math.max(ofSite.fromMs(), member.fromMs());
-      long untilMs = Math.min(ofSite.untilMs(), member.untilMs());
-      if (rule.waitsForAllSites()
-          && rule.covers(ofSite.site())
-          && member.untilMs() <= endingByMs
-          && fromMs <= untilMs) {
-        Command.Gap other = gaps.get(rule.name());
-        gaps.put(
-            rule.name(),
-            new Command.Gap(
-                Command.Gap.ALL_SITES,
-                other == null ? fromMs : Math.min(fromMs, other.fromMs()),
-                other == null ? untilMs : Math.max(untilMs, other.untilMs()),
-                ofSite.raisedAtMs(),
-                rule.name()));
-      }
-    }
-    return gaps.values();
   }
 
   public void refilter(Command.Refilter change) {

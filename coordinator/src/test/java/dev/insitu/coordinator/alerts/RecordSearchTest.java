@@ -20,7 +20,7 @@ class RecordSearchTest {
     TestLog log = new TestLog(new InMemoryStore());
     Random random = new Random(1);
     List<AlertPage.Item> all = new ArrayList<>();
-    int count = RecordLog.SEGMENT_RECORDS + 3 * RecordLog.BLOCK_RECORDS + 7;
+    int count = TermIndex.SEGMENT_RECORDS + 3 * RecordLog.BLOCK_RECORDS + 7;
     for (int i = 0; i < count; i++) {
       long endMs = 10L * i - (random.nextInt(3000) == 0 ? random.nextInt(500_000) : 0);
       String key = random.nextInt(300) == 0 ? KEYS.get(random.nextInt(KEYS.size())) : "k" + i;
@@ -32,7 +32,7 @@ class RecordSearchTest {
         all.add(new AlertPage.Item(all.size(), record));
       }
     }
-    for (long first : List.of(0L, 1500L, RecordLog.SEGMENT_RECORDS + 5L)) {
+    for (long first : List.of(0L, 1500L, TermIndex.SEGMENT_RECORDS + 5L)) {
       log.apply(new Command.Trim(first));
       for (int trial = 0; trial < 30; trial++) {
         long sinceMs =

@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.log;
 
+import dev.insitu.coordinator.alerts.TermIndex;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.coordinator.alerts.RecordLog;
@@ -8,6 +9,6 @@ import org.junit.jupiter.api.Test;
 class CollidingTermsTest {
   @Test
   void aSearchForOneKeyDoesNotReadTheAlertsOfAllWithItsHashCode() {
-    assertThat(RecordLog.keyTerm("Aa")).isNotEqualTo(RecordLog.keyTerm("BB"));
+    assertThat(TermIndex.keyTerm("Aa")).isNotEqualTo(TermIndex.keyTerm("BB"));
   }
 }

@@ -1,0 +1,68 @@
+package dev.insitu.coordinator.catalog;
+
+import dev.insitu.protocol.catalog.LaneSpec;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.message.Command;
+import dev.insitu.rules.Rule;
+import java.util.Collection;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Which windows the versions of the {@link Rulebook} answer for, and so how far a gap reaches. */
+public final class AnsweredWindows {
+private final RuleTable rules;
+private final LaneTable lanes;
+
+AnsweredWindows(RuleTable rules, LaneTable lanes) { this.rules = rules; this.lanes = lanes; }
+
+  /** The longest window of any rule that is preparing or in force. */
+  public long longestWindowMs() {
+    return rules.all().values().stream()
+        .flatMap(rule -> rule.running().stream())
+        .mapToLong(it -> it.rule().withinMs())
+        .max()
+        .orElse(0);
+  }
+
+  /** The last end that any version answers for whose window can hold such an event of the site. */
+  public long lastEndHolding(String site, long eventMs) {
+    long lastMs = Time.MIN_TIME;
+    for (LaneSpec.Member member : lanes.members().filter(it -> !it.preparing()).toList()) {
+      Rule rule = rules.ruleOf(member);
+      long endMs = Math.min(eventMs + rule.withinMs(), member.untilMs());
+      if (rule.covers(site) && endMs >= member.fromMs()) {
+        lastMs = Math.max(lastMs, endMs);
+      }
+    }
+    return lastMs;
+  }
+
+  /**
+   * One gap for each rule that has waited for a site in the span of its gap, because it waits for
+   * all sites. Only the versions count that end by the given instant.
+   */
+  public Collection<Command.Gap> heldBack(Command.Gap ofSite, long endingByMs) {
+    Map<String, Command.Gap> gaps = new TreeMap<>();
+    for (LaneSpec.Member member : lanes.members().filter(it -> !it.preparing()).toList()) {
+      Rule rule = rules.ruleOf(member);
+      long fromMs = Math.max(ofSite.fromMs(), member.fromMs());
+      long untilMs = Math.min(ofSite.untilMs(), member.untilMs());
+      if (rule.waitsForAllSites()
+          && rule.covers(ofSite.site())
+          && member.untilMs() <= endingByMs
+          && fromMs <= untilMs) {
+        Command.Gap other = gaps.get(rule.name());
+        gaps.put(
+            rule.name(),
+            new Command.Gap(
+                Command.Gap.ALL_SITES,
+                other == null ? fromMs : Math.min(fromMs, other.fromMs()),
+                other == null ? untilMs : Math.max(untilMs, other.untilMs()),
+                ofSite.raisedAtMs(),
+                rule.name()));
+      }
+    }
+    return gaps.values();
+  }
+
+}
