@@ -424,7 +424,7 @@ public final class RecordLog {
       publish();
       deleteRange(batch, RECORDS, old.first, first);
       deleteRange(batch, TIME_INDEX, old.first / BLOCK_RECORDS, first / BLOCK_RECORDS);
-      deleteRange(batch, TERM_INDEX, old.first / SEGMENT_RECORDS, first / SEGMENT_RECORDS);
+      deleteRange(batch, TERM_INDEX, old.first / TermIndex.SEGMENT_RECORDS, first / TermIndex.SEGMENT_RECORDS);
     }
   }
 

@@ -1,5 +1,9 @@
 package dev.insitu.lab.promises.isolation;
 
+import org.junit.jupiter.api.Test;
+import java.util.stream.IntStream;
+import dev.insitu.protocol.message.Request;
+import dev.insitu.protocol.message.Message;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.lab.promises.Stage;
@@ -47,7 +51,24 @@ class CostlyPullsTest {
     }
   }
 
-  /** They all have one time, so the key has one window. */
+  @Test
+void theMatchesOfOneSitesFloodArePulledInPortionsAndAlertedOnTime() {
+  Map<Long, Integer> pullsByTime = new HashMap<>();
+  stage.world.fabric.lose((to, message) -> {
+    if (to.startsWith("s1") && message instanceof Message.Requests asked) {
+      pullsByTime.merge(stage.world.timeline.nowMs(), (int) asked.requests().stream().filter(Request.Pull.class::isInstance).count(), Integer::sum);
+    }
+    return false;
+  });
+  long savedMs = stage.active().nowMs();
+  stage.save("s0", IntStream.range(0, 10_000).mapToObj(i -> "+" + i / 2).toList(), 0.9, savedMs);
+  stage.pass(2_000);
+
+  assertThat(stage.alerts().size()).isEqualTo(5_000);
+  assertThat(pullsByTime.values()).isNotEmpty().allMatch(pulls -> pulls < 3_200);
+}
+
+/** They all have one time, so the key has one window. */
   private void saveFaintCalls(String key, int count) {
     SiteMachine member = stage.world.sites.get("s0").get(0);
     List<Event> events = new ArrayList<>();
