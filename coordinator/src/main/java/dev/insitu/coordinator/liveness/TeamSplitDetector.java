@@ -112,6 +112,10 @@ final class TeamSplitDetector {
     }
   }
 
+  boolean isSplitFrom(String teammate) {
+    return splitUntilMs.containsKey(teammate);
+  }
+
   void onProbe(String teammate, long nowMs) {
     Arrivals known = arrivals.get(teammate);
     if (known != null) {

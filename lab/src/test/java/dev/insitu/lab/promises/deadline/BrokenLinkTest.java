@@ -37,6 +37,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Single links break, while every machine lives and some others still hear it. */
 class BrokenLinkTest {
@@ -98,6 +99,45 @@ class BrokenLinkTest {
 
     assertMatchesAreAlerted(2_000);
     assertAlertsGoOnAndAllReturn();
+  }
+
+  /** All others still hear it, so only its own long wait for the log shows the break. */
+  @Test
+  @ExpectedToFail(
+      value = "A link that only brings nothing is noticed after 1.2 s.",
+      withExceptions = AssertionError.class)
+  void norIsOneThatWasAboutToBeCommitted() {
+    start("3 3 3");
+    while (!world.alertLog.leader().name.startsWith("c1")) {
+      replaceLeaderOfLog();
+    }
+    String leaders = world.alertLog.leader().location;
+    pass(510 - Math.floorMod(activeVoter().nowMs(), 500));
+    saveMatches();
+    pass(500);
+    active().forEach(member -> cut(member, it -> it.location.equals(leaders), Ways.IN));
+    pass(1_500);
+    int inTime = alerts.size();
+    pass(SETTLED_MS);
+
+    requireAllAlerts();
+    assertThat(inTime).isEqualTo(KEYS);
+  }
+
+  /** The other locations' heartbeats go to the dead lead, until the next member has spoken up. */
+  @ParameterizedTest
+  @CsvSource({"1, 0", "2, 130", "3, 260", "4, 390", "5, 520", "6, 650", "7, 780", "8, 910"})
+  void theTeammatesOfALeadThatDiesKeepTheirShards(long network, long afterMs) {
+    seed = network;
+    start("3 3 3");
+    pass(afterMs);
+    activeVoter().kill();
+    List<CoordinatorMachine> survivors = active();
+
+    for (int ms = 0; ms < 2_000; ms++) {
+      pass(1);
+      assertThat(survivors).hasSize(2).allMatch(it -> it.coordinator().liveness().isFit());
+    }
   }
 
   @ParameterizedTest

@@ -148,6 +148,31 @@ class SentEventHoldsItsWindowTest {
     assertHeld(stage);
   }
 
+  /** The last gateway has given way as it can't reach its lead, and must log by another voter. */
+  @Test
+  void soDoesOneThatReachedOnlyAMirrorWithoutItsLead() {
+    Stage stage = new Stage(Stage.RULES, 3);
+    stage.pass(2_000);
+    Machine lead = stage.active();
+    lead.kill();
+    stage.pass(3_000);
+    Machine gateway =
+        stage.world.machine(
+            stage.active().coordinator().liveness().view().assignment().gatewayOf(0));
+    stage.world.topology.teams().forEach(any -> stage.world.fabric.cut(any.name(), "s0"));
+    lead.start();
+    stage.pass(10_000);
+    stage.world.fabric.cut(gateway.name, lead.name);
+    stage.pass(10_000);
+    stage.call("s0", 1, 0.9);
+    stage.pass(3_000);
+    stage.call("s1", 2, 0.9);
+    stage.pass(3_000);
+    stage.world.topology.teams().forEach(any -> stage.world.fabric.cut("s0", any.name()));
+
+    assertHeld(stage);
+  }
+
   /** The log is older than the sites' catalog, and gets that back only once the site has gone. */
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
