@@ -250,10 +250,10 @@ public final class LaneState {
       KeyWeigher.noteNearness(state, lane(), context.horizonMs() - lane().withinMs());
     }
     DeferredClaims deferred = coverage.deferred();
-    boolean isDeferred = coverage.isLoading() && deferred.mayContain(head.key());
-    if (coverage.isRationed() && (state.parked != null || key != null && key.awaitsLookup())) {
-      key = loadWaiting(state, isDeferred, own.stream().anyMatch(Statement.Push.class::isInstance));
-    } else if (isDeferred && !rulesInDoubt(state, deferred.ends()).isEmpty()) {
+    if (coverage.isRationed() && (state.parked != null || key != null && key.awaitsLookup()) && own.stream().anyMatch(Statement.Push.class::isInstance)) {
+key = reopenIfHit(state);
+}
+if (coverage.isLoading() && deferred.mayContain(head.key()) && !rulesInDoubt(state, deferred.ends()).isEmpty()) {
       key = open.reopen(head.key(), deferred.ends(), deferred.sinceBeat());
       noteGain(state, GAIN_OF_A_CEILING);
       if (deferred.isLive()) {
@@ -278,23 +278,10 @@ public final class LaneState {
    * A site has restated a key that waits while lookups are rationed. If its known events now make a
    * hit, it need not wait for the other sites' snapshots. Returns the key, if it is open.
    */
-  private @Nullable OpenKey loadWaiting(KeyState state, boolean isDeferred, boolean hasNewEvents) {
-    DeferredClaims deferred = coverage.deferred();
-    OpenKey key = open.get(state.key);
-    if (isDeferred && key != null) {
-      open.reopen(state.key, deferred.ends(), deferred.sinceBeat());
-    } else if (isDeferred) {
-      parked.widen(state, deferred.ends(), deferred.sinceBeat());
-    }
-    Span ends = Span.from(Math.max(context.horizonMs(), undecidedFromMs(state.key)));
+  private @Nullable OpenKey reopenIfHit(KeyState state) { Span ends = Span.from(Math.max(context.horizonMs(), undecidedFromMs(state.key)));
     for (LaneRule rule : lane().members()) {
-      if (hasNewEvents
-          && Double.isInfinite(KeyWeigher.nearness(state, rule, ends, endMs -> false))) {
-        return open.reopen(state.key, ends, OpenKey.NO_BEAT);
-      }
-    }
-    return key;
-  }
+      if ( Double.isInfinite(KeyWeigher.nearness(state, rule, ends, endMs -> false))) {
+        return open.reopen(state.key, ends, OpenKey.NO_BEAT); } } return open.get(state.key); }
 
   /** Such a lookup's news can be deferred, as it would be in the replay that brings it too. */
   private boolean isOnlyALightClaim(KeyState state, List<Statement.OfKey> restated) {
@@ -334,8 +321,7 @@ public final class LaneState {
       store.close(state, evictBeforeMs());
     } else {
       own.forEach(statement -> open.onStatement(from, statement));
-      if (coverage.isRationed()) {
-        own.forEach(statement -> noteGain(state, gainOf(state, statement)));
+      if (!coverage.isComplete(state.key)) { own.forEach(statement -> noteGain(state, gainOf(state, statement)));
       }
     }
   }

@@ -135,24 +135,7 @@ public final class ParkedKeys {
     return true;
   }
 
-  /** Adds to the undecided ends of a parked key, whose state must be open. */
-  void widen(KeyState key, Span more, long sinceBeat) {
-    Parked was = Objects.requireNonNull(key.parked);
-    key.parked =
-        new Parked(
-            more.hull(was.ends()),
-            Math.min(was.sinceBeat(), sinceBeat),
-            Math.min(was.owedFromMs(), lane.owedFromMs(key, more)),
-            Parked.ANY_RULE,
-            0,
-            was.listedRules(),
-            was.awaited() == Awaited.REPLAY && !mayWaitForASite(key, more)
-                ? Awaited.REPLAY
-                : Awaited.VERDICT,
-            was.epoch());
-    count(key.parked, 1);
-    count(was, -1);
-  }
+  
 
   /**
    * Whether some may have got no lookup. Their rules then lag, as too many are late to be listed.
