@@ -250,10 +250,14 @@ public final class LaneState {
       KeyWeigher.noteNearness(state, lane(), context.horizonMs() - lane().withinMs());
     }
     DeferredClaims deferred = coverage.deferred();
-    if (coverage.isRationed() && (state.parked != null || key != null && key.awaitsLookup()) && own.stream().anyMatch(Statement.Push.class::isInstance)) {
-key = reopenIfHit(state);
-}
-if (coverage.isLoading() && deferred.mayContain(head.key()) && !rulesInDoubt(state, deferred.ends()).isEmpty()) {
+    if (coverage.isRationed()
+        && (state.parked != null || key != null && key.awaitsLookup())
+        && own.stream().anyMatch(Statement.Push.class::isInstance)) {
+      key = reopenIfHit(state);
+    }
+    if (coverage.isLoading()
+        && deferred.mayContain(head.key())
+        && !rulesInDoubt(state, deferred.ends()).isEmpty()) {
       key = open.reopen(head.key(), deferred.ends(), deferred.sinceBeat());
       noteGain(state, GAIN_OF_A_CEILING);
       if (deferred.isLive()) {
@@ -278,10 +282,15 @@ if (coverage.isLoading() && deferred.mayContain(head.key()) && !rulesInDoubt(sta
    * A site has restated a key that waits while lookups are rationed. If its known events now make a
    * hit, it need not wait for the other sites' snapshots. Returns the key, if it is open.
    */
-  private @Nullable OpenKey reopenIfHit(KeyState state) { Span ends = Span.from(Math.max(context.horizonMs(), undecidedFromMs(state.key)));
+  private @Nullable OpenKey reopenIfHit(KeyState state) {
+    Span ends = Span.from(Math.max(context.horizonMs(), undecidedFromMs(state.key)));
     for (LaneRule rule : lane().members()) {
-      if ( Double.isInfinite(KeyWeigher.nearness(state, rule, ends, endMs -> false))) {
-        return open.reopen(state.key, ends, OpenKey.NO_BEAT); } } return open.get(state.key); }
+      if (Double.isInfinite(KeyWeigher.nearness(state, rule, ends, endMs -> false))) {
+        return open.reopen(state.key, ends, OpenKey.NO_BEAT);
+      }
+    }
+    return open.get(state.key);
+  }
 
   /** Such a lookup's news can be deferred, as it would be in the replay that brings it too. */
   private boolean isOnlyALightClaim(KeyState state, List<Statement.OfKey> restated) {
@@ -321,7 +330,8 @@ if (coverage.isLoading() && deferred.mayContain(head.key()) && !rulesInDoubt(sta
       store.close(state, evictBeforeMs());
     } else {
       own.forEach(statement -> open.onStatement(from, statement));
-      if (!coverage.isComplete(state.key)) { own.forEach(statement -> noteGain(state, gainOf(state, statement)));
+      if (!coverage.isComplete(state.key)) {
+        own.forEach(statement -> noteGain(state, gainOf(state, statement)));
       }
     }
   }

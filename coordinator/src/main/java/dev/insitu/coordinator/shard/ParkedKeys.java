@@ -135,8 +135,6 @@ public final class ParkedKeys {
     return true;
   }
 
-  
-
   /**
    * Whether some may have got no lookup. Their rules then lag, as too many are late to be listed.
    */
