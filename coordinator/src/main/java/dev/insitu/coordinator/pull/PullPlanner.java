@@ -134,7 +134,7 @@ public final class PullPlanner {
       lastMs += member.withinMs();
     } else if (sure != null && !rule.settles() && sure.firstMs() + rule.quietMs() > lastMs) {
       lastMs = sure.firstMs();
-    } else if (level > WeightLevel.NONE) {
+    } else if (level > WeightLevel.NONE || (isCrowd() && member.isCertain())) {
       // Held for a window beyond the doubt: the hysteresis that keeps a storm from flapping.
       lastMs += member.withinMs();
     }
@@ -192,10 +192,10 @@ public final class PullPlanner {
    */
   private boolean hasDealtInVain(Span doubted, boolean urgent) {
     PullPlan last = input.lastPull();
-    if (last == null
-        || input.answeredRounds() == 0
-        || knowsNeeds()
-        || (input.answeredRounds() == 1 && isCrowd())) {
+    if (last == null || input.answeredRounds() == 0 || knowsNeeds()) {
+      return false;
+    } else if (input.answeredRounds() == 1 && isCrowd() && !member.isCertain()) {
+      // The heavy events that a level brings out often call for a lower one.
       return false;
     }
     return urgent
@@ -236,13 +236,9 @@ public final class PullPlanner {
                 <= FEW_CLAIMANTS);
   }
 
-  /**
-   * Whether many sites have a part in an uncertain count. The events that a level brings out often
-   * call for a lower one, and that is answered sooner than a pull of all the light ones.
-   */
+  /** Whether many sites have a part in a count. */
   private boolean isCrowd() {
     return member.isTight()
-        && !member.isCertain()
         && input.key().ownCeilings().size() - context.unheard().size() > FEW_CLAIMANTS;
   }
 
