@@ -93,6 +93,23 @@ The two commits also differ in other work, among it that mending of the rig, so 
 With four more cores neither version is late, so much of the trouble was the rig's own. The price is 110 ms for each investigation under a steady load.
 Each run that reached its summary, of either version, had one to four alerts of up to 2.7 s before the load began.
 
+### On too few cores
+
+We ran the rig six times on six cores, so that 400 sites, the network and the compilers had four (ac6b6aa0 and 51ea9b05). In four runs it collapsed in its cold start, before any analyst had begun.
+In the other two, the sites' side took 2.3 cores. The load filled all four within 5 s, and alerts stopped until it ended, for up to 53 s.
+
+With 200 sites on three cores it was the same, and there we sampled the threads. The lookups and the passes took next to nothing. The links and the shaper rose from 0.2 to 0.7 cores, and the compilers from 0.3 to 0.7.
+One fault was ours: the pace forgave any debt of over a second, so a round of all sites went out each second whatever the rate. Each row is one run.
+
+| the pace | slowest alert |
+| --- | --- |
+| as it was | 40 s; in a second run they never came |
+| rounds are paid in full, down to 50 questions a second | 13 s |
+| that, a fall to a quarter, and answers count as late after 250 ms (kept) | 30 s |
+
+That is no cure, and single runs can't tell the last two apart. In the last, the wire carried several times as many bytes of headers as of questions. We suspect resent datagrams, and did not check.
+We did not have sites refuse the work while their reports are late, since the work is not what costs.
+
 ## The estimate of live bytes
 
 It is 6 bytes for each claim, 7 for each event that is heavy or lies in a window near a hit, and 330 for each alert. We fitted those by eye to the first seed of some simulations of 0.1.0 with 40 sites and 55 minutes,

@@ -44,6 +44,25 @@ In what is left, all four cores were busy, and a site's tasks took three to six 
 The coordinators' warm-up took about 13 s of a core each, and competes with any load in a cluster's first seconds. We have not run these loads on eight cores since.
 In two runs the active coordinator's whole process stood still for about 0.4 s, most likely in a starved garbage collection, and was replaced. Nothing tells that from a death in time.
 
+## Pacing a flood's pulls
+
+The late alerts of both failing loads lie at the start of the flood, when each site has just taken one batch of 3,000 matches. We guessed that an ordinary key's pull waits behind the flood's in the site's `LineScheduler`.
+A trace of those keys showed otherwise: their pulls were released at once, and the *answers* then took seconds. An alert passes through the ordered reports twice. The first time it is behind 27,000 pushes,
+and the second time behind the answers for 9,000 keys, from three sites and for up to two rules.
+
+So the pulls of keys that came from one site in a long report now go through the `PullPacer`, as overdue work's do. A shard that is loading is left as it was.
+
+Each cell has three runs, alternating, of the slow readers and then the flood: the slowest other alert in seconds, and then all late ones of both loads. Each cluster had eight cores of one machine, beside three others.
+
+| the cluster | ac6b6aa0 | paced (51ea9b05) |
+| --- | --- | --- |
+| just started | 4.9, 5.0, 4.1; 3.7, 7.4, 3.8; 74 late | 3.9, 3.1, 3.5; 3.3, 3.1, 3.0; 35 late |
+| with 512 MB of each heap taken at the start | 10.7, 4.3, 3.1; 3.8, 3.1, 3.4; 58 late | 2.9, 2.1, 2.9; 3.4, 2.8, 2.5; 25 late |
+| 8 s older, so that the warm-ups were over | 5.1, 2.8, 2.0; 2.8, 2.3, 2.9; 22 late | 2.8, 2.6, 2.7; 2.5, 2.3, 2.0; 10 late |
+
+Nodes that share so few cores have only the quick compiler, so their warm-up now has 8 beats in place of 22. We did not take the heaps, which would cost a local cluster 6 GB.
+With both changes, on the busy development machine, three alerts of each load were late, by up to 0.43 and 0.31 s. What is left is the first pass: a batch is saved whole, and nothing can pass its pushes.
+
 ## What was tried for faults that strike together
 
 We ran ten of the simulator's test classes with a beat of 250 ms. `noAlertIsLateWhenFaultsStrikeTogether` then passed, and no test that had passed failed.

@@ -51,3 +51,19 @@ The table is by reasoning; only the last was built, and `RunningClusterTest` tri
 
 Sites used to refuse an event that any rule would sum as a negative amount. So one analyst's rule made senders drop whole batches, for all rules.
 The evaluators already counted such an amount as 0, for events that were cached before the rule. Removing the check left only the reference to change, and took a test of every negative value against every sum out of ingest.
+
+## Reading once
+
+With a rule that costs nothing, `reference` had become twice as slow as 0.1.0. A fifth went on a first pass that checked the order, and an eighth on looking for slips among 8,000 callers.
+It now takes a file to be in order if its first 10,000 rows are, holds its alerts back, and starts again if a later row goes back. Checking the order on a second thread would have kept the early output, for more code.
+
+These are seconds for 2.9 million calls of a storm, on three cores of a busy machine.
+
+| version | a rule that costs nothing | the example rules |
+| --- | --- | --- |
+| 0.1.0 | 3.0, 3.2, 3.7 | 23.8, 24.0, 24.5 |
+| 0.3.0 | 6.5, 6.6, 7.4 | 28.9, 29.3, 29.8 |
+| one pass, matching beside the reading, and no search for slips among many names after 100,000 rows | 4.5, 4.9 | 24.3 |
+| that, texts not packed as numerals, and only the named command set up | 3.4, 3.9, 4.3 | 23.2, 23.6, 25.1 |
+
+The last of those changes alone takes a file of 99 rows from 1.0 to 0.7 s.

@@ -49,12 +49,19 @@ Its record bytes (140,206) and its slowest alert (855 ms) were the same. It took
 On twelve real processes with 60 ms round trips, the twenty rules got 36,609 events, and the active coordinator was killed twice. All 147 alerts equalled the reference's.
 The 53 with `SETTLE` were raised at most 108 ms after their `as_of`.
 
+## A key that is larger than the heap
+
+A count of distinct values, an extreme and the groups of an uncertain count each held a whole window. A paged window now slides only half a heap's worth, and then starts again. So only the values that can enter or leave
+are remembered, and `PagedGroups` counts the rest once. Counting each window anew in passes would have been shorter, but costs a pass for each event.
+
+We did not refuse uncertain sums under `SETTLE`, although amounts of both signs can make them exponential. No rule shows the signs of its amounts, so that would refuse every uncertain `AVG`, and rules that clusters already hold.
+
 ## Wrong guesses
 
 - **The filter of a rule without bounds said "may hit" even when nothing was unseen.** That was harmless while such a rule always held. With `COUNT(a) * COUNT(b) > 2`, a key waited for ever at its first window,
   and missed its alerts. Ordeal seed 970000000149 found it.
 - **An alert went out without its steps** when a site could report but not be asked (seed 970000000275). Such a rule waits for its sites anyway, so it now waits for the steps too.
-- **Matching one batch while `reference` reads the next** (5f1a8861) gained nothing clear on three cores: 4.6, 5.0 and 4.8 s, against 5.0, 4.7 and 5.4 s. We took it out again. The file is still read twice, first for its order.
+- **Matching one batch while `reference` reads the next** (5f1a8861) gained nothing clear on three cores: 4.6, 5.0 and 4.8 s, against 5.0, 4.7 and 5.4 s. We took it out, and [later put it back](one-reader-of-files.md#reading-once).
 - **Weak bounds are no free filters.** `AVG(duration) < 8` implies one short call. As a filter in reserve, that would make each short call weigh 1/32, where the rule's count gives it 1/100. They are taken only if there is no other.
 
 ## What is left

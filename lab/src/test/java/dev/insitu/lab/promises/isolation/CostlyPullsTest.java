@@ -1,5 +1,7 @@
 package dev.insitu.lab.promises.isolation;
 
+import java.util.HashSet;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import java.util.stream.IntStream;
 import dev.insitu.protocol.message.Request;
@@ -23,7 +25,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Many keys of very many faint events become hits together, so all those events are pulled. */
 class CostlyPullsTest {
-  private final Stage stage = new Stage(Stage.RULES);
+  private static final int FLOOD = 5_000;
+
+private final Stage stage = new Stage(Stage.RULES);
   private final Random random = new Random(1);
 
   @ParameterizedTest
@@ -52,20 +56,34 @@ class CostlyPullsTest {
   }
 
   @Test
-void theMatchesOfOneSitesFloodArePulledInPortionsAndAlertedOnTime() {
-  Map<Long, Integer> pullsByTime = new HashMap<>();
+void theMatchesOfOneSitesFloodAreAlertedOnTime() {
+  saveFlood();
+  stage.pass(2_000);
+
+  assertThat(stage.alerts().size()).isEqualTo(FLOOD);
+}
+
+@Test
+void theyArePulledOnlyAsFastAsTheSitesAnswer() {
+  Set<String> pulled = new HashSet<>();
   stage.world.fabric.lose((to, message) -> {
     if (to.startsWith("s1") && message instanceof Message.Requests asked) {
-      pullsByTime.merge(stage.world.timeline.nowMs(), (int) asked.requests().stream().filter(Request.Pull.class::isInstance).count(), Integer::sum);
+      for (Request request : asked.requests()) {
+        if (request instanceof Request.Pull pull) { pulled.add(pull.key()); }
+      }
+      return true;
     }
     return false;
   });
-  long savedMs = stage.active().nowMs();
-  stage.save("s0", IntStream.range(0, 10_000).mapToObj(i -> "+" + i / 2).toList(), 0.9, savedMs);
-  stage.pass(2_000);
+  saveFlood();
+  stage.pass(1_500);
 
-  assertThat(stage.alerts().size()).isEqualTo(5_000);
-  assertThat(pullsByTime.values()).isNotEmpty().allMatch(pulls -> pulls < 3_200);
+  assertThat(pulled.size()).isBetween(1, FLOOD / 2);
+}
+
+private void saveFlood() {
+  stage.pass(5_000);
+  stage.save("s0", IntStream.range(0, 2 * FLOOD).mapToObj(i -> "+" + i / 2).toList(), 0.9, stage.active().nowMs());
 }
 
 /** They all have one time, so the key has one window. */
