@@ -112,7 +112,9 @@ public final class RulesFile {
             .map(Schema::declared)
             .distinct()
             .toList();
-    if (streams.isEmpty()) { throw new IllegalArgumentException("the rules file has no CREATE RULE"); } else if (streams.size() > 1) {
+    if (streams.isEmpty()) {
+      throw new IllegalArgumentException("the rules file has no CREATE RULE");
+    } else if (streams.size() > 1) {
       throw new IllegalArgumentException(
           "a file holds one stream, but the rules are on %d; give reference or simulate each file as STREAM=FILE"
               .formatted(streams.size()));

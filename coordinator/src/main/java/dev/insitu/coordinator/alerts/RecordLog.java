@@ -13,7 +13,6 @@ import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.proto.SavedRecord;
-import dev.insitu.rules.KeyedHash;
 import dev.insitu.rules.Shadow;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -22,7 +21,6 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
@@ -32,8 +30,8 @@ import org.jspecify.annotations.Nullable;
  * The records that clients read, with their indexes. Any thread may read it.
  *
  * <p>Every table is ordered by offset first, so writes go to its end and retention is one range
- * deletion. The time index has only the range of window ends in each block of records. Each
- * full block also gets its {@link RecordColumns}.
+ * deletion. The time index has only the range of window ends in each block of records. Each full
+ * block also gets its {@link RecordColumns}.
  *
  * <p>Offsets are consecutive, except for a jump wherever the log may have lost records. A restore
  * can later fill the offsets that a jump has left out.
@@ -42,6 +40,7 @@ public final class RecordLog {
   private static final int READ_BYTES = 1 << 20;
 
   static final int BLOCK_RECORDS = 1 << 10;
+
   /** What a record's indexes take on disk, at most. */
   private static final int INDEX_BYTES = 48;
 
@@ -132,7 +131,10 @@ public final class RecordLog {
   }
 
   /** The offsets of a key's records that end in a span, and of any key with the same hash. */
-  public NavigableMap<Long, List<Long>> offsetsByEnd(String key, long fromMs, long untilMs) { Bounds bounds = visible; return TermIndex.offsetsByEnd(store, bounds, key, fromMs, untilMs); }
+  public NavigableMap<Long, List<Long>> offsetsByEnd(String key, long fromMs, long untilMs) {
+    Bounds bounds = visible;
+    return TermIndex.offsetsByEnd(store, bounds, key, fromMs, untilMs);
+  }
 
   /**
    * The first records from an offset on, as a backup holds them. It ends with the one that passes a
@@ -424,7 +426,11 @@ public final class RecordLog {
       publish();
       deleteRange(batch, RECORDS, old.first, first);
       deleteRange(batch, TIME_INDEX, old.first / BLOCK_RECORDS, first / BLOCK_RECORDS);
-      deleteRange(batch, TERM_INDEX, old.first / TermIndex.SEGMENT_RECORDS, first / TermIndex.SEGMENT_RECORDS);
+      deleteRange(
+          batch,
+          TERM_INDEX,
+          old.first / TermIndex.SEGMENT_RECORDS,
+          first / TermIndex.SEGMENT_RECORDS);
     }
   }
 
@@ -462,5 +468,4 @@ public final class RecordLog {
   public static Command.Published decode(SavedRecord record) {
     return (Command.Published) CommandCodec.decode(record.getCommand().toByteArray()).get(0);
   }
-
 }

@@ -1,6 +1,7 @@
 package dev.insitu.coordinator.alerts;
 
 import static dev.insitu.coordinator.log.KeyValueStore.Table.TERM_INDEX;
+
 import dev.insitu.coordinator.log.KeyValueStore;
 import dev.insitu.coordinator.log.KeyValueStore.Batch;
 import dev.insitu.coordinator.log.Rows;
@@ -11,14 +12,17 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
-/** The offsets of the {@link RecordLog} by rule and by key. It is cut into segments of offsets, so that retention is one range deletion, and a search seeks once in each. */
+/**
+ * The offsets of the {@link RecordLog} by rule and by key. It is cut into segments of offsets, so
+ * that retention is one range deletion, and a search seeks once in each.
+ */
 public final class TermIndex {
   static final int SEGMENT_RECORDS = 1 << 18;
 
   /** The term under which gaps are indexed. No rule or key has it. */
   static final long GAP_TERM = Long.MAX_VALUE;
 
-private TermIndex() {}
+  private TermIndex() {}
 
   static void add(Batch batch, long offset, Command.Published record) {
     if (record instanceof Command.Alert alert) {
@@ -30,7 +34,8 @@ private TermIndex() {}
     }
   }
 
-static NavigableMap<Long, List<Long>> offsetsByEnd(KeyValueStore store, RecordLog.Bounds bounds, String key, long fromMs, long untilMs) {
+  static NavigableMap<Long, List<Long>> offsetsByEnd(
+      KeyValueStore store, RecordLog.Bounds bounds, String key, long fromMs, long untilMs) {
     NavigableMap<Long, List<Long>> offsets = new TreeMap<>();
     for (long from = bounds.skipped().firstUsedFrom(bounds.first()); from < bounds.next(); ) {
       long until = (from / SEGMENT_RECORDS + 1) * SEGMENT_RECORDS;

@@ -10,10 +10,13 @@ import java.util.TreeMap;
 
 /** Which windows the versions of the {@link Rulebook} answer for, and so how far a gap reaches. */
 public final class AnsweredWindows {
-private final RuleTable rules;
-private final LaneTable lanes;
+  private final RuleTable rules;
+  private final LaneTable lanes;
 
-AnsweredWindows(RuleTable rules, LaneTable lanes) { this.rules = rules; this.lanes = lanes; }
+  AnsweredWindows(RuleTable rules, LaneTable lanes) {
+    this.rules = rules;
+    this.lanes = lanes;
+  }
 
   /** The longest window of any rule that is preparing or in force. */
   public long longestWindowMs() {
@@ -64,5 +67,4 @@ AnsweredWindows(RuleTable rules, LaneTable lanes) { this.rules = rules; this.lan
     }
     return gaps.values();
   }
-
 }

@@ -49,11 +49,14 @@ public final class CatalogHandler implements StateHandler {
     router.on(Command.PutStream.class, (batch, put) -> change(batch, book -> book.put(put)));
     router.on(
         Command.PutRule.class,
-        (batch, put) -> change(batch, book -> book.versions().put(put, leastVersionAt(put.atMs()))));
+        (batch, put) ->
+            change(batch, book -> book.versions().put(put, leastVersionAt(put.atMs()))));
     router.on(
-        Command.RefuseRule.class, (batch, refuse) -> change(batch, book -> book.versions().refuse(refuse)));
+        Command.RefuseRule.class,
+        (batch, refuse) -> change(batch, book -> book.versions().refuse(refuse)));
     router.on(
-        Command.DeleteRule.class, (batch, delete) -> change(batch, book -> book.versions().delete(delete)));
+        Command.DeleteRule.class,
+        (batch, delete) -> change(batch, book -> book.versions().delete(delete)));
     router.on(
         Command.Refilter.class, (batch, filter) -> change(batch, book -> book.refilter(filter)));
     router.on(

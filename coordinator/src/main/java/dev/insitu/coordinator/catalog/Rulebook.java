@@ -10,16 +10,12 @@ import dev.insitu.protocol.codec.Plain;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.proto.CatalogExtras;
-import dev.insitu.protocol.proto.ChangeRule;
-import dev.insitu.protocol.proto.ChangeSetMember;
 import dev.insitu.protocol.proto.SavedRule;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.RuleException;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.SchemaEvolution;
 import dev.insitu.rules.Script;
-import dev.insitu.rules.Shadow;
-import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,11 +23,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedSet;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
 
 /**
@@ -123,11 +117,15 @@ public final class Rulebook {
     return rules.named(name).running().stream().anyMatch(running -> running.version() == version);
   }
 
-  public AnsweredWindows windows() { return new AnsweredWindows(rules, lanes); }
+  public AnsweredWindows windows() {
+    return new AnsweredWindows(rules, lanes);
+  }
 
-public VersionChanges versions() { return new VersionChanges(rules, history, this::parse, this::publish); }
+  public VersionChanges versions() {
+    return new VersionChanges(rules, history, this::parse, this::publish);
+  }
 
-public RuleSet ruleSet() {
+  public RuleSet ruleSet() {
     Map<RuleHistory.VersionId, Long> untilMs =
         lanes
             .members()

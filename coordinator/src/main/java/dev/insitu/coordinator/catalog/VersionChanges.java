@@ -13,14 +13,23 @@ import java.util.stream.LongStream;
 
 /** Applies the commands that put, activate, refuse and delete the rules of the {@link Rulebook}. */
 public final class VersionChanges {
-private final RuleTable rules;
-private final RuleHistory history;
-private final Function<String, Optional<Rule>> parser;
+  private final RuleTable rules;
+  private final RuleHistory history;
+  private final Function<String, Optional<Rule>> parser;
 
-/** Makes a new catalog, which was changed at this instant. */
-private final LongConsumer publisher;
+  /** Makes a new catalog, which was changed at this instant. */
+  private final LongConsumer publisher;
 
-VersionChanges(RuleTable rules, RuleHistory history, Function<String, Optional<Rule>> parser, LongConsumer publisher) { this.rules = rules; this.history = history; this.parser = parser; this.publisher = publisher; }
+  VersionChanges(
+      RuleTable rules,
+      RuleHistory history,
+      Function<String, Optional<Rule>> parser,
+      LongConsumer publisher) {
+    this.rules = rules;
+    this.history = history;
+    this.parser = parser;
+    this.publisher = publisher;
+  }
 
   /** Does nothing if the rule lacks the expected tag, unless this is a repeat. */
   public void change(ChangeRule change, int leastVersion) {
@@ -141,5 +150,4 @@ VersionChanges(RuleTable rules, RuleHistory history, Function<String, Optional<R
       publisher.accept(fromMs);
     }
   }
-
 }

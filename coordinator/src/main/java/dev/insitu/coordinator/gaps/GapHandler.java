@@ -170,7 +170,10 @@ public final class GapHandler implements StateHandler {
   public void extendGapsForEvents(Batch batch, long atMs) {
     for (Command.Gap lost : List.copyOf(lostEvents.values())) {
       long untilMs =
-          catalog.rulebook().windows().lastEndHolding(lost.site(), lost.raisedAtMs() + Time.EARLIEST_MS);
+          catalog
+              .rulebook()
+              .windows()
+              .lastEndHolding(lost.site(), lost.raisedAtMs() + Time.EARLIEST_MS);
       if (untilMs > lost.untilMs()) {
         // It ends no wait for the site, which may be away.
         records.append(batch, new Command.Gap(lost.site(), lost.fromMs(), untilMs, atMs));
@@ -196,7 +199,8 @@ public final class GapHandler implements StateHandler {
   private void publishHeld(Batch batch, String site, long fromMs, long untilMs, long atMs) {
     catalog
         .rulebook()
-        .windows().heldBack(new Command.Gap(site, fromMs, untilMs, atMs), Time.MAX_TIME)
+        .windows()
+        .heldBack(new Command.Gap(site, fromMs, untilMs, atMs), Time.MAX_TIME)
         .forEach(gap -> publishRuleGap(batch, gap));
   }
 
@@ -204,7 +208,9 @@ public final class GapHandler implements StateHandler {
   public void publishHeldOfExpiring(Batch batch, long nowMs) {
     owed.values().stream()
         .map(debt -> new Command.Gap(debt.site(), debt.fromMs(), Time.MAX_TIME, nowMs))
-        .flatMap(ofSite -> catalog.rulebook().windows().heldBack(ofSite, nowMs - Time.KEPT_MS - 1).stream())
+        .flatMap(
+            ofSite ->
+                catalog.rulebook().windows().heldBack(ofSite, nowMs - Time.KEPT_MS - 1).stream())
         .forEach(gap -> publishRuleGap(batch, gap));
   }
 

@@ -6,20 +6,20 @@ import java.util.Map;
 
 /**
  * How many questions a second go to all sites together. With hundreds of sites the messages cost
- * the coordinators more than the live reports do, so the rate falls to a quarter whenever most answers come
- * late. A few slow sites change nothing.
+ * the coordinators more than the live reports do, so the rate falls to a quarter whenever most
+ * answers come late. A few slow sites change nothing.
  */
 public final class QuestionPace {
   private static final long PERIOD_MS = 500;
   private static final double RISE_PER_PERIOD = 100;
 
   /** Up to ten sites never need more. */
-private static final double LEAST_PER_SECOND = 50;
+  private static final double LEAST_PER_SECOND = 50;
 
   /** A round of 400 sites is paid for in full, even at the least rate. */
-private static final int MOST_BURSTS_OWED = 8;
+  private static final int MOST_BURSTS_OWED = 8;
 
-private final double mostPerSecond;
+  private final double mostPerSecond;
   private final long burstMs;
   private final long toleratedMs;
   private final Map<String, Long> askedMs = new HashMap<>();
@@ -57,8 +57,7 @@ private final double mostPerSecond;
   void onAsked(String site, long nowMs) {
     askedMs.putIfAbsent(site, nowMs);
     paidUntilMs = Math.max(paidUntilMs, (double) (nowMs - burstMs)) + 1000 / perSecond;
-paidUntilMs = Math.min(paidUntilMs, (double) (nowMs + MOST_BURSTS_OWED * burstMs));
-    
+    paidUntilMs = Math.min(paidUntilMs, (double) (nowMs + MOST_BURSTS_OWED * burstMs));
   }
 
   void onAnswered(String site, long nowMs) {

@@ -21,9 +21,9 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds back the pulls that no live alert depends on, and those of one site's flood, so that their answers never fill a site's
- * line. Each site and rule has a small window, and each answer makes room for the next pull. A
- * round goes to all its sites at once, and those of known hits go first.
+ * Holds back the pulls that no live alert depends on, and those of one site's flood, so that their
+ * answers never fill a site's line. Each site and rule has a small window, and each answer makes
+ * room for the next pull. A round goes to all its sites at once, and those of known hits go first.
  */
 public final class PullPacer {
   /** The answers under way to all shards together then take about 300 ms of 1 Mbit/s. */
@@ -66,8 +66,8 @@ public final class PullPacer {
   /** Sends the obligation's next pull, now or in a later {@link #release}. */
   public void offer(Obligation owed, Queued pull, BiConsumer<Obligation, Queued> send) {
     // During a load, every key comes in bulk, and from one site first.
-boolean floods = owed.key.isOfOneSitesFlood() && !lane.coverage().isLoading();
-Target full =
+    boolean floods = owed.key.isOfOneSitesFlood() && !lane.coverage().isLoading();
+    Target full =
         (owed.isLive(lane.context()) && !floods) || !pull.plan().urgent()
             ? null
             : acquire(owed.key.state, pull.rule(), pull.plan(), lane.contextOf(owed, pull.rule()));

@@ -1,9 +1,8 @@
 package dev.insitu.coordinator.log;
 
-import dev.insitu.coordinator.alerts.TermIndex;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.insitu.coordinator.alerts.RecordLog;
+import dev.insitu.coordinator.alerts.TermIndex;
 import org.junit.jupiter.api.Test;
 
 class CollidingTermsTest {

@@ -1,6 +1,5 @@
 package dev.insitu.server.coordinator;
 
-import java.lang.management.ManagementFactory;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.insitu.coordinator.Coordinator;
@@ -24,6 +23,7 @@ import dev.insitu.site.Site;
 import dev.insitu.site.log.Batch;
 import dev.insitu.site.log.BatchCodec;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -109,7 +109,9 @@ final class WarmupCluster implements Workers {
   static void runInBackground() {
     if (!STARTED.getAndSet(true)) {
       ThreadFactory threads = new DefaultThreadFactory("warm-up", true);
-      DONE.completeAsync(() -> run(hasOptimizer() ? BEATS : BEATS_PER_TAKEOVER + 2), task -> threads.newThread(task).start())
+      DONE.completeAsync(
+              () -> run(hasOptimizer() ? BEATS : BEATS_PER_TAKEOVER + 2),
+              task -> threads.newThread(task).start())
           .whenComplete(
               (alerts, bug) -> {
                 if (bug != null) {
@@ -120,11 +122,13 @@ final class WarmupCluster implements Workers {
   }
 
   /** Where nodes share few cores, they have only the quick compiler, which needs few runs. */
-private static boolean hasOptimizer() {
-  return !ManagementFactory.getRuntimeMXBean().getInputArguments().contains("-XX:TieredStopAtLevel=1");
-}
+  private static boolean hasOptimizer() {
+    return !ManagementFactory.getRuntimeMXBean()
+        .getInputArguments()
+        .contains("-XX:TieredStopAtLevel=1");
+  }
 
-static boolean isDone() {
+  static boolean isDone() {
     return DONE.isDone();
   }
 

@@ -1,25 +1,25 @@
 package dev.insitu.lab.promises.isolation;
 
-import java.util.HashSet;
-import java.util.Set;
-import org.junit.jupiter.api.Test;
-import java.util.stream.IntStream;
-import dev.insitu.protocol.message.Request;
-import dev.insitu.protocol.message.Message;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.lab.promises.Stage;
 import dev.insitu.lab.simulator.SiteMachine;
 import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.message.Request;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Value;
 import dev.insitu.site.log.Batch;
 import dev.insitu.site.log.BatchCodec;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -27,7 +27,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class CostlyPullsTest {
   private static final int FLOOD = 5_000;
 
-private final Stage stage = new Stage(Stage.RULES);
+  private final Stage stage = new Stage(Stage.RULES);
   private final Random random = new Random(1);
 
   @ParameterizedTest
@@ -56,37 +56,44 @@ private final Stage stage = new Stage(Stage.RULES);
   }
 
   @Test
-void theMatchesOfOneSitesFloodAreAlertedOnTime() {
-  saveFlood();
-  stage.pass(2_000);
+  void theMatchesOfOneSitesFloodAreAlertedOnTime() {
+    saveFlood();
+    stage.pass(2_000);
 
-  assertThat(stage.alerts().size()).isEqualTo(FLOOD);
-}
+    assertThat(stage.alerts().size()).isEqualTo(FLOOD);
+  }
 
-@Test
-void theyArePulledOnlyAsFastAsTheSitesAnswer() {
-  Set<String> pulled = new HashSet<>();
-  stage.world.fabric.lose((to, message) -> {
-    if (to.startsWith("s1") && message instanceof Message.Requests asked) {
-      for (Request request : asked.requests()) {
-        if (request instanceof Request.Pull pull) { pulled.add(pull.key()); }
-      }
-      return true;
-    }
-    return false;
-  });
-  saveFlood();
-  stage.pass(1_500);
+  @Test
+  void theyArePulledOnlyAsFastAsTheSitesAnswer() {
+    Set<String> pulled = new HashSet<>();
+    stage.world.fabric.lose(
+        (to, message) -> {
+          if (to.startsWith("s1") && message instanceof Message.Requests asked) {
+            for (Request request : asked.requests()) {
+              if (request instanceof Request.Pull pull) {
+                pulled.add(pull.key());
+              }
+            }
+            return true;
+          }
+          return false;
+        });
+    saveFlood();
+    stage.pass(1_500);
 
-  assertThat(pulled.size()).isBetween(1, FLOOD / 2);
-}
+    assertThat(pulled.size()).isBetween(1, FLOOD / 2);
+  }
 
-private void saveFlood() {
-  stage.pass(5_000);
-  stage.save("s0", IntStream.range(0, 2 * FLOOD).mapToObj(i -> "+" + i / 2).toList(), 0.9, stage.active().nowMs());
-}
+  private void saveFlood() {
+    stage.pass(5_000);
+    stage.save(
+        "s0",
+        IntStream.range(0, 2 * FLOOD).mapToObj(i -> "+" + i / 2).toList(),
+        0.9,
+        stage.active().nowMs());
+  }
 
-/** They all have one time, so the key has one window. */
+  /** They all have one time, so the key has one window. */
   private void saveFaintCalls(String key, int count) {
     SiteMachine member = stage.world.sites.get("s0").get(0);
     List<Event> events = new ArrayList<>();
