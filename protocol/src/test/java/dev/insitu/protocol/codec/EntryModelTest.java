@@ -12,6 +12,7 @@ import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Projection;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Value;
+import dev.insitu.protocol.message.Statement;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -198,6 +199,42 @@ class EntryModelTest {
                   List.of(new Command.Counted(alert.withoutEvidence(), 0, 1, events), alert)));
     }
     assertThat(bothBytes).isLessThan(aloneBytes * 5 / 4);
+  }
+
+  /** More of them than are remembered, so that the ring wraps. */
+  @Test
+  void pulledEventsThatComeAgainWithTheirAlertCostLittle() {
+    Random random = new Random(5);
+    long firstBytes = 0;
+    long repeatedBytes = 0;
+    long countedBytes = 0;
+    for (int beat = 0; beat < 300; beat++) {
+      Command.Alert alert = alert(1_799_000_000_000L + 500L * beat, random);
+      Command.Block block = Command.Block.growing(beat, false);
+      for (int site = 0; site < 4; site++) {
+        for (long timeMs : random.longs(20, alert.endMs() - 600_000, alert.endMs()).sorted().toArray()) {
+          List<Value> values =
+              List.of(
+                  new Value.Text(alert.key()),
+                  Value.ABSENT,
+                  new Value.Int(random.nextInt(300)),
+                  new Value.Chance(random.nextInt(1, 30) / 1e4));
+          block.events().add(new Command.SentEvent("calls", new Event(timeMs, "s" + site, values), Projection.of(values)));
+        }
+      }
+      List<Command.CountedEvent> counted =
+          block.events().stream()
+              .map(Command.SentEvent::event)
+              .sorted(Comparator.comparingLong(Event::time))
+              .map(event -> new Command.CountedEvent(Statement.Push.NO_SEQ, event.time() / 500 + 1, event))
+              .toList();
+      firstBytes += pipe.assertCarries(CommandCodec.encode(List.of(block)));
+      repeatedBytes += pipe.assertCarries(CommandCodec.encode(List.of(block)));
+      countedBytes +=
+          pipe.assertCarries(CommandCodec.encode(List.of(new Command.Counted(alert.withoutEvidence(), 0, 1, counted))));
+    }
+    assertThat(repeatedBytes).isLessThan(firstBytes / 10);
+    assertThat(countedBytes).isLessThan(firstBytes / 4);
   }
 
   private static Command.Alert alert(long asOfMs, Random random) {

@@ -64,6 +64,7 @@ final class AlertModel {
   private final TextModel streams;
   private final TextModel sites;
   private final TextModel keys;
+  private final RecentEvents recent;
   private final List<ColumnModel> columns = new ArrayList<>();
 
   /** Those of the counted events that are no exhibits. */
@@ -84,7 +85,8 @@ final class AlertModel {
 
   private int exhibitsCoded;
 
-  AlertModel(Coder coder, TextModel keys) {
+  AlertModel(Coder coder, TextModel keys, RecentEvents recent) {
+    this.recent = recent;
     this.coder = coder;
     this.keys = keys;
     this.hasSeq = new FlagModel(coder, 1);
@@ -142,17 +144,16 @@ final class AlertModel {
   }
 
   private CountedEvent counted(Value key, long beatMs, CountedEvent given) {
-    laterMs =
-        number(
-            exhibitsCoded++ == 0 ? Field.FIRST_TIME : Field.LATER_TIME,
-            laterMs,
-            given.event().time());
-    String site = sites.code(0, given.event().site());
+    Command.SentEvent sent =
+        recent.code(RecentEvents.Use.COUNTED, given.event(), it -> it.event().equals(given.event()));
+    Field time = exhibitsCoded++ == 0 ? Field.FIRST_TIME : Field.LATER_TIME;
+    laterMs = sent != null ? sent.event().time() : number(time, laterMs, given.event().time());
+    String site = sent != null ? sent.event().site() : sites.code(0, given.event().site());
     boolean isExhibit = hasSeq.code(0, given.seq() != Statement.Push.NO_SEQ);
     return new CountedEvent(
         isExhibit ? seq(site, laterMs, given.seq()) : Statement.Push.NO_SEQ,
         number(Field.SAVED_BEAT, laterMs / beatMs + 1, given.savedBeat()),
-        new Event(
+        sent != null ? sent.event() : new Event(
             laterMs, site, values(isExhibit ? columns : bareColumns, key, given.event().values())));
   }
 

@@ -21,6 +21,7 @@ final class BlockModel {
 
   private final boolean isFormat17;
   private final MarkModel marks;
+  private final RecentEvents recent;
   private final NumberModel numbers;
   private final FlagModel isKeptLong;
   private final BiFunction<Long, SentEvent, SentEvent> model;
@@ -28,7 +29,8 @@ final class BlockModel {
   /** About the present. In format 17 that goes by the last block. */
   private long latestMs;
 
-  BlockModel(Coder coder, MarkModel marks) {
+  BlockModel(Coder coder, MarkModel marks, RecentEvents recent) {
+    this.recent = recent;
     this.isFormat17 = coder.format() < FeatureLevel.V10.linkFormat();
     this.marks = marks;
     this.numbers = new NumberModel(coder, LATEST + 1);
@@ -42,9 +44,20 @@ final class BlockModel {
       latestMs = numbers.near(LATEST, latestMs, latestOf(given.events()));
     }
     List<SentEvent> events =
-        numbers.list(EVENTS, given.events(), BLANK_EVENT, sent -> model.apply(latestMs, sent));
+        numbers.list(EVENTS, given.events(), BLANK_EVENT, this::event);
     latestMs = latestOf(events);
     return new Block(rest.beat(), isKeptLong.code(0, given.keptLong()), events, rest.marks());
+  }
+
+  private SentEvent event(SentEvent given) {
+    SentEvent sent = recent.code(RecentEvents.Use.IN_BLOCK, given.event(), given::equals);
+    if (sent == null) {
+      sent = model.apply(latestMs, given);
+      if (latestMs - sent.event().time() > SentEventModel.OLD_MS) {
+        recent.remember(sent);
+      }
+    }
+    return sent;
   }
 
   private long latestOf(List<SentEvent> events) {

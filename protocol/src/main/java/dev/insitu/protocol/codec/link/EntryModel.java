@@ -103,13 +103,14 @@ public final class EntryModel {
     this.flags = new FlagModel(coder, Flag.values().length);
     this.names = new TextModel(coder, 1);
     this.keys = new TextModel(coder, 1);
-    this.alerts = new AlertModel(coder, keys);
+    RecentEvents recent = new RecentEvents(coder);
+    this.alerts = new AlertModel(coder, keys, recent);
     this.alertSeats = new SteadyModel(coder, 1);
     this.summaries = new Lazy<>(() -> new SummaryModel(coder));
     this.marks = new MarkModel(coder, keys);
     this.heard = new Lazy<>(() -> new HeardModel(coder));
     this.pending = new Lazy<>(() -> new PendingModel(coder, keys));
-    this.blocks = new Lazy<>(() -> new BlockModel(coder, marks));
+    this.blocks = new Lazy<>(() -> new BlockModel(coder, marks, recent));
   }
 
   /** Takes any bytes, and the decoder none. */

@@ -21,7 +21,7 @@ import java.util.List;
  */
 final class SentEventModel {
   /** An event that is so much older than the present was pulled, or is late. */
-  private static final int OLD_MS = 2_000;
+  static final int OLD_MS = 2_000;
 
   private enum Field {
     NEW_SITE,
