@@ -43,6 +43,7 @@ final class EventRoutes {
 
   private final SiteApi site;
   private final ClockCorrections corrections;
+  private final SourcePauses pauses = new SourcePauses();
 
   EventRoutes(SiteApi site) {
     this.site = site;
@@ -51,7 +52,7 @@ final class EventRoutes {
 
   List<Route> routes() {
     return List.of(
-        new Route("POST", PATH, Route.Access.INGEST, byLatestCatalog(this::save)).withQuery("site"),
+        new Route("POST", PATH, Route.Access.INGEST, byLatestCatalog(this::offer)).withQuery("site"),
         new Route("GET", PATH, Route.Access.READ, byLatestCatalog(this::read))
             .withQuery("from", "limit"));
   }
@@ -83,6 +84,24 @@ final class EventRoutes {
                   : Problem.unavailable(
                       "this member has only just learned of a change of streams or rules");
             });
+  }
+
+  private CompletableFuture<Reply> offer(Request request) {
+    Optional<CompletableFuture<Problem>> pause = pauses.of(sourceOf(request));
+    if (pause.isEmpty()) {
+      return save(request);
+    }
+    return request
+        .header("Idempotency-Key")
+        .map(key -> site.knowsKeyOf(identify(key, stream(request), new byte[0])))
+        .orElse(CompletableFuture.completedFuture(false))
+        .thenComposeAsync(
+            isRepeat -> isRepeat ? save(request) : pause.get().thenCompose(CompletableFuture::failedFuture),
+            request.thread());
+  }
+
+  private static String sourceOf(Request request) {
+    return request.header("Source").orElse(request.connection());
   }
 
   private CompletableFuture<Reply> save(Request request) {
@@ -125,8 +144,14 @@ final class EventRoutes {
               events,
               correction.sender());
       return site.save(
-              batch, request.header("Source").orElse(request.connection()), Seen.of(request))
+              batch, sourceOf(request), Seen.of(request))
           .thenCompose(receipt -> withCount(receipt, identity))
+          .whenComplete(
+              (receipt, failure) -> {
+                if (failure != null && failure.getCause() instanceof Problem problem) {
+                  pauses.onRefusal(sourceOf(request), problem);
+                }
+              })
           .thenApply(receipt -> answer(receipt, identity))
           .thenApplyAsync(
               saved -> {

@@ -65,6 +65,11 @@ public interface SiteApi extends NodeApi {
   /** The answer that a batch with this idempotency key got, at any member. */
   CompletableFuture<Optional<Receipt>> receiptFor(Batch.Identity identity);
 
+  /** Whether this member has a batch with that idempotency key, whatever its body. */
+  default CompletableFuture<Boolean> knowsKeyOf(Batch.Identity identity) {
+    return receiptFor(identity).thenApply(Optional::isPresent);
+  }
+
   /** The first events from a number on, of all that were acknowledged before the call. */
   CompletableFuture<EventPage> read(String stream, long fromSeq, int limit);
 

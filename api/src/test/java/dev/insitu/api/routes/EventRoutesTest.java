@@ -132,6 +132,26 @@ class EventRoutesTest {
   }
 
   @Test
+  void aSourceThatRetriesAtOnceHasOnlyOneBatchReadInEachPause() {
+    site.refusedSource = "eager";
+    long start = System.nanoTime();
+    for (int i = 0; i < 20; i++) {
+      assertThat(post(BATCH, "Source", "eager", "Idempotency-Key", "k").status()).isEqualTo(429);
+    }
+    assertThat(site.refusals.longValue()).isBetween(2L, 1 + (System.nanoTime() - start) / 200_000_000);
+  }
+
+  @Test
+  void aPauseSparesRepeatsOfSavedBatchesAndOtherSources() {
+    String receipt = post(BATCH, "Source", "eager", "Idempotency-Key", "k").body();
+    site.refusedSource = "eager";
+
+    assertThat(post(BATCH, "Source", "eager").status()).isEqualTo(429);
+    assertThat(post(BATCH, "Source", "eager", "Idempotency-Key", "k").body()).isEqualTo(receipt);
+    assertThat(post(BATCH, "Source", "calm").status()).isEqualTo(200);
+  }
+
+  @Test
   void aClockInAnotherUnitIsNotTakenForOneThatIsOff() {
     String twoHours = "time,caller,premium\n2800,+1,1\n10000,+1,1\n";
     assertThat(post(twoHours, "Source", "a", "Sent-At", "10000").body()).contains("epoch seconds");

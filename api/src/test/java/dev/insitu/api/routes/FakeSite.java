@@ -13,6 +13,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** A site that saves in memory, and answers once {@link #disk} is complete. */
 final class FakeSite extends FakeNode implements SiteApi {
@@ -24,6 +25,8 @@ final class FakeSite extends FakeNode implements SiteApi {
   final Map<Batch.Sender, Long> shifts = new ConcurrentHashMap<>();
   volatile long steppedMs;
   volatile boolean behind;
+  volatile String refusedSource = "";
+  final AtomicInteger refusals = new AtomicInteger();
 
   @Override
   public CompletableFuture<Boolean> isLatest(long catalogVersion) {
@@ -47,8 +50,12 @@ final class FakeSite extends FakeNode implements SiteApi {
 
   @Override
   public CompletableFuture<Receipt> save(Batch batch, String source) {
-    Receipt receipt =
-        Optional.ofNullable(batch.identity()).flatMap(this::find).orElseGet(() -> add(batch));
+    Optional<Receipt> earlier = Optional.ofNullable(batch.identity()).flatMap(this::find);
+    if (earlier.isEmpty() && source.equals(refusedSource)) {
+      refusals.incrementAndGet();
+      return CompletableFuture.failedFuture(Problem.overloaded("busy"));
+    }
+    Receipt receipt = earlier.orElseGet(() -> add(batch));
     return disk.thenApply(synced -> receipt);
   }
 

@@ -49,12 +49,16 @@ public final class Tokens implements Authenticator {
 
   private final List<Grant> grants;
 
+  /** Those that this node takes. A deployment has hundreds of others. */
+  private final List<Grant> taken;
+
   /** The site of the node that checks them. */
   private final String ownSite;
 
   private Tokens(List<Grant> grants, String ownSite) {
     this.ownSite = ownSite;
     this.grants = List.copyOf(grants);
+    this.taken = grants.stream().filter(grant -> takesThoseOf(grant.site())).toList();
   }
 
   /** One token, which may do everything. */
@@ -159,9 +163,8 @@ public final class Tokens implements Authenticator {
     byte[] digest = sha256(offered);
     Set<Right> rights = EnumSet.noneOf(Right.class);
     String user = "";
-    for (Grant grant : grants) {
-      if (takesThoseOf(grant.site())
-          && MessageDigest.isEqual(digest, grant.digest())
+    for (Grant grant : taken) {
+      if (MessageDigest.isEqual(digest, grant.digest())
           && rights.addAll(grant.right().withImplied())) {
         user = grant.user();
       }

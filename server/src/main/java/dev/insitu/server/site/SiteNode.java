@@ -482,6 +482,11 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   }
 
   @Override
+  public CompletableFuture<Boolean> knowsKeyOf(Batch.Identity identity) {
+    return runtime.core().ask(() -> site.receiptFor(identity).isPresent());
+  }
+
+  @Override
   public CompletableFuture<EventPage> read(String stream, long fromSeq, int limit) {
     return runtime.askUpToDate(() -> site.read(stream, fromSeq, limit));
   }
