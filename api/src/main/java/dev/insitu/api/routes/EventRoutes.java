@@ -52,7 +52,8 @@ final class EventRoutes {
 
   List<Route> routes() {
     return List.of(
-        new Route("POST", PATH, Route.Access.INGEST, byLatestCatalog(this::offer)).withQuery("site"),
+        new Route("POST", PATH, Route.Access.INGEST, byLatestCatalog(this::offer))
+            .withQuery("site"),
         new Route("GET", PATH, Route.Access.READ, byLatestCatalog(this::read))
             .withQuery("from", "limit"));
   }
@@ -96,7 +97,8 @@ final class EventRoutes {
         .map(key -> site.knowsKeyOf(identify(key, stream(request), new byte[0])))
         .orElse(CompletableFuture.completedFuture(false))
         .thenComposeAsync(
-            isRepeat -> isRepeat ? save(request) : pause.get().thenCompose(CompletableFuture::failedFuture),
+            isRepeat ->
+                isRepeat ? save(request) : pause.get().thenCompose(CompletableFuture::failedFuture),
             request.thread());
   }
 
@@ -143,8 +145,7 @@ final class EventRoutes {
               intake.shiftMs(),
               events,
               correction.sender());
-      return site.save(
-              batch, sourceOf(request), Seen.of(request))
+      return site.save(batch, sourceOf(request), Seen.of(request))
           .thenCompose(receipt -> withCount(receipt, identity))
           .whenComplete(
               (receipt, failure) -> {

@@ -28,11 +28,12 @@ final class SourcePauses {
     boolean isForRate = problem.status() == 429 && problem.member("max_events").isEmpty();
     CompletableFuture<Problem> pause = new CompletableFuture<>();
     if (isForRate && pauses.putIfAbsent(source, pause) == null) {
-      CompletableFuture.delayedExecutor(PAUSE_MS, MILLISECONDS, Runnable::run).execute(
-          () -> {
-            pauses.remove(source);
-            pause.complete(problem);
-          });
+      CompletableFuture.delayedExecutor(PAUSE_MS, MILLISECONDS, Runnable::run)
+          .execute(
+              () -> {
+                pauses.remove(source);
+                pause.complete(problem);
+              });
     }
   }
 }

@@ -138,7 +138,8 @@ class EventRoutesTest {
     for (int i = 0; i < 20; i++) {
       assertThat(post(BATCH, "Source", "eager", "Idempotency-Key", "k").status()).isEqualTo(429);
     }
-    assertThat(site.refusals.longValue()).isBetween(2L, 1 + (System.nanoTime() - start) / 200_000_000);
+    assertThat(site.refusals.longValue())
+        .isBetween(2L, 1 + (System.nanoTime() - start) / 200_000_000);
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.insitu.api.routes;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.insitu.api.http.Problem;
 import dev.insitu.site.log.Batch;
 import dev.insitu.site.log.Receipt;
 import dev.insitu.site.store.EventPage;
