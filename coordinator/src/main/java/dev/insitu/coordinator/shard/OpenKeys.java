@@ -143,7 +143,8 @@ public final class OpenKeys {
       wake(key);
     }
     key.hasStatements = true;
-    if (!key.loaded.contains(site)) {
+    // Terms alone may come first, and must not have the events dropped as a repeat.
+    if (head.untilMs() == Time.MAX_TIME && !key.loaded.contains(site)) {
       key.loaded.add(site);
     }
   }

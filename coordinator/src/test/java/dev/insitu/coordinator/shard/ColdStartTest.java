@@ -342,6 +342,28 @@ class ColdStartTest implements Workers {
     assertThat(asked).isEmpty();
   }
 
+  /** A part of the second pass may run on into shards that the first has yet to reach. */
+  @Test
+  void termsThatComeBeforeTheEventsDoNotStandForThem() {
+    allowances = allowances.with(LANE, RULE, SECOND, Steps.NONE);
+    acquire(loading(IntList.of(), news(claims(WeightLevel.WHOLE + 1).subList(0, 1))));
+    takeTurns();
+    Statement.OfKey terms =
+        new Statement.Resend(0, "+0", Time.MIN_TIME, Time.MIN_TIME, false, Time.MAX_TIME);
+    shard.deliver(loading(IntList.of(), loaded(terms)), NOW_MS);
+    takeTurns();
+    List<Statement.OfKey> whole = new ArrayList<>();
+    for (int call = 1; call < NEED; call++) {
+      whole.add(new Statement.Push(0, "+0", call, 1, call, List.of(new Value.Text("+0"))));
+    }
+    whole.add(claims(WeightLevel.atMost(0.5)).get(0));
+    shard.deliver(
+        loading(IntList.of(Slots.of("+0")), loaded(whole.toArray(Statement.OfKey[]::new))), NOW_MS);
+    takeTurns();
+
+    assertThat(pulledKeys).contains("+0");
+  }
+
   private static ShardBatch.Statements loaded(Statement.OfKey... statements) {
     return new ShardBatch.Statements(
         FIRST, ShardBatch.Kind.LOADED, false, Long.MAX_VALUE, List.of(statements));

@@ -1,5 +1,6 @@
 package dev.insitu.site.restate;
 
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.clock.Time;
@@ -309,8 +310,8 @@ final class KeyScanner {
           : List.of(
               new Statement.Claim(
                   lane.id(), history.key, Statement.ALL_RULES, changedFromMs, level));
-    } else if (scan.scope() == Scan.Scope.CLAIMS && history.sentCount() > 0) {
-      // Its events came with the near keys, or have been pushed since.
+    } else if (scan.scope() == Scan.Scope.CLAIMS && history.sentCount() > 0 && state.catalog().level().allows(FeatureLevel.V11)) {
+      // Its events come with the near keys, or have been pushed since.
       return KeyRestatement.ofTerms(state, cache, history);
     }
     // The answer to a pull reopens windows that reach back two. The older one can be fetched if
