@@ -2,6 +2,8 @@ package dev.insitu.site;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.insitu.protocol.cluster.FeatureLevel;
+import dev.insitu.protocol.proto.CatalogExtras;
 import dev.insitu.protocol.bounds.Terms;
 import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.catalog.Lane;
@@ -57,7 +59,12 @@ class ScanTest {
   @Property(tries = 30)
   void theTwoPassesBringAllWhateverIsSaidBetweenThem(@ForAll long seed) {
     SplittableRandom random = new SplittableRandom(seed);
-    SiteTest.Harness site = live(random, 20, 500);
+    SiteTest.Harness site = new SiteTest.Harness();
+    Message.Catalog first = site.site.catalog();
+    site.tell(
+        new Message.Catalog(++site.catalogVersion, 0, first.streams(), first.lanes())
+            .with(CatalogExtras.newBuilder().setLevel(FeatureLevel.V11.number()).build()));
+    goOn(site, random, 20, 500);
     long beat = mentions(site).get(mentions(site).size() - 1).beat();
     List<Statement.OfKey> taken = scan(site, random, Scan.Scope.NEAR, Shards.ALL, Scan.EVERYTHING);
     int before = mentions(site).size();
