@@ -2,12 +2,11 @@ package dev.insitu.site;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.insitu.protocol.cluster.FeatureLevel;
-import dev.insitu.protocol.proto.CatalogExtras;
 import dev.insitu.protocol.bounds.Terms;
 import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.cluster.SlotSet;
 import dev.insitu.protocol.cluster.Slots;
@@ -15,6 +14,7 @@ import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Message.Scan;
 import dev.insitu.protocol.message.Request;
 import dev.insitu.protocol.message.Statement;
+import dev.insitu.protocol.proto.CatalogExtras;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
