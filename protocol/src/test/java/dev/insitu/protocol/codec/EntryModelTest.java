@@ -10,9 +10,9 @@ import dev.insitu.protocol.codec.link.LinkEncoder;
 import dev.insitu.protocol.message.AlertSummary;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Projection;
+import dev.insitu.protocol.message.Statement;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Value;
-import dev.insitu.protocol.message.Statement;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -212,26 +212,36 @@ class EntryModelTest {
       Command.Alert alert = alert(1_799_000_000_000L + 500L * beat, random);
       Command.Block block = Command.Block.growing(beat, false);
       for (int site = 0; site < 4; site++) {
-        for (long timeMs : random.longs(20, alert.endMs() - 600_000, alert.endMs()).sorted().toArray()) {
+        for (long timeMs :
+            random.longs(20, alert.endMs() - 600_000, alert.endMs()).sorted().toArray()) {
           List<Value> values =
               List.of(
                   new Value.Text(alert.key()),
                   Value.ABSENT,
                   new Value.Int(random.nextInt(300)),
                   new Value.Chance(random.nextInt(1, 30) / 1e4));
-          block.events().add(new Command.SentEvent("calls", new Event(timeMs, "s" + site, values), Projection.of(values)));
+          block
+              .events()
+              .add(
+                  new Command.SentEvent(
+                      "calls", new Event(timeMs, "s" + site, values), Projection.of(values)));
         }
       }
       List<Command.CountedEvent> counted =
           block.events().stream()
               .map(Command.SentEvent::event)
               .sorted(Comparator.comparingLong(Event::time))
-              .map(event -> new Command.CountedEvent(Statement.Push.NO_SEQ, event.time() / 500 + 1, event))
+              .map(
+                  event ->
+                      new Command.CountedEvent(
+                          Statement.Push.NO_SEQ, event.time() / 500 + 1, event))
               .toList();
       firstBytes += pipe.assertCarries(CommandCodec.encode(List.of(block)));
       repeatedBytes += pipe.assertCarries(CommandCodec.encode(List.of(block)));
       countedBytes +=
-          pipe.assertCarries(CommandCodec.encode(List.of(new Command.Counted(alert.withoutEvidence(), 0, 1, counted))));
+          pipe.assertCarries(
+              CommandCodec.encode(
+                  List.of(new Command.Counted(alert.withoutEvidence(), 0, 1, counted))));
     }
     assertThat(repeatedBytes).isLessThan(firstBytes / 10);
     assertThat(countedBytes).isLessThan(firstBytes / 4);

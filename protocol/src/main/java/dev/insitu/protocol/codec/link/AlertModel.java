@@ -145,7 +145,8 @@ final class AlertModel {
 
   private CountedEvent counted(Value key, long beatMs, CountedEvent given) {
     Command.SentEvent sent =
-        recent.code(RecentEvents.Use.COUNTED, given.event(), it -> it.event().equals(given.event()));
+        recent.code(
+            RecentEvents.Use.COUNTED, given.event(), it -> it.event().equals(given.event()));
     Field time = exhibitsCoded++ == 0 ? Field.FIRST_TIME : Field.LATER_TIME;
     laterMs = sent != null ? sent.event().time() : number(time, laterMs, given.event().time());
     String site = sent != null ? sent.event().site() : sites.code(0, given.event().site());
@@ -153,8 +154,12 @@ final class AlertModel {
     return new CountedEvent(
         isExhibit ? seq(site, laterMs, given.seq()) : Statement.Push.NO_SEQ,
         number(Field.SAVED_BEAT, laterMs / beatMs + 1, given.savedBeat()),
-        sent != null ? sent.event() : new Event(
-            laterMs, site, values(isExhibit ? columns : bareColumns, key, given.event().values())));
+        sent != null
+            ? sent.event()
+            : new Event(
+                laterMs,
+                site,
+                values(isExhibit ? columns : bareColumns, key, given.event().values())));
   }
 
   /** The latest event comes first, since it mostly is the window's end. */

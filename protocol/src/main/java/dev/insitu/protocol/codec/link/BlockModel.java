@@ -43,8 +43,7 @@ final class BlockModel {
     if (!isFormat17) {
       latestMs = numbers.near(LATEST, latestMs, latestOf(given.events()));
     }
-    List<SentEvent> events =
-        numbers.list(EVENTS, given.events(), BLANK_EVENT, this::event);
+    List<SentEvent> events = numbers.list(EVENTS, given.events(), BLANK_EVENT, this::event);
     latestMs = latestOf(events);
     return new Block(rest.beat(), isKeptLong.code(0, given.keptLong()), events, rest.marks());
   }

@@ -89,7 +89,8 @@ final class RecentEvents {
     place =
         run < RUNS
             ? runs[(int) run]
-            : Math.floorMod(next - numbers.code(context + 1, Math.floorMod(next - place, CAPACITY)), CAPACITY);
+            : Math.floorMod(
+                next - numbers.code(context + 1, Math.floorMod(next - place, CAPACITY)), CAPACITY);
     System.arraycopy(runs, 0, runs, 1, (int) Math.min(run, RUNS - 1));
     runs[0] = (place + 1) % CAPACITY;
     require(ring[place] != null, "an event was never sent");
@@ -109,7 +110,8 @@ final class RecentEvents {
   private static boolean isSmall(SentEvent sent) {
     Event event = sent.event();
     for (Value value : event.values()) {
-      if (value instanceof Value.Choice || (value instanceof Value.Text text && text.text().length() > MOST_CHARS)) {
+      if (value instanceof Value.Choice
+          || (value instanceof Value.Text text && text.text().length() > MOST_CHARS)) {
         return false;
       }
     }
