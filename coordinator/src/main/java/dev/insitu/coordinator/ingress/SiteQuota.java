@@ -61,7 +61,7 @@ public final class SiteQuota {
   private static final double MOST_RESERVE = 0.25;
 
   private static final double LOAD_WINDOW = 1.0 / 1024;
-  private static final long MOST_LOAD_WINDOW_BYTES = 4 << 20;
+  private static final long MOST_LOAD_WINDOW_BYTES = 3 << 20;
 
   private static final double HEAP_FOR_EARLY = 0.125;
   private static final double DISK_FOR_HEAVY_SOURCES = 16;

@@ -19,7 +19,10 @@ public final class PauseMonitor {
 
   private long lastMs = Time.MAX_TIME;
   private long awakeMs;
-  private double pausedMs;
+  private double pausedMs; private volatile long leastSlackMs;
+
+/** Any thread may call it. */
+void setLeastSlack(long slackMs) { leastSlackMs = slackMs; }
 
   /**
    * Call it every few milliseconds, with any clock. A step of that clock counts as a pause. Returns
@@ -48,7 +51,7 @@ public final class PauseMonitor {
 
   /** In whole heartbeat intervals, so that it seldom changes. */
   public long slackMs() {
-    double beyondMs = Math.max(0, pausedMs - Timeouts.SESSION_TIMEOUT_MS);
+    double beyondMs = Math.max((double) leastSlackMs, pausedMs - Timeouts.SESSION_TIMEOUT_MS);
     return (long) Math.ceil(beyondMs / Timeouts.HEARTBEAT_INTERVAL_MS)
         * Timeouts.HEARTBEAT_INTERVAL_MS;
   }

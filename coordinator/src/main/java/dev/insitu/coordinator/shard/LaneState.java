@@ -206,12 +206,14 @@ public final class LaneState {
       own.forEach(statement -> suspect(from, statement));
       return;
     }
-    recorder.take(this, from, own);
-    if (from.kind() != ShardBatch.Kind.LOADED) {
-      take(from, own);
-    } else if (!coverage.wasLookedUp(own.get(0).key())) {
-      load(from.site(), own);
-    }
+    boolean isLoaded = from.kind() == ShardBatch.Kind.LOADED;
+boolean isKnown = isLoaded && coverage.wasLookedUp(own.get(0).key());
+if (!isKnown && !parked.isEmpty()) {
+// The recorder would else unpack it once more.
+store.open(own.get(0).key());
+}
+recorder.take(this, from, own);
+if (!isLoaded) { take(from, own); } else if (!isKnown) { load(from.site(), own); }
   }
 
   private void suspect(ShardBatch.Statements from, Statement.OfKey statement) {

@@ -178,9 +178,7 @@ final class ShardProcessor {
     }
     progress.onOpened(rescans.sinceBeat());
     if (batch.moved()) {
-      moved = true;
-
-      revisions.wake();
+      moved = true; if (!coverage.isRationed()) { revisions.wake(); }
       listed.retry();
     }
     queries.wakeAll();
@@ -348,8 +346,10 @@ final class ShardProcessor {
   }
 
   void tick() {
-    earnExpiry();
-    lanes.values().forEach(lane -> lane.leftovers().evictSome());
+    if (coverage.isRationed()) {
+// Nearly all of them wait for lookups, so once a second is enough.
+revisions.wake(); }
+earnExpiry(); lanes.values().forEach(lane -> lane.leftovers().evictSome());
     lanes.values().forEach(lane -> lane.unheardEvents().tick(lane.context()));
     evaluators.values().forEach(LaneEvaluator::tick);
     evictor.tick();

@@ -1,5 +1,6 @@
 package dev.insitu.server.coordinator;
 
+import dev.insitu.coordinator.recovery.HandBackDelay;
 import dev.insitu.api.http.HttpServer;
 import dev.insitu.api.routes.Api;
 import dev.insitu.connectors.Connector;
@@ -137,9 +138,8 @@ public final class CoordinatorNode implements Role {
     if (!tracking) {
       tracking = true;
       LivenessTracker liveness = coordinator.liveness();
-      Runnable poll =
-          () -> {
-            liveness.setWarm(WarmupCluster.isDone() && coordinator.hasCompiledRules());
+      HandBackDelay handBack = new HandBackDelay();
+Runnable poll = () -> { liveness.setWarm(WarmupCluster.isDone() && coordinator.hasCompiledRules() && handBack.isOver(liveness, coordinator.alertLog(), runtime.nowMs(), runtime.monotonicMs()));
             liveness.setCommitting(runtime.log().reachesLeader(Timeouts.LOG_SILENCE_MS));
             workers.watch(runtime.monotonicMs());
             boolean fit = runtime.hindrance().or(workers::hindrance).isEmpty();
