@@ -19,10 +19,13 @@ public final class PauseMonitor {
 
   private long lastMs = Time.MAX_TIME;
   private long awakeMs;
-  private double pausedMs; private volatile long leastSlackMs;
+  private double pausedMs;
+  private volatile long leastSlackMs;
 
-/** Any thread may call it. */
-void setLeastSlack(long slackMs) { leastSlackMs = slackMs; }
+  /** Any thread may call it. */
+  void setLeastSlack(long slackMs) {
+    leastSlackMs = slackMs;
+  }
 
   /**
    * Call it every few milliseconds, with any clock. A step of that clock counts as a pause. Returns

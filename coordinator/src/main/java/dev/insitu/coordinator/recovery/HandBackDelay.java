@@ -2,12 +2,13 @@ package dev.insitu.coordinator.recovery;
 
 import dev.insitu.coordinator.liveness.Assignment;
 import dev.insitu.coordinator.liveness.LivenessTracker;
-import dev.insitu.protocol.clock.Time;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
+import dev.insitu.protocol.clock.Time;
 
 /**
  * Keeps a coordinator that has just started from taking shards back in a storm. That would be a
- * takeover like any other, and make alerts late that its teammates raise on time. It joins at once if a further member is missing.
+ * takeover like any other, and make alerts late that its teammates raise on time. It joins at once
+ * if a further member is missing.
  */
 public final class HandBackDelay {
   /** From about so many on, a load's lookups are rationed. */
@@ -23,12 +24,17 @@ public final class HandBackDelay {
   private long onTimeMs = Time.MAX_TIME;
 
   /** Call it often, and from one thread. */
-  public boolean isOver(LivenessTracker liveness, AlertLogStateMachine log, long nowMs, long monotonicMs) {
-Assignment serving = liveness.view().assignment();
-if (liveness.isFit() || !serving.isServing() || serving.members().size() + 1 < liveness.topology().teams().get(serving.activeLocation()).members().size()) {
-startedMs = Time.MAX_TIME; onTimeMs = Time.MAX_TIME;
-return true;
-}
+  public boolean isOver(
+      LivenessTracker liveness, AlertLogStateMachine log, long nowMs, long monotonicMs) {
+    Assignment serving = liveness.view().assignment();
+    if (liveness.isFit()
+        || !serving.isServing()
+        || serving.members().size() + 1
+            < liveness.topology().teams().get(serving.activeLocation()).members().size()) {
+      startedMs = Time.MAX_TIME;
+      onTimeMs = Time.MAX_TIME;
+      return true;
+    }
     return isOver(
         log.sent().pushedSlots().eventsPerBeat(liveness.topology().beatOf(nowMs)),
         log.ruleSet().named().keySet().stream().anyMatch(rule -> log.lagMsOf(rule) > 0),

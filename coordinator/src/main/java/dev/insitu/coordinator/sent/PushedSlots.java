@@ -13,12 +13,15 @@ import java.util.Set;
 
 /**
  * The slots of the keys that sites have lately sent events of. Every coordinator notes them as it
- * applies the log, so a successor knows which first claims may complete a match. They only order its lookups, and are not stored. Safe for concurrent use.
+ * applies the log, so a successor knows which first claims may complete a match. They only order
+ * its lookups, and are not stored. Safe for concurrent use.
  */
 public final class PushedSlots {
   private static final double RECENT_BEATS = 10;
 
-private final CatalogState catalog; private double recentEvents; private long lastBeat;
+  private final CatalogState catalog;
+  private double recentEvents;
+  private long lastBeat;
   private long catalogVersion = -1;
   private List<Keying> keyings = List.of();
   private BitSet newer = new BitSet();
@@ -34,11 +37,13 @@ private final CatalogState catalog; private double recentEvents; private long la
   }
 
   /** About how many events the sites have lately sent in each beat. */
-public synchronized double eventsPerBeat(long nowBeat) { return recentEvents * Math.exp(-Math.max(0, nowBeat - lastBeat) / RECENT_BEATS) / RECENT_BEATS; }
+  public synchronized double eventsPerBeat(long nowBeat) {
+    return recentEvents * Math.exp(-Math.max(0, nowBeat - lastBeat) / RECENT_BEATS) / RECENT_BEATS;
+  }
 
-synchronized void add(Block block) {
-recentEvents = eventsPerBeat(block.beat()) * RECENT_BEATS + block.size();
-lastBeat = Math.max(lastBeat, block.beat());
+  synchronized void add(Block block) {
+    recentEvents = eventsPerBeat(block.beat()) * RECENT_BEATS + block.size();
+    lastBeat = Math.max(lastBeat, block.beat());
     RuleSet rules = catalog.ruleSet();
     if (rules.catalog().version() != catalogVersion) {
       catalogVersion = rules.catalog().version();

@@ -1,8 +1,7 @@
 package dev.insitu.coordinator.sent;
 
-import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
-import java.util.Arrays;
+import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.shard.LaneState;
 import dev.insitu.coordinator.shard.OpenKey;
 import dev.insitu.coordinator.shard.ShardBatch;
@@ -26,6 +25,7 @@ import dev.insitu.rules.KeyedHash;
 import dev.insitu.rules.WorkBudget;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -64,9 +64,9 @@ public final class SentRecorder {
   private final LongOpenHashSet remembered = new LongOpenHashSet(0);
 
   /** By seat, a beat that began after this shard first had a report of the site. */
-private final long[] reportedFromBeats;
+  private final long[] reportedFromBeats;
 
-private boolean isReplaying = true;
+  private boolean isReplaying = true;
 
   public SentRecorder(
       int shard,
@@ -77,7 +77,9 @@ private boolean isReplaying = true;
     this.environment = environment;
     this.lanes = lanes;
     this.laggards = start.laggards().keySet();
-    this.unreplayed = new HashSet<>(environment.sites().all()); this.reportedFromBeats = new long[environment.sites().seats()]; Arrays.fill(reportedFromBeats, OpenKey.NO_BEAT);
+    this.unreplayed = new HashSet<>(environment.sites().all());
+    this.reportedFromBeats = new long[environment.sites().seats()];
+    Arrays.fill(reportedFromBeats, OpenKey.NO_BEAT);
   }
 
   public int shard() {
@@ -102,11 +104,14 @@ private boolean isReplaying = true;
     boolean isRestated =
         from.kind() == ShardBatch.Kind.LOADED || from.kind() == ShardBatch.Kind.RESTATED;
     String key = own.get(0).key();
-    Block part = null; long changedFromMs = Time.MAX_TIME; long reportedBeat = reportedFromBeat(lane, from);
+    Block part = null;
+    long changedFromMs = Time.MAX_TIME;
+    long reportedBeat = reportedFromBeat(lane, from);
     for (Statement.OfKey statement : own) {
       if (statement instanceof Statement.Resend head) {
         changedFromMs = Math.min(changedFromMs, head.changedFromMs());
-      } else if (statement instanceof Statement.Push push && push.savedBeat() < reportedBeat) { if (part == null) {
+      } else if (statement instanceof Statement.Push push && push.savedBeat() < reportedBeat) {
+        if (part == null) {
           part = newPart(lane);
           changedFromMs =
               isRestated ? Math.min(changedFromMs, lane.undecidedFromMs(key)) : Time.MIN_TIME;
@@ -127,7 +132,9 @@ private boolean isReplaying = true;
         }
       }
     }
-    if (part == null || part.size() == 0) { return; }
+    if (part == null || part.size() == 0) {
+      return;
+    }
     long sinceBeat = from.sinceBeat();
     if (isRestated || isOfReplay(from)) {
       sinceBeat = Math.min(sinceBeat, Math.min(lane.undecidedSinceBeat(key), replayBeat()));
@@ -138,19 +145,28 @@ private boolean isReplaying = true;
     handOn(lane, key, from.site(), part, sinceBeat);
   }
 
-  /** The events of a lookup or a snapshot that were saved from this beat on have come in reports too, and were logged then. */
-private long reportedFromBeat(LaneState lane, ShardBatch.Statements from) {
-EvaluationContext context = lane.context();
-int seat = from.site().seat();
-if (from.kind() == ShardBatch.Kind.NEWS && reportedFromBeats[seat] == OpenKey.NO_BEAT) {
-// The site's clock may be ahead of this one.
-long laterBeat = Math.max(from.sinceBeat(), context.nowMs() / context.beatMs());
-reportedFromBeats[seat] = laterBeat == OpenKey.NO_BEAT ? laterBeat : laterBeat + Timeouts.PATIENCE_MS / context.beatMs();
-}
-return from.kind() == ShardBatch.Kind.LOADED && !Shards.contains(context.positionOf(from.site()).recovering(), shard) ? reportedFromBeats[seat] : OpenKey.NO_BEAT;
-}
+  /**
+   * The events of a lookup or a snapshot that were saved from this beat on have come in reports
+   * too, and were logged then.
+   */
+  private long reportedFromBeat(LaneState lane, ShardBatch.Statements from) {
+    EvaluationContext context = lane.context();
+    int seat = from.site().seat();
+    if (from.kind() == ShardBatch.Kind.NEWS && reportedFromBeats[seat] == OpenKey.NO_BEAT) {
+      // The site's clock may be ahead of this one.
+      long laterBeat = Math.max(from.sinceBeat(), context.nowMs() / context.beatMs());
+      reportedFromBeats[seat] =
+          laterBeat == OpenKey.NO_BEAT
+              ? laterBeat
+              : laterBeat + Timeouts.PATIENCE_MS / context.beatMs();
+    }
+    return from.kind() == ShardBatch.Kind.LOADED
+            && !Shards.contains(context.positionOf(from.site()).recovering(), shard)
+        ? reportedFromBeats[seat]
+        : OpenKey.NO_BEAT;
+  }
 
-/** A verdict is about to tell of the key's events in a span, perhaps before the replay has. */
+  /** A verdict is about to tell of the key's events in a span, perhaps before the replay has. */
   public void beforeShowing(LaneState lane, String key, Span span) {
     if (unreplayed.isEmpty()) {
       return;

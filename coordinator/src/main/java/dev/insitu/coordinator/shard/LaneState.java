@@ -207,13 +207,17 @@ public final class LaneState {
       return;
     }
     boolean isLoaded = from.kind() == ShardBatch.Kind.LOADED;
-boolean isKnown = isLoaded && coverage.wasLookedUp(own.get(0).key());
-if (!isKnown && !parked.isEmpty()) {
-// The recorder would else unpack it once more.
-store.open(own.get(0).key());
-}
-recorder.take(this, from, own);
-if (!isLoaded) { take(from, own); } else if (!isKnown) { load(from.site(), own); }
+    boolean isKnown = isLoaded && coverage.wasLookedUp(own.get(0).key());
+    if (!isKnown && !parked.isEmpty()) {
+      // The recorder would else unpack it once more.
+      store.open(own.get(0).key());
+    }
+    recorder.take(this, from, own);
+    if (!isLoaded) {
+      take(from, own);
+    } else if (!isKnown) {
+      load(from.site(), own);
+    }
   }
 
   private void suspect(ShardBatch.Statements from, Statement.OfKey statement) {

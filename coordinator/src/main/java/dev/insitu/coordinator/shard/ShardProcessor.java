@@ -178,7 +178,10 @@ final class ShardProcessor {
     }
     progress.onOpened(rescans.sinceBeat());
     if (batch.moved()) {
-      moved = true; if (!coverage.isRationed()) { revisions.wake(); }
+      moved = true;
+      if (!coverage.isRationed()) {
+        revisions.wake();
+      }
       listed.retry();
     }
     queries.wakeAll();
@@ -347,9 +350,11 @@ final class ShardProcessor {
 
   void tick() {
     if (coverage.isRationed()) {
-// Nearly all of them wait for lookups, so once a second is enough.
-revisions.wake(); }
-earnExpiry(); lanes.values().forEach(lane -> lane.leftovers().evictSome());
+      // Nearly all of them wait for lookups, so once a second is enough.
+      revisions.wake();
+    }
+    earnExpiry();
+    lanes.values().forEach(lane -> lane.leftovers().evictSome());
     lanes.values().forEach(lane -> lane.unheardEvents().tick(lane.context()));
     evaluators.values().forEach(LaneEvaluator::tick);
     evictor.tick();

@@ -1,6 +1,5 @@
 package dev.insitu.server.coordinator;
 
-import dev.insitu.coordinator.recovery.HandBackDelay;
 import dev.insitu.api.http.HttpServer;
 import dev.insitu.api.routes.Api;
 import dev.insitu.connectors.Connector;
@@ -9,6 +8,7 @@ import dev.insitu.coordinator.liveness.ClusterView;
 import dev.insitu.coordinator.liveness.LivenessTracker;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.memory.MemoryBudget;
+import dev.insitu.coordinator.recovery.HandBackDelay;
 import dev.insitu.host.config.NodeConfig;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.cluster.Topology;
@@ -139,7 +139,13 @@ public final class CoordinatorNode implements Role {
       tracking = true;
       LivenessTracker liveness = coordinator.liveness();
       HandBackDelay handBack = new HandBackDelay();
-Runnable poll = () -> { liveness.setWarm(WarmupCluster.isDone() && coordinator.hasCompiledRules() && handBack.isOver(liveness, coordinator.alertLog(), runtime.nowMs(), runtime.monotonicMs()));
+      Runnable poll =
+          () -> {
+            liveness.setWarm(
+                WarmupCluster.isDone()
+                    && coordinator.hasCompiledRules()
+                    && handBack.isOver(
+                        liveness, coordinator.alertLog(), runtime.nowMs(), runtime.monotonicMs()));
             liveness.setCommitting(runtime.log().reachesLeader(Timeouts.LOG_SILENCE_MS));
             workers.watch(runtime.monotonicMs());
             boolean fit = runtime.hindrance().or(workers::hindrance).isEmpty();
