@@ -1,5 +1,7 @@
 package dev.insitu.coordinator.sent;
 
+import dev.insitu.coordinator.evaluation.EvaluationContext;
+import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.shard.LaneState;
 import dev.insitu.coordinator.shard.OpenKey;
 import dev.insitu.coordinator.shard.ShardBatch;
@@ -23,6 +25,7 @@ import dev.insitu.rules.KeyedHash;
 import dev.insitu.rules.WorkBudget;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -60,6 +63,9 @@ public final class SentRecorder {
   /** Fingerprints of events that were logged lately. A takeover brings each several times. */
   private final LongOpenHashSet remembered = new LongOpenHashSet(0);
 
+  /** By seat, a beat that began after this shard first had a report of the site. */
+  private final long[] reportedFromBeats;
+
   private boolean isReplaying = true;
 
   public SentRecorder(
@@ -72,6 +78,8 @@ public final class SentRecorder {
     this.lanes = lanes;
     this.laggards = start.laggards().keySet();
     this.unreplayed = new HashSet<>(environment.sites().all());
+    this.reportedFromBeats = new long[environment.sites().seats()];
+    Arrays.fill(reportedFromBeats, OpenKey.NO_BEAT);
   }
 
   public int shard() {
@@ -98,10 +106,11 @@ public final class SentRecorder {
     String key = own.get(0).key();
     Block part = null;
     long changedFromMs = Time.MAX_TIME;
+    long reportedBeat = reportedFromBeat(lane, from);
     for (Statement.OfKey statement : own) {
       if (statement instanceof Statement.Resend head) {
         changedFromMs = Math.min(changedFromMs, head.changedFromMs());
-      } else if (statement instanceof Statement.Push push) {
+      } else if (statement instanceof Statement.Push push && push.savedBeat() < reportedBeat) {
         if (part == null) {
           part = newPart(lane);
           changedFromMs =
@@ -123,7 +132,7 @@ public final class SentRecorder {
         }
       }
     }
-    if (part == null) {
+    if (part == null || part.size() == 0) {
       return;
     }
     long sinceBeat = from.sinceBeat();
@@ -134,6 +143,27 @@ public final class SentRecorder {
       part.events().forEach(sent -> remember(key, sent));
     }
     handOn(lane, key, from.site(), part, sinceBeat);
+  }
+
+  /**
+   * The events of a lookup or a snapshot that were saved from this beat on have come in reports
+   * too, and were logged then.
+   */
+  private long reportedFromBeat(LaneState lane, ShardBatch.Statements from) {
+    EvaluationContext context = lane.context();
+    int seat = from.site().seat();
+    if (from.kind() == ShardBatch.Kind.NEWS && reportedFromBeats[seat] == OpenKey.NO_BEAT) {
+      // The site's clock may be ahead of this one.
+      long laterBeat = Math.max(from.sinceBeat(), context.nowMs() / context.beatMs());
+      reportedFromBeats[seat] =
+          laterBeat == OpenKey.NO_BEAT
+              ? laterBeat
+              : laterBeat + Timeouts.PATIENCE_MS / context.beatMs();
+    }
+    return from.kind() == ShardBatch.Kind.LOADED
+            && !Shards.contains(context.positionOf(from.site()).recovering(), shard)
+        ? reportedFromBeats[seat]
+        : OpenKey.NO_BEAT;
   }
 
   /** A verdict is about to tell of the key's events in a span, perhaps before the replay has. */

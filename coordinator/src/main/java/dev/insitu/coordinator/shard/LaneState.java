@@ -206,10 +206,16 @@ public final class LaneState {
       own.forEach(statement -> suspect(from, statement));
       return;
     }
+    boolean isLoaded = from.kind() == ShardBatch.Kind.LOADED;
+    boolean isKnown = isLoaded && coverage.wasLookedUp(own.get(0).key());
+    if (!isKnown && !parked.isEmpty()) {
+      // The recorder would else unpack it once more.
+      store.open(own.get(0).key());
+    }
     recorder.take(this, from, own);
-    if (from.kind() != ShardBatch.Kind.LOADED) {
+    if (!isLoaded) {
       take(from, own);
-    } else if (!coverage.wasLookedUp(own.get(0).key())) {
+    } else if (!isKnown) {
       load(from.site(), own);
     }
   }

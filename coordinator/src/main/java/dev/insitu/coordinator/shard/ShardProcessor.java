@@ -179,8 +179,9 @@ final class ShardProcessor {
     progress.onOpened(rescans.sinceBeat());
     if (batch.moved()) {
       moved = true;
-
-      revisions.wake();
+      if (!coverage.isRationed()) {
+        revisions.wake();
+      }
       listed.retry();
     }
     queries.wakeAll();
@@ -348,6 +349,10 @@ final class ShardProcessor {
   }
 
   void tick() {
+    if (coverage.isRationed()) {
+      // Nearly all of them wait for lookups, so once a second is enough.
+      revisions.wake();
+    }
     earnExpiry();
     lanes.values().forEach(lane -> lane.leftovers().evictSome());
     lanes.values().forEach(lane -> lane.unheardEvents().tick(lane.context()));
