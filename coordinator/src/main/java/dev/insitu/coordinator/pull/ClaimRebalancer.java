@@ -10,6 +10,7 @@ import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.Request;
+import dev.insitu.protocol.message.Statement;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -24,6 +25,9 @@ public final class ClaimRebalancer {
 
   private static final int CROWD = 5;
   private static final double AFTER_SHRINKING = 0.45;
+
+  /** More claimants have been dealt limits by then, and would be asked again and again in vain. */
+  private static final int LARGEST_CROWD = 24;
 
   /** A key with this many events in a window is worth leaving alone while an alert stands. */
   private static final int HOT = 512;
@@ -53,6 +57,7 @@ public final class ClaimRebalancer {
     }
     for (KeyState.Party party : state.parties()) {
       if (context.hears(party.site)
+          && party.contributes()
           && party.terms().of(rule.id()).claimed().at(untilMs - 1) < WeightLevel.UNLIMITED) {
         output.accept(
             new ShardOutput.ToSite(
@@ -72,9 +77,14 @@ public final class ClaimRebalancer {
     return rule.heaviest() * HOT < 8 ? HOT : 8 * HOT;
   }
 
-  /** After a new claim, asks all but the newest of a crowd of claimants to make room. */
-  public void shrinkClaims(KeyState state, EvaluationContext context) {
-    if (state.parties().size() < CROWD) {
+  /**
+   * After a first claim, asks all but the newest of a crowd of claimants to make room. A claim that
+   * grows does not call for that, as the same sites have been asked already.
+   */
+  public void shrinkClaims(Statement.Claim claim, KeyState state, EvaluationContext context) {
+    if (claim.rule() != Statement.ALL_RULES
+        || claim.level() > Lane.STANDARD_CLAIM
+        || state.parties().size() < CROWD) {
       return;
     }
     List<KeyState.Party> claimants = new ArrayList<>();
@@ -86,6 +96,7 @@ public final class ClaimRebalancer {
       }
     }
     if (claimants.size() < CROWD
+        || claimants.size() > LARGEST_CROWD
         || claimed < CROWDED
         || isRecent(shrunkMs, state.key, 2 * Request.LINGER_MS, context.nowMs())) {
       return;

@@ -20,10 +20,17 @@ public final class PullPlanner {
   /** Levels are dealt this many steps below the highest that would do, to leave room for change. */
   private static final int MARGIN_LEVELS = 1;
 
+  /** The same under the allowance, where a further pull would again go to every site. */
+  private static final int BROADCAST_MARGIN = 3;
+
   /**
    * Below this share of one event's weight, a ceiling would hold back too little to be worth it.
    */
   private static final double LEAST_USEFUL = 1.0 / 4096;
+
+  // Far from a hit, each site's share is at least this level, and the known events weigh less.
+  private static final int AMPLE = WeightLevel.atMost(1.0 / 32);
+  private static final double FAR_WEIGHT = 0.75;
 
   private static final int FEW_CLAIMANTS = 12;
   private static final int RUSH_EVENTS = 2_048;
@@ -116,8 +123,7 @@ public final class PullPlanner {
     int level =
         sure != null
                 || (plan != null && plan.level() == WeightLevel.NONE)
-                || (urgent && input.answeredRounds() > 0)
-                || (!urgent && wasDeclined(doubted))
+                || hasDealtInVain(doubted, urgent)
                 || (urgent && isRush(firstMs))
                 || lane.plan() != Plan.ADAPTIVE
             ? WeightLevel.NONE
@@ -128,7 +134,7 @@ public final class PullPlanner {
       lastMs += member.withinMs();
     } else if (sure != null && !rule.settles() && sure.firstMs() + rule.quietMs() > lastMs) {
       lastMs = sure.firstMs();
-    } else if (level > WeightLevel.NONE) {
+    } else if (level > WeightLevel.NONE || (isCrowd() && member.isCertain())) {
       // Held for a window beyond the doubt: the hysteresis that keeps a storm from flapping.
       lastMs += member.withinMs();
     }
@@ -148,6 +154,8 @@ public final class PullPlanner {
                 plan.urgent(),
                 true,
                 false);
+      } else if (plan != null && isFarFromHit(plan.level(), firstMs)) {
+        plan = new PullPlan(plan.events(), plan.level(), plan.urgent(), true, false);
       }
     }
     return doubted.lastMs();
@@ -172,15 +180,45 @@ public final class PullPlanner {
    * lower ceilings would put off thousands of events to the moment at which the alert is due.
    */
   private boolean isRush(long endMs) {
-    return heard.window(endMs).size() > RUSH_EVENTS && heard.weight(endMs) > RUSH_WEIGHT;
+    return member.heaviest() * RUSH_EVENTS < 1
+        && heard.window(endMs).size() > RUSH_EVENTS
+        && heard.weight(endMs) > RUSH_WEIGHT;
   }
 
   /**
-   * Whether a site has answered the last pull of these ends with a higher level than was asked for.
+   * Whether a level has been dealt, and the answers leave these ends in doubt. The events in an
+   * answer can also put earlier ends in doubt. Those get a level of their own: to pull all of their
+   * events would do the same to the window before, and so on through the hour.
    */
-  private boolean wasDeclined(Span doubted) {
+  private boolean hasDealtInVain(Span doubted, boolean urgent) {
     PullPlan last = input.lastPull();
-    return last != null && input.answeredRounds() > 0 && last.events().contains(doubted);
+    if (last == null || input.answeredRounds() == 0 || knowsNeeds()) {
+      return false;
+    } else if (input.answeredRounds() == 1 && isCrowd() && !member.isCertain()) {
+      // The heavy events that a level brings out often call for a lower one.
+      return false;
+    }
+    return urgent
+        ? doubted.events(member.withinMs()).firstMs() >= last.events().firstMs()
+        : last.events().contains(doubted);
+  }
+
+  /**
+   * Whether the doubt comes from a few claims, and not from known events. The sites are then first
+   * asked what they need, as an equal share would make a busy one push most of its harmless events.
+   */
+  private boolean isFarFromHit(int level, long endMs) {
+    return !member.isTight()
+        && input.answeredRounds() == 0
+        && level >= Math.max(AMPLE, highestAllowance())
+        && !heard.hasUnlimited()
+        && heard.under(WeightLevel.NONE).weight(endMs) < FAR_WEIGHT;
+  }
+
+  /** Whether the last round only asked that. */
+  private boolean knowsNeeds() {
+    PullPlan last = input.lastPull();
+    return !member.isTight() && last != null && last.asksNeeds() && input.answeredRounds() > 0;
   }
 
   /**
@@ -198,6 +236,12 @@ public final class PullPlanner {
                 <= FEW_CLAIMANTS);
   }
 
+  /** Whether many sites have a part in a count. */
+  private boolean isCrowd() {
+    return member.isTight()
+        && input.key().ownCeilings().size() - context.unheard().size() > FEW_CLAIMANTS;
+  }
+
   private int highestAllowance() {
     return context.allowances().crowds(member).keySet().stream()
         .mapToInt(allowance -> allowance.highest(Time.MIN_TIME, Time.MAX_TIME))
@@ -207,7 +251,8 @@ public final class PullPlanner {
 
   /** A level that rules out these ends if every site keeps under it, or none. */
   private int levelFor(Span ends) {
-    int low = WeightLevel.atLeast(LEAST_USEFUL * member.heaviest()) + MARGIN_LEVELS;
+    int least = WeightLevel.atLeast(LEAST_USEFUL * member.heaviest());
+    int low = least + MARGIN_LEVELS;
     if (heard.under(low).firstOpen(ends) != null) {
       return WeightLevel.NONE;
     }
@@ -219,7 +264,10 @@ public final class PullPlanner {
         high = middle;
       }
     }
+    int margin = isCrowd() && low <= highestAllowance() + 1 ? BROADCAST_MARGIN : MARGIN_LEVELS;
     // A first claim may hide a heavy event, and one that turned up later would take another round.
-    return Math.min(low - MARGIN_LEVELS, member.isTight() ? low : Lane.STANDARD_CLAIM - 1);
+    return Math.min(
+        Math.max(least, low - margin),
+        member.isTight() || knowsNeeds() ? low : Lane.STANDARD_CLAIM - 1);
   }
 }

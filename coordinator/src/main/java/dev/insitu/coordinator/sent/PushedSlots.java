@@ -5,7 +5,7 @@ import dev.insitu.coordinator.catalog.RuleSet;
 import dev.insitu.protocol.catalog.Relevance;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Slots;
-import dev.insitu.protocol.message.Command.Block;
+import dev.insitu.protocol.message.SentCommands.Block;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
@@ -17,7 +17,11 @@ import java.util.Set;
  * its lookups, and are not stored. Safe for concurrent use.
  */
 public final class PushedSlots {
+  private static final double RECENT_BEATS = 10;
+
   private final CatalogState catalog;
+  private double recentEvents;
+  private long lastBeat;
   private long catalogVersion = -1;
   private List<Keying> keyings = List.of();
   private BitSet newer = new BitSet();
@@ -32,7 +36,14 @@ public final class PushedSlots {
     return newer.get(slot) || older.get(slot);
   }
 
+  /** About how many events the sites have lately sent in each beat. */
+  public synchronized double eventsPerBeat(long nowBeat) {
+    return recentEvents * Math.exp(-Math.max(0, nowBeat - lastBeat) / RECENT_BEATS) / RECENT_BEATS;
+  }
+
   synchronized void add(Block block) {
+    recentEvents = eventsPerBeat(block.beat()) * RECENT_BEATS + block.size();
+    lastBeat = Math.max(lastBeat, block.beat());
     RuleSet rules = catalog.ruleSet();
     if (rules.catalog().version() != catalogVersion) {
       catalogVersion = rules.catalog().version();

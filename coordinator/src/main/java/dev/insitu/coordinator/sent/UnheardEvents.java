@@ -15,8 +15,8 @@ import dev.insitu.protocol.catalog.Overlap;
 import dev.insitu.protocol.catalog.Relevance;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Shards;
-import dev.insitu.protocol.message.Command.Mark;
 import dev.insitu.protocol.message.Projection;
+import dev.insitu.protocol.message.SentCommands.Mark;
 import dev.insitu.protocol.message.Statement;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
@@ -41,7 +41,7 @@ public final class UnheardEvents {
 
   private static final int MOST_LONG_TRACES = 16;
 
-  final Keying keying;
+  Keying keying;
   private final int shard;
   private final AlertLogStateMachine alertLog;
   private final SentLog log;
@@ -60,8 +60,13 @@ public final class UnheardEvents {
     this.view = new IndexView(shard, keying, log);
   }
 
-  /** Call it when the lane's members change. */
-  public void forgetTraces() {
+  /** Call it when the lane's members change, or its streams gain columns. */
+  public void onChanged(Lane lane) {
+    keying = new Keying(lane.stream(), lane.key());
+    forgetTraces();
+  }
+
+  private void forgetTraces() {
     longTraces.clear();
     lastTrace = null;
   }

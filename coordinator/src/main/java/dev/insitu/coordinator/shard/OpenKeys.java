@@ -143,7 +143,8 @@ public final class OpenKeys {
       wake(key);
     }
     key.hasStatements = true;
-    if (!key.loaded.contains(site)) {
+    // Terms alone may come first, and must not have the events dropped as a repeat.
+    if (head.untilMs() == Time.MAX_TIME && !key.loaded.contains(site)) {
       key.loaded.add(site);
     }
   }
@@ -207,6 +208,7 @@ public final class OpenKeys {
   private static void addFresh(OpenKey key, Span ends) {
     if (ends.firstMs() < Time.MAX_TIME) {
       key.fresh = ends.hull(key.fresh);
+      key.news = ends.hull(key.news);
       key.noteCause(OpenKey.Origin.REPLAY);
     }
   }

@@ -3,6 +3,7 @@ package dev.insitu.coordinator.shard;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.memory.MemoryBudget;
+import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.coordinator.state.KeyState.Parked;
 import dev.insitu.coordinator.state.KeyState.Parked.Awaited;
 import dev.insitu.coordinator.state.KeyStateStore;
@@ -19,10 +20,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The undecided keys of one lane in one shard that are closed for want of heap. Their ends are kept
- * with their state, and whatever opens one next has them evaluated again. Here they are only
- * counted. A key is <em>overdue</em> if it waited for its verdict, or if the unheard sites have
- * changed in a way that may concern it.
+ * The undecided keys of one lane in one shard that are closed for want of heap, or of a lookup.
+ * Their ends are kept with their state, and whatever opens one next has them evaluated again. Here
+ * they are only counted. A key is <em>overdue</em> if it waited for its verdict, or if the unheard
+ * sites have changed in a way that may concern it.
  */
 public final class ParkedKeys {
   /** The kinds of open keys that can be parked, from the cheapest to the dearest. */
@@ -50,6 +51,8 @@ public final class ParkedKeys {
   private int lossEpoch;
 
   private int size;
+  private boolean awaitsLoad;
+  private boolean hasUnscanned;
 
   // These leave out the keys that a change has made overdue.
   private int forSites;
@@ -121,6 +124,31 @@ public final class ParkedKeys {
     return Span.hull(key.fresh, key.hull(owed -> Span.hull(owed.ends, owed.pending)));
   }
 
+  /** Closes a key that gets no lookup, and returns whether that was possible. */
+  boolean parkUntilLoaded(OpenKey key) {
+    if (!onlyWaits(key) || key.state.isPaged()) {
+      return false;
+    }
+    park(key);
+    awaitsLoad = true;
+    hasUnscanned = true;
+    return true;
+  }
+
+  /**
+   * Whether some may have got no lookup. Their rules then lag, as too many are late to be listed.
+   */
+  public boolean awaitsLoad() {
+    return awaitsLoad;
+  }
+
+  /** Whether a key has got no lookup since the last call. */
+  public boolean takeUnscanned() {
+    boolean had = hasUnscanned;
+    hasUnscanned = false;
+    return had;
+  }
+
   /** Closes one of the {@link #candidates}. */
   public void park(OpenKey key) {
     if (key.awaitsLookup()) {
@@ -156,12 +184,18 @@ public final class ParkedKeys {
       return Awaited.SITES;
     }
     return !lane.coverage().isComplete(key.state.key)
-            && !key.isUrgent()
-            && key.state.parties().size() == 1
-            && lane.lane().members().stream()
-                .noneMatch(rule -> lane.mayWaitForASite(key.state.key, rule, ends))
+            && (lane.coverage().isRationed() || !key.isUrgent() && key.state.parties().size() == 1)
+            && !mayWaitForASite(key.state, ends)
         ? Awaited.REPLAY
         : Awaited.VERDICT;
+  }
+
+  /** The log may have yet to get the events that an unheard site has sent. */
+  private boolean mayWaitForASite(KeyState key, Span ends) {
+    return !lane.context().unheard().isEmpty()
+        && (key.parties().stream().anyMatch(party -> !lane.context().hears(party.site))
+            || lane.lane().members().stream()
+                .anyMatch(rule -> lane.mayWaitForASite(key.key, rule, ends)));
   }
 
   /** Opens a key, if it is still parked. */
@@ -226,6 +260,7 @@ public final class ParkedKeys {
     }
     if (size == 0) {
       behindSinceMs.clear();
+      awaitsLoad = false;
     }
     noteProgress();
   }

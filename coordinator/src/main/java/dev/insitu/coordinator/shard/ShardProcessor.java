@@ -44,6 +44,9 @@ final class ShardProcessor {
   /** A step of a scan visits so many keys. */
   private static final int SCANNED_PER_STEP = 16;
 
+  /** The keys that got no lookup stay parked while so many overdue ones wait for their turn. */
+  private static final int MOST_RESUMED_DUE = 64;
+
   /** Every key sheds what has expired once in so many ticks. */
   private static final int EXPIRY_ROUNDS = 600;
 
@@ -146,6 +149,7 @@ final class ShardProcessor {
     if (!unheardBefore.containsAll(unheard) || !progress.hasAbsentSite()) {
       absentScan.restart(progress.absent());
     }
+    coverage.setRationed(batch.sites().rationsLookups());
     coverage.deferred().setHasNearKeys(!Shards.contains(batch.sites().lackingNearKeys(), id));
     StatementPrefetcher.forEach(batch.statements(), lanes.values(), this::apply);
     if (!batch.statements().isEmpty()) {
@@ -175,8 +179,9 @@ final class ShardProcessor {
     progress.onOpened(rescans.sinceBeat());
     if (batch.moved()) {
       moved = true;
-
-      revisions.wake();
+      if (!coverage.isRationed()) {
+        revisions.wake();
+      }
       listed.retry();
     }
     queries.wakeAll();
@@ -256,6 +261,8 @@ final class ShardProcessor {
         STEP_UNITS,
         () -> rescans.advance(environment.limits(), coverage.isLoading(), nowMs));
 
+    scheduler.addScan(
+        WorkClass.OVERDUE, STEP_UNITS, () -> hasRoomForUnloaded() && evictor.resumeUnloaded());
     scheduler.add(WorkClass.UPKEEP, () -> expiryCredit >= 1, () -> step(this::expireSome));
   }
 
@@ -304,6 +311,14 @@ final class ShardProcessor {
         .noneMatch(lane -> lane.open().table.hasUnweighed(WorkClass.OVERDUE));
   }
 
+  private boolean hasRoomForUnloaded() {
+    return coverage.hasRoomFor(0)
+        && isOverdueQueueShort()
+        && evictor.hasRoomToOpen()
+        && lanes.values().stream()
+            .allMatch(lane -> lane.open().table.due(WorkClass.OVERDUE) < MOST_RESUMED_DUE);
+  }
+
   private boolean hasUnlisted() {
     for (LaneEvaluator lane : evaluators.values()) {
       if (lane.lister.hasDue()) {
@@ -334,6 +349,10 @@ final class ShardProcessor {
   }
 
   void tick() {
+    if (coverage.isRationed()) {
+      // Nearly all of them wait for lookups, so once a second is enough.
+      revisions.wake();
+    }
     earnExpiry();
     lanes.values().forEach(lane -> lane.leftovers().evictSome());
     lanes.values().forEach(lane -> lane.unheardEvents().tick(lane.context()));

@@ -214,7 +214,7 @@ public final class KeyFilter {
     Steps limit = terms.of(rule.id()).limit();
     boolean watched = rule.rule().isNearHit(terms);
     // A busy key at its limit would be read in full for every beat.
-    boolean hurried = history.load != null && history.load.wasJustRead();
+    boolean hurried = history.load != null && history.load.isCheaperToPush();
     for (SavedEvent saved : fresh) {
       long timeMs = saved.event().time();
       boolean mayStay = !watched && !rule.pushesAll() && limit.at(timeMs) > WeightLevel.NONE;
@@ -228,7 +228,9 @@ public final class KeyFilter {
           || watched && rule.rule().isHeavy(saved.event())) {
         push(rule, saved);
       } else if (mayStay || !isSurelyUnder(rule, timeMs)) {
-        if (hurried && ceilingAt(rule, timeMs) == limit.at(timeMs)) {
+        if (hurried
+            && limit.at(timeMs) < WeightLevel.UNLIMITED
+            && ceilingAt(rule, timeMs) == limit.at(timeMs)) {
           push(rule, saved);
         } else {
           fromMs = Math.min(fromMs, timeMs);
@@ -364,27 +366,31 @@ public final class KeyFilter {
       level = rule.roomFor(window.weight());
     } else if (isHabit(rule.rule(), unsent, index) && window.weight() < MOST_FOR_A_HABIT) {
       level = Math.max(level, rule.levelFor(window.weight()));
+    } else if (isCalm(rule, unsent, timeMs)
+        && window.weight() <= WeightLevel.weight(Math.min(limit, Lane.STANDARD_CLAIM))) {
+      level = Lane.STANDARD_CLAIM;
     }
     level = Math.min(level, limit);
     int shared = Math.min(level, Lane.STANDARD_CLAIM);
     if (level <= ceiling) {
       if (!rule.noteHeavyEvent()
           || window.weight() > WeightLevel.weight(WIDE_CLAIM)
+          || !sharesClaim(rule, timeMs)
           || !isCalm(rule, unsent, timeMs)) {
         return;
       }
       shared = WIDE_CLAIM;
     }
-    long fromMs = claimedFromMs(timeMs, nowMs);
+    long fromMs = claimedFromMs(timeMs, unsent.get(index).savedAtMs());
     // A rule whose claim was cut apart from the others must not raise theirs, nor they its.
-    if (terms.shared().at(timeMs) < shared
-        && own.claimed().at(timeMs) == terms.shared().at(timeMs)
-        && limit == WeightLevel.UNLIMITED) {
+    if (terms.shared().at(timeMs) < shared && sharesClaim(rule, timeMs)) {
       say(new Statement.Claim(lane.id(), history.key, Statement.ALL_RULES, fromMs, shared));
     }
     if (terms.of(rule.id()).claimed().at(timeMs) < level) {
-      // To be at a site again is no more of a violation than it was the first time.
-      boolean isViolation = !(rule.rule().isCertain() && rule.rule().countsSites());
+      // To be at a site is no violation, whether for the first time or again.
+      boolean isViolation =
+          (ceiling > WeightLevel.NONE || window.weight() > WeightLevel.weight(WIDE_CLAIM))
+              && !(rule.rule().isCertain() && rule.rule().countsSites());
       say(
           new Statement.Claim(
               lane.id(),
@@ -398,38 +404,42 @@ public final class KeyFilter {
   }
 
   /**
-   * Whether the key has a claim that all rules share, and nothing shows it to be near a hit. A
-   * wider claim is then cheaper than a push. Beside allowances, it would soon call for a pull of
-   * all sites.
+   * Whether the key has a claim, and nothing of it was pushed in a window. A higher claim is then
+   * cheaper than a push. Beside allowances, it would soon call for a pull of all sites.
    */
   private boolean isCalm(RuleFilter rule, UnsentEvents unsent, long timeMs) {
-    Terms.OfRule own = terms.of(rule.id());
     return !rule.rule().isTight()
         && rule.allowance().at(timeMs) == WeightLevel.NONE
-        && own.claimed().at(timeMs) > WeightLevel.NONE
-        && own.claimed().at(timeMs) == terms.shared().at(timeMs)
-        && own.limit().at(timeMs) == WeightLevel.UNLIMITED
+        && terms.of(rule.id()).claimed().at(timeMs) > WeightLevel.NONE
         && unsent.sentBefore(timeMs) == 0;
   }
 
+  /** Whether the rule has the claim that all share, and no limit. */
+  private boolean sharesClaim(RuleFilter rule, long timeMs) {
+    Terms.OfRule own = terms.of(rule.id());
+    return own.claimed().at(timeMs) == terms.shared().at(timeMs)
+        && own.limit().at(timeMs) == WeightLevel.UNLIMITED;
+  }
+
   /**
-   * Whether a certain event is like one that was pushed before: of the same value under a distinct
-   * count, or else in an earlier window. One claim then holds all that follow.
+   * Whether one claim is likely to hold many certain events like this: it counts for a distinct
+   * value, or one was pushed in an earlier window.
    */
   private boolean isHabit(LaneRule rule, UnsentEvents unsent, int index) {
     return rule.isCertain()
-        && (unsent.repeatsSentValue(index)
+        && (rule.filters().get(rule.filterInUse()).group(unsent.get(index).event()) != null
             || history.sentCount() > 0
                 && history.newestSentMs <= unsent.timeMs(index) - rule.withinMs());
   }
 
   /** Where one event is late, others are: reach back as far again, rather than claim for each. */
-  static long claimedFromMs(long eventMs, long nowMs) {
-    return Time.floor(eventMs - Math.max(0, nowMs - eventMs - Time.GRAIN_MS));
+  static long claimedFromMs(long eventMs, long savedMs) {
+    return Time.floor(eventMs - Math.max(0, savedMs - eventMs - Time.GRAIN_MS));
   }
 
   /**
-   * The heaviest event, unless it would take many such; pushing the last always ends its violation.
+   * The heaviest event, unless it would take many such, or it leaves the window so soon that the
+   * last makes more room in the long run. Pushing the last always ends its violation.
    */
   private int cheapestCure(
       RuleFilter rule, UnsentEvents unsent, UnsentEvents.Window window, int last) {
@@ -438,7 +448,13 @@ public final class KeyFilter {
       return last;
     }
     int heaviest = window.heaviest();
+    // Under a ceiling that was lowered for the past, that would push all events from its start on.
+    double aged =
+        recheckFromMs.containsKey(rule)
+            ? 0
+            : (unsent.timeMs(last) - unsent.timeMs(heaviest)) / (double) rule.rule().withinMs();
     return window.weight() - WeightLevel.weight(ceiling) > 16 * unsent.weight(heaviest)
+            || unsent.weight(last) >= (1 - aged) * unsent.weight(heaviest)
         ? last
         : heaviest;
   }

@@ -16,6 +16,11 @@ public interface EventIndex {
   /** Whether it has every event with a key from {@link #firstSeq} until {@link #resumeSeq}. */
   boolean hasEveryEvent();
 
+  /** The index that has the events of the last hour, whether or not they are relevant. */
+  default EventIndex ofRecentEvents() {
+    return this;
+  }
+
   /** Whether it is built, and reaches back far enough for this rule. */
   boolean serves(LaneRule rule);
 
@@ -33,6 +38,14 @@ public interface EventIndex {
   void markIndexed(long untilSeq, long closedSeq);
 
   /**
+   * Begins an index with up to so many reported events that only a late event's window can hold,
+   * and spares weighing them. Returns whether there were any.
+   */
+  default boolean skim(int events, long reportedSeq, long nowMs) {
+    return false;
+  }
+
+  /**
    * Indexes up to so many of the events that a rule needs before the start. Returns whether any
    * did.
    */
@@ -41,8 +54,14 @@ public interface EventIndex {
   /** It holds for every rule that the events were weighed for. */
   KeyIndex.Weight weightAround(String key, long timeMs);
 
-  /** The same for each of these rows. */
-  void weighAround(SavedBlock block, BlockKeys keys, long rows, double[] totals, long[] firstSeqs);
+  /** The same for each of these rows. A rough weight is higher, and quicker to find. */
+  void weighAround(
+      SavedBlock block,
+      BlockKeys keys,
+      long rows,
+      boolean roughly,
+      double[] totals,
+      long[] firstSeqs);
 
   /**
    * The numbers of so many of the key's events from an instant on, among others, the highest first.
@@ -71,7 +90,7 @@ public interface EventIndex {
   /** No table that is begun from now on grows much larger. */
   void limitTables(long bytes);
 
-  /** Frees the memory of one table, which is then read from the tape. */
+  /** Frees some memory. What lay there is then read from the tape. */
   void shelveOldest();
 
   /** The memory that {@link #shelveOldest} can free. */

@@ -9,6 +9,7 @@ import dev.insitu.site.store.PagedLog;
 import dev.insitu.site.store.SavedBlock;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -25,9 +26,15 @@ import java.util.List;
 public final class KeyIndex {
   private static final int FEWEST_EVENTS = 64;
   private static final int MOST_GROWTH = 16;
+  private static final int PREFETCHED_CHAINS = 8;
+  private static final int PREFETCHED_LINKS = 256;
 
   private final List<KeyTable> tables = new ArrayList<>();
   private final PagedLog tape;
+
+  /** The pages of shelved tables, for the next. New ones would each be copied by the collector. */
+  private final ArrayDeque<int[]> spare = new ArrayDeque<>(0);
+
   private long spanMs;
   private long mostTableBytes = Long.MAX_VALUE;
   private boolean tableEnded;
@@ -77,7 +84,8 @@ public final class KeyIndex {
   }
 
   long heldBytes() {
-    return tables.stream().mapToLong(KeyTable::heldBytes).sum();
+    return tables.stream().mapToLong(KeyTable::heldBytes).sum()
+        + (long) KeyTable.PAGE_BYTES * spare.size();
   }
 
   /** Events must come in the order of their numbers. */
@@ -103,6 +111,7 @@ public final class KeyIndex {
       BlockKeys keys,
       long rows,
       long withinMs,
+      boolean roughly,
       double[] totals,
       long[] firstSeqs) {
     Arrays.fill(totals, 0);
@@ -115,7 +124,12 @@ public final class KeyIndex {
       }
       open &= ~done;
       if (open != 0) {
-        tables.get(i).addWeights(keys, open, totals);
+        // The last table's buckets have just been written to.
+        if (roughly && i < tables.size() - 1) {
+          tables.get(i).addPeaks(keys, open, totals);
+        } else {
+          tables.get(i).addWeights(keys, open, totals);
+        }
         firstSeq = tables.get(i).firstSeq;
       }
     }
@@ -146,11 +160,28 @@ public final class KeyIndex {
   /** The numbers of the key's events from an instant on, among others: so many of the highest. */
   LongList newest(String key, long fromMs, int most) {
     long hash = BlockKeys.hashOf(key);
+    prefetchChains(hash, fromMs);
     LongList found = new LongArrayList();
     for (int i = tables.size() - 1; i >= 0 && tables.get(i).newestMs >= fromMs; i--) {
       tables.get(i).collect(hash, 0, most, found);
     }
     return found;
+  }
+
+  /** Each link of a chain is a cache miss. Those of different tables can overlap. */
+  private void prefetchChains(long hash, long fromMs) {
+    int last = tables.size() - 1;
+    int[] places = new int[Math.min(tables.size(), PREFETCHED_CHAINS)];
+    for (int i = 0; i < places.length && tables.get(last - i).newestMs >= fromMs; i++) {
+      places[i] = tables.get(last - i).lastInMemory(hash);
+    }
+    for (int step = 0, open = 1; step < PREFETCHED_LINKS && open != 0; step++) {
+      open = 0;
+      for (int i = 0; i < places.length; i++) {
+        places[i] = places[i] == 0 ? 0 : tables.get(last - i).placeBefore(places[i]);
+        open |= places[i];
+      }
+    }
   }
 
   /** The numbers of all the key's events in a range, among others, the highest first. */
@@ -209,25 +240,31 @@ public final class KeyIndex {
     }
   }
 
-  /** Moves a table with nothing from this instant on to the tape, if there is a full one. */
+  /**
+   * Moves part of a table with nothing from this instant on to the tape, if there is a full one.
+   */
   void shelveBefore(long timeMs) {
     for (int i = 0; i < tables.size() - 1 && tables.get(i).newestMs < timeMs; i++) {
       if (!tables.get(i).isShelved()) {
-        tables.get(i).shelve();
+        tables.get(i).shelveSome();
         return;
       }
     }
   }
 
-  /** Moves the oldest table that is in memory to the tape, even if it is not full. */
+  /**
+   * Frees the spare pages, or else part of the oldest table that is in memory, even if it is not
+   * full.
+   */
   void shelveOldest() {
-    for (int i = 0; i < tables.size(); i++) {
+    for (int i = 0; i < tables.size() && spare.isEmpty(); i++) {
       if (!tables.get(i).isShelved()) {
-        tables.get(i).shelve();
+        tables.get(i).shelveSome();
         tableEnded |= i == tables.size() - 1;
-        return;
+        break;
       }
     }
+    spare.clear();
   }
 
   private int capacityAfter(KeyTable last, long seq, long savedAtMs) {
@@ -243,8 +280,13 @@ public final class KeyIndex {
         tables.isEmpty()
             ? FEWEST_EVENTS
             : capacityAfter(tables.get(tables.size() - 1), seq, savedAtMs);
-    KeyTable table = new KeyTable(tape, seq, savedAtMs, events, Math.max(newestMs(), timeMs));
+    KeyTable table =
+        new KeyTable(tape, spare, seq, savedAtMs, events, Math.max(newestMs(), timeMs));
     tables.add(table);
+    // After a burst, more are spare than this table can use.
+    while ((long) KeyTable.PAGE_BYTES * spare.size() > (long) KeyTable.BYTES_PER_EVENT * events) {
+      spare.pop();
+    }
     tableEnded = false;
     return table;
   }

@@ -33,7 +33,10 @@ public final class Responder {
   /** A key with more events than this is too dear to read for the sake of tidiness. */
   private static final int MOST_TIDIED = 1 << 14;
 
-  /** A claim that is cut keeps this much more than it needs. */
+  /**
+   * A claim that is cut keeps this much more than it needs, unless its rule is tight. There the
+   * margins would soon have all events pulled.
+   */
   private static final double MARGIN = 1.15;
 
   /** Claims under this level are not worth telling apart: it takes dozens of them to matter. */
@@ -85,6 +88,10 @@ public final class Responder {
     } else if (stray && pull.untilMs() > pull.fromMs()) {
       // It costs nothing to promise all, and spares the site the next round.
       limit(rule, pull.fromMs(), pull.untilMs(), WeightLevel.NONE);
+    } else if (pull.untilMs() <= pull.fromMs()
+        && !rule.rule().isTight()
+        && !rule.rule().countsSites()) {
+      tellNeed(rule, pull, unsent);
     } else {
       lower(rule, pull, unsent);
     }
@@ -112,7 +119,9 @@ public final class Responder {
           rule,
           pull.fromMs(),
           pull.fromMs(),
-          need < 0 ? WeightLevel.NONE : rule.levelFor(MARGIN * need));
+          need < 0
+              ? WeightLevel.NONE
+              : rule.levelFor(rule.rule().isTight() ? need : MARGIN * need));
     }
     long lastMs = unsent.size() == 0 ? Time.MIN_TIME : unsent.timeMs(unsent.size() - 1);
     if (lastMs < nowMs - LEFT_AFTER_MS
@@ -131,13 +140,39 @@ public final class Responder {
    * limit.
    */
   private void tighten(RuleFilter rule, Request.Pull pull) {
-    UnsentEvents rest = filter.unsent(rule.rule(), pull.fromMs());
-    rest.removeHeavy(pull.fromMs(), FEW_EVENTS)
-        .forEach(heavy -> filter.pushes().add(rule, heavy, false));
-    int level = Math.max(TIGHTEST, rule.levelFor(2 * rest.peak(pull.fromMs(), Time.MAX_TIME)));
-    if (level < pull.level()) {
-      limit(rule, pull.fromMs(), pull.fromMs(), level);
+    double need = pushHeavy(rule, pull.fromMs(), filter.unsent(rule.rule(), pull.fromMs()));
+    if (tightFor(rule, need) < pull.level()) {
+      limit(rule, pull.fromMs(), pull.fromMs(), tightFor(rule, need));
     }
+  }
+
+  /**
+   * Pushes the heavy events, and cuts the claim to what the rest needs, even if that is more than
+   * the site's share. If a few events make up so much, the site also keeps to it, since pushing the
+   * next costs less than another round of pulls.
+   */
+  private void tellNeed(RuleFilter rule, Request.Pull pull, UnsentEvents unsent) {
+    long fromMs = pull.fromMs();
+    double need = pushHeavy(rule, fromMs, unsent);
+    if (need > WeightLevel.weight(pull.level()) && unsent.size() <= 2 * FEW_EVENTS) {
+      long untilMs = Time.ceil(Math.max(nowMs, fromMs) + 2 * rule.rule().withinMs());
+      limit(rule, fromMs, untilMs, rule.levelFor(need));
+    } else {
+      int roomy = Math.min(tightFor(rule, need), pull.level());
+      limit(rule, fromMs, fromMs, Math.max(roomy, rule.levelFor(MARGIN * need)));
+    }
+  }
+
+  /** Returns the most that the other events weigh in a window that ends from this instant on. */
+  private double pushHeavy(RuleFilter rule, long fromMs, UnsentEvents unsent) {
+    unsent
+        .removeHeavy(fromMs, FEW_EVENTS)
+        .forEach(heavy -> filter.pushes().add(rule, heavy, false));
+    return unsent.peak(fromMs, Time.MAX_TIME);
+  }
+
+  private static int tightFor(RuleFilter rule, double need) {
+    return Math.max(TIGHTEST, rule.levelFor(2 * need));
   }
 
   private static boolean fitsAfterFewPushes(Request.Pull pull, UnsentEvents unsent) {

@@ -7,6 +7,7 @@ import dev.insitu.coordinator.liveness.Assignment;
 import dev.insitu.lab.promises.Stage;
 import dev.insitu.lab.simulator.CoordinatorMachine;
 import dev.insitu.lab.simulator.Machine;
+import dev.insitu.lab.simulator.Ordeal;
 import dev.insitu.lab.simulator.SiteMachine;
 import dev.insitu.lab.simulator.World;
 import dev.insitu.protocol.catalog.Plan;
@@ -36,6 +37,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Single links break, while every machine lives and some others still hear it. */
 class BrokenLinkTest {
@@ -69,6 +71,79 @@ class BrokenLinkTest {
     cut(activeVoter(), it -> it == world.alertLog.leader(), ways);
 
     assertAlertsGoOnAndAllReturn();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1 1 1, 1, OUT",
+    "1 1 1, 1, IN",
+    "1 1 1, 1, BOTH",
+    "1 1 1, 2, OUT",
+    "1 1 1, 2, IN",
+    "1 1 1, 2, BOTH",
+    "3 3 3, 1, OUT",
+    "3 3 3, 1, IN",
+    "3 3 3, 1, BOTH",
+    "3 3 3, 2, OUT",
+    "3 3 3, 2, IN",
+    "3 3 3, 2, BOTH"
+  })
+  void noAlertIsLateWhenTheActiveLocationLosesThatOfTheLogsLeader(
+      String teams, int far, Ways ways) {
+    start(teams);
+    while (!world.alertLog.leader().name.startsWith("c" + far)) {
+      replaceLeaderOfLog();
+    }
+    String leaders = world.alertLog.leader().location;
+    active().forEach(member -> cut(member, it -> it.location.equals(leaders), ways));
+
+    assertMatchesAreAlerted(2_000);
+    assertAlertsGoOnAndAllReturn();
+  }
+
+  /** All others still hear it, so only its own long wait for the log shows the break. */
+  @Test
+  @ExpectedToFail(
+      value = "A link that only brings nothing is noticed after 1.2 s.",
+      withExceptions = AssertionError.class)
+  void norIsOneThatWasAboutToBeCommitted() {
+    start("3 3 3");
+    while (!world.alertLog.leader().name.startsWith("c1")) {
+      replaceLeaderOfLog();
+    }
+    String leaders = world.alertLog.leader().location;
+    pass(510 - Math.floorMod(activeVoter().nowMs(), 500));
+    saveMatches();
+    pass(500);
+    active().forEach(member -> cut(member, it -> it.location.equals(leaders), Ways.IN));
+    pass(1_500);
+    int inTime = alerts.size();
+    pass(SETTLED_MS);
+
+    requireAllAlerts();
+    assertThat(inTime).isEqualTo(KEYS);
+  }
+
+  /** The other locations' heartbeats go to the dead lead, until the next member has spoken up. */
+  @ParameterizedTest
+  @CsvSource({"1, 0", "2, 130", "3, 260", "4, 390", "5, 520", "6, 650", "7, 780", "8, 910"})
+  void theTeammatesOfALeadThatDiesKeepTheirShards(long network, long afterMs) {
+    seed = network;
+    start("3 3 3");
+    pass(afterMs);
+    activeVoter().kill();
+    List<CoordinatorMachine> survivors = active();
+
+    for (int ms = 0; ms < 2_000; ms++) {
+      pass(1);
+      assertThat(survivors).hasSize(2).allMatch(it -> it.coordinator().liveness().isFit());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {40_009_930_004L, 40_009_930_011L, 40_009_930_013L, 40_052_000_014L})
+  void ordealsWhoseBrokenLinksOnceMadeAlertsLate(long ordeal) {
+    assertThat(new Ordeal(ordeal, true, null).run().verdict().violations()).isEmpty();
   }
 
   @ParameterizedTest

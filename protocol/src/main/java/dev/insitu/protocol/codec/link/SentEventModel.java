@@ -8,8 +8,8 @@ import dev.insitu.protocol.codec.coding.FlagModel;
 import dev.insitu.protocol.codec.coding.NumberModel;
 import dev.insitu.protocol.codec.coding.SteadyModel;
 import dev.insitu.protocol.codec.coding.TextModel;
-import dev.insitu.protocol.message.Command.SentEvent;
 import dev.insitu.protocol.message.Projection;
+import dev.insitu.protocol.message.SentCommands.SentEvent;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Value;
 import java.util.BitSet;
@@ -21,7 +21,7 @@ import java.util.List;
  */
 final class SentEventModel {
   /** An event that is so much older than the present was pulled, or is late. */
-  private static final int OLD_MS = 2_000;
+  static final int OLD_MS = 2_000;
 
   private enum Field {
     NEW_SITE,
