@@ -6,3 +6,37 @@ So we ask many machines:
 1. Does a load now end while the storm goes on, and how soon are alerts on time again?
 2. Is every alert right through those takeovers?
 3. What do calm traffic and the storm cost on the wire, with all headers?
+
+## The probe: a retry storm, and wrong answers
+This was 49d2eaa7, the first build with [rationed lookups](rationed-lookups.md), on the same 50 machines with sites of one member. It took 150 core-hours. One site was cut off from second 54 to the end.
+
+    ./insitu field run $HERE --start … --seed 31 --storm mixed --storm-at 20 --hot-at 5000 --seconds 960 --frauds 300 \
+      --kill 740=active-last --kill 820=active-location --down 25
+
+| seconds | | bytes per 1,000 events | slowest alert | acknowledgements p99 | sites' machines busy |
+| --- | --- | --- | --- | --- | --- |
+| 60 to 540 | the storm's first window | 277 | 1.3 s | 23 ms | 19% |
+| 620 to 690 | its peak | 683 | 1.5 s | 30 ms | 22% |
+| 690 to 777 | a teammate dies, and the others load in about 22 s | 1,534 | 157 s | 33 ms | 22% |
+| 777 to 880 | it gets its shards back, and then the location changes twice | 3,980 | 151 s | 30 s | 67% |
+| 880 to 945 | the third location ends its load, after 105 s | 2,741 | 71 s | 77 s | 95% |
+| 945 to 960 | | 1,118 | 2.8 s | 79 s | 95% |
+
+**We had guessed wrong about the sites.** Lookups were not what filled their processors. This time we profiled ten members, and 79% of their samples in the load were for reading batches, against 4% for scans.
+From second 801 the coordinators slowed the sources down, and the test's senders offer a refused batch again after 25 ms, with 64 at once. So each site hashed, parsed and weighed 400 to 700 batches a second, only to refuse them.
+The sites' reports came late, which kept the brake on. The last probe had the same signs, but no profile of a site.
+
+| option | |
+| --- | --- |
+| Let the test's senders heed `Retry-After` | It would pass the test, and leave the first impatient switch to find the bug. Not done. |
+| Delay each 429 | A batch is still read each time, and the delay must stay under the 250 ms. It would only halve the work. Not built. |
+| **A refusal stands for 200 ms** (`SourcePauses`) | The source's further batches get it unread. A repeat of a saved batch still gets its receipt, which is found by its key alone. |
+
+The same profile showed that each request went through the tokens of all 400 sites, which was 18% of the HTTP thread without any overload.
+
+**The check found two alerts with too low a probability, and eight missed ones,** among about 50,000. In the key with the false alerts, one site's older events were gone, and that site had spoken of the key during the load.
+The new snapshots have two passes, and the second brings only the terms of a key with events. After a long outage the passes go shard by shard, and a part of the second could run on into a shard that the first had not reached.
+An open key then counted as loaded from that site, so its events were dropped as a repeat. Terms alone no longer count (`ColdStartTest`). We found that by reading, and did not trace the five keys with missed alerts one by one.
+No released version had this bug. Neither the ordeal nor the rig had shown it.
+
+The check also said that the logs differed in length. Each coordinator's reader stopped at its own time, while senders were still working off their backlog.
