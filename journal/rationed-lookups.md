@@ -61,6 +61,21 @@ A probe ran the build of the fourth row. After a teammate's death the survivors 
 
 Only the rig and the simulator have run these changes. The hand-back's delay has only a unit test.
 
+## Rationing when live keys are late
+2934ce00 also rationed once a load had left live keys waiting for 4 s. That made slow coordinators worse, and we removed it.
+
+    insitu recovery --sites 20 --phones 80000 --seconds 330 --storm-at 0 --slowdown 70 --budget 200 \
+      --kill 150=active-location,175=active-location,200=active-last --cut 160=s3 --down 20
+
+| build | late alerts of 2,436 | the slowest | the lag ended at second |
+| --- | --- | --- | --- |
+| before | 368 | 67 s | 313 |
+| with that rule | 594 | 82 s | 303 |
+| without it | 382 | 12 s | 307 |
+
+The small storm with changes of rules, on real processes, ran twice with that rule. One run had 66 late alerts and 197 late held matches, by up to 22 s. The other never rationed, and had 2 and 150, by up to 8 s.
+The pending list went unanswered for 41 and 30 s. Its two workers were full of weighing and evaluating, at 0.1 to 0.8 ms a key, so lookups are not its trouble.
+
 ## What the ordeal found
 Its seeds with tiny limits now lower the slack too. One showed that a key with an overdue lookup was left out of the pending list if it had an older listed window.
 Seed 1000007024 showed an older bug: an earlier hit was passed over for a proposed alert, which the log then refused. Both are mended.
