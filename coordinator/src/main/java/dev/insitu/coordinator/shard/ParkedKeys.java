@@ -135,27 +135,10 @@ public final class ParkedKeys {
     return true;
   }
 
-  /** Adds to the undecided ends of a parked key, whose state must be open. */
-  void widen(KeyState key, Span more, long sinceBeat) {
-    Parked was = Objects.requireNonNull(key.parked);
-    key.parked =
-        new Parked(
-            more.hull(was.ends()),
-            Math.min(was.sinceBeat(), sinceBeat),
-            Math.min(was.owedFromMs(), lane.owedFromMs(key, more)),
-            Parked.ANY_RULE,
-            0,
-            was.listedRules(),
-            was.awaited(),
-            was.epoch());
-    count(key.parked, 1);
-    count(was, -1);
-  }
-
   /**
    * Whether some may have got no lookup. Their rules then lag, as too many are late to be listed.
    */
-  boolean awaitsLoad() {
+  public boolean awaitsLoad() {
     return awaitsLoad;
   }
 
@@ -202,10 +185,17 @@ public final class ParkedKeys {
     }
     return !lane.coverage().isComplete(key.state.key)
             && (lane.coverage().isRationed() || !key.isUrgent() && key.state.parties().size() == 1)
-            && lane.lane().members().stream()
-                .noneMatch(rule -> lane.mayWaitForASite(key.state.key, rule, ends))
+            && !mayWaitForASite(key.state, ends)
         ? Awaited.REPLAY
         : Awaited.VERDICT;
+  }
+
+  /** The log may have yet to get the events that an unheard site has sent. */
+  private boolean mayWaitForASite(KeyState key, Span ends) {
+    return !lane.context().unheard().isEmpty()
+        && (key.parties().stream().anyMatch(party -> !lane.context().hears(party.site))
+            || lane.lane().members().stream()
+                .anyMatch(rule -> lane.mayWaitForASite(key.key, rule, ends)));
   }
 
   /** Opens a key, if it is still parked. */
