@@ -1,5 +1,6 @@
 package dev.insitu.replication.jraft;
 
+import java.util.concurrent.TimeUnit;
 import com.alipay.sofa.jraft.ReplicatorGroup;
 import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.RpcOptions;
@@ -96,7 +97,7 @@ final class OutgoingCalls implements RpcClient {
   private CompletableFuture<Message> call(String member, Message request, long timeoutMs) {
     RaftCall kind = RaftCall.of(request);
     return node.peers
-        .call(member, kind.call(), request.toByteArray(), timeoutMs)
+        .call(member, kind.call(), request.toByteArray()).orTimeout(timeoutMs, TimeUnit.MILLISECONDS)
         .thenApply(bytes -> parse(kind, bytes));
   }
 

@@ -286,25 +286,7 @@ public final class Peers implements AutoCloseable {
     }
   }
 
-  /**
-   * A call that fails unless it is answered in time. Unlike {@code orTimeout}, it wakes no other
-   * thread.
-   */
-  public CompletableFuture<byte[]> call(String member, Call call, byte[] body, long timeoutMs) {
-    CompletableFuture<byte[]> answer = call(member, call, body);
-    try {
-      Future<?> timer =
-          Timers.schedule(
-              thread,
-              () -> answer.completeExceptionally(new TimeoutException()),
-              timeoutMs,
-              TimeUnit.MILLISECONDS);
-      var unused = answer.whenComplete((result, failure) -> timer.cancel(false));
-    } catch (RejectedExecutionException closed) {
-      answer.completeExceptionally(closed);
-    }
-    return answer;
-  }
+  
 
   @Override
   public void close() {

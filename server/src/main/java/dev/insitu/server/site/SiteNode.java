@@ -379,7 +379,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
     return runtime
         .log()
         .append(site.entryFor(batches, runtime.savingMs()))
-        .whenCompleteAsync((result, failure) -> {}, runtime.core())
+        .whenCompleteAsync((result, failure) -> {}, runtime.core()::executeAtOnce)
         .thenApply(BatchCodec::receipts);
   }
 

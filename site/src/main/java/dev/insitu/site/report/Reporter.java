@@ -53,8 +53,8 @@ public final class Reporter {
 
   private static final long CHECKPOINT_EVERY_MS = 600_000;
 
-  /** After a checkpoint, all terms are carried forward within about so many reports. */
-  private static final int CARRY_REPORTS = 512;
+  /** After a checkpoint, all terms are carried forward within about so many beats. */
+  private static final int CARRY_BEATS = 512;
 
   private static final int MOST_REQUESTS = 1 << 17;
 
@@ -74,6 +74,7 @@ public final class Reporter {
   private Message.@Nullable Catalog offered;
   private Message.@Nullable CatalogConfirmation confirmation;
   private long carryingEpoch = -1;
+  private long carriedBeat = Long.MIN_VALUE;
   private int catchUpTurn;
   private long lastBeat = Long.MIN_VALUE;
   private boolean urgent;
@@ -238,6 +239,8 @@ public final class Reporter {
     List<Note> notes = new ArrayList<>();
     List<Statement> carried = new ArrayList<>();
     carriedBytes = 0;
+    boolean carries = carriedBeat != state.closedBeat();
+    carriedBeat = state.closedBeat();
     // A beat with many keys in doubt takes several reports, so that saves go on between.
     WorkSlice checks = state.limits().slice(WorkSlice.UNITS);
     WorkSlice rescans = state.limits().slice(WorkSlice.UNITS);
@@ -273,7 +276,8 @@ public final class Reporter {
       slices.stream()
           .filter(slice -> slice.pull().lane() == cache.lane().id())
           .forEach(filter::answer);
-      notes.addAll(filter.report(own, urgent, carry(cache, carried), checks, rescans));
+      List<KeyHistory> visited = carries ? carry(cache, carried) : List.of();
+      notes.addAll(filter.report(own, urgent, visited, checks, rescans));
       reportDue |= filter.hasKeysLeft();
       for (Request request : own) {
         if (request instanceof Request.Fetch takenBack) {
@@ -317,7 +321,7 @@ public final class Reporter {
       return List.of();
     }
     List<KeyHistory> visited = new ArrayList<>();
-    for (int count = 16 + cache.histories().size() / CARRY_REPORTS;
+    for (int count = 16 + cache.histories().size() / CARRY_BEATS;
         count > 0 && left.hasNext() && carriedBytes < BYTES_PER_REPORT;
         count--) {
       KeyHistory history = cache.find(left.next());
