@@ -1,6 +1,5 @@
 package dev.insitu.replication.jraft;
 
-import java.util.concurrent.TimeUnit;
 import com.alipay.sofa.jraft.ReplicatorGroup;
 import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.RpcOptions;
@@ -19,6 +18,7 @@ import dev.insitu.replication.election.ElectionMonitor;
 import dev.insitu.replication.peers.Peers;
 import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /** Carries the library's calls over {@link Peers}, unless this member may not make them. */
 @SuppressWarnings("NullAway.Init") // The library calls init first.
@@ -97,7 +97,8 @@ final class OutgoingCalls implements RpcClient {
   private CompletableFuture<Message> call(String member, Message request, long timeoutMs) {
     RaftCall kind = RaftCall.of(request);
     return node.peers
-        .call(member, kind.call(), request.toByteArray()).orTimeout(timeoutMs, TimeUnit.MILLISECONDS)
+        .call(member, kind.call(), request.toByteArray())
+        .orTimeout(timeoutMs, TimeUnit.MILLISECONDS)
         .thenApply(bytes -> parse(kind, bytes));
   }
 

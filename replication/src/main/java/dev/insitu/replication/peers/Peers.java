@@ -22,10 +22,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Future;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -285,8 +282,6 @@ public final class Peers implements AutoCloseable {
       Timers.schedule(thread, task, delayMs, TimeUnit.MILLISECONDS);
     }
   }
-
-  
 
   @Override
   public void close() {

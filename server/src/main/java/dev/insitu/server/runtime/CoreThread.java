@@ -50,8 +50,14 @@ public final class CoreThread implements Executor, AutoCloseable {
     }
   }
 
-/** Spares a task the queue if this is the thread already. */
-public void executeAtOnce(Runnable task) { if (thread.inEventLoop()) { task.run(); } else { execute(task); } }
+  /** Spares a task the queue if this is the thread already. */
+  public void executeAtOnce(Runnable task) {
+    if (thread.inEventLoop()) {
+      task.run();
+    } else {
+      execute(task);
+    }
+  }
 
   public void repeat(long periodMs, Runnable task) {
     thread.scheduleWithFixedDelay(() -> run(task), 0, periodMs, MILLISECONDS);

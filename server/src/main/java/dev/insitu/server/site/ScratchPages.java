@@ -55,9 +55,10 @@ public final class ScratchPages implements Pages, AutoCloseable {
   /** The only write in flight. It gives the first page that is still needed in memory. */
   private CompletableFuture<Long> writing = CompletableFuture.completedFuture(0L);
 
-  // Only the writer uses these.
+  private volatile boolean failing;
+
+  /** Only the writer uses it. */
   private final ByteBuffer stored = ByteBuffer.allocate(BLOCKS_PER_PAGE * STORED_BLOCK_BYTES);
-  private boolean failing;
 
   // The blocks that were last read from a file. A read that goes on from them takes the page's
   // rest.
@@ -152,9 +153,10 @@ public final class ScratchPages implements Pages, AutoCloseable {
     }
   }
 
+  /** Pages that are on their way to the disk, as after a replay, must not get senders refused. */
   @Override
   public long heldBytes() {
-    return newest.heldBytes();
+    return failing ? newest.heldBytes() : Math.min(newest.heldBytes(), memoryBytes);
   }
 
   /** Removes the files, but does not wait long for a disk that has stalled. */
