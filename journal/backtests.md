@@ -104,8 +104,8 @@ One fault was ours: the pace forgave any debt of over a second, so a round of al
 | the pace | slowest alert |
 | --- | --- |
 | as it was | 40 s; in a second run they never came |
-| rounds are paid in full, down to 50 questions a second | 13 s |
-| that, a fall to a quarter, and answers count as late after 250 ms (kept) | 30 s |
+| rounds are paid in full, down to 50 questions a second (kept) | 13 s |
+| that, a fall to a quarter, and answers count as late after 250 ms (e09139ab) | 30 s |
 
 That is no cure, and single runs can't tell the last two apart. In the last, the wire carried several times as many bytes of headers as of questions. We suspect resent datagrams, and did not check.
 We did not have sites refuse the work while their reports are late, since the work is not what costs.

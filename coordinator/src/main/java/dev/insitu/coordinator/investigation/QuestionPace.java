@@ -6,7 +6,7 @@ import java.util.Map;
 
 /**
  * How many questions a second go to all sites together. With hundreds of sites the messages cost
- * the coordinators more than the live reports do, so the rate falls to a quarter whenever most
+ * the coordinators more than the live reports do, so the rate is halved whenever most
  * answers come late. A few slow sites change nothing.
  */
 public final class QuestionPace {
@@ -41,7 +41,7 @@ public final class QuestionPace {
 
   /** For a person who waits. A few rounds of all sites may go at once. */
   public static QuestionPace urgent() {
-    return new QuestionPace(1_000, 1_000, 1_000, 250);
+    return new QuestionPace(1_000, 1_000, 1_000, 500);
   }
 
   /** For bulk work, which is spread evenly, starts slowly and gives way first. */
@@ -71,7 +71,7 @@ public final class QuestionPace {
     if (nowMs >= periodEndMs) {
       double next =
           2 * lateAnswers > answers
-              ? perSecond / 4
+              ? perSecond / 2
               : perSecond + (hasRefused ? RISE_PER_PERIOD : 0);
       perSecond = Math.max(LEAST_PER_SECOND, Math.min(mostPerSecond, next));
       periodEndMs = nowMs + PERIOD_MS;
