@@ -51,7 +51,6 @@ public final class ListSender {
   /** The way to one site's leader. */
   public interface Line {
     /** A request that follows the message is given the time to wait behind it. */
-    /** A request that follows the message is given the time to wait behind it. */
     void sendPaced(Message message, long awakeMs);
 
     boolean isCongested();
