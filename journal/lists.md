@@ -93,3 +93,8 @@ It is capped, since a fast line would otherwise count as busy for seconds, and a
 
 - After a restore, an operator must take a list back from a site. Doing that unasked would let one site write a list for all, and would turn expiring entries into lasting ones.
 - The rows of removed entries stay until the list's next upload.
+
+## A window that stayed shut
+
+In one run of `benchmarks/lists`, 44 MB took 357 s to reach the sites, and the next difference 9 s. That is one piece for each round trip. We infer that a piece was repeated, and that the first one's acknowledgement then gave
+`PieceWindow` a fastest time which no true trip could meet. After 16 slow trips of a lone piece, their time now counts as the fastest. The next run took 54 s and 0.7 s, but may have had no repeat. `PieceWindowTest` has the case.
