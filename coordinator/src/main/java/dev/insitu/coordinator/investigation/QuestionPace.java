@@ -6,8 +6,8 @@ import java.util.Map;
 
 /**
  * How many questions a second go to all sites together. With hundreds of sites the messages cost
- * the coordinators more than the live reports do, so the rate is halved whenever most
- * answers come late. A few slow sites change nothing.
+ * the coordinators more than the live reports do, so the rate is halved whenever most answers come
+ * late. A few slow sites change nothing.
  */
 public final class QuestionPace {
   private static final long PERIOD_MS = 500;

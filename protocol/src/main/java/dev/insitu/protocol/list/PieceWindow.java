@@ -8,13 +8,13 @@ public final class PieceWindow {
   /** The queue that a transfer may cause. */
   private static final long QUEUE_MS = 50;
 
-/** Once so many pieces have been slow alone, their time counts as that of an empty line. */
-private static final int MOST_LONE_TRIPS = 16;
+  /** Once so many pieces have been slow alone, their time counts as that of an empty line. */
+  private static final int MOST_LONE_TRIPS = 16;
 
   private final int most;
   private int size = 1;
   private int slowInARow;
-private int loneTrips;
+  private int loneTrips;
   private long fastestMs = Long.MAX_VALUE;
 
   public PieceWindow(int most) {
@@ -27,8 +27,8 @@ private int loneTrips;
 
   public void onAcknowledged(long roundTripMs) {
     // A repeated piece can be acknowledged at once, and no true trip would then seem fast again.
-loneTrips = size == 1 ? loneTrips + 1 : 0;
-fastestMs = loneTrips > MOST_LONE_TRIPS ? roundTripMs : Math.min(fastestMs, roundTripMs);
+    loneTrips = size == 1 ? loneTrips + 1 : 0;
+    fastestMs = loneTrips > MOST_LONE_TRIPS ? roundTripMs : Math.min(fastestMs, roundTripMs);
     if (roundTripMs - fastestMs <= QUEUE_MS) {
       slowInARow = 0;
       size = Math.min(most, size + 1);

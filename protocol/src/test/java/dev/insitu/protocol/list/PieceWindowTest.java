@@ -10,7 +10,9 @@ class PieceWindowTest {
   @Test
   void oneTripThatSeemedToTakeNoTimeDoesNotKeepItShut() {
     window.onAcknowledged(1);
-    for (int piece = 0; piece < 200; piece++) { window.onAcknowledged(90); }
+    for (int piece = 0; piece < 200; piece++) {
+      window.onAcknowledged(90);
+    }
 
     assertThat(window.size()).isEqualTo(128);
   }
