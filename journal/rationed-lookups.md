@@ -59,7 +59,8 @@ A probe ran the build of the fourth row. After a teammate's death the survivors 
 | The third location loaded in 105 s. | It had a minute to replay, went shard by shard, and spent a quarter of the shards' time on logging restated events again. | A rationed load goes pass by pass. Events that came in reports are not logged again. |
 | **Two alerts had too low a probability, and eight were missed.** | In the order by shards, the second pass can overtake the first. Its bare terms then counted as the site's whole answer for an open key. We had reasoned that it never overtakes. | Bare terms no longer count so. |
 
-Only the rig and the simulator have run these changes. The hand-back's delay has only a unit test.
+Only the rig and the simulator have run these changes. Neither has shown the dropped messages, so the cap's gain is unproven.
+On a rig of 40 sites, a restarted member was ready within 20 s, and took its shards back after 52 s, when the pushes had fallen to 2,400 a second.
 
 ## Rationing when live keys are late
 2934ce00 also rationed once a load had left live keys waiting for 4 s. That made slow coordinators worse, and we removed it.
