@@ -374,12 +374,12 @@ public final class KeyFilter {
     int shared = Math.min(level, Lane.STANDARD_CLAIM);
     if (level <= ceiling) {
       if (!rule.noteHeavyEvent()
-          || window.weight() > Integer.getInteger("widest", 25) / 100.0
+          || window.weight() > WeightLevel.weight(WIDE_CLAIM)
           || !sharesClaim(rule, timeMs)
           || !isCalm(rule, unsent, timeMs)) {
         return;
       }
-      shared = Math.max(WIDE_CLAIM, rule.levelFor(window.weight()));
+      shared = WIDE_CLAIM;
     }
     long fromMs = claimedFromMs(timeMs, unsent.get(index).savedAtMs());
     // A rule whose claim was cut apart from the others must not raise theirs, nor they its.
