@@ -67,6 +67,14 @@ final class Feed {
 
   private boolean awaitsChoice;
 
+  /** A report to send again by itself, and the one after the last such, or else -1. */
+  private long sample = -1;
+
+  private long afterSample = -1;
+
+  /** Whether it is a detour that has much to send, and that the gateway has not chosen. */
+  private boolean isSpare;
+
   /** Whether large reports have been sent since the last restatement. */
   private boolean restatersTurn;
 
@@ -87,11 +95,19 @@ final class Feed {
   /**
    * Begins again at this report. The tries that have waited in a cut arrive together, and only the
    * first is answered, or each would put the whole backlog on the line.
+   *
+   * <p>If much has been sent since, it may only be late, and sending it again would make it later.
+   * Then just this report goes again. It arrives after all that, so the answer shows what was lost.
    */
-  void onTry(long report, long nowMs) {
+  void onTry(long report, boolean isFavoured, long nowMs) {
     if (report != tried || Math.abs(nowMs - triedMs) >= SAME_TRY_MS) {
       tried = report;
       triedMs = isInBacklog(report) ? nowMs : Time.MIN_TIME;
+      if (greeted && !isSpare && isMuch(report, next)) {
+        sample = report;
+        return;
+      }
+      isSpare = !isFavoured && isMuch(report, state.backlog().next());
       seek(report);
       if (isInBacklog(report) && Math.abs(nowMs - offeredMs) >= BACKLOG_MS) {
         offeredMs = nowMs;
@@ -104,6 +120,12 @@ final class Feed {
   void onKept(long report, boolean isDirect) {
     // It leaves a detour as soon as the direct path answers.
     awaitsChoice &= !isDirect;
+    isSpare = false;
+    if (report == afterSample && report < next) {
+      credit.onRewound();
+      next = report;
+      afterSample = -1;
+    }
     if (greeted && next < report && isInBacklog(next) && state.backlog().reaches(report)) {
       next = report;
     }
@@ -113,7 +135,40 @@ final class Feed {
     credit.onGrant(fromReport, credits);
   }
 
+  /** Whether the reports in a range, but for its first, hold more than a greeting does. */
+  private boolean isMuch(long first, long until) {
+    int notes = 0;
+    for (long number = first + 1;
+        state.backlog().reaches(first) && number < until && notes <= NOTES_PER_GREETING;
+        number++) {
+      notes += state.backlog().get(number).notes().size();
+    }
+    return notes > NOTES_PER_GREETING;
+  }
+
+  private void sendSample() {
+    ReportBuffer.Filed report = state.backlog().get(sample);
+    List<Statement> statements = Notes.toStatements(state, report.notes());
+    int lateMinutes = Notes.lateMinutes(state, report.closedBeat(), report.oldestMs());
+    afterSample = sample + 1;
+    send(
+        new Message.Reports(
+            Shards.ALL,
+            true,
+            sample,
+            afterSample,
+            report.closedBeat(),
+            lateMinutes,
+            state.catalogVersion(),
+            true,
+            statements),
+        statements);
+    sample = -1;
+  }
+
   private void seek(long report) {
+    sample = -1;
+    afterSample = -1;
     credit.onRewound();
     next = report;
     greeted = false;
@@ -130,9 +185,12 @@ final class Feed {
   /** Sends what is due, for as long as the link takes it and the credit lasts. */
   void pump(long nowMs) {
     window.poll(nowMs);
+    if (sample >= 0 && state.backlog().reaches(sample) && !congested.getAsBoolean()) {
+      sendSample();
+    }
     long beat = state.topology().beatOf(nowMs);
     while ((hasDueReports() || restater.isDue(beat)) && !congested.getAsBoolean()) {
-      if (awaitsChoice && greeted && Math.abs(nowMs - offeredMs) < 2 * SAME_TRY_MS) {
+      if (greeted && (isSpare || (awaitsChoice && Math.abs(nowMs - offeredMs) < 2 * SAME_TRY_MS))) {
         // Each path that is being tried would else carry the whole backlog.
         return;
       } else if (!canAfford(0)) {

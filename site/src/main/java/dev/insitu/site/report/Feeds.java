@@ -72,7 +72,10 @@ public final class Feeds {
                       message -> send(path, message),
                       () -> network.isCongested(path.via()),
                       new LineWindow(() -> network.send(path.via(), new Message.Probe()))))
-          .onTry(subscription.next(), nowMs);
+          .onTry(
+              subscription.next(),
+              path.isDirect() || action == Message.Subscribe.Action.KEEP,
+              nowMs);
       helloBeat = topology.get().beatOf(nowMs);
     } else if (action == Message.Subscribe.Action.KEEP) {
       Objects.requireNonNull(feeds.get(path)).onKept(subscription.next(), path.isDirect());

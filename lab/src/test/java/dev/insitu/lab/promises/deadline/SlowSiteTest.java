@@ -11,7 +11,10 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** s0 answers probes at once, but all its other work is late. See journal/frontiers.md. */
@@ -93,6 +96,29 @@ class SlowSiteTest {
 
     assertThat(stage.alerts()).hasSize(40);
     assertThat(subscriptions).hasValueLessThan(70L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {3_000, 8_000})
+  void norToSendWhatIsStillOnItsWay(long lateMs) {
+    slowDown(lateMs, 30_000);
+    AtomicLong sent = new AtomicLong();
+    stage.world.fabric.tap(
+        (atMs, from, to, message) -> {
+          if (from.startsWith("s0") && contentOf(message) instanceof Message.Reports reports) {
+            sent.addAndGet(reports.statements().size());
+          }
+        });
+    for (int beat = 0; beat < 60; beat++) {
+      List<String> phones =
+          IntStream.range(100 * beat, 100 * beat + 100).mapToObj(n -> "+" + n).toList();
+      stage.save("s0", phones, 0.9, stage.active().nowMs());
+      stage.pass(500);
+    }
+    stage.pass(5_000);
+
+    assertThat(stage.active().coordinator().unreachable()).isEmpty();
+    assertThat(sent).hasValueBetween(6_000L, 4 * 6_000L);
   }
 
   private static Message contentOf(Message message) {
