@@ -55,3 +55,23 @@ It has a test for each of the further cases.
 - The coordinator that gives way does nothing until its link is mended, although most of its links work.
 - A site that is away costs some 150 probes in 12 s, and if its gateway has meanwhile lost the wide area, it is heard up to 12 s late.
 - With fewer than three locations, a stolen leader of a site can still make all but one member of a team give way, about once a minute.
+
+# Links between locations
+
+Three ordeals with `--apart` were late, and 85 further ones showed more. Each change has its own seed or case in `BrokenLinkTest`.
+
+| seed | slowest alert | cause | change |
+| --- | --- | --- | --- |
+| 40009930011 | 4.7 s | The lead had lost the log's leader and gave way. Its mirrors then chose that very leader as their voter, and needed 3 s to go stale. | A mirror prefers a voter on a sound link. |
+| 40009930013 | 2.3 s | The lead waited 450 ms to rule out an election. | If a location that commits has lost touch with it, a standby takes its team for dead at once. |
+| 40009930004 | 2.1 s | A deaf site leader's patience was 400 ms, and the gateway's second try came after 398. | It is 350 ms. |
+| 40052000014 | 2.1 s | A short cut had raised that patience to 700 ms, 50 s before. | A reading counts for 10 s. |
+| 40052000110 | | When a lead died, its mirrors took themselves for deposed for a few milliseconds, and dropped their shards. Real mirrors notice the loss of their voter too late for that. | A mirror waits twice as long. That seed is still 339 ms late, through a lookup of several pages. |
+| 40052000136 | | A deaf site reported only to a mirror that could not reach its lead, so its events held no window. | That mirror follows another voter. `SentEventHoldsItsWindowTest` has the case. |
+
+## What is left
+Before the last two changes, 5 of those 85 seeds had late alerts, of up to 2.5 s. One of them is mended.
+
+- If only the way from the log's leader to the lead breaks, every other node sees nothing wrong, and the lead needs 1.2 s (40052000122, 40052000125).
+  Standbys could depose any lead that can't commit for a round trip. That would gain 250 ms, but a slow election would then cost the whole team its shards. We did not build it.
+- A needless try shortly before delays a site leader's handover by 400 ms (40052000113).

@@ -34,6 +34,8 @@ We built this in bf6b2e83, and removed it. It passed the rig, but at the full si
 Each change made the shards' work dearer, so that never ended. We had assumed that a gateway whose other sites are on time is not to blame, but it can read its busy sites later than its quiet ones.
 An ordeal with tiny limits also named a site that had no fault. Any such rule needs the site's own word that it is late.
 
+Nor can an alert go out without naming that site. Its late report may hold an event of any key, which would change the probability as of any time that includes the match. So `SlowSiteTest`, whose site says that it works, can pass only with such a rule.
+
 ## Being late made work dearer
 In one run of the rig, the sites' threads lagged by half a second. The bytes then rose twelvefold, each push was sent up to three times, and 163 sites were named. That lasted for half a minute, and came again.
 An overdue site got nine subscriptions every 200 to 400 ms. Each path then carried its reports anew, and each greeting had all requests repeated.

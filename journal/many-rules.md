@@ -88,3 +88,7 @@ No rule lagged when 48 others were put in one instant. `RuleChangesTest` has the
 **Cost.** Under that load a cluster takes about one rule every two seconds, and `insitu rules` gives up after 10 s of 429. Twenty versions that are slow to prepare keep any other put waiting, for up to 40 s.
 A site that needs over a minute for twenty versions still makes them lag, though no longer ever more of them. We have not run `benchmarks/many-rules put` again.
 A log that an earlier build wrote could hold puts that this one would turn away, so the data format has changed.
+
+## A further try
+Of the counted work in `ManyRulesTest`, 38% reads keys, 42% tests their events, and 15% scans for the next key. A round of the keys takes about 45 s, and a rule needs just one.
+In 8e13afc7 a rescan read a busy key as soon as it met it, and skipped the events before its window. All rules were then taken about 7% sooner, but as many lagged, also with the oldest rule always leading. We took it back.

@@ -1,6 +1,7 @@
 package dev.insitu.coordinator.backtest;
 
 import com.google.protobuf.ByteString;
+import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.codec.Protos;
 import dev.insitu.protocol.codec.WireException;
@@ -15,8 +16,6 @@ import org.jspecify.annotations.Nullable;
  * one member for as long as that answers, since another would have to do the work again.
  */
 final class Transfer {
-  /** The least time between two questions. */
-  private static final long ROUND_MS = 200;
 
   private static final long REPEAT_MS = 1_000;
 
@@ -51,7 +50,7 @@ final class Transfer {
   /** While they only work, many sites are each asked less often than a few. */
   Transfer(ByteString task, int sites) {
     this.task = task;
-    this.idleMs = Math.max(ROUND_MS, Math.min(REPEAT_MS, 5L * sites));
+    this.idleMs = Math.max(Timeouts.ROUND_TRIP_MS, Math.min(REPEAT_MS, 5L * sites));
   }
 
   long askedMs() {
@@ -90,7 +89,7 @@ final class Transfer {
 
   private long pauseMs() {
     boolean isCarrying = taskOffset < task.size() || resultBytes > 0;
-    return !isAnswered ? REPEAT_MS : isCarrying ? ROUND_MS : idleMs;
+    return !isAnswered ? REPEAT_MS : isCarrying ? Timeouts.ROUND_TRIP_MS : idleMs;
   }
 
   void receive(BacktestAnswer answer, long nowMs) {

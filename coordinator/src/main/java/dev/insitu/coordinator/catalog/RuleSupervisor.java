@@ -43,16 +43,8 @@ public final class RuleSupervisor {
   /** No round counts for more of that, since the time may jump until it is confirmed. */
   private static final long ROUND_MS = 1_000;
 
-  private static final long PROGRESS_EVERY_MS = 2_000;
-
-  /**
-   * A lag is shown until it has been gone for so long, since a change of leader hides it briefly.
-   * After a takeover it is hidden until the replay has brought the backlog back.
-   */
-  private static final long LAG_GONE_MS = 5_000;
-
   /** A version that lags for so long after its last window has expired leaves a gap instead. */
-  private static final long EXPIRED_RULE_PATIENCE_MS = 10_000;
+  private static final long EXPIRED_RULE_PATIENCE_MS = 2 * Timeouts.PATIENCE_MS;
 
   /** A rule that needs more events a second than this from one site could never catch up there. */
   private static final int MOST_FROM_A_SITE = 4_000;
@@ -61,7 +53,7 @@ public final class RuleSupervisor {
   private static final int MOST_FROM_ALL = 100_000;
 
   /** A site's first estimates rest on few keys, so a refusal waits until they have held so long. */
-  private static final long ESTIMATE_MS = 10_000;
+  private static final long ESTIMATE_MS = 2 * Timeouts.PATIENCE_MS;
 
   /**
    * How one member of a lane is doing.
@@ -268,7 +260,7 @@ public final class RuleSupervisor {
     RuleProgress logged = alertLog.progressOf(version);
     long lagMs = nowMs - backlogSinceMs.getOrDefault(logged.name(), Time.MAX_TIME);
     if (lagMs >= Timeouts.ALERT_DEADLINE_MS
-        && nowMs - watch.loggedMs >= PROGRESS_EVERY_MS
+        && nowMs - watch.loggedMs >= Timeouts.ALERT_DEADLINE_MS
         && (watch.ticket == null || watch.ticket.isDone())) {
       watch.loggedMs = nowMs;
       // A repeat must differ from what the log has, or the lead would not notice it.
@@ -313,7 +305,7 @@ public final class RuleSupervisor {
     if (progress.lagMs() == 0
         && !watch.isOwnBacklog
         && logged.lagMs() > 0
-        && nowMs - watch.onTimeSinceMs < LAG_GONE_MS
+        && nowMs - watch.onTimeSinceMs < Timeouts.CATCH_UP_MS
         && !member.isPreparing()) {
       return;
     }
@@ -328,7 +320,7 @@ public final class RuleSupervisor {
       proposer.propose(progress);
       watch.ticket =
           proposer.propose(new Command.ActivateRule(name, member.version(), nowMs + NOTICE_MS));
-    } else if (!progress.equals(logged) && nowMs - watch.loggedMs >= PROGRESS_EVERY_MS) {
+    } else if (!progress.equals(logged) && nowMs - watch.loggedMs >= Timeouts.ALERT_DEADLINE_MS) {
       watch.loggedMs = nowMs;
       watch.knownLagMs = progress.lagMs();
       watch.ticket = proposer.propose(progress);

@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.gaps;
 
+import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.shard.LaneState;
 import dev.insitu.coordinator.shard.Obligation;
 import dev.insitu.coordinator.shard.OpenKey;
@@ -14,7 +15,7 @@ import dev.insitu.protocol.message.Command;
  */
 public final class DeletedRuleGaps {
   /** Work that has only just begun gets so long, since most of it takes less. */
-  private static final long PATIENCE_MS = 10_000;
+  private static final long PATIENCE_MS = 2 * Timeouts.PATIENCE_MS;
 
   private final LaneState state;
   private final ShardEnvironment environment;

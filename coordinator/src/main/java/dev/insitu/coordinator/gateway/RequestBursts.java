@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.gateway;
 
+import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.protocol.clock.Time;
 
 /**
@@ -10,12 +11,12 @@ import dev.insitu.protocol.clock.Time;
  */
 final class RequestBursts {
   /** A burst has ended when no request has come for so long. */
-  static final long PAUSE_MS = 25;
+  static final long PAUSE_MS = Timeouts.HEARTBEAT_INTERVAL_MS / 4;
 
-  static final long LONGEST_WAIT_MS = 100;
+  static final long LONGEST_WAIT_MS = Timeouts.HEARTBEAT_INTERVAL_MS;
 
   /** After a fault nothing waits for so long, as alerts have no time to spare. */
-  static final long HURRY_MS = 2_000;
+  static final long HURRY_MS = Timeouts.ALERT_DEADLINE_MS;
 
   /** About so many messages in two seconds make a crowd. With fewer, little could be saved. */
   static final int CROWD = 100;
@@ -27,7 +28,7 @@ final class RequestBursts {
   private long hurriedMs = Time.MIN_TIME;
 
   void onRequest(long nowMs) {
-    double faded = Math.exp((double) Math.min(0, lastCameMs - nowMs) / 2_000);
+    double faded = Math.exp((double) Math.min(0, lastCameMs - nowMs) / Timeouts.ALERT_DEADLINE_MS);
     recent = recent * faded + 1;
     lastCameMs = nowMs;
     dueMs = Math.min(dueMs, nowMs + (recent >= CROWD ? LONGEST_WAIT_MS : 0));

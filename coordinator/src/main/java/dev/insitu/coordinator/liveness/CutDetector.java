@@ -21,7 +21,7 @@ import java.util.function.Predicate;
  */
 final class CutDetector {
   /** Voters notice that they have lost a leader, or have a new one, within this of each other. */
-  private static final long LOG_GRACE_MS = 450;
+  private static final long LOG_GRACE_MS = Timeouts.SUSPICION_MS + Timeouts.ROUND_TRIP_MS;
 
   /** A gateway gets this long to subscribe by way of another location. */
   private static final long SITE_GRACE_MS = 4 * Timeouts.ROUND_TRIP_MS;

@@ -29,10 +29,10 @@ final class TeamSplitDetector {
   /** After this long without such a heartbeat, the link works or the teammate is gone. */
   private static final long HOLD_MS = 3 * Timeouts.ROUND_TRIP_MS;
 
-  private static final long PROBE_EVERY_MS = 500;
+  private static final long PROBE_EVERY_MS = 5 * Timeouts.HEARTBEAT_INTERVAL_MS;
 
   /** A backlog delays all probes alike, so even a long one leaves no such gap between two. */
-  private static final long PROBE_SILENCE_MS = 4_000;
+  private static final long PROBE_SILENCE_MS = 2 * Timeouts.ALERT_DEADLINE_MS;
 
   /** So much silence is enough on a connection that has been steady, if nothing of it waits. */
   private static final long SUDDEN_SILENCE_MS = PROBE_EVERY_MS + Timeouts.ROUND_TRIP_MS;

@@ -103,7 +103,7 @@ final class Feed {
     if (report != tried || Math.abs(nowMs - triedMs) >= SAME_TRY_MS) {
       tried = report;
       triedMs = isInBacklog(report) ? nowMs : Time.MIN_TIME;
-      if (greeted && !isSpare && isMuch(report, next)) {
+      if (hasSentMuchFrom(report)) {
         sample = report;
         return;
       }
@@ -133,6 +133,10 @@ final class Feed {
 
   void onGrant(long fromReport, long credits) {
     credit.onGrant(fromReport, credits);
+  }
+
+  boolean hasSentMuchFrom(long report) {
+    return greeted && !isSpare && isMuch(report, next);
   }
 
   /** Whether the reports in a range, but for its first, hold more than a greeting does. */

@@ -1,5 +1,6 @@
 package dev.insitu.site.report;
 
+import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Network;
@@ -25,6 +26,9 @@ public final class Feeds {
   /** A message of this size can still fill the line when its gateway has been replaced. */
   private static final int OUTLASTING_BYTES = Reporter.LINE_BYTES_PER_REPORT;
 
+  /** A path that has brought its gateway further is taken to work for so long. */
+  private static final long TRUSTED_MS = 5_000;
+
   /** The way to a gateway. It is direct if {@code via} is the gateway itself. */
   public record Path(String gateway, String via) {
     boolean isDirect() {
@@ -40,6 +44,11 @@ public final class Feeds {
   private boolean announced;
   private long helloBeat;
 
+  // The last try, and when one last showed that the gateway had come further than the one before.
+  private long tried;
+  private long triedMs = Time.MIN_TIME;
+  private long progressMs = Time.MIN_TIME;
+
   public Feeds(String node, Supplier<Topology> topology, Network network) {
     this.node = node;
     this.topology = topology;
@@ -48,6 +57,13 @@ public final class Feeds {
 
   public void subscribe(SiteState state, Path path, Message.Subscribe subscription, long nowMs) {
     Message.Subscribe.Action action = subscription.action();
+    if (action == Message.Subscribe.Action.TRY
+        && isOnlyLate(path, subscription, nowMs)
+        && !path.isDirect()
+        && !feeds.containsKey(path)) {
+      return;
+    }
+
     feeds
         .entrySet()
         .removeIf(
@@ -84,6 +100,21 @@ public final class Feeds {
     if (feed != null) {
       feed.onGrant(subscription.next(), subscription.credit());
     }
+  }
+
+  /** A gateway that keeps getting further needs no detour, which would carry all again. */
+  private boolean isOnlyLate(Path path, Message.Subscribe tryAgain, long nowMs) {
+    long wanted = tryAgain.next();
+    boolean isFurther = tried >= 0 && wanted > tried && Math.abs(nowMs - triedMs) < TRUSTED_MS;
+    progressMs = isFurther ? nowMs : progressMs;
+    tried = wanted;
+    triedMs = nowMs;
+
+    Feed direct = feeds.get(new Path(path.gateway(), path.gateway()));
+    return Math.abs(nowMs - progressMs) < TRUSTED_MS
+        && direct != null
+        && direct.epoch == tryAgain.epoch()
+        && direct.hasSentMuchFrom(wanted);
   }
 
   public void send(Path path, Message message) {
