@@ -46,6 +46,22 @@ The full wait could itself have delayed a needed detour in the collapse above. S
 
 In the next run of the rig, three such lags each cost one row of two to four times the bytes, and no site was named. That build also gathered requests and sent less upkeep, so we can't say how much of the gain is this change's.
 
+## A late site still sent everything nine times
+A rig whose sites are short of cores collapses in its cold start, with far more claims on the lines than there are keys. We ran `rig --cores 1 --sites 250 --history 0 --storm ordinary --seconds 50 --lose 2=s7` on three cores, once for each row. Each row adds to the one before.
+
+| | claims sent for each key that arrived | events that the sites took | their worst lag |
+| --- | --- | --- | --- |
+| before | 8.8 | 1.7 million | 18 s |
+| A feed that has sent much repeats only one report, and the rest if the gateway's answer shows a loss. | 7.4 | 2.2 million | 15 s |
+| No new detour is opened while the tries show progress. | 5.8 | 2.6 million | 13 s |
+| **Such a greeting is empty, and so is a detour's from the second try on.** | 2.8 | 3.0 million | 9 s |
+
+Other programs took 0.4 and 0.2 of those cores in the first two runs, and none in the others, so the last two columns overstate the gain.
+We had guessed that the backlog behind the greetings was the waste. Counting showed that 96% of it was the greetings themselves, as one report can have a thousand statements.
+
+**All four runs collapsed,** and named nearly all sites, whose process used both of its cores throughout. What is still sent twice follows a change of the path. Up to three quarters of the bytes were of no message, which we did not explain.
+The price is one more round trip after a loss of over 128 statements.
+
 ## A deaf coordinator kept its shards for 2.5 s
 Ordeal seeds 40470000107 and 40470000128 had alerts of 2.5 and 3.2 s from a single fault. The active coordinator heard nothing, but its heartbeats still went out. Standbys speak only once a second, so it needed 2.5 s to miss them.
 They speak ten times a second once it says that it can't commit. It now goes by that pace, and gives way after a second. Both seeds are on time, and `BrokenLinkTest` has the case.

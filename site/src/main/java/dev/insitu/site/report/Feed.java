@@ -36,7 +36,7 @@ final class Feed {
   private static final long BACKLOG_MS = 4_000;
 
   /** A gateway lets more than this pass between its tries, unless they have waited in a cut. */
-  private static final long SAME_TRY_MS = 200;
+  static final long SAME_TRY_MS = 200;
 
   final long epoch;
   final Restater restater;
@@ -67,10 +67,12 @@ final class Feed {
 
   private boolean awaitsChoice;
 
-  /** A report to send again by itself, and the one after the last such, or else -1. */
-  private long sample = -1;
+  /**
+   * The report that a try has wanted and not got, or -1, and whether that try has been answered.
+   */
+  private long doubted = -1;
 
-  private long afterSample = -1;
+  private boolean owesGreeting;
 
   /** Whether it is a detour that has much to send, and that the gateway has not chosen. */
   private boolean isSpare;
@@ -97,22 +99,30 @@ final class Feed {
    * first is answered, or each would put the whole backlog on the line.
    *
    * <p>If much has been sent since, it may only be late, and sending it again would make it later.
-   * Then just this report goes again. It arrives after all that, so the answer shows what was lost.
+   * The greeting is then empty. It arrives after all that, so the answer shows what was lost.
+   *
+   * @param isFavoured whether the path is direct or chosen
+   * @param isRepeated whether the gateway has tried before just now
    */
-  void onTry(long report, boolean isFavoured, long nowMs) {
-    if (report != tried || Math.abs(nowMs - triedMs) >= SAME_TRY_MS) {
-      tried = report;
-      triedMs = isInBacklog(report) ? nowMs : Time.MIN_TIME;
-      if (hasSentMuchFrom(report)) {
-        sample = report;
-        return;
-      }
-      isSpare = !isFavoured && isMuch(report, state.backlog().next());
+  void onTry(long report, boolean isFavoured, boolean isRepeated, long nowMs) {
+    if (report == tried && Math.abs(nowMs - triedMs) < SAME_TRY_MS) {
+      return;
+    }
+    tried = report;
+    triedMs = isInBacklog(report) ? nowMs : Time.MIN_TIME;
+    boolean mayBeLate = hasSentMuchFrom(report);
+    isSpare = !mayBeLate && !isFavoured && isMuch(report, state.backlog().next());
+    if (!mayBeLate) {
       seek(report);
-      if (isInBacklog(report) && Math.abs(nowMs - offeredMs) >= BACKLOG_MS) {
-        offeredMs = nowMs;
-        awaitsChoice = true;
-      }
+    }
+
+    if (mayBeLate || (isSpare && isRepeated)) {
+      doubted = report;
+      owesGreeting = true;
+      greeted = true;
+    } else if (isInBacklog(report) && Math.abs(nowMs - offeredMs) >= BACKLOG_MS) {
+      offeredMs = nowMs;
+      awaitsChoice = true;
     }
   }
 
@@ -120,12 +130,12 @@ final class Feed {
   void onKept(long report, boolean isDirect) {
     // It leaves a detour as soon as the direct path answers.
     awaitsChoice &= !isDirect;
-    isSpare = false;
-    if (report == afterSample && report < next) {
+    if ((report == doubted || isSpare) && state.backlog().reaches(report)) {
       credit.onRewound();
       next = report;
-      afterSample = -1;
+      doubted = -1;
     }
+    isSpare = false;
     if (greeted && next < report && isInBacklog(next) && state.backlog().reaches(report)) {
       next = report;
     }
@@ -139,40 +149,41 @@ final class Feed {
     return greeted && !isSpare && isMuch(report, next);
   }
 
-  /** Whether the reports in a range, but for its first, hold more than a greeting does. */
+  /**
+   * Whether the reports in a range hold more than a greeting should, and one is kept before them.
+   */
   private boolean isMuch(long first, long until) {
+    ReportBuffer backlog = state.backlog();
     int notes = 0;
-    for (long number = first + 1;
-        state.backlog().reaches(first) && number < until && notes <= NOTES_PER_GREETING;
+    for (long number = first;
+        backlog.reaches(first - 1) && number < until && notes <= NOTES_PER_GREETING;
         number++) {
-      notes += state.backlog().get(number).notes().size();
+      notes += backlog.get(number).notes().size();
     }
     return notes > NOTES_PER_GREETING;
   }
 
-  private void sendSample() {
-    ReportBuffer.Filed report = state.backlog().get(sample);
-    List<Statement> statements = Notes.toStatements(state, report.notes());
-    int lateMinutes = Notes.lateMinutes(state, report.closedBeat(), report.oldestMs());
-    afterSample = sample + 1;
-    send(
-        new Message.Reports(
-            Shards.ALL,
-            true,
-            sample,
-            afterSample,
-            report.closedBeat(),
-            lateMinutes,
-            state.catalogVersion(),
-            true,
-            statements),
-        statements);
-    sample = -1;
+  private void sendEmptyGreeting() {
+    owesGreeting = false;
+    if (state.backlog().reaches(tried - 1)) {
+      long closedBeat = state.backlog().get(tried - 1).closedBeat();
+      send.accept(
+          new Message.Reports(
+              Shards.ALL,
+              true,
+              tried,
+              tried,
+              closedBeat,
+              0,
+              state.catalogVersion(),
+              true,
+              List.of()));
+    }
   }
 
   private void seek(long report) {
-    sample = -1;
-    afterSample = -1;
+    doubted = -1;
+    owesGreeting = false;
     credit.onRewound();
     next = report;
     greeted = false;
@@ -189,8 +200,8 @@ final class Feed {
   /** Sends what is due, for as long as the link takes it and the credit lasts. */
   void pump(long nowMs) {
     window.poll(nowMs);
-    if (sample >= 0 && state.backlog().reaches(sample) && !congested.getAsBoolean()) {
-      sendSample();
+    if (owesGreeting && !congested.getAsBoolean()) {
+      sendEmptyGreeting();
     }
     long beat = state.topology().beatOf(nowMs);
     while ((hasDueReports() || restater.isDue(beat)) && !congested.getAsBoolean()) {

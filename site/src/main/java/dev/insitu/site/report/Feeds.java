@@ -49,6 +49,9 @@ public final class Feeds {
   private long triedMs = Time.MIN_TIME;
   private long progressMs = Time.MIN_TIME;
 
+  /** When the present run of tries began. */
+  private long firstTriedMs = Time.MIN_TIME;
+
   public Feeds(String node, Supplier<Topology> topology, Network network) {
     this.node = node;
     this.topology = topology;
@@ -91,6 +94,7 @@ public final class Feeds {
           .onTry(
               subscription.next(),
               path.isDirect() || action == Message.Subscribe.Action.KEEP,
+              Math.abs(nowMs - firstTriedMs) >= Feed.SAME_TRY_MS,
               nowMs);
       helloBeat = topology.get().beatOf(nowMs);
     } else if (action == Message.Subscribe.Action.KEEP) {
@@ -107,6 +111,7 @@ public final class Feeds {
     long wanted = tryAgain.next();
     boolean isFurther = tried >= 0 && wanted > tried && Math.abs(nowMs - triedMs) < TRUSTED_MS;
     progressMs = isFurther ? nowMs : progressMs;
+    firstTriedMs = Math.abs(nowMs - triedMs) < TRUSTED_MS ? firstTriedMs : nowMs;
     tried = wanted;
     triedMs = nowMs;
 
