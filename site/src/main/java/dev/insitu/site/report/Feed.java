@@ -200,7 +200,8 @@ final class Feed {
   /** Sends what is due, for as long as the link takes it and the credit lasts. */
   void pump(long nowMs) {
     window.poll(nowMs);
-    if (owesGreeting && !congested.getAsBoolean()) {
+    // Without credit the direct path may not greet, and a detour must not win for that.
+    if (owesGreeting && (!isSpare || canAfford(0)) && !congested.getAsBoolean()) {
       sendEmptyGreeting();
     }
     long beat = state.topology().beatOf(nowMs);
