@@ -64,7 +64,7 @@ final class AlertModel {
   private final TextModel streams;
   private final TextModel sites;
   private final TextModel keys;
-  private final RecentEvents recent;
+  private final PulledEventModel recent;
   private final List<ColumnModel> columns = new ArrayList<>();
 
   /** Those of the counted events that are no exhibits. */
@@ -85,7 +85,7 @@ final class AlertModel {
 
   private int exhibitsCoded;
 
-  AlertModel(Coder coder, TextModel keys, RecentEvents recent) {
+  AlertModel(Coder coder, TextModel keys, PulledEventModel recent) {
     this.recent = recent;
     this.coder = coder;
     this.keys = keys;
@@ -146,7 +146,7 @@ final class AlertModel {
   private CountedEvent counted(Value key, long beatMs, CountedEvent given) {
     Command.SentEvent sent =
         recent.code(
-            RecentEvents.Use.COUNTED, given.event(), it -> it.event().equals(given.event()));
+            PulledEventModel.Use.COUNTED, given.event(), it -> it.event().equals(given.event()));
     Field time = exhibitsCoded++ == 0 ? Field.FIRST_TIME : Field.LATER_TIME;
     laterMs = sent != null ? sent.event().time() : number(time, laterMs, given.event().time());
     String site = sent != null ? sent.event().site() : sites.code(0, given.event().site());

@@ -21,7 +21,7 @@ final class BlockModel {
 
   private final boolean isFormat17;
   private final MarkModel marks;
-  private final RecentEvents recent;
+  private final PulledEventModel recent;
   private final NumberModel numbers;
   private final FlagModel isKeptLong;
   private final BiFunction<Long, SentEvent, SentEvent> model;
@@ -29,7 +29,7 @@ final class BlockModel {
   /** About the present. In format 17 that goes by the last block. */
   private long latestMs;
 
-  BlockModel(Coder coder, MarkModel marks, RecentEvents recent) {
+  BlockModel(Coder coder, MarkModel marks, PulledEventModel recent) {
     this.recent = recent;
     this.isFormat17 = coder.format() < FeatureLevel.V10.linkFormat();
     this.marks = marks;
@@ -49,7 +49,7 @@ final class BlockModel {
   }
 
   private SentEvent event(SentEvent given) {
-    SentEvent sent = recent.code(RecentEvents.Use.IN_BLOCK, given.event(), given::equals);
+    SentEvent sent = recent.code(PulledEventModel.Use.IN_BLOCK, given.event(), given::equals);
     if (sent == null) {
       sent = model.apply(latestMs, given);
       if (latestMs - sent.event().time() > SentEventModel.OLD_MS) {

@@ -103,7 +103,7 @@ public final class EntryModel {
     this.flags = new FlagModel(coder, Flag.values().length);
     this.names = new TextModel(coder, 1);
     this.keys = new TextModel(coder, 1);
-    RecentEvents recent = new RecentEvents(coder);
+    PulledEventModel recent = new PulledEventModel(coder);
     this.alerts = new AlertModel(coder, keys, recent);
     this.alertSeats = new SteadyModel(coder, 1);
     this.summaries = new Lazy<>(() -> new SummaryModel(coder));

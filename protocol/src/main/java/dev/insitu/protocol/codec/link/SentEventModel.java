@@ -64,6 +64,10 @@ final class SentEventModel {
 
   private boolean wasFresh;
 
+  // The last key in both forms, which spares a run of its events the conversions.
+  private Value keyText = new Value.Text("0");
+  private long keyCode = Numeral.codeOf("0");
+
   SentEventModel(Coder coder) {
     this.times = new NumberModel(coder, Field.values().length);
     this.flags = new FlagModel(coder, 2 * RowModel.KINDS * Flag.values().length);
@@ -80,22 +84,25 @@ final class SentEventModel {
         flag(Flag.SAME_STREAM, given.stream().equals(before.stream()))
             ? before.stream()
             : streams.code(0, given.stream());
-    int givenColumn = keyColumnOf(given);
+    List<Value> givenValues = given.event().values();
+    boolean hasLastKey = !givenValues.isEmpty() && givenValues.get(0).equals(keyText);
+    int givenColumn = hasLastKey ? 0 : keyColumnOf(given);
     String givenKey =
-        givenColumn < 0 ? "" : ((Value.Text) given.event().values().get(givenColumn)).text();
+        givenColumn < 0 ? "" : ((Value.Text) givenValues.get(givenColumn)).text();
+    long givenCode = hasLastKey ? keyCode : Numeral.codeOf(givenKey);
     long keyColumn = steady.code(KEY_COLUMN, givenColumn);
     String site = before.event().site();
     boolean atSameSite = given.event().site().equals(site);
     boolean mayFollow = keyColumn >= 0 && trail.key != Numeral.NO_CODE;
     long timeMs;
-    if (mayFollow && flag(Flag.SAME_KEY, atSameSite && Numeral.codeOf(givenKey) == trail.key)) {
+    if (mayFollow && flag(Flag.SAME_KEY, atSameSite && givenCode == trail.key)) {
       kind = OF_SAME_KEY;
       timeMs = times.near(Field.SAME_KEY.ordinal(), before.event().time(), given.event().time());
     } else {
       atSameSite = flag(Flag.SAME_SITE, atSameSite);
       site = atSameSite ? site : trails.codeSite(given.event().site());
       timeMs = firstTime(atSameSite, nowMs, given.event().time());
-      trail = keyColumn < 0 ? new KeyTrails.Trail() : key(givenKey);
+      trail = keyColumn < 0 ? new KeyTrails.Trail() : key(givenKey, givenCode);
     }
 
     BitSet known = new BitSet();
@@ -103,7 +110,9 @@ final class SentEventModel {
     if (keyColumn >= 0) {
       require(keyColumn < values.size(), "a key's column is out of range");
       known.set((int) keyColumn);
-      values.set((int) keyColumn, RowModel.textOf(trail.key));
+      keyText = trail.key == keyCode ? keyText : RowModel.textOf(trail.key);
+      keyCode = trail.key;
+      values.set((int) keyColumn, keyText);
       trails.remember(trail, nowMs, givenColumn >= 0);
     }
     before =
@@ -128,8 +137,8 @@ final class SentEventModel {
     return firstMs;
   }
 
-  private KeyTrails.Trail key(String given) {
-    KeyTrails.Trail found = trails.codeKey(kind == OLD, Numeral.codeOf(given));
+  private KeyTrails.Trail key(String given, long givenCode) {
+    KeyTrails.Trail found = trails.codeKey(kind == OLD, givenCode);
     if (found == null) {
       found = new KeyTrails.Trail();
       found.key = Numeral.codeOf(keys.code(0, given));

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * counted for a revision. They come in the order in which each site sent them, so most only follow
  * on in one of a few runs.
  */
-final class RecentEvents {
+final class PulledEventModel {
   /** Where an event may come again. */
   enum Use {
     IN_BLOCK,
@@ -40,6 +40,9 @@ final class RecentEvents {
   private final NumberModel numbers;
   private final SentEvent[] ring;
 
+  /** Those of the ring, so that a miss reads no event. */
+  private final long[] timesMs;
+
   /** Places in the ring, by an event's hash. Whatever it says is checked there. */
   private final char[] index;
 
@@ -49,17 +52,19 @@ final class RecentEvents {
   private int next;
   private boolean wasRepeat;
 
-  RecentEvents(Coder coder) {
+  PulledEventModel(Coder coder) {
     this.coder = coder;
     this.isRepeat = new FlagModel(coder, 2 * Use.values().length);
     this.numbers = new NumberModel(coder, 2 * Use.values().length);
     this.ring = new SentEvent[coder.format() >= FeatureLevel.V11.linkFormat() ? CAPACITY : 0];
+    this.timesMs = new long[ring.length];
     this.index = new char[8 * ring.length];
   }
 
   void remember(SentEvent sent) {
     if (ring.length > 0 && isSmall(sent)) {
       ring[next] = sent;
+      timesMs[next] = sent.event().time();
       index[slotOf(sent.event())] = (char) next;
       next = (next + 1) % CAPACITY;
     }
@@ -76,7 +81,7 @@ final class RecentEvents {
     wasRepeat =
         isRepeat.code(
             context + (wasRepeat ? 1 : 0),
-            found != null && found.event().time() == given.time() && serves.test(found));
+            timesMs[place] == given.time() && found != null && serves.test(found));
     if (!wasRepeat) {
       return null;
     }
