@@ -2,9 +2,9 @@ package dev.insitu.replication.peers;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.insitu.protocol.codec.WireException;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.host.Timers;
+import dev.insitu.protocol.codec.WireException;
 import dev.insitu.replication.LogSettings;
 import dev.insitu.transport.LinkSecurity;
 import dev.insitu.transport.VersionRange;
@@ -271,7 +271,8 @@ final class PeerConnection extends SimpleChannelInboundHandler<Frame> {
     if (cause instanceof SecurityException) {
       onMismatch.accept("A member is refused: " + cause.getMessage());
     } else if (cause instanceof WireException) {
-      onMismatch.accept(peer + " sends frames that can't be read. Check that it runs a released build");
+      onMismatch.accept(
+          peer + " sends frames that can't be read. Check that it runs a released build");
     }
     close();
   }

@@ -87,8 +87,7 @@ final class SentEventModel {
     List<Value> givenValues = given.event().values();
     boolean hasLastKey = !givenValues.isEmpty() && givenValues.get(0).equals(keyText);
     int givenColumn = hasLastKey ? 0 : keyColumnOf(given);
-    String givenKey =
-        givenColumn < 0 ? "" : ((Value.Text) givenValues.get(givenColumn)).text();
+    String givenKey = givenColumn < 0 ? "" : ((Value.Text) givenValues.get(givenColumn)).text();
     long givenCode = hasLastKey ? keyCode : Numeral.codeOf(givenKey);
     long keyColumn = steady.code(KEY_COLUMN, givenColumn);
     String site = before.event().site();
