@@ -34,7 +34,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - [Reading batches](ingest.md), and [correcting senders' clocks](sender-clocks.md).
 - [What one event and one window may cost](sliding-windows.md), and [refusing work before it is acknowledged](backpressure.md).
 - [Cluster time through restarts](cluster-time.md).
-- Memory and processor time of [a site](site-memory-and-cpu.md), [which works in blocks](a-site-in-blocks.md), and of [a coordinator](coordinator-memory.md).
+- Memory and processor time of [a site](site-memory-and-cpu.md), [which works in blocks](a-site-in-blocks.md) and [reads its keys less often](reading-keys-less-often.md), and of [a coordinator](coordinator-memory.md).
 - [A feature level](feature-level.md), so that a change of format needs no empty disks.
 - [Clients as witnesses](clients-as-witnesses.md) against a rollback.
 - [One reader for users' files](one-reader-of-files.md), [following a folder](following-a-folder.md), and [Kafka events that went unseen](unseen-kafka-events.md).
