@@ -36,7 +36,7 @@ final class Feed {
   private static final long BACKLOG_MS = 4_000;
 
   /** A gateway lets more than this pass between its tries, unless they have waited in a cut. */
-  private static final long SAME_TRY_MS = 200;
+  static final long SAME_TRY_MS = 200;
 
   final long epoch;
   final Restater restater;
@@ -67,6 +67,16 @@ final class Feed {
 
   private boolean awaitsChoice;
 
+  /**
+   * The report that a try has wanted and not got, or -1, and whether that try has been answered.
+   */
+  private long doubted = -1;
+
+  private boolean owesGreeting;
+
+  /** Whether it is a detour that has much to send, and that the gateway has not chosen. */
+  private boolean isSpare;
+
   /** Whether large reports have been sent since the last restatement. */
   private boolean restatersTurn;
 
@@ -87,16 +97,32 @@ final class Feed {
   /**
    * Begins again at this report. The tries that have waited in a cut arrive together, and only the
    * first is answered, or each would put the whole backlog on the line.
+   *
+   * <p>If much has been sent since, it may only be late, and sending it again would make it later.
+   * The greeting is then empty. It arrives after all that, so the answer shows what was lost.
+   *
+   * @param isFavoured whether the path is direct or chosen
+   * @param isRepeated whether the gateway has tried before just now
    */
-  void onTry(long report, long nowMs) {
-    if (report != tried || Math.abs(nowMs - triedMs) >= SAME_TRY_MS) {
-      tried = report;
-      triedMs = isInBacklog(report) ? nowMs : Time.MIN_TIME;
+  void onTry(long report, boolean isFavoured, boolean isRepeated, long nowMs) {
+    if (report == tried && Math.abs(nowMs - triedMs) < SAME_TRY_MS) {
+      return;
+    }
+    tried = report;
+    triedMs = isInBacklog(report) ? nowMs : Time.MIN_TIME;
+    boolean mayBeLate = hasSentMuchFrom(report);
+    isSpare = !mayBeLate && !isFavoured && isMuch(report, state.backlog().next());
+    if (!mayBeLate) {
       seek(report);
-      if (isInBacklog(report) && Math.abs(nowMs - offeredMs) >= BACKLOG_MS) {
-        offeredMs = nowMs;
-        awaitsChoice = true;
-      }
+    }
+
+    if (mayBeLate || (isSpare && isRepeated)) {
+      doubted = report;
+      owesGreeting = true;
+      greeted = true;
+    } else if (isInBacklog(report) && Math.abs(nowMs - offeredMs) >= BACKLOG_MS) {
+      offeredMs = nowMs;
+      awaitsChoice = true;
     }
   }
 
@@ -104,6 +130,12 @@ final class Feed {
   void onKept(long report, boolean isDirect) {
     // It leaves a detour as soon as the direct path answers.
     awaitsChoice &= !isDirect;
+    if ((report == doubted || isSpare) && state.backlog().reaches(report)) {
+      credit.onRewound();
+      next = report;
+      doubted = -1;
+    }
+    isSpare = false;
     if (greeted && next < report && isInBacklog(next) && state.backlog().reaches(report)) {
       next = report;
     }
@@ -113,7 +145,45 @@ final class Feed {
     credit.onGrant(fromReport, credits);
   }
 
+  boolean hasSentMuchFrom(long report) {
+    return greeted && !isSpare && isMuch(report, next);
+  }
+
+  /**
+   * Whether the reports in a range hold more than a greeting should, and one is kept before them.
+   */
+  private boolean isMuch(long first, long until) {
+    ReportBuffer backlog = state.backlog();
+    int notes = 0;
+    for (long number = first;
+        backlog.reaches(first - 1) && number < until && notes <= NOTES_PER_GREETING;
+        number++) {
+      notes += backlog.get(number).notes().size();
+    }
+    return notes > NOTES_PER_GREETING;
+  }
+
+  private void sendEmptyGreeting() {
+    owesGreeting = false;
+    if (state.backlog().reaches(tried - 1)) {
+      long closedBeat = state.backlog().get(tried - 1).closedBeat();
+      send.accept(
+          new Message.Reports(
+              Shards.ALL,
+              true,
+              tried,
+              tried,
+              closedBeat,
+              0,
+              state.catalogVersion(),
+              true,
+              List.of()));
+    }
+  }
+
   private void seek(long report) {
+    doubted = -1;
+    owesGreeting = false;
     credit.onRewound();
     next = report;
     greeted = false;
@@ -130,9 +200,13 @@ final class Feed {
   /** Sends what is due, for as long as the link takes it and the credit lasts. */
   void pump(long nowMs) {
     window.poll(nowMs);
+    // Without credit the direct path may not greet, and a detour must not win for that.
+    if (owesGreeting && (!isSpare || canAfford(0)) && !congested.getAsBoolean()) {
+      sendEmptyGreeting();
+    }
     long beat = state.topology().beatOf(nowMs);
     while ((hasDueReports() || restater.isDue(beat)) && !congested.getAsBoolean()) {
-      if (awaitsChoice && greeted && Math.abs(nowMs - offeredMs) < 2 * SAME_TRY_MS) {
+      if (greeted && (isSpare || (awaitsChoice && Math.abs(nowMs - offeredMs) < 2 * SAME_TRY_MS))) {
         // Each path that is being tried would else carry the whole backlog.
         return;
       } else if (!canAfford(0)) {
