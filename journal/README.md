@@ -14,7 +14,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - [Teams and the beat](teams-and-takeover.md), [what a standby needed](standbys.md), and [recovery from an empty start](recovery-from-empty.md), which replaced the standbys. [Profiling its takeovers](takeovers-profiled.md) on real machines.
 - [The encoding](wire-encoding.md) and [the links](links.md) under it.
 - [A fair `central`](one-event-one-record.md), late events, and the workloads that we compare on.
-- [Beats as datagrams](datagram-beats.md), and [where a storm's wire bytes go](wire-bytes-of-a-storm.md).
+- [Beats as datagrams](datagram-beats.md), [where a storm's wire bytes go](wire-bytes-of-a-storm.md), and [the bytes between locations](bytes-between-locations.md).
 - [Accepting a loss](accepting-a-loss.md): what happens when most of a site's disks are gone.
 - [Who votes in the alert log](alert-log-voters.md).
 - [The baseline](baseline.md), and [the comparison with Flink](comparison.md).

@@ -8,6 +8,26 @@ against the reference. [The benchmarks' README](../benchmarks/README.md) says wh
 
 ## On a quiet machine
 
+Measured with the nodes of a126984f, on 32 cores that did nothing else, over links of 1 Mbit/s. The command and the method are those of the next section, with `--seed 8331`.
+A round takes 205 s side by side.
+
+| system | bytes per 1,000 events | of those, on sites' links | alert p50 (ms) | slowest alert (ms) | cores at the centre | cores at all sites | alerts checked | promises broken |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| baseline | 357 (370) | 101 (109) | 519 (542) | 728 (789) | 0.18 (0.19) | 2.06 (2.25) | 169 | 0 |
+| adaptive | 180 (187) | 70 (76) | 515 (520) | 766 (785) | 0.47 (0.50) | 1.63 (1.75) | 169 | 0 |
+| central | 14,209 (14,645) | 4,784 (4,897) | 929 (1,641) | 2,097 (3,219) | 1.91 (2.15) | 4.25 (4.40) | 145 | 20 |
+| flink | 3,940 (3,945) | 3,940 (3,945) | 435 (472) | 636 (686) | 0.28 (0.39) | not measured | 169 | 0 |
+
+Insitu sends half of the baseline's bytes, and a twenty-second of Flink's. Flink alerts sooner.
+The coordinators take 2.6 times the baseline's processor time. An idle one takes about 0.1 cores for its polling threads, and its compiler is still busy in these runs.
+
+**`central` has become worse.** Real nodes log every event that it sends, at two other locations, which triples its bytes. So Flink is the fair figure for centralizing.
+It broke 17, 2 and 1 promises in the three rounds, on eight cores that it nearly filled. The five that we read were late alerts. In two rounds it had only 44 alerts, and we did not find out why.
+
+The checker had come to demand evidence of every alert, which Flink's never had. Flink's trial now leaves that one finding out.
+
+## Earlier, on a quiet machine
+
 Measured with the nodes of 5eccb74, on 32 cores that did nothing else, over links of 1 Mbit/s:
 
     INSITU_NODE_JAVA_OPTIONS="-XX:TieredStopAtLevel=4 -Xmx3g" benchmarks/run compare --dir /tmp/quiet \
@@ -23,7 +43,7 @@ which changed from round to round. Three rounds: the median, and in brackets the
 | central | 4,142 (4,174) | 3,956 (3,967) | 546 (602) | 823 (872) | 0.41 (0.42) | 2.08 (2.17) | 192 | 0 |
 | flink | 3,935 (3,945) | 3,935 (3,945) | 457 (477) | 662 (714) | 0.28 (0.35) | not measured | 192 | 0 |
 
-Today's Insitu sends 27% less than the baseline, which is [the datagrams'](datagram-beats.md) gain. Its
+That Insitu sends 27% less than the baseline, which is [the datagrams'](datagram-beats.md) gain. Its
 coordinators take 0.05 cores more. Flink sends 15 times as much, and alerts sooner. The start is cold: no
 system holds a full window.
 
