@@ -34,6 +34,8 @@ We built this in bf6b2e83, and removed it. It passed the rig, but at the full si
 Each change made the shards' work dearer, so that never ended. We had assumed that a gateway whose other sites are on time is not to blame, but it can read its busy sites later than its quiet ones.
 An ordeal with tiny limits also named a site that had no fault. Any such rule needs the site's own word that it is late.
 
+Nor can an alert go out without naming that site. Its late report may hold an event of any key, which would change the probability as of any time that includes the match. So `SlowSiteTest`, whose site says that it works, can pass only with such a rule.
+
 ## Being late made work dearer
 In one run of the rig, the sites' threads lagged by half a second. The bytes then rose twelvefold, each push was sent up to three times, and 163 sites were named. That lasted for half a minute, and came again.
 An overdue site got nine subscriptions every 200 to 400 ms. Each path then carried its reports anew, and each greeting had all requests repeated.
@@ -43,6 +45,22 @@ A site that is 1.5 s late for 30 s got 99 subscriptions in `SlowSiteTest`, and t
 The full wait could itself have delayed a needed detour in the collapse above. So it now holds only while the site's messages keep coming, and is else 200 ms.
 
 In the next run of the rig, three such lags each cost one row of two to four times the bytes, and no site was named. That build also gathered requests and sent less upkeep, so we can't say how much of the gain is this change's.
+
+## A late site still sent everything nine times
+A rig whose sites are short of cores collapses in its cold start, with far more claims on the lines than there are keys. We ran `rig --cores 1 --sites 250 --history 0 --storm ordinary --seconds 50 --lose 2=s7` on three cores, once for each row. Each row adds to the one before.
+
+| | claims sent for each key that arrived | events that the sites took | their worst lag |
+| --- | --- | --- | --- |
+| before | 8.8 | 1.7 million | 18 s |
+| A feed that has sent much repeats only one report, and the rest if the gateway's answer shows a loss. | 7.4 | 2.2 million | 15 s |
+| No new detour is opened while the tries show progress. | 5.8 | 2.6 million | 13 s |
+| **Such a greeting is empty, and so is a detour's from the second try on.** | 2.8 | 3.0 million | 9 s |
+
+Other programs took 0.4 and 0.2 of those cores in the first two runs, and none in the others, so the last two columns overstate the gain.
+We had guessed that the backlog behind the greetings was the waste. Counting showed that 96% of it was the greetings themselves, as one report can have a thousand statements.
+
+**All four runs collapsed,** and named nearly all sites, whose process used both of its cores throughout. What is still sent twice follows a change of the path. Up to three quarters of the bytes were of no message, which we did not explain.
+The price is one more round trip after a loss of over 128 statements.
 
 ## A deaf coordinator kept its shards for 2.5 s
 Ordeal seeds 40470000107 and 40470000128 had alerts of 2.5 and 3.2 s from a single fault. The active coordinator heard nothing, but its heartbeats still went out. Standbys speak only once a second, so it needed 2.5 s to miss them.
