@@ -33,3 +33,13 @@ Several cases that we built by hand passed, too: the rescan for the new version 
 | **check the premise at the coordinator** | An event counts as pulled only if it was saved by the site's watermark for every live rule of its lane, and no rescan is unfinished. |
 
 `EarliestHitTest` fails without it. The history checker used to accept any alert that stood for a hit. It now also demands that the events which an alert has counted make no earlier hit.
+
+## An earlier hit in the background
+
+That check caught ordeal seed 1000049007, which alerted a key at 184,034 ms although it knew of earlier hits. All coordinators had been down for 40 s,
+and the rule had two members in one lane, which met at 183,963 ms. We suspected the answers again, but a trace of the key's evaluations showed no put-off end.
+The earlier member's evaluation had overrun its budget and moved to the background, which takes the ends out of the obligation.
+`followsUndecidedVersion` looked only at those ends, so the later member went first.
+
+It now counts work in the background as undecided, as the same check between two lanes already did. The price is that a key's alerts under a new version
+wait for that key's costly windows under the old one. No other key waits. The seed is in `OrdealTest`.

@@ -157,10 +157,10 @@ final class RuleEvaluator {
   /** The versions of a rule take turns to raise alerts. One that is preparing raises none. */
   boolean followsUndecidedVersion(OpenKey key, LaneRule member) {
     for (Obligation owed : key.obligations) {
+      boolean isUndecided =
+          owed.background != null || owed.ends != null && owed.awaits != Blocker.COMMIT;
       LaneRule earlier =
-          owed.rule < member.id() && owed.ends != null && owed.awaits != Blocker.COMMIT
-              ? state.lane().member(owed.rule)
-              : null;
+          owed.rule < member.id() && isUndecided ? state.lane().member(owed.rule) : null;
       if (earlier != null
           && !earlier.isPreparing()
           && earlier.rule().name().equals(member.rule().name())) {
