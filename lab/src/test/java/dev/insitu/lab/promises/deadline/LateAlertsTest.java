@@ -165,6 +165,55 @@ class LateAlertsTest {
     assertAlertedWithin(cramped, 5_000, 300);
   }
 
+  @Test
+  @Tag("slow")
+  @ExpectedToFail(value = "The cause is not known.", withExceptions = AssertionError.class)
+  void theOrdealIsOnTimeAroundASiteThatIsCutOutward() {
+    assertOnTime(new Ordeal(1_000_049_009, true, null).run().verdict().violations());
+  }
+
+  @Test
+  @Tag("slow")
+  @ExpectedToFail(value = "The cause is not known.", withExceptions = AssertionError.class)
+  void theOrdealIsOnTimeWhileASiteFlapsAndALocationIsCutOff() {
+    assertOnTime(new Ordeal(1_000_049_009, false, null).run().verdict().violations());
+  }
+
+  @Test
+  @Tag("slow")
+  @ExpectedToFail(value = "The cause is not known.", withExceptions = AssertionError.class)
+  void theOrdealIsOnTimeWhileASiteFlapsAndACoordinatorIsPaused() {
+    assertOnTime(new Ordeal(970_000_007_709L, false, null).run().verdict().violations());
+  }
+
+  @Test
+  @Tag("slow")
+  @ExpectedToFail(value = "It is late only under its tiny limits, which no real coordinator has.", withExceptions = AssertionError.class)
+  void theOrdealIsOnTimeInTinyPiecesWhileFaultsOverlap() {
+    assertOnTime(new Ordeal(970_000_007_703L, false, null).run().verdict().violations());
+  }
+
+  @Test
+  @Tag("slow")
+  @ExpectedToFail(value = "It is late only under its tiny limits, which no real coordinator has.", withExceptions = AssertionError.class)
+  void theOrdealIsOnTimeInTinyPiecesWhileFaultsBeginApart() {
+    assertOnTime(new Ordeal(970_000_007_703L, true, null).run().verdict().violations());
+  }
+
+  @Test
+  @Tag("slow")
+  @ExpectedToFail(value = "It is late only under its tiny limits, which no real coordinator has.", withExceptions = AssertionError.class)
+  void theOrdealIsOnTimeInTinyPiecesAfterACoordinatorIsAdded() {
+    assertOnTime(new Ordeal(970_052_000_006L, true, null).run().verdict().violations());
+  }
+
+  @Test
+  @Tag("slow")
+  @ExpectedToFail(value = "It is late only under its tiny limits, which no real coordinator has.", withExceptions = AssertionError.class)
+  void theOrdealIsOnTimeInTinyPiecesWhileACoordinatorIsRemoved() {
+    assertOnTime(new Ordeal(970_052_000_007L, true, null).run().verdict().violations());
+  }
+
   /** A lost or double alert is not expected, and so fails the test. */
   private static void assertAlertedWithin(Stage stage, long spanMs, int matches) {
     stage.pass(spanMs);

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A takeover in a storm whose keys are too many to look up. See journal/rationed-lookups.md. */
 class RationedLookupsTest {
@@ -63,6 +64,25 @@ class RationedLookupsTest {
     stage.heal("s0");
     stage.pass(40_000);
     assertThat(stage.alerts()).extracting(it -> it.key()).containsExactlyInAnyOrderElementsOf(near);
+  }
+
+  /** A lost, false or double alert is not expected, and so fails the test. */
+  @Test
+  @ExpectedToFail(
+      value = "A match waits for its turn while lookups are rationed.",
+      withExceptions = AssertionError.class)
+  void matchesDuringTheLoadAreAlertedWithinTwoSeconds() {
+    takeOver();
+    storm(500, 8);
+    storm(1_500, 0);
+    int inTime = stage.alerts().size();
+    storm(30_000, 0);
+
+    List<?> alerted = stage.alerts().stream().map(it -> it.key()).sorted().toList();
+    if (!alerted.equals(completed)) {
+      throw new IllegalStateException("the alerts are for " + alerted);
+    }
+    assertThat(inTime).isEqualTo(completed.size());
   }
 
   private void takeOver() {
