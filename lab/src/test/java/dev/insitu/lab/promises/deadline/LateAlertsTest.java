@@ -188,28 +188,36 @@ class LateAlertsTest {
 
   @Test
   @Tag("slow")
-  @ExpectedToFail(value = "It is late only under its tiny limits, which no real coordinator has.", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "It is late only under its tiny limits, which no real coordinator has.",
+      withExceptions = AssertionError.class)
   void theOrdealIsOnTimeInTinyPiecesWhileFaultsOverlap() {
     assertOnTime(new Ordeal(970_000_007_703L, false, null).run().verdict().violations());
   }
 
   @Test
   @Tag("slow")
-  @ExpectedToFail(value = "It is late only under its tiny limits, which no real coordinator has.", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "It is late only under its tiny limits, which no real coordinator has.",
+      withExceptions = AssertionError.class)
   void theOrdealIsOnTimeInTinyPiecesWhileFaultsBeginApart() {
     assertOnTime(new Ordeal(970_000_007_703L, true, null).run().verdict().violations());
   }
 
   @Test
   @Tag("slow")
-  @ExpectedToFail(value = "It is late only under its tiny limits, which no real coordinator has.", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "It is late only under its tiny limits, which no real coordinator has.",
+      withExceptions = AssertionError.class)
   void theOrdealIsOnTimeInTinyPiecesAfterACoordinatorIsAdded() {
     assertOnTime(new Ordeal(970_052_000_006L, true, null).run().verdict().violations());
   }
 
   @Test
   @Tag("slow")
-  @ExpectedToFail(value = "It is late only under its tiny limits, which no real coordinator has.", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "It is late only under its tiny limits, which no real coordinator has.",
+      withExceptions = AssertionError.class)
   void theOrdealIsOnTimeInTinyPiecesWhileACoordinatorIsRemoved() {
     assertOnTime(new Ordeal(970_052_000_007L, true, null).run().verdict().violations());
   }
