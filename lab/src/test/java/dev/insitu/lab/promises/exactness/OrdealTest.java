@@ -102,7 +102,16 @@ class OrdealTest {
   /** Seeds that once gave a wrong answer. */
   @ParameterizedTest
   @ValueSource(
-      longs = {400_674, 600_049, 7_100_344, 12_000_345, 21_000_008, 21_000_195, 1_000_007_024, 1_000_049_007})
+      longs = {
+        400_674,
+        600_049,
+        7_100_344,
+        12_000_345,
+        21_000_008,
+        21_000_195,
+        1_000_007_024,
+        1_000_049_007
+      })
   void anOldWrongAnswerStaysMended(long seed) {
     assertThat(new Ordeal(seed, false, null).run().verdict().violations()).isEmpty();
   }
