@@ -76,7 +76,24 @@ The third location carried twice the frames that the first subscriptions account
 Such a win ends the direct feed, and its scans are asked for again. We gave the direct path a head start of 100 ms (4c1c125c), without measuring what that gains. It then made an alert of the ordeal 156 ms late, where faults overlapped, so we took it back.
 
 ## The run
-It broke promise 2, and we stopped it early. [The figures are in the manual.](../docs/field-test.md#at-the-full-size)
+It broke promise 2, and we stopped it early. This was b20e54a2, with one site cut off from second 61 to 901.
+
+| seconds | | bytes per 1,000 events | of those, on sites' lines | alerts p50 / max | acknowledgements p99 |
+| --- | --- | --- | --- | --- | --- |
+| 0 to 10 | cold start | 1,858 | 1,725 | 933 / **2,236 ms** | **281 ms** |
+| 10 to 20 | | 756 | 731 | 712 / 1,131 ms | 111 ms |
+| 20 to 60 | a `mixed` storm sets in | 498 | 356 | 641 / 1,234 ms | 69 ms |
+| 60 to 540 | | 355 | 182 | 608 / 1,301 ms | 55 ms |
+| 540 to 600 | its windows fill | 787 | 405 | 661 / 1,309 ms | 65 ms |
+| 600 to 620 | | 1,272 | 534 | 693 / 1,323 ms | 60 ms |
+| 620 to 700 | its peak | 1,472 | 557 | 724 / 1,909 ms | 81 ms |
+| 700 to 740 | | 679 | 285 | 670 / 1,338 ms | 65 ms |
+| 740 to 800 | 100,000 phones dial one number | 624 | 260 | 634 / 1,264 ms | 66 ms |
+| 800 to 895 | | 558 | 237 | 643 / 1,805 ms | 55 ms |
+| 895 to 925 | the site returns | 851 | 390 | 956 / **12,497 ms** | 57 ms |
+| 925 to 970 | | 430 | 215 | 670 / 1,351 ms | 67 ms |
+
+These 1.95 billion events were checked. No alert was false, repeated or missed, and no healthy site was named, but 871 of 51,504 timed alerts were late.
 
     ./insitu field run $HERE --start … --seed 16 --storm mixed --storm-at 20 --hot-at 740 --seconds 1390 --frauds 300 \
       --kill 1225=s3 --kill 1245=active-first --kill 1325=active-location --down 25

@@ -40,3 +40,21 @@ An open key then counted as loaded from that site, so its events were dropped as
 No released version had this bug. Neither the ordeal nor the rig had shown it.
 
 The check also said that the logs differed in length. Each coordinator's reader stopped at its own time, while senders were still working off their backlog.
+
+## The run
+adb271b4 had both fixes, and [the further steps](rationed-lookups.md) that the probe had led to. With all 1,200 members it took 321 core-hours. [Its figures are in the manual.](../docs/field-test.md#at-the-full-size)
+
+    ./insitu field run $HERE --start … --seed 47 --storm mixed --storm-at 20 --hot-at 720 --seconds 1230 --frauds 300 \
+      --kill 810=s3 --kill 900=active-last --kill 1030=active-location --down 25
+
+The collapse is gone. The loads took 25 to 30 s for a teammate's shards, and 50 to 55 s for all. Open keys stayed under 210,000 for each owner, and the sites' machines were 36% busy.
+The only violations were 1,448 late alerts. The report names six of them, all after the takeovers, so we can't rule out that some were matches held for the cut site.
+
+What it does not show:
+
+- No site refused a batch, so the run says nothing of what the pauses gain. Only a unit test covers them.
+- Its takeovers were 130 s apart, and the cut site had returned. The probe had four changes of owner within 90 s, and a site away. So the path of its wrong answers was probably not taken again.
+- Several changes went in together, and we can't say what each gained at this size.
+- The restarted teammate owned no shards, so the kill of the location spared it.
+
+The last build to be checked at this size, b20e54a2, cost 1,472 bytes per 1,000 events at the storm's peak, and 558 in its second window. Those are now 576 and 334.
