@@ -4,7 +4,7 @@ One file for each key decision: the problem, the options with their numbers, and
 
 **The filter**
 - [What a match is](match-semantics.md), and how its probability is found.
-- [Who holds the slack](who-holds-the-slack.md): allowances, claims, storms, and giving up. Later, [tightening and wide claims](tightening-and-wide-claims.md).
+- [Who holds the slack](who-holds-the-slack.md): allowances, claims, storms, and giving up. Later, [tightening and wide claims](tightening-and-wide-claims.md), and [needs before shares](needs-before-shares.md).
 - [Bytes for whole rulebooks](whole-rulebooks.md): ceilings for each rule, under claims that all share.
 - [200 rules at one site](many-rules.md), on real processes.
 - [Hot keys](hot-keys.md), and [a key that floods](flooding-keys.md).
@@ -14,7 +14,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - [Teams and the beat](teams-and-takeover.md), [what a standby needed](standbys.md), and [recovery from an empty start](recovery-from-empty.md), which replaced the standbys. [Profiling its takeovers](takeovers-profiled.md) on real machines.
 - [The encoding](wire-encoding.md) and [the links](links.md) under it.
 - [A fair `central`](one-event-one-record.md), late events, and the workloads that we compare on.
-- [Beats as datagrams](datagram-beats.md), and [where a storm's wire bytes go](wire-bytes-of-a-storm.md).
+- [Beats as datagrams](datagram-beats.md), [where a storm's wire bytes go](wire-bytes-of-a-storm.md), and [the bytes between locations](bytes-between-locations.md).
 - [Accepting a loss](accepting-a-loss.md): what happens when most of a site's disks are gone.
 - [Who votes in the alert log](alert-log-voters.md).
 - [The baseline](baseline.md), and [the comparison with Flink](comparison.md).
@@ -34,7 +34,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - [Reading batches](ingest.md), and [correcting senders' clocks](sender-clocks.md).
 - [What one event and one window may cost](sliding-windows.md), and [refusing work before it is acknowledged](backpressure.md).
 - [Cluster time through restarts](cluster-time.md).
-- Memory and processor time of [a site](site-memory-and-cpu.md), [which works in blocks](a-site-in-blocks.md), and of [a coordinator](coordinator-memory.md).
+- Memory and processor time of [a site](site-memory-and-cpu.md), [which works in blocks](a-site-in-blocks.md) and [reads its keys less often](reading-keys-less-often.md), and of [a coordinator](coordinator-memory.md).
 - [A feature level](feature-level.md), so that a change of format needs no empty disks.
 - [Clients as witnesses](clients-as-witnesses.md) against a rollback.
 - [One reader for users' files](one-reader-of-files.md), [following a folder](following-a-folder.md), and [Kafka events that went unseen](unseen-kafka-events.md).
@@ -50,7 +50,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - [Frontiers, and sites that are slow](frontiers.md).
 - [One scheduler for a site's line](one-scheduler-for-a-line.md).
 - [Winning back time for an alert](slack.md).
-- The collapse at full size: [what a statement costs](cost-of-a-statement.md), [loading at the speed of the lines](loading-at-the-speed-of-the-lines.md), [pacing a load](pacing-a-load.md), [a key's newest windows](newest-windows-first.md), and [a slow coordinator that made more work for itself](slow-coordinator-makes-more-work.md).
+- The collapse at full size: [what a statement costs](cost-of-a-statement.md), [loading at the speed of the lines](loading-at-the-speed-of-the-lines.md), [pacing a load](pacing-a-load.md), [rationed lookups](rationed-lookups.md), [a key's newest windows](newest-windows-first.md), and [a slow coordinator that made more work for itself](slow-coordinator-makes-more-work.md).
 - [A sent event holds the windows of every rule](sent-events-hold-every-rule.md).
 - [One record of what the sites have sent](one-record-of-what-was-sent.md), and [a warm or a cold successor](warm-or-cold-successor.md).
 
