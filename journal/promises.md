@@ -186,6 +186,7 @@ Each check adds a row to the first table, and a column to one of the others.
 | 11 | 2027-01-08 | 400f0a0 | 9101 | An independent check on real processes: 13 clusters, 2.2 million events and about 30,500 alerts. [Its results](#check-11) are apart, as the machine misbehaved. |
 | 12 | 2027-01-08 | d5f2c54 | 9303 | An independent check on real processes: 13 clusters, 2.1 million events and about 29,300 alerts. [Its results](#check-12) are apart. |
 | 13 | 2027-01-08 | 8d3ff27, dd26f7e | 9417 | An independent check on real processes: 13 clusters, 2.1 million events and about 28,800 alerts, and five of them again. [Its results](#check-13) are apart. |
+| 14 | 2027-01-08 | 77dac3d | 9526, 9514 | An independent check on real processes: 13 clusters, 2.1 million events and about 28,300 alerts, and one cluster for 103 minutes. [Its results](#check-14) are apart. |
 
 In such a check every node is its own process. All that clients send and get is recorded while nodes fail under load, and the record is then held
 against each promise. "Held" means that the record shows no violation. It is no proof: [faults](../docs/faults.md) that a check does not inflict can still break the promise.
@@ -568,3 +569,92 @@ These ran on real clusters of two or three sites, on three cores, at builds from
 | After a restore, a case counted both alerts of such a span, and a key's alerts were in two cases if its new one had been touched | fixed, and tried again |
 | A restore of an older backup makes a list look changed, so a newer backup's is not put back | open |
 | A `POST /v1/tokens` that is repeated after a lost answer adds a second token, whose secret nobody has | open |
+
+## Check 14
+
+The 13 clusters ran once at 77dac3d, as three groups side by side, on eight cores each. No acknowledged event was lost, no alert was missed, false or double, and no other promise of safety was broken.
+P11, P12, P26 and P33 are still **broken** by lateness. Delays are counted from when an alert was due.
+
+| cluster | P11: late, worst | P12: late, worst | P26: times without a list, longest | P33: rules that lagged |
+| --- | --- | --- | --- | --- |
+| leaders together | 9, 0.7 s | | | |
+| takeovers in a storm | | 1, 0.1 s | 2, 20 s | 2 |
+| changes of rules in a storm | 99, 19.9 s | 598, 25.5 s | 2, 40 s | 2 |
+| the other ten | | | | |
+
+The changes of rules were worse than in any of checks 11 to 13. But the seed is new, and other work took about eight of 24 cores as the two storms began, and three of eight during the leaders' faults. So this does not compare the builds.
+
+| also run at 77dac3d | result |
+| --- | --- |
+| 2.1 million phones on one core of a coordinator | All four cases held. The slowest alert took 1.5 s, and loads took 9 and 11 s. |
+| Ten minutes of kills, pauses, cuts and old or empty disks | All held. Of 6,845 records, the slowest alert took 1.5 s. |
+| Upgrades from 0.1.0, at once and rolling | Both held. |
+| Six of 19 kinds of costly client, at 1.4 times the usual size | P30 is **broken**. Beside slow readers, 1 of 66 other alerts took 2.5 s. Beside a flood of alerts, and some other work, 1 of 107 took 2.1 s. The other four held. |
+| Twenty cases of users' files and requests | Nineteen held. The one for Kafka's OAuth login still names a class that has moved. |
+
+One later change is not covered: 50f40eb, by which a rule's later version waits for an earlier one's work.
+
+Of 58 scripts that reproduce old bugs, 32 ran to their end, at 0d47441, 55d90a1 or 77dac3d. There were no cores for the rest. Eleven more reproducers are patches, which name classes that have moved.
+
+| scripts | result |
+| --- | --- |
+| 27 | They held. |
+| An old list of sites, an old flood, and a rotten file of alerts | Each ran out of time on about one core. Each held when it was run again, on a later build and more cores. |
+| A reboot of the coordinators | It still gives a needless `gap`. |
+| Long values before a takeover | It stopped at a 503, where it expects a receipt or a refusal, so it showed nothing. |
+### One cluster for 103 minutes
+
+Four sites and three locations of one coordinator each took 2.8 million events, under 20 rules and two shadows, and raised about 98,000 alerts. Rules changed every five minutes, and some events came 59 minutes late.
+There were 76 kills, 13 pauses, 25 cuts, seven emptied disks and two old ones. They included the death of whole sites and of all coordinators. The record was held against exact evaluators that share no code with the product.
+
+| minutes | build | level | cores for all nodes and clients |
+| --- | --- | --- | --- |
+| 0 to 52 | b7ddacb | 10 | 3, shared with other checks |
+| 52 to 67 | one node at a time to 55d90a1 | 10 | the same |
+| 72, and 77 | one coordinator, then all three at once, to d98efa6 | 10 | the same |
+| 90 to 93 | one node at a time to 77dac3d | 10, then 11 | 8, shared |
+| 93 to 103 | 77dac3d | 11 | 5 |
+
+A first cluster with six coordinators was too large for three cores, and was given up after ten minutes.
+
+| promise | result |
+| --- | --- |
+| P10, P14, P28, P83, P84 | **Broken in minutes 59 to 77, with 55d90a1.** Four alerts under `SETTLE` were false, three others had too low a probability, two were missed for good, and five statuses were too low. None was wrong before or after. |
+| P7, P11, P12, P23, P26, P28, P33 | **Broken** by lateness. Of 74,290 alerts on calls, 32,469 were late, and one of another rule came after 56 minutes. On 77dac3d, 476 were late, by up to 11.7 s. |
+| P15, P29 | **Broken** 24 and 40 times in minutes 13 to 27, mostly while a second cluster shared the cores. |
+| P31, P50 | Three nodes took over 90 s to be ready. Two were short of processor time. The third, on d98efa6, got no further in six minutes beside two on 55d90a1. The unreleased link format 19 had changed between those builds. |
+| P40 | Six windows that were dated ahead were alerted by a version that was replaced before their end. [That is documented](../docs/command-line.md), and less than the promise. |
+| P13 | It held, as every `gap` was for a span over an hour old. But slow loads led to gaps that named a site with no fault. |
+| P1 to P5, P17, P19, P25 | They held. All 12 members served every call of their last 79 minutes unchanged, and 648,000 had expired. |
+| P80 to P84, P89 | But for the first row, 23,936 alerts agreed with an enumeration of the possible worlds, through 807 edits of a list. In 244, an event was saved over 79 minutes before. |
+| P86 to P88 | They held in 592 searches, 1,079 investigations and 26 exact backtests, but that `min_probability=1` once gave a record of 0.9999999999999999. Four backtests said that they were not exact. |
+| P90 to P96 | They held for 382 comments, 382 races, 24,448 rows of a folder, 271 probes of tokens, nine backups and the upgrade. One backup was restored into a new cluster, with all 15,078 records. |
+
+In the six wrong alerts that we looked into, a new owner lacked old events of one site. That fits the bug that 0ac8280 mended: a site's terms came before its events, and were taken to stand for them.
+After that fix, 731 and 634 statuses of the long rule were all right. But no later load was as long, so this run does not prove the fix.
+
+From minute 6 to 65, takeovers came faster than loads ended, with under a core for the owner. Each load had more to replay than the last, and the alerts of keys that had fallen silent waited for it.
+
+| watched | result |
+| --- | --- |
+| open files | Level: at most 134 for a member, and 240 for a coordinator. |
+| a member's live heap | It grew from 45 MB to 93 MB by minute 88, and had 97 MB ten minutes later. |
+| a member's disk | At most 70 MB. The trim marker had moved, but no segment of 8 MB was yet old enough to go, so P67 is not shown for it. |
+| a coordinator's disk | Its log was trimmed. Two ended with 260 MB. The third had 467 MB, as it kept the snapshot from which it was rebuilt beside a newer one. |
+| a standby coordinator's live heap | 34 to 50 MB, but 312 MB on 77dac3d, 95 s after it gave up its shards. It held 2.6 million places of `SentIndex`. We have not traced that. |
+
+P85, promotions, `FROM NOW`, the 2 s of P80 and going back to an old build were not checked.
+
+### Tests changed since b7ddacb
+
+They were read up to 6f4924d, and none was run against a broken product. No limit, timing, workload or seed of a fault test was eased. Those not named here gained cases, assertions or the tag `slow`, or follow a renaming.
+
+| test | finding |
+| --- | --- |
+| `ScanTest` | It demands all pushes after two passes, which is stricter. Its first pass now starts from the beginning, and the case runs only at level 11. |
+| `ReceivedPushes` | An event counts as sent at any coordinator. That is stricter for P25, and also excuses the wait of a window that holds one. |
+| `FlinkTrial` | Looser, for Flink alone: its alerts need no evidence. |
+| `PackedPartTest` | Slightly narrower: no value is empty any more. |
+| `FilterPlannerTest`, `QuestionPaceTest` | Each expects another result, by design, and is as tight. |
+| `LogTrafficModel` | It counts fewer answers to heartbeats and commits, following a change of the product. That lowers simulated upkeep. |
+| `CaseOverTwoColumnsTest` | It became `CaseOverUncertainColumnsTest`, which keeps its case. |
