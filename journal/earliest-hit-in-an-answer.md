@@ -43,3 +43,5 @@ The earlier member's evaluation had overrun its budget and moved to the backgrou
 
 It now counts work in the background as undecided, as the same check between two lanes already did. The price is that a key's alerts under a new version
 wait for that key's costly windows under the old one. No other key waits. The seed is in `OrdealTest`.
+
+That fix at first made every rule wait for an earlier version's background work. In `FloodingKeyTest` the later windows of a flooding key then expired too, and their gaps named sites that had no part in it. Now only rules with `QUIET` wait.

@@ -58,3 +58,13 @@ What it does not show:
 - The restarted teammate owned no shards, so the kill of the location spared it.
 
 The last build to be checked at this size, b20e54a2, cost 1,472 bytes per 1,000 events at the storm's peak, and 558 in its second window. Those are now 576 and 334.
+
+## Ordinary calls
+6f4924d1 ran with sites of one member, for 96 core-hours.
+
+    ./insitu field run $HERE --start … --seed 53 --storm-at 5000 --hot-at 5000 --seconds 780 --kill 700=active-location --down 25
+
+We gave two locations only three cores a machine, to save some, and expected the large one to be active. A small one was. So the takeover says little of the usual size: 243 of 5,370 alerts were late, and scans still ran in the last 40 s.
+One site's machine lost 54 to 74% of its processor time to its host for over ten seconds. The site was named, and three alerts left it out, which the checker counts as broken promises.
+
+Sites refused batches during that load. Those whose logs we read parsed about ten refused batches a second, and their machines stayed 28% busy.

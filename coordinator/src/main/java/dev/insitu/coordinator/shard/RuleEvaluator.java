@@ -157,11 +157,12 @@ final class RuleEvaluator {
   /** The versions of a rule take turns to raise alerts. One that is preparing raises none. */
   boolean followsUndecidedVersion(OpenKey key, LaneRule member) {
     for (Obligation owed : key.obligations) {
-      boolean isUndecided =
-          owed.background != null || owed.ends != null && owed.awaits != Blocker.COMMIT;
+      boolean waits = owed.ends != null && owed.awaits != Blocker.COMMIT;
       LaneRule earlier =
-          owed.rule < member.id() && isUndecided ? state.lane().member(owed.rule) : null;
+          owed.rule < member.id() && (waits || owed.background != null) ? state.lane().member(owed.rule) : null;
+      // Background work may never end, and only under QUIET can its result change a later alert.
       if (earlier != null
+          && (waits || earlier.rule().quietMs() > 0 || member.rule().quietMs() > 0)
           && !earlier.isPreparing()
           && earlier.rule().name().equals(member.rule().name())) {
         return true;
