@@ -159,7 +159,9 @@ final class RuleEvaluator {
     for (Obligation owed : key.obligations) {
       boolean waits = owed.ends != null && owed.awaits != Blocker.COMMIT;
       LaneRule earlier =
-          owed.rule < member.id() && (waits || owed.background != null) ? state.lane().member(owed.rule) : null;
+          owed.rule < member.id() && (waits || owed.background != null)
+              ? state.lane().member(owed.rule)
+              : null;
       // Background work may never end, and only under QUIET can its result change a later alert.
       if (earlier != null
           && (waits || earlier.rule().quietMs() > 0 || member.rule().quietMs() > 0)
