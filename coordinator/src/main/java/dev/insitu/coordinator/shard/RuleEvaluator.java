@@ -164,7 +164,7 @@ final class RuleEvaluator {
               : null;
       // Background work may never end, and only under QUIET can its result change a later alert.
       if (earlier != null
-          && (waits || earlier.rule().quietMs() > 0 || member.rule().quietMs() > 0)
+          && (waits || earlier.rule().quietMs() > 1 || member.rule().quietMs() > 1)
           && !earlier.isPreparing()
           && earlier.rule().name().equals(member.rule().name())) {
         return true;
