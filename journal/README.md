@@ -23,6 +23,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - [The full size, on limited lines](full-size-on-limited-lines.md): what only many machines showed.
 - [The full size again, and takeovers with full windows](full-size-with-a-line-scheduler.md).
 - [Takeovers at the full size](full-size-takeovers.md).
+- [Takeovers at a storm's peak, with a site away](full-size-at-the-peak.md).
 - [Fifty sites](fifty-sites.md) on the sharded coordinator: bytes, faults and six failures, and [what it can carry](coordinator-capacity.md).
 
 **Keeping data**
@@ -48,9 +49,10 @@ One file for each key decision: the problem, the options with their numbers, and
 - [An earlier hit that came along with an answer](earliest-hit-in-an-answer.md).
 - [One source of truth on who is alive](liveness.md).
 - [Frontiers, and sites that are slow](frontiers.md).
+- [Starved sites, and the "headers" that kept them so](starved-sites.md).
 - [One scheduler for a site's line](one-scheduler-for-a-line.md).
 - [Winning back time for an alert](slack.md).
-- The collapse at full size: [what a statement costs](cost-of-a-statement.md), [loading at the speed of the lines](loading-at-the-speed-of-the-lines.md), [pacing a load](pacing-a-load.md), [rationed lookups](rationed-lookups.md), [a key's newest windows](newest-windows-first.md), and [a slow coordinator that made more work for itself](slow-coordinator-makes-more-work.md).
+- The collapse at full size: [what a statement costs](cost-of-a-statement.md), [loading at the speed of the lines](loading-at-the-speed-of-the-lines.md), [pacing a load](pacing-a-load.md), [rationed lookups](rationed-lookups.md), [a forecast of lookups that failed](forecast-of-lookups.md), [a key's newest windows](newest-windows-first.md), and [a slow coordinator that made more work for itself](slow-coordinator-makes-more-work.md).
 - [A sent event holds the windows of every rule](sent-events-hold-every-rule.md).
 - [One record of what the sites have sent](one-record-of-what-was-sent.md), and [a warm or a cold successor](warm-or-cold-successor.md).
 
@@ -72,6 +74,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - [Comparing steps across sites](comparing-steps-across-sites.md), by the ranges of each site's numbers.
 - [Evidence that shows each step of a pattern](pattern-evidence.md).
 - [Lists](lists.md), [several streams](several-streams.md), [windows of days](windows-of-days.md), [rules with `SETTLE`](settle.md) and [two uncertain steps](two-uncertain-steps.md).
+- [A stricter version of a long rule](inherited-claims.md), which copies claims instead of reading the archive.
 
 **Running it**
 - [The console](console.md), [Kafka](kafka-exactly-once.md), and adding and removing [sites](changing-sites.md) and [coordinators](changing-coordinators.md).
@@ -104,6 +107,7 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 
 **Missed, double or wrong answers**
 - [A withdrawn allowance skipped every 512th key](withdrawal-skips-a-key.md)
+- [Two ways in which a catch-up hid a match](ceilings-after-a-catch-up.md), and an ordeal for one site.
 - [Removing a dead site lost the alerts that waited for it](removing-a-dead-site.md)
 - [Coordinators disagreed on which sites there are](sites-in-the-alert-log.md)
 - [Matches that expired in a stall had no gap](gaps-after-a-stall.md)
@@ -183,6 +187,7 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [Two decided windows stayed in the pending list](window-listed-by-the-last-owner.md)
 - [Rules said `lagging` that had no backlog](lagging-without-a-backlog.md)
 - [Each page of the pending list waited a second](each-page-waited-a-second.md)
+- [What a page of pending windows waits for](what-a-page-waits-for.md)
 - [A pending window outlived the version that had listed it](window-of-the-old-version.md)
 - [One long key made the rest of the pending list unreachable](cursor-too-long.md)
 - [A key whose alerts came a few at a time was not listed as evaluating](slow-key-is-not-listed.md)
@@ -272,11 +277,13 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [A match in the first moment of a broken link came late](first-moment-of-a-cut.md)
 - [The pulls of large keys held up a site's reports](pulls-of-large-keys.md)
 - [Late turns of the shards made each other later](late-turns-grow.md)
+- [Long rounds of the shards, in a storm with changes of rules](long-rounds-in-a-storm.md)
 
 **Still wholly open**
 - [A key is alerted again within QUIET after a restore, while a site is cut off](quiet-after-a-restore.md)
 - [Alerts that are right, but late](late-alerts.md)
-- [The kinds of lateness that the ordeal still finds](lateness-in-the-ordeal.md)
+- [A campaign of new seeds, and what it found](new-seeds.md)
+- [The kinds of lateness that the ordeal still finds](lateness-in-the-ordeal.md), and [windows that were held without need](needless-holds.md)
 
 **The checks**
 - [The promises, and how each has fared](promises.md)
@@ -284,3 +291,4 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [The ordeal missed bugs at the limits of a report](auditing-the-invariant.md)
 - [What the fixes since 6c9dd5b cost in bytes](cost-of-the-fixes.md)
 - [The checker let a slow site be named for an old rule](checker-excused-a-slow-site.md)
+- The collapse at full size: [what a statement costs](cost-of-a-statement.md), [loading at the speed of the lines](loading-at-the-speed-of-the-lines.md), [pacing a load](pacing-a-load.md), [rationed lookups](rationed-lookups.md), [a forecast of lookups that failed](forecast-of-lookups.md), [live keys during a load](live-keys-during-a-load.md), [a key's newest windows](newest-windows-first.md), and [a slow coordinator that made more work for itself](slow-coordinator-makes-more-work.md).

@@ -59,7 +59,7 @@ A rig whose sites are short of cores collapses in its cold start, with far more 
 Other programs took 0.4 and 0.2 of those cores in the first two runs, and none in the others, so the last two columns overstate the gain.
 We had guessed that the backlog behind the greetings was the waste. Counting showed that 96% of it was the greetings themselves, as one report can have a thousand statements.
 
-**All four runs collapsed,** and named nearly all sites, whose process used both of its cores throughout. What is still sent twice follows a change of the path. Up to three quarters of the bytes were of no message, which we did not explain.
+**All four runs collapsed,** and named nearly all sites, whose process used both of its cores throughout. What is still sent twice follows a change of the path. Up to three quarters of the bytes were of no message, which we [explained later](starved-sites.md).
 The price is one more round trip after a loss of over 128 statements.
 
 ## A deaf coordinator kept its shards for 2.5 s

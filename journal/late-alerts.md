@@ -8,7 +8,7 @@ They were found by the review of commit 6c9dd5b, by the promise check and by the
 | --- | --- | --- |
 | Faults that strike together take up to 2.5 s. | Their delays add up. | `noAlertIsLateWhenFaultsStrikeTogether` |
 | Hundreds of one key's held windows take over 5 s. | One thread works them off. | `aBusyKeysHeldWindows…` |
-| A live match waits behind hundreds of late events of its key (`ordeal --apart --seed 1051500426`). | Windows are alerted in order, and each few need a round trip for their evidence. | None. |
+| A live match waits behind hundreds of late events of its key (`ordeal --apart --seed 1051500426`). | Windows are alerted in order, and each few need a round trip for their evidence. | That seed is on time now. [See what was mended.](needless-holds.md#a-round-trip-for-each-alert) |
 | One fault in a storm at 50 sites took up to 2.9 s, and the loss of three sites 6.2 s. | It is not known. | None: it shows only on real machines. |
 | Very many slow readers, or costly verdicts, delayed other alerts to 2.5 s on a busy machine. | Two causes [are fixed](#beside-other-clients). What is left looks like a lack of processor time. | None: it shows only on real processes. |
 

@@ -658,3 +658,88 @@ They were read up to 6f4924d, and none was run against a broken product. No limi
 | `FilterPlannerTest`, `QuestionPaceTest` | Each expects another result, by design, and is as tight. |
 | `LogTrafficModel` | It counts fewer answers to heartbeats and commits, following a change of the product. That lowers simulated upkeep. |
 | `CaseOverTwoColumnsTest` | It became `CaseOverUncertainColumnsTest`, which keeps its case. |
+
+## Check 15
+
+The clusters ran once at 0eeda325, one after another on eight cores, with the new seed 9631. Other work loaded the machine's other cores.
+None of the 13 clusters lost, doubled or falsified anything, and nine kept every promise. Of the hostile clients, three of 19 ran: slow readers (2.04 s) and a flood of alerts (3.4 s) still **break** P30.
+P11, P12, P26 and P33 are still **broken** by lateness. Delays are counted from when an alert was due.
+
+| cluster | P11: late, worst | P12: late, worst | P26: times without a list, longest | P33: rules that lagged |
+| --- | --- | --- | --- | --- |
+| leaders together | 9, 0.4 s | | | |
+| takeovers in a storm | | | | 3 |
+| changes of rules in a storm | 142, 40.2 s | 314, 30.5 s | 1, 56 s | 3 |
+| random faults | 3, 0.03 s | | | |
+
+The changes of rules had fewer late alerts than in check 14, but longer delays. 0.4.0 was not run on this seed, so this does not compare the builds.
+
+| also run | result |
+| --- | --- |
+| Upgrades from 0.1.0 at once, and from 0.4.0 rolling | Both held. |
+| Five rules with `SETTLE` of 0 to 80 s at three sites, on four cores. Three keys had 20 events a second, a few of them late. The coordinators were killed seven times and paused twice, in turn | All 780 alerts agreed with a separate evaluator in key, end, `as_of` and probability. None was missed or double. The slowest came 1.0 s after its `as_of`. Loads were short, as there were few keys. |
+| 70 uncertain sums of 25 large amounts of both signs, with thresholds just under their probabilities, but at least 0.01 | Each verdict agreed with an enumeration of all worlds, and each probability within 5e-14. |
+| 1,941 pairs of long rules, of which one may inherit the other's claims | In five, the same events weigh more under the heir. `ImpliedFilter.weighsAtMost` overlooks that a filter of several bounds has no groups. After `COUNT(DISTINCT n) >= 20`, events of 0.25 weigh 1.8 under `COUNT(DISTINCT n) >= 500 OR (COUNT(DISTINCT n) >= 20 AND MAX(m) > 2)`. The ceiling still bounds the distinct values, so we expect no missed alert, but ran no cluster. |
+
+Then 45957cf3 took back two savings of bytes at the sites. At 6bd04e16, the rolling upgrade held again, and so did the run with `SETTLE`, on new events and with 508 alerts. Nothing else was repeated.
+
+Starved sites, a leader's stalled disk, the deletion of a sent snapshot and a window that falls due during a long load were not tried on real nodes.
+
+### Tests changed since 1e0f6229
+
+They were read up to 0eeda325, and none was run against a broken product. No limit, timing, workload or seed of an existing test was eased. Three cases that were expected to fail must now pass.
+
+| test | finding |
+| --- | --- |
+| `OrdealTest` | Three new cases are expected to fail, [for promises other than time](new-seeds.md). One has three seeds, and stops at the first that fails. All new cases allow late alerts. |
+| `Ordeal` | The new family of takeovers ends with 225 s of calm, where the others keep 75 s. |
+| `ReleasedEntriesTest` | Three cases became one, which also covers format 11. |
+
+## Check 16
+
+The clusters ran once at 6137d9e0, two at a time on eight cores each, with the new seed 9747. Other work loaded the machine's other cores.
+None of the 13 clusters lost, doubled or falsified anything, and eight kept every promise. P7, P11, P12, P26 and P33 were **broken** by lateness. Delays are counted from when an alert was due.
+
+| cluster | P11: late, worst | P12: late, worst | P26: times without a list, longest | P33: rules that lagged |
+| --- | --- | --- | --- | --- |
+| a second cut, under `central` | | | 1, 13 s | |
+| leaders together | 11, 0.5 s | | | |
+| takeovers in a storm | | 52, 5.2 s | 1, 61 s | 2 |
+| changes of rules in a storm | 265, 4.9 s | 737, 35.1 s | 2, 49 s | 2 |
+| random faults | 21, 1.5 s | 1, 0.4 s | | |
+
+During the changes of rules, one batch took 5.1 s to be saved with a majority of its site up (P7).
+
+That is worse than check 15, so three clusters also ran once on other builds, with the same seed.
+**The machine's load average fell from about 45 to 30 or less meanwhile, so these runs can't tell the builds from the machine.**
+
+| build | takeovers in a storm | a second cut, under `central` | changes of rules |
+| --- | --- | --- | --- |
+| 3624783a, before the fixes | 6 late, by up to 1.6 s; no list for 14 s | all held | not run |
+| a81c033c, with all but [those for storms](long-rounds-in-a-storm.md) | none late; always a list | all held | 75 late for P11, by up to 32 s; 731 for P12, by up to 37 s; no list for 60 s |
+| 49733604, with only those for storms, on a nearly idle machine | 3 late, by up to 0.7 s; always a list | not run | not run |
+
+b39dbbde then took the changes for storms back, which leaves the Java code of a81c033c. Only those three clusters ran on that, and all below ran at 6137d9e0.
+
+| also run | result |
+| --- | --- |
+| Upgrades from 0.1.0 at once, and from 0.4.0 rolling | Both held. |
+| A coordinator's core with about 2 million keys | All four cases held. The slowest alert took 1.6 s, and loads took 9 and 12 s. |
+| Seven of the 19 hostile clients, at a scale of 1.4 | Slow readers (3.0 s) and a flood of alerts (3.5 s) still **break** P30. A key near its threshold, a giant key, two sums, a crowded rule and the coordinators' deaths in turn held. The other twelve were not run, among them the costly verdicts. |
+| A long rule was deleted and put again, once with a takeover, and edited and changed back. Events came in between. A pattern was put after 9,000 events of its common step | All 451 alerts agreed with a separate evaluator. |
+| 100 late matches of one key under `QUIET`, without and with a takeover | All were right, and the last was raised after 0.8 and 1.4 s. |
+| A site saved bursts of 600 events for 40 keys, and was cut off. Half of the bursts had one event that two further rules read. Another site then completed a match of those rules for each key. It ran under two plans, without and with a takeover | Every window with such an event was held, and all 320 matches were right in the end. But [needless holds](needless-holds.md) still **break** P11: with a takeover, the bursts of the last 7 s held their keys until the site returned. Without one, only the last did, and under `adaptive` nine more keys had their alerts after 4 or 11 s. |
+| Four rules with lists, on 3,000 events with many outcomes of probability 0 | `reference` and `simulate` both agreed with a separate evaluator on all 4,243 alerts. |
+| The ordeal's seed 960710010007 with `--apart`, in which an earlier build had shown an exhibit twice or outside its window | It passed. That fits [the archived event that counted twice](archived-event-counted-twice.md), but we did not trace it. |
+
+An archived event that is sent again, the gaps after a cut of over an hour, and the two fixes to `unheard` were not tried on real nodes. Nothing ran at the full size.
+
+### Tests changed since 3624783a
+
+They were read up to 6137d9e0, and none was run against a broken product. No limit, timing, workload or seed of an existing test was eased. Four runs of the ordeal that were expected to fail must now pass.
+
+| test | finding |
+| --- | --- |
+| The reference's `Lists` | As strict as before. A list's hidden answer now names outcomes of probability 0 too, as a site's does. No world has those, and exhibits are still compared exactly. |
+| `RescanGapTest` | It has a second site now, and looks only at the gaps of the first, as before. |
+| `OrdealTest` | One of three seeds is still expected to fail, now in a case of its own. |

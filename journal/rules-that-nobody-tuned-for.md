@@ -82,6 +82,20 @@ The certain count is at the edge of what levels √2 apart can do: every few cla
 - **Pulling a pattern's events without their evidence.** On paper that halves `too_fast`, but it adds a third round to each of its alerts.
 - **A ceiling that falls as a site's events leave the window.** It would end the double count after a move or a pull. It is a new kind of term for sites, links and both logs.
 
+## Marks and evidence in the desk's log
+
+Half of the desk's 2,532 bytes were the log's copies (seed 11). A quarter of those records were no events but marks: an ordinary phone outgrew its first claim under three rules, and each time named a violation.
+The dearest events were those of moves between neighbouring sites, which went with all twelve columns and hardly ever matched.
+
+| change | gain |
+| --- | --- |
+| A routine key claims a quarter of a hit in one step, and names no violation. | Marks fell from 6,400 to 3,700. |
+| A pull that ranges have cut to under a quarter of the window brings no exhibits. An alert that needs them takes one more round trip. | `too_fast` fell from 239 to 155, without its copies. |
+
+We ran them only together, which gave 2,164. The log's copies fell from 1,286 to 1,003. We had expected the wide step to spare claims too, but their number stayed.
+
+**We took both out again** (acc7c46f has them). A routine key no longer held its windows when its site was cut off, the extra round trip costs slack, and the gain was seen only on the seed that we had tuned on.
+
 ## What is left
 
 [docs/costs.md](../docs/costs.md#whole-rulebooks) has the figures. We had aimed at 120 for the twelve rules and 300 for the four, and at a tenth of `central` for the desk. All three were missed, and the four rules gained only 1%. The median delays of the twelve and the four stayed at 465 and 532 ms.

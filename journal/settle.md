@@ -64,8 +64,32 @@ We did not refuse uncertain sums under `SETTLE`, although amounts of both signs 
 - **Matching one batch while `reference` reads the next** (5f1a8861) gained nothing clear on three cores: 4.6, 5.0 and 4.8 s, against 5.0, 4.7 and 5.4 s. We took it out, and [later put it back](one-reader-of-files.md#reading-once).
 - **Weak bounds are no free filters.** `AVG(duration) < 8` implies one short call. As a filter in reserve, that would make each short call weigh 1/32, where the rule's count gives it 1/100. They are taken only if there is no other.
 
+## Windows that fall due during a load
+
+A checkpoint now also names the keys of the next half hour, in the room that is left, and never holds its beat back for them. In `SettleTest` the alert had come 11.5 s after it fell due, and now comes within 2 s.
+Naming alone gained nothing, as the key's lookup queued with the load. Nor did hurrying it once it fell due. So it is looked up at once.
+
+## Totals that outlive a beat
+
+Reading only the newest events would have served the test's `COUNT(*) BETWEEN 10 AND 20`, but no ratio. Keeping a `Judge.Series` would have kept the window in the heap.
+`KeptTotals` keeps only the totals, and the number of events in their span, by which it notices a late one. It raises no alert, so alerts still have one path.
+
+## Sums that cancel
+
+A table that outgrows its room now meets in the middle, with four sorted quarters (`WideSum`). That takes 2^(n/2) steps instead of up to 2^n, so 40 amounts fit a second's budget.
+Before that, amounts that are rounded to a grid bound the probability, which rules out a window of 200 within the same budget.
+
+The test with 60 amounts of 30 bits still fails, and we know no sound way to pass it. These are estimates:
+
+| option | why not |
+| --- | --- |
+| Meeting in the middle | 2^31 steps, or minutes. |
+| A dense convolution | The sum's density is 2e-10 a unit. For an error of 1e-9 a cell may be a dozen units wide, which leaves billions of cells. |
+| Pruning by what the rest can reach | The table did so already. It bites only in the last few amounts. |
+| Inverting the characteristic function near 0 | Quick, and right for random amounts. But amounts that are mostly round have peaks further out, and nothing cheap proves that there are none. |
+
 ## What is left
 
-- A busy key that meets the envelope and never the rule has all its events pushed, and its window is read again in each beat. Keeping its totals between beats would end the second.
-  We saw no sound way to end the first, since a ceiling limits weight and not the number of events.
+- A busy key that meets the envelope and never the rule has all its events pushed.
+  We saw no sound way to end that, since a ceiling limits weight and not the number of events.
 - An absence is pulled at its end, and from its own site first. If billing happens at another site, each start costs a pull at all sites with an allowance.

@@ -34,6 +34,9 @@ All 90 alerts were the reference's. Seventeen took over 2 s, up to 4.4 s, with n
 The ordeal's 20 seeds from 960000002000 had 7,147 alerts and broke no promise. In the copy with short times, a run of 150 seeds was stopped before its end. It had shown one alert 19 s late and
 needless gaps in two seeds, whose causes we did not look for.
 
+A whole month at cc56a7b9 gave the present figures of docs/sizing.md. The heap ended 13% higher, within the fifth that we allow, but its peak was 23% higher. The replay took 54% longer, which misses that mark.
+Those were single runs, half an hour apart on busy cores. Parsing, which the rule does not touch, also took about 40% longer, so they can't show how much of the replay's growth is the rule's.
+
 ## What we got wrong
 
 - **The filter gave up at once.** In a long lane every key is new for hours, and a strategy that looks ten minutes ahead saw only the claims' cost. One simulated day made 388,000 statements, those of the

@@ -50,7 +50,7 @@ public record Lists(Map<String, Set<String>> entries) {
     Set<String> possible = new TreeSet<>();
     new Worlds(new Predicate.Always(), Stream.of(test.operand()))
         .forEach(
-            event,
+            withEveryOutcome(event),
             (world, probability) -> {
               if (Expressions.evaluate(test.operand(), world) instanceof Value.Text text) {
                 possible.add(text.text());
@@ -62,6 +62,21 @@ public record Lists(Map<String, Set<String>> entries) {
       return ListTest.pack(passing);
     }
     return possible.isEmpty() ? Value.ABSENT : new Value.Int(passing.size());
+  }
+
+  /** An answer does not depend on the probabilities, so it covers outcomes that have none. */
+  private static Event withEveryOutcome(Event event) {
+    return new Event(
+        event.time(), event.site(), event.values().stream().map(Lists::evenlyLikely).toList());
+  }
+
+  private static Value evenlyLikely(Value value) {
+    if (value instanceof Value.Choice choice) {
+      double share = 1.0 / choice.outcomes().size();
+      return new Value.Choice(
+          choice.outcomes().stream().map(it -> new Value.Outcome(it.value(), share)).toList());
+    }
+    return value instanceof Value.Chance ? new Value.Chance(0.5) : value;
   }
 
   private boolean passes(ListTest test, String text) {

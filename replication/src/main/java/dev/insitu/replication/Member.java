@@ -144,7 +144,7 @@ final class Member {
     }
     updateIdentity();
     monitor
-        .tick(raft.map(RaftNode::role).orElse(Role.NOT_STARTED), pausedMs)
+        .tick(raft.map(RaftNode::role).orElse(Role.NOT_STARTED), appends.progress(), pausedMs)
         .ifPresent(term -> raft.orElseThrow().stand(term));
     givesWay =
         monitor.identities.mustGiveWay(raft.isPresent())

@@ -5,6 +5,7 @@ import static dev.insitu.replication.Group.bytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -26,6 +27,28 @@ class SlowDiskTest {
         await("it to say why", () -> group.log(leader).failure().isPresent());
       }
       group.assertAllHold(List.of("meanwhile"));
+    }
+  }
+
+  @Test
+  void aLeaderOfDistantMembersServesForAWhileWithoutItsDisk() throws Exception {
+    try (Group group = new Group(root, 3, LogSettings.Profile.WIDE, 0)) {
+      group.startAll();
+      String leader = group.leader();
+      List<String> texts = new ArrayList<>(group.writeSeries(leader, "first", 1, 100));
+      group.assertAllHold(texts);
+
+      synchronized (group.disk(leader)) {
+        for (int i = 0; i < 10; i++) {
+          texts.add("meanwhile " + i);
+          group.log(leader).append(bytes("meanwhile " + i)).join();
+          Thread.sleep(TIME_TO_ARRIVE_MS);
+          assertThat(group.log(leader).failure()).isEmpty();
+        }
+        await("it to give way", () -> group.log(leader).failure().isPresent());
+        assertThat(group.leaderAmong(group.except(leader))).isNotEqualTo(leader);
+      }
+      group.assertAllHold(texts);
     }
   }
 

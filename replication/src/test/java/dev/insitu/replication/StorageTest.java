@@ -276,6 +276,19 @@ class StorageTest {
         assertThat(group.tape("m2").texts()).as(harm).isEqualTo(texts);
         assertThat(group.tape("m2").loads).as(harm).hasValue(1);
       }
+
+      group.stop("m2");
+      group.wipeDisk("m2");
+      group.start("m2");
+      group.awaitCaughtUp(group.names);
+      Path installed = LogFolder.list(folder(group, "m2").snapshots()).get(0);
+      await(
+          "a newer snapshot to replace the one that was sent",
+          () -> {
+            group.log("m2").barrier().join();
+            group.log("m2").snapshot();
+            return !Files.exists(installed);
+          });
     }
   }
 

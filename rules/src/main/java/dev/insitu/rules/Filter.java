@@ -60,7 +60,16 @@ public interface Filter {
   /** Equal for filters that total the same thing under the same condition, whatever their needs. */
   Object subject();
 
-  /** Under a certain count, what one event weighs: less room holds nothing. Otherwise 0. */
+  /** True only if no events weigh more under this filter than under the other. */
+  default boolean weighsAtMost(Filter other) {
+    // A sum's heaviest event is the same under any bound, but for the last bits.
+    return subject().equals(other.subject())
+        && budget() >= other.budget()
+        && heaviest() <= other.heaviest() * (1 + 1e-14)
+        && mostAtOneSite() <= other.mostAtOneSite();
+  }
+
+  /** Under a certain count, what one counted event weighs. Otherwise 0. */
   default double lightest() {
     return 0;
   }

@@ -4,6 +4,7 @@ import dev.insitu.rules.judge.StepsJudge;
 import dev.insitu.rules.judge.TotalsJudge;
 import dev.insitu.rules.probability.EventSeries;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The exact probability of any rule on whole windows, even of one that a further event can undo. A
@@ -18,6 +19,20 @@ public interface Judge {
     double probability(int from, int until);
 
     boolean isHit(int from, int until);
+  }
+
+  /** The totals of a window that moves forward. It holds none of the events. */
+  interface Running {
+    void enter(Event event, WorkBudget work);
+
+    /** Events leave in the order in which they entered. */
+    void leave(Event event, WorkBudget work);
+
+    /** False only if the window is no hit. */
+    boolean mayHit(WorkBudget work);
+
+    /** How many values it remembers. */
+    int held();
   }
 
   /** The event at a position of a window plays this step. */
@@ -50,6 +65,11 @@ public interface Judge {
   }
 
   Series over(List<Event> events, WorkBudget work);
+
+  /** An empty window. Null for a pattern. */
+  default @Nullable Running running() {
+    return null;
+  }
 
   /** No events make no window, and give 0. */
   default double probability(List<Event> window, WorkBudget work) {

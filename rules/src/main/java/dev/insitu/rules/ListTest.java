@@ -10,7 +10,8 @@ import java.util.stream.Collectors;
  * column of the stream, so that evaluators need no list.
  *
  * <p>If the operand is certain, that column is a BOOLEAN, which is missing if the operand is.
- * Otherwise it is a TEXT that holds those of the operand's possible values that pass.
+ * Otherwise it is a TEXT that holds those of the operand's values that pass, even if their
+ * probability is 0.
  *
  * @param prefix whether an entry need only be the beginning of the operand
  * @param uncertain the position of the one uncertain column that the operand reads, or {@link

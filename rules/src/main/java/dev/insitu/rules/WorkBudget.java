@@ -83,6 +83,10 @@ public final class WorkBudget {
     return exceeded;
   }
 
+  public long left() {
+    return limit - spent;
+  }
+
   /** The units of work done so far. A step that was refused is not among them. */
   public long spent() {
     return spent;

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.insitu.rules.probability.ExpectedTotals;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -106,6 +108,48 @@ class SettleTest {
             Judge.of(rule("WHERE b HAVING SUM(n) > 0"))
                 .probability(events(0.5, amounts), WorkBudget.of(WorkBudget.MOST_UNCANCELLABLE)))
         .isStrictlyBetween(0.0, 1.0);
+  }
+
+  /** Each amount has its opposite, and no other subsets cancel. So the sum is 0 in 2^20 worlds. */
+  @Test
+  void fortyLargeAmountsOfBothSignsAreSummedInASecond() {
+    long[] amounts =
+        LongStream.range(0, 40).map(i -> (i < 20 ? 1 : -1) * (long) Math.pow(3, i % 20)).toArray();
+
+    assertThat(
+            Judge.of(rule("WHERE b HAVING SUM(n) <= 0"))
+                .probability(events(0.5, amounts), WorkBudget.of(WorkBudget.MOST_UNCANCELLABLE)))
+        .isCloseTo(0.5 + Math.pow(2, -21), within(1e-12));
+  }
+
+  @Test
+  void hundredsOfSuchAmountsAreRuledOutInASecond() {
+    long[] amounts =
+        new SplittableRandom(2)
+            .longs(100, 1, 1L << 30)
+            .flatMap(it -> LongStream.of(it, -it - it / 20))
+            .toArray();
+
+    assertThat(
+            Judge.of(rule("WHERE b HAVING SUM(n) > 0"))
+                .over(events(0.5, amounts), WorkBudget.of(WorkBudget.MOST_UNCANCELLABLE))
+                .isHit(0, amounts.length))
+        .isFalse();
+  }
+
+  @Test
+  void roundingRulesOutNoHit() {
+    Rule rule = rule("WHERE b HAVING SUM(n) < 7");
+    Set<Boolean> verdicts = new HashSet<>();
+    for (int seed = 0; seed < 8; seed++) {
+      List<Event> events =
+          events(0.5, new SplittableRandom(seed).longs(23, -1L << 30, 1L << 30).toArray());
+      Judge.Series series = Judge.of(rule).over(events, Budgets.ample());
+      boolean isHit = series.isHit(0, events.size());
+      assertThat(isHit).isEqualTo(series.probability(0, events.size()) >= rule.threshold());
+      verdicts.add(isHit);
+    }
+    assertThat(verdicts).hasSize(2);
   }
 
   @Test

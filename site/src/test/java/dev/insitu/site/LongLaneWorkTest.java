@@ -2,24 +2,29 @@ package dev.insitu.site;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.insitu.protocol.bounds.Terms;
+import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Request;
+import dev.insitu.protocol.message.Statement;
 import dev.insitu.rules.Event;
 import dev.insitu.site.archive.HeapStore;
 import dev.insitu.site.archive.SortedStore;
 import dev.insitu.site.lane.FloodLimits;
 import dev.insitu.site.store.HeapPages;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** How much a long lane reads from its archive. */
 class LongLaneWorkTest {
@@ -58,7 +63,6 @@ class LongLaneWorkTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void aVersionWithAHigherBoundNeedsNoOldEvents() {
     leader.offer(
         lane.with(
@@ -69,6 +73,62 @@ class LongLaneWorkTest {
     passBeats();
 
     assertThat(store.scanned).isLessThan(EVENTS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1100, false", "900, true"})
+  void aNewVersionHasACeilingForWhatTheLastHadClaimed(int bound, boolean reads) {
+    Event[] calls = new Event[300];
+    Arrays.fill(calls, SiteTest.call(leader.nowMs, "heavy", 1));
+    leader.append(leader.entry(null, calls));
+    passBeats();
+    store.scanned = 0;
+
+    leader.offer(
+        lane.with(
+            List.of(
+                first,
+                new LaneSpec.Member(
+                    1, RULE.formatted(bound), 2, 0, leader.nowMs, Time.MAX_TIME, false))));
+    passBeats();
+
+    Terms terms = Terms.SILENT;
+    for (Statement said : leader.said) {
+      terms =
+          said instanceof Statement.OfKey own && own.key().equals("heavy")
+              ? terms.after(own)
+              : terms;
+    }
+    assertThat(WeightLevel.weight(terms.of(1).claimed().at(calls[0].time())))
+        .isGreaterThan(300.0 / bound);
+    assertThat(leader.said)
+        .anyMatch(
+            it ->
+                it instanceof Statement.Allowance open
+                    && open.rule() == 1
+                    && !open.watermark().lags());
+    assertThat(store.scanned >= EVENTS).isEqualTo(reads);
+  }
+
+  @Test
+  void aVersionThatHasEndedGivesNoCeilingsForLaterEvents() {
+    List<String> breaches = new ArrayList<>();
+    leader.site.useTestLimits(WorkLimits.USUAL, breaches::add);
+    LaneSpec.Member ended = first.endingBy(leader.nowMs);
+    leader.offer(lane.with(List.of(ended)));
+    passBeats();
+    Event[] calls = new Event[300];
+    Arrays.fill(calls, SiteTest.call(leader.nowMs, "later", 1));
+    leader.append(leader.entry(null, calls));
+    passBeats();
+
+    var again = new LaneSpec.Member(1, first.text(), 2, 0, leader.nowMs, Time.MAX_TIME, false);
+    leader.offer(lane.with(List.of(ended, again)));
+    passBeats();
+
+    assertThat(breaches).isEmpty();
+    assertThat(leader.said)
+        .anyMatch(it -> it instanceof Statement.OfKey own && own.key().equals("later"));
   }
 
   private void passBeats() {

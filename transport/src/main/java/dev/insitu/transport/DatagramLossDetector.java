@@ -60,7 +60,8 @@ public final class DatagramLossDetector {
     if (reorderBuffer.hasNewHole() && !watchingHole) {
       watchingHole = true;
       long hole = reorderBuffer.next();
-      timer.after(REORDERING_MS, () -> askIfStillMissing(hole));
+      // The sockets are read between two timers, however long the thread was held up.
+      timer.after(REORDERING_MS - 1, () -> timer.after(1, () -> askIfStillMissing(hole)));
     }
   }
 

@@ -2,6 +2,7 @@ package dev.insitu.transport;
 
 import dev.insitu.host.Timers;
 import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.proto.MessageBody.KindCase;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -9,12 +10,14 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
+import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.DatagramPacket;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -41,11 +44,26 @@ public final class Datagrams extends SimpleChannelInboundHandler<DatagramPacket>
   /** All sites beat at once. The kernel may grant less. */
   private static final int RECEIVE_BUFFER_BYTES = 4 << 20;
 
+  private static final int LONGEST_BYTES = 2048;
+
+  /**
+   * Each turn of the event loop reads every connection. If it read only a few datagrams, a busy
+   * node would take the rest for lost, and its peers would fall back on the dearer streams.
+   */
+  private static final int MOST_IN_A_TURN = 1024;
+
   /** In one second. Honest peers send a few after each loss, and when a connection has ended. */
   private static final int MOST_USELESS = 500;
 
   /** Much less than the time for which a peer keeps to its connection when it is told to. */
   private static final long UNREAD_MS = 10_000;
+
+  private static final Set<KindCase> OF_ANALYSTS =
+      Set.of(
+          KindCase.EVENT_QUESTIONS,
+          KindCase.EVENT_ANSWERS,
+          KindCase.BACKTEST_QUESTION,
+          KindCase.BACKTEST_ANSWER);
 
   /**
    * One connection's use of the socket.
@@ -70,6 +88,8 @@ public final class Datagrams extends SimpleChannelInboundHandler<DatagramPacket>
   public static boolean isRoutine(Message message) {
     return message instanceof Message.Heartbeat
         || message instanceof Message.Requests
+        || message instanceof Message.Envelope envelope
+            && OF_ANALYSTS.contains(envelope.body().getKindCase())
         || message instanceof Message.Reports reports
             && !reports.greeting()
             && reports.next() == reports.first() + 1;
@@ -85,6 +105,9 @@ public final class Datagrams extends SimpleChannelInboundHandler<DatagramPacket>
     ChannelFuture binding =
         Sockets.datagrams(loop)
             .option(ChannelOption.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
+            .option(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new FixedRecvByteBufAllocator(LONGEST_BYTES).maxMessagesPerRead(MOST_IN_A_TURN))
             .handler(this)
             .bind(address)
             .awaitUninterruptibly();

@@ -5,6 +5,7 @@ import dev.insitu.lab.history.Checker;
 import dev.insitu.lab.history.Violation;
 import dev.insitu.lab.simulator.Ordeal;
 import java.io.PrintWriter;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.LongStream;
@@ -30,7 +31,8 @@ public final class OrdealCommand implements Callable<Integer> {
               + " those from 100000000000 on give the sites tiny limits, those from 200000000000 on have full sites and wide events instead,"
               + " those from 300000000000 on give the coordinators tiny limits and heaps, those from 900000000000 on have lists instead,"
               + " those from 950000000000 on have two streams, those from 960000000000 on also have windows of hours or days,"
-              + " and those from 970000000000 on have rules with SETTLE.")
+              + " those from 970000000000 on have rules with SETTLE,"
+              + " and those from 980000000000 on have takeovers that come faster than loads end.")
   long seed;
 
   @Option(names = "--seeds", paramLabel = "N", description = "How many seeds to run. Default: 1.")
@@ -88,6 +90,7 @@ public final class OrdealCommand implements Callable<Integer> {
               List.of());
     }
     verdict.violations().stream()
+        .sorted(Comparator.comparing(violation -> violation.kind() == Violation.Kind.LATE))
         .limit(SHOWN_PER_SEED)
         .forEach(violation -> out.println("seed " + one + ": " + violation));
     out.flush();

@@ -48,6 +48,12 @@ public record Decision(
     }
   }
 
+  /** No end is left open. */
+  public static Decision clear(long quietUntilMs) {
+    return new Decision(
+        List.of(), null, null, null, null, null, List.of(), false, false, quietUntilMs);
+  }
+
   /** The same, for ends that follow some pending ones. */
   Decision afterPending(@Nullable Span earlier) {
     return earlier == null ? this : leaving(waiting, earlier.hull(pending));

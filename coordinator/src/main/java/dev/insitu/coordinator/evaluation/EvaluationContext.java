@@ -120,12 +120,17 @@ public record EvaluationContext(
   public @Nullable Span endsOfLaggingRules(Span ends) {
     Span all = null;
     for (LaneRule rule : lane.members()) {
-      if (allowances.laggingBeat(rule, Set.of()) < Long.MAX_VALUE && !rule.isPreparing()) {
+      if (lagsAnywhere(rule) && !rule.isPreparing()) {
         Span own = ends.within(rule.fromMs(), rule.untilMs() - 1);
         all = own.isEmpty() ? all : own.hull(all);
       }
     }
     return all;
+  }
+
+  /** Whether the rule lags at some site, heard or not. */
+  public boolean lagsAnywhere(LaneRule rule) {
+    return allowances.laggingBeat(rule, Set.of()) < Long.MAX_VALUE;
   }
 
   /** Whether the rule has the lane's watermark. */

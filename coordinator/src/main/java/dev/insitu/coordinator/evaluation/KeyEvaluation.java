@@ -208,6 +208,9 @@ public final class KeyEvaluation {
           // It will be in these windows too.
           fromMs = endMs + member.withinMs();
         }
+        if (rule.quietMs() > 1 && !exhibits.isEmpty()) {
+          wantExhibitsAfter(endMs);
+        }
       } else {
         fromMs = planner.add(endMs, ends, quiet.freeUntil(endMs)) + 1;
       }
@@ -379,6 +382,24 @@ public final class KeyEvaluation {
     long beat = Math.max(context.asOfBeat(), last.savedBeat());
     return all.window(endMs).stream().noneMatch(one -> one.isExhibit() && one.savedBeat() <= beat)
         && exhibits.add(last);
+  }
+
+  /** Under QUIET, alerts go out in order. Those of a backlog must not take a round trip each. */
+  private void wantExhibitsAfter(long firstMs) {
+    long lastMs = Math.min(input.ends().lastMs(), context.asOfMs());
+    long endMs = firstMs;
+    for (int hits = 0; hits < MOST_ALERTS && exhibits.size() < MOST_ALERTS; hits++) {
+      Span next = nextOpen(heard, new Span(endMs + rule.quietMs(), lastMs), true);
+      if (next == null
+          || all.window(next.firstMs()).size() > COSTLY
+          || !all.isKnownHit(next.firstMs())) {
+        return;
+      }
+      endMs = next.firstMs();
+      if (!exhibits.addAll(all.unshownSteps(context.counted(all.window(endMs))))) {
+        wantExhibit(endMs);
+      }
+    }
   }
 
   private boolean raise(long endMs, boolean complete) {

@@ -263,7 +263,12 @@ public final class GapTracker {
           || stream.closedBeat < beat
           || debts.containsKey(stream)
           || settledBeat < beat && nowMs - stream.changedMs < MINUTE_MS / 2) {
+        // The record replaces the last one, so it repeats all that was known of the site.
         laggards.put(stream.site.name(), settledBeat);
+        long firstOpenMs = alertLog.firstOpenMs(stream.site.name());
+        if (firstOpenMs > Time.MIN_TIME) {
+          firstOpenBeats.put(stream.site.name(), topology.beatOf(firstOpenMs));
+        }
       } else if (reachedBeat < beat) {
         laggards.put(stream.site.name(), Math.max(settledBeat, reachedBeat));
         // What was saved earlier matters only to the rules that lag, and so only from their start.

@@ -65,7 +65,7 @@ public final class SiteDeadlines {
     // What a new subscription waits for is not known.
     return reportDueMs == Time.MIN_TIME
         ? 0
-        : Math.min(nowMs - expectedMs, Timeouts.ALERT_DEADLINE_MS);
+        : Math.min(nowMs - expectedMs, 2 * Timeouts.ALERT_DEADLINE_MS);
   }
 
   private long timeoutAtMs() {

@@ -125,6 +125,15 @@ final class SiteSubscription implements ListSender.Line {
     followersBeatDueMs = Math.max(followersBeatDueMs, nextDueMs);
   }
 
+  /**
+   * A leader that acknowledges the pieces of a list is not silent. Its probes wait behind those.
+   */
+  void onListHoldings(String from, long nowMs) {
+    if (from.equals(leader)) {
+      sparedUntilMs = Math.max(sparedUntilMs, nowMs + Timeouts.ROUND_TRIP_MS);
+    }
+  }
+
   /** Whether the first answer to this subscription may wait behind what the last one was sent. */
   private boolean isDraining(long nowMs) {
     return leader.isEmpty() && nowMs < drainedMs + 2 * Timeouts.ROUND_TRIP_MS;

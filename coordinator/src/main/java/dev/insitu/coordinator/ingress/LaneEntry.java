@@ -9,11 +9,18 @@ import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Roster;
 import dev.insitu.protocol.message.RuleWatermark;
 import dev.insitu.protocol.message.Statement;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongPredicate;
 
 /** A compiled lane, the sites that it covers, and what each has announced for its rules. */
 final class LaneEntry {
+  private record Missed(int rule, SiteId site) {}
+
+  /** When each site that is left out came back from the absence in which it missed the rule. */
+  private final Map<Missed, Long> returnBeats = new HashMap<>();
+
   final List<SiteId> covered;
   Lane lane;
   Allowances allowances;
@@ -29,7 +36,8 @@ final class LaneEntry {
    *
    * @param wasAwayAt tests an instant
    */
-  void onReturned(SiteId site, LongPredicate wasAwayAt, boolean isOwner) {
+  void onReturned(SiteId site, long beat, LongPredicate wasAwayAt, boolean isOwner) {
+    returnBeats.keySet().removeIf(missed -> lane.member(missed.rule()) == null);
     for (LaneRule rule : lane.members()) {
       // Only an owner knows what the site has opened. Others find out when they take over.
       boolean missed = wasAwayAt.test(rule.fromMs());
@@ -39,6 +47,7 @@ final class LaneEntry {
               : missed && allowances.watermarkOf(rule, site).lags();
       if (out && lane.covers(site.name())) {
         allowances = allowances.withLeftOut(lane, rule, site, true);
+        returnBeats.put(new Missed(rule.id(), site), beat);
       }
     }
   }
@@ -64,13 +73,16 @@ final class LaneEntry {
 
   /** Takes all of an announcement but its level. Returns whether the site has just caught up. */
   boolean takeProgress(
-      LaneRule rule, SiteStream stream, Statement.Allowance allowance, long returnBeat) {
+      LaneRule rule, SiteStream stream, Statement.Allowance allowance, long changedBeat) {
     SiteId site = stream.site;
+    Missed missed = new Missed(rule.id(), site);
+    long returnBeat = returnBeats.getOrDefault(missed, changedBeat);
     RuleWatermark watermark = allowances.watermarkOf(rule, site);
     // A lag that a new owner finds beyond the site's return may have begun since.
     if (!allowance.watermark().lags()
         || allowances.of(rule, site) == null && allowance.watermark().beat() > returnBeat) {
       allowances = allowances.withLeftOut(lane, rule, site, false);
+      returnBeats.remove(missed);
     }
     if (!allowance.watermark().equals(watermark)) {
       stream.worked = true;

@@ -360,7 +360,7 @@ public final class ShardDispatcher {
    *
    * @param lastBeat the last that it is known to have reported before it left, if any is
    */
-  void onReturned(SiteId site, long lastBeat) {
+  void onReturned(SiteId site, long lastBeat, long nowMs) {
     long leftBeat =
         Math.min(lastBeat, topology.beatOf(sites.of(site).changedMs))
             - topology.beatOf(Timeouts.ALERT_DEADLINE_MS);
@@ -369,7 +369,10 @@ public final class ShardDispatcher {
         .forEach(
             entry ->
                 entry.onReturned(
-                    site, fromMs -> topology.beatOf(fromMs) > leftBeat, owned != Shards.NONE));
+                    site,
+                    topology.beatOf(nowMs),
+                    fromMs -> topology.beatOf(fromMs) > leftBeat,
+                    owned != Shards.NONE));
   }
 
   /** It lasts until the site has caught up with the rule. */

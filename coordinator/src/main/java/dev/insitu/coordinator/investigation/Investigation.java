@@ -58,7 +58,7 @@ final class Investigation {
 
   private final int id;
   private final EventSearch search;
-  private final long startedMs;
+  final long startedMs;
   private final Map<String, SiteSearch> unfinished = new LinkedHashMap<>();
   private final List<String> unheard = new ArrayList<>();
   private final Map<String, Long> keptFromMs = new TreeMap<>();

@@ -9,7 +9,10 @@ import dev.insitu.protocol.proto.EventAnswer;
 import dev.insitu.protocol.proto.EventAnswers;
 import dev.insitu.protocol.proto.EventQuestions;
 import dev.insitu.protocol.proto.MessageBody;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -27,6 +30,8 @@ public final class Investigator {
   /** The least time between two rounds. */
   static final long ROUND_MS = 200;
 
+  private static final long FOLLOW_UP_MS = ROUND_MS / 2;
+
   /** It bounds the memory, and the size of a round. */
   static final int MOST_OPEN = 32;
 
@@ -37,6 +42,7 @@ public final class Investigator {
 
   private int lastId;
   private long roundMs = Time.MIN_TIME;
+  private long followUpMs = Time.MIN_TIME;
 
   /** The first id must differ from those of this node's last run, whose answers may yet come. */
   public Investigator(String self, Supplier<Topology> topology, Network network, int firstId) {
@@ -66,18 +72,36 @@ public final class Investigator {
     if (open.isEmpty()) {
       return;
     }
-    if (nowMs - roundMs >= ROUND_MS && pace.allows(nowMs)) {
-      sendRound(nowMs);
+    if (!pace.allows(nowMs)) {
+      sendFollowUps(nowMs);
+    } else if (nowMs - roundMs >= ROUND_MS && send(open.values(), Integer.MAX_VALUE, nowMs)) {
+      roundMs = nowMs;
     }
     Set<String> awayNow = away.get();
     open.values().forEach(investigation -> investigation.finishIfDone(awayNow, nowMs));
     open.values().removeIf(investigation -> investigation.result.isDone());
   }
 
-  private void sendRound(long nowMs) {
-    Predicate<String> askable = messenger.paths().askable(nowMs);
+  /** The few sites that have more of a key need not wait for the next round of all sites. */
+  private void sendFollowUps(long nowMs) {
+    if (nowMs - followUpMs >= FOLLOW_UP_MS) {
+      followUpMs = nowMs;
+      List<Investigation> begun =
+          open.values().stream().filter(it -> it.startedMs <= roundMs).toList();
+      send(begun, pace.allowedIn(FOLLOW_UP_MS / 4), nowMs);
+    }
+  }
+
+  /** Returns whether any question was due. */
+  private boolean send(Collection<Investigation> askers, int mostSites, long nowMs) {
+    Set<String> asked = new HashSet<>();
+    Predicate<String> askable =
+        messenger
+            .paths()
+            .askable(nowMs)
+            .and(site -> asked.contains(site) || (asked.size() < mostSites && asked.add(site)));
     Map<String, EventQuestions.Builder> round = new LinkedHashMap<>();
-    for (Investigation investigation : open.values()) {
+    for (Investigation investigation : askers) {
       for (Investigation.Due due : investigation.takeDue(askable, nowMs)) {
         round
             .computeIfAbsent(due.site(), unused -> EventQuestions.newBuilder().setAsker(self))
@@ -94,7 +118,7 @@ public final class Investigator {
                 nowMs);
           }
         });
-    roundMs = round.isEmpty() ? roundMs : nowMs;
+    return !round.isEmpty();
   }
 
   /** Takes a message that it {@link #handles}. */

@@ -54,6 +54,10 @@ public final class QuestionPace {
     return paidUntilMs <= nowMs;
   }
 
+  int allowedIn(long spanMs) {
+    return (int) (perSecond * spanMs / 1000);
+  }
+
   void onAsked(String site, long nowMs) {
     askedMs.putIfAbsent(site, nowMs);
     paidUntilMs = Math.max(paidUntilMs, (double) (nowMs - burstMs)) + 1000 / perSecond;

@@ -274,7 +274,7 @@ public final class PendingWindowScan {
     Obligation owed = key.of(rule.id());
     Obligation.Background costly = owed == null ? null : owed.background;
     LargeKeyTransfer.Delay delay = key.backlog.delayOf(rule.id());
-    if (delay != null && delay.isLong(context.nowMs())) {
+    if (delay != null && delay.mayBeLate(context.nowMs())) {
       // The first end may be that of an event which is still at its site.
       Span ends = own(rule, delay.ends());
       return ends.isEmpty() ? Time.MAX_TIME : ends.firstMs();

@@ -55,6 +55,11 @@ public final class LargeKeyTransfer {
     public boolean isLong(long nowMs) {
       return nowMs - sinceMs > Timeouts.ALERT_DEADLINE_MS / 2;
     }
+
+    /** Old ends may have waited before this owner knew of them: at a site, or for a takeover. */
+    public boolean mayBeLate(long nowMs) {
+      return isLong(nowMs) || isOverdue(ends, nowMs) && nowMs - sinceMs > Timeouts.ROUND_TRIP_MS;
+    }
   }
 
   private final KeyState state;

@@ -14,6 +14,7 @@ import dev.insitu.rules.WorkBudget;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,9 @@ final class KeyTrace {
 
   private static final int FEW_MARKS = 64;
 
+  /** It was logged in this beat, ahead of its events. */
+  record StandIn(Mark mark, long beat) {}
+
   final String key;
 
   /** Each single, with the most copies of it that came together. */
@@ -36,8 +40,17 @@ final class KeyTrace {
   /** Those that the log has as such, without their events. */
   List<Mark> logged = new ArrayList<>();
 
-  /** One for each run of the events that may be relevant to a rule of the lane. */
+  /** Its reader removes those that have lapsed. */
+  final List<StandIn> standIns = new ArrayList<>(0);
+
+  /** One for each run of the events that are relevant to a rule of the lane. */
   List<Mark> tested = new ArrayList<>();
+
+  /** The same for those that may be, since they came without a column of the rule. */
+  List<Mark> doubtful = new ArrayList<>();
+
+  /** By site, the last beat in which such an event or a mark came. */
+  final Map<String, Long> doubtfulBeats = new HashMap<>(0);
 
   private final Lane lane;
   private final Keying keying;
@@ -84,39 +97,71 @@ final class KeyTrace {
   void readOn(List<IndexView.Followed> chunks, long hash, SentLog log) {
     WorkBudget work = WorkBudget.of(WorkBudget.MOST_UNCANCELLABLE);
     int tag = SentIndex.tagOf(hash);
-    int joinedSize = tested.size();
+    int joinedSize = tested.size() + doubtful.size();
     for (IndexView.Followed one : chunks) {
       int from = entriesRead.put(one.chunk, one.entries);
       for (SentIndex.Place place :
           one.chunk.placesOf(Shards.ofHash(hash), from, one.entries, other -> other == tag)) {
         add(log.read(place.row), work);
-        if (tested.size() > FEW_MARKS + 2 * joinedSize) {
-          tested = new ArrayList<>(Mark.joined(tested));
-          joinedSize = tested.size();
+        if (tested.size() + doubtful.size() > FEW_MARKS + 2 * joinedSize) {
+          joinMarks();
+          joinedSize = tested.size() + doubtful.size();
         }
       }
     }
+    joinMarks();
+  }
+
+  private void joinMarks() {
+    doubtful = new ArrayList<>(Mark.joined(doubtful));
     tested = new ArrayList<>(Mark.joined(tested));
     logged = new ArrayList<>(Mark.joined(logged));
   }
 
   private void add(Block row, WorkBudget work) {
     rows++;
-    row.marks().stream().filter(mark -> key.equals(keying.keyOf(mark))).forEach(logged::add);
+    for (Mark mark : row.marks()) {
+      if (!key.equals(keying.keyOf(mark))) {
+        continue;
+      }
+      doubtfulBeats.merge(mark.site(), row.beat(), Math::max);
+      if (Keying.isStandIn(mark)) {
+        standIns.add(new StandIn(mark, row.beat()));
+      } else {
+        logged.add(mark);
+      }
+    }
     for (SentEvent sent : row.events()) {
       if (key.equals(keying.keyOf(sent))) {
         keep(keying.asRow(sent));
-        addMarks(keying.asRow(sent), key, lane, work, tested);
+        test(keying.asRow(sent), row.beat(), work);
       }
     }
   }
 
+  private void test(SentEvent sent, long beat, WorkBudget work) {
+    for (LaneRule rule : lane.members()) {
+      if (!holds(sent, lane, rule, work)) {
+        continue;
+      }
+      if (sent.columns().covers(rule.columns())) {
+        tested.add(markOf(sent.event(), key, rule));
+      } else {
+        doubtful.add(markOf(sent.event(), key, rule));
+        doubtfulBeats.merge(sent.event().site(), beat, Math::max);
+      }
+    }
+  }
+
+  private static Mark markOf(Event event, String key, LaneRule rule) {
+    return new Mark(rule.relevance(), key, event.site(), event.time(), event.time());
+  }
+
   /** Adds a mark for each rule of a lane whose windows an event of this key holds. */
   static void addMarks(SentEvent sent, String key, Lane lane, WorkBudget work, List<Mark> marks) {
-    Event event = sent.event();
     for (LaneRule rule : lane.members()) {
       if (holds(sent, lane, rule, work)) {
-        marks.add(new Mark(rule.relevance(), key, event.site(), event.time(), event.time()));
+        marks.add(markOf(sent.event(), key, rule));
       }
     }
   }

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One way to give keys to a stream's events, whichever lane they were sent for. */
 final class Keying {
+  /** It tells stand-ins from other marks. An older build takes them for marks that never lapse. */
+  private static final int STAND_IN_GAP_MS = Relevance.FINE_GAP_MS - 1;
+
   /** Equal for all rules with the same stream and key. */
   final Relevance relevance;
 
@@ -103,12 +106,18 @@ final class Keying {
             .anyMatch(mark -> mark.meets(firstMs, lastMs) && wanted.equals(keyOf(mark)));
   }
 
-  /** Marks that hold the windows of a key's events under any tests. */
-  List<Mark> marksOf(String own, List<SentEvent> events) {
+  static boolean isStandIn(Mark mark) {
+    return mark.relevance().gapMs() == STAND_IN_GAP_MS
+        && Relevance.namesNoTests(mark.relevance().digest());
+  }
+
+  /** Marks that hold the windows of a key's events under any tests, until the log has those. */
+  List<Mark> standInsFor(String own, List<SentEvent> events) {
+    Relevance untested = new Relevance(relevance.digest(), STAND_IN_GAP_MS);
     return Mark.joined(
         events.stream()
             .map(SentEvent::event)
-            .map(event -> new Mark(relevance.fine(), own, event.site(), event.time(), event.time()))
+            .map(event -> new Mark(untested, own, event.site(), event.time(), event.time()))
             .toList());
   }
 

@@ -203,7 +203,8 @@ public final class SentRecorder {
 
   private static void add(LaneState lane, Event event, Projection columns, Block part) {
     if (mayCount(event.time(), lane)) {
-      SentEvent sent = lane.unheardEvents().keying.sent(event, columns);
+      Projection known = lane.lane().trusted(event, columns, lane.context().nowMs());
+      SentEvent sent = lane.unheardEvents().keying.sent(event, known);
       List<SentEvent> events = part.events();
       int last = events.size() - 1;
       if (last >= 0 && events.get(last).times(1).equals(sent)) {

@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.sent;
 
+import dev.insitu.coordinator.evaluation.Allowances;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeySnapshot;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
@@ -9,6 +10,8 @@ import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.SiteIds;
 import dev.insitu.coordinator.state.Span;
+import dev.insitu.protocol.bounds.Steps;
+import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.catalog.Overlap;
@@ -17,16 +20,19 @@ import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.message.Projection;
 import dev.insitu.protocol.message.SentCommands.Mark;
+import dev.insitu.protocol.message.SiteCommands.Checkpoint;
 import dev.insitu.protocol.message.Statement;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +47,9 @@ public final class UnheardEvents {
 
   private static final int MOST_LONG_TRACES = 16;
 
+  /** By its site's clock, an event was saved at most so many beats after the one of its row. */
+  private static final int SKEW_BEATS = 2;
+
   Keying keying;
   private final int shard;
   private final AlertLogStateMachine alertLog;
@@ -48,6 +57,10 @@ public final class UnheardEvents {
   private final SiteIds sites;
   private final Object2ObjectLinkedOpenHashMap<String, KeyTrace> longTraces =
       new Object2ObjectLinkedOpenHashMap<>(0);
+
+  /** By site, the beat of the last stand-in that may be holding a window. */
+  private final Map<String, Long> standInBeats = new HashMap<>(0);
+
   private @Nullable KeyTrace lastTrace;
   private final IndexView view;
 
@@ -77,16 +90,51 @@ public final class UnheardEvents {
     view.keep(context.unheardNames());
   }
 
+  /** Returns true once when stand-ins that may have held windows no longer do. */
+  public boolean takeLapse() {
+    return standInBeats.entrySet().removeIf(it -> hasLoggedAll(it.getKey(), it.getValue()));
+  }
+
+  /** Whether the log has all that the site had sent by a beat, as no checkpoint passes the rest. */
+  private boolean hasLoggedAll(String site, long beat) {
+    Checkpoint checkpoint = alertLog.checkpointOf(shard);
+    return beat + SKEW_BEATS
+        < Math.min(checkpoint.beat(), checkpoint.laggards().getOrDefault(site, Long.MAX_VALUE));
+  }
+
   /** What the state and the log together know of a key in a span. */
   public KeySnapshot snapshot(KeyState state, LaneRule rule, Span span, EvaluationContext context) {
     long position = log.position();
     KeyTrace trace = traceOf(state.key, span, context);
-    KeySnapshot known =
+    List<PushedEvent> recovered =
+        trace == null ? List.of() : lacking(trace, state, rule, span, context);
+    KeySnapshot known = KeySnapshot.of(state, rule, span, recovered, context);
+    List<Mark> marks =
         trace == null
-            ? KeySnapshot.of(state, rule, span, List.of(), context).withMarks(List.of(), position)
-            : KeySnapshot.of(state, rule, span, lacking(trace, state, rule, span, context), context)
-                .withMarks(marksOf(trace, rule, span, context), position);
-    return known.waitingForAll(waitsForAllSites(rule, span, context));
+            ? List.of()
+            : marksOf(trace, rule, span, context, mark -> isRefuted(mark, trace, known, span));
+    return known.withMarks(marks, position).waitingForAll(waitsForAllSites(rule, span, context));
+  }
+
+  /**
+   * Whether the site has held a mark's events against a ceiling of nothing. It has then sent all
+   * that are relevant with the rule's columns, and those hold their windows themselves.
+   */
+  private boolean isRefuted(Mark mark, KeyTrace trace, KeySnapshot known, Span span) {
+    EvaluationContext context = known.context();
+    Allowances allowances = context.allowances();
+    SiteId site = sites.named(mark.site());
+    Steps ceiling = site == null ? null : known.ownCeilings().get(site);
+    Mark part = mark.within(span.firstMs(), span.lastMs());
+    return site != null
+        && ceiling != null
+        && ceiling.highest(part.firstMs(), part.lastMs()) == WeightLevel.NONE
+        && !context.lacksReports(site, shard)
+        && allowances.of(known.rule(), site) != null
+        && !allowances.watermarkOf(known.rule(), site).lags()
+        && allowances.keptFromMs(known.rule()).getOrDefault(site, Time.MIN_TIME) <= part.firstMs()
+        && trace.doubtfulBeats.getOrDefault(mark.site(), Time.MAX_TIME) + SKEW_BEATS
+            <= context.positionOf(site).closedBeat();
   }
 
   /**
@@ -107,7 +155,7 @@ public final class UnheardEvents {
   /** Whether an unheard site has sent an event of the key in this span that the rule may read. */
   public boolean isMarked(String key, LaneRule rule, Span span, EvaluationContext context) {
     KeyTrace trace = traceOf(key, span, context);
-    return trace != null && !marksOf(trace, rule, span, context).isEmpty();
+    return trace != null && !marksOf(trace, rule, span, context, mark -> false).isEmpty();
   }
 
   private @Nullable KeyTrace traceOf(String key, Span span, EvaluationContext context) {
@@ -124,6 +172,8 @@ public final class UnheardEvents {
         lastTrace != null && lastTrace.key.equals(key) ? lastTrace : longTraces.get(key);
     trace = trace != null ? trace : new KeyTrace(key, context.lane(), keying, log);
     trace.readOn(chunks, hash, log);
+    trace.standIns.removeIf(it -> hasLoggedAll(it.mark().site(), it.beat()));
+    trace.standIns.forEach(it -> standInBeats.merge(it.mark().site(), it.beat(), Math::max));
     lastTrace = trace;
     if (trace.rows() > MANY_ROWS) {
       longTraces.putAndMoveToLast(key, trace);
@@ -140,11 +190,21 @@ public final class UnheardEvents {
     }
   }
 
-  private List<Mark> marksOf(KeyTrace trace, LaneRule rule, Span span, EvaluationContext context) {
+  private List<Mark> marksOf(
+      KeyTrace trace,
+      LaneRule rule,
+      Span span,
+      EvaluationContext context,
+      Predicate<Mark> isRefuted) {
+    Predicate<Mark> isInSpan = mark -> mark.meets(span.firstMs(), span.lastMs());
+    Predicate<Mark> isOfRule = mark -> mark.relevance().equals(rule.relevance());
+    Stream<Mark> withoutEvents =
+        Stream.concat(trace.logged.stream(), trace.standIns.stream().map(KeyTrace.StandIn::mark))
+            .flatMap(mark -> counted(mark, rule, context));
+    Stream<Mark> doubtful = Stream.concat(trace.doubtful.stream().filter(isOfRule), withoutEvents);
     return Stream.concat(
-            trace.tested.stream().filter(mark -> mark.relevance().equals(rule.relevance())),
-            trace.logged.stream().flatMap(mark -> counted(mark, rule, context)))
-        .filter(mark -> mark.meets(span.firstMs(), span.lastMs()))
+            trace.tested.stream().filter(isOfRule.and(isInSpan)),
+            doubtful.filter(isInSpan.and(isRefuted.negate())))
         .filter(mark -> unheardSite(mark.site(), context) != null)
         .toList();
   }

@@ -139,9 +139,8 @@ public final class UnreadEvents {
         Relevance tests = rule == null ? keying.relevance : rule.relevance();
         block.marks().add(new Mark(tests.fine(), statement.key(), site.name(), timeMs, timeMs));
       } else if (known != null) {
-        block
-            .events()
-            .add(keying.sent(lane.restore(site.name(), push.key(), push), push.columns()));
+        Event event = lane.restore(site.name(), push.key(), push);
+        block.events().add(keying.sent(event, lane.trusted(event, push.columns(), nowMs)));
       } else {
         addMarks(site, push, lane, keying, work, block.marks());
       }

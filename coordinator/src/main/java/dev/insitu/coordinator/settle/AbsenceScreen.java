@@ -12,7 +12,6 @@ import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.rules.WorkBudget;
 import dev.insitu.rules.probability.Threshold;
-import java.util.List;
 import java.util.function.Function;
 
 /**
@@ -57,17 +56,7 @@ public final class AbsenceScreen {
     }
     Decision decision =
         open == null
-            ? new Decision(
-                List.of(),
-                null,
-                null,
-                null,
-                null,
-                null,
-                List.of(),
-                false,
-                false,
-                quiet.freeFrom(context.nowMs()))
+            ? Decision.clear(quiet.freeFrom(context.nowMs()))
             : evaluate.apply(input.withEnds(open));
     WholeWindows.Window next = known.first(ends.within(ripeMs + 1, Time.MAX_TIME));
     return next == null

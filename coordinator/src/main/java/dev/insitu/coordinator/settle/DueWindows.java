@@ -2,6 +2,7 @@ package dev.insitu.coordinator.settle;
 
 import dev.insitu.coordinator.evaluation.Decision;
 import dev.insitu.coordinator.shard.LaneState;
+import dev.insitu.coordinator.state.Span;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.Command;
@@ -19,11 +20,15 @@ import java.util.stream.Stream;
  * Such a key is closed meanwhile, and is opened again when its rule's watermark has come to that
  * beat.
  *
- * <p>A checkpoint names the keys that fall due within a minute, so a new owner has those at once.
- * It finds the others among its {@link InheritedWindows}.
+ * <p>A checkpoint covers the keys that fall due within a minute, and names as many of the next as
+ * it has room for. So a new owner has those at once. It finds the others among its {@link
+ * InheritedWindows}.
  */
 public final class DueWindows {
   private static final long NAMED_AHEAD_MS = 60_000;
+
+  /** Far longer than a load takes. Each name costs a few bits in every checkpoint. */
+  private static final long OFFERED_AHEAD_MS = 30 * NAMED_AHEAD_MS;
 
   /** About what one of them takes of the heap. */
   private static final int BYTES = 300;
@@ -88,6 +93,17 @@ public final class DueWindows {
     }
   }
 
+  /** Has a checkpoint's key looked up ahead of the load, if a deadline has yet to run for it. */
+  public void inherit(Command.Checkpoint.OpenKey named, long checkpointBeat) {
+    int beatMs = lane.context().beatMs();
+    for (LaneRule rule : lane.lane().members()) {
+      long beat = WholeWindows.earliestBeatOf(named.fromMs(), rule.rule(), beatMs);
+      if (rule.rule().settles() && beat + Time.GRAIN_MS / beatMs >= checkpointBeat) {
+        lane.open().onDue(named.key(), rule, Span.from(named.fromMs()), named.sinceBeat());
+      }
+    }
+  }
+
   /** Opens the keys whose beat has come. Call it when a watermark may have moved. */
   public void openDue() {
     if (isEmpty()) {
@@ -118,9 +134,21 @@ public final class DueWindows {
     return byRule.values().stream()
         .flatMap(
             queue -> queue.bySinceBeat.stream().takeWhile(it -> it.sinceBeat() < beat).limit(most))
-        .map(
-            it ->
-                new Command.Checkpoint.OpenKey(
-                    lane.id(), it.key(), Time.floor(it.due().ends().firstMs()), it.sinceBeat()));
+        .map(it -> entryOf(it, it.sinceBeat()));
+  }
+
+  /** For each rule, the next keys after those. They may fall due before a new owner has loaded. */
+  public Stream<Command.Checkpoint.OpenKey> following(long beat, int most) {
+    long lastBeat = lane.context().asOfBeat() + OFFERED_AHEAD_MS / lane.context().beatMs();
+    return byRule.values().stream()
+        .flatMap(queue -> queue.byBeat.stream().limit(most))
+        .filter(it -> it.sinceBeat() >= beat && it.due().beat() <= lastBeat)
+        .sorted(Comparator.comparingLong(it -> it.due().beat()))
+        .map(it -> entryOf(it, beat - 1));
+  }
+
+  private Command.Checkpoint.OpenKey entryOf(Waiting waiting, long sinceBeat) {
+    return new Command.Checkpoint.OpenKey(
+        lane.id(), waiting.key(), Time.floor(waiting.due().ends().firstMs()), sinceBeat);
   }
 }

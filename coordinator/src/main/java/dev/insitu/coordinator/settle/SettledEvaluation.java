@@ -139,18 +139,20 @@ public final class SettledEvaluation {
    * them.
    */
   private boolean putsOff(long fromMs) {
-    long lookMs = fromMs - PULLED_AHEAD_MS;
-    if (fromMs > input.ends().lastMs()
-        || lookMs <= context.nowMs()
-        || envelope.known().size() <= KeyEvaluation.COSTLY) {
+    Decision.Due later = distant(new Span(fromMs, input.ends().lastMs()), context);
+    if (later == null || envelope.known().size() <= KeyEvaluation.COSTLY) {
       return false;
     }
-    due =
-        new Decision.Due(
-                new Span(fromMs, input.ends().lastMs()),
-                Math.floorDiv(lookMs, context.beatMs()) + 1)
-            .and(due);
+    due = later.and(due);
     return true;
+  }
+
+  /** When it is time to pull for some ends. Null if there are none, or that is now. */
+  static Decision.@Nullable Due distant(Span ends, EvaluationContext context) {
+    long lookMs = ends.firstMs() - PULLED_AHEAD_MS;
+    return ends.isEmpty() || lookMs <= context.nowMs()
+        ? null
+        : new Decision.Due(ends, Math.floorDiv(lookMs, context.beatMs()) + 1);
   }
 
   /** Judges ends whose windows are known in full, and returns the next to look at. */

@@ -49,6 +49,10 @@ final class WholeWindows {
 
   /** The beat of a window with this end, unless the event that makes it is saved later still. */
   long earliestBeatOf(long endMs) {
+    return earliestBeatOf(endMs, rule, beatMs);
+  }
+
+  static long earliestBeatOf(long endMs, Rule rule, int beatMs) {
     return -Math.floorDiv(-(endMs + rule.settleMs()), beatMs);
   }
 

@@ -114,6 +114,9 @@ public final class LaneEvaluator {
   void tick() {
     floods.poll(state, environment.memory());
     inProgress.tick();
+    if (state.unheardEvents().takeLapse()) {
+      wakeups.sweep(state.context().nowMs());
+    }
 
     for (Obligation owed : costly()) {
       if (owed.background != null && deletedRules.mayGiveUp(owed.key, owed.background)) {
@@ -557,13 +560,8 @@ public final class LaneEvaluator {
         Span.hull(
             pending == null ? null : context.endsOfLaggingRules(pending),
             key.hull(owed -> owed.ends));
-    // Ends that are in the background may come back undecided, so their wait goes on.
-    Span waiting =
-        Span.hull(blocked, key.hull(owed -> owed.background == null ? null : owed.background.ends));
-    // A wait for young ends loses nothing, and must not count against old ones that join it.
-    if (waiting == null || waiting.firstMs() >= context.nowMs() - Time.EVALUATED_MS) {
-      key.safeFromExpiryMs = context.nowMs();
-    } else if (blocked != null
+    state.noteIfSafeFromExpiry(key);
+    if (blocked != null
         && blocked.firstMs() < context.horizonMs()
         && !key.backlog.ownsGap(context.nowMs())
         && key.safeFromExpiryMs - Time.EVALUATED_MS < context.horizonMs()) {

@@ -23,7 +23,9 @@ import dev.insitu.protocol.message.Statement;
 import dev.insitu.rules.WorkBudget;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -55,6 +57,9 @@ public final class LaneState {
   private final PullPacer pacer = new PullPacer(this);
 
   private EvaluationContext context;
+
+  /** By rule id, when this shard saw its last lag begin. */
+  private final Map<Integer, Long> lagBeganMs = new HashMap<>(0);
 
   /** Whether some unheard site may have said things that never came here. */
   private boolean lacksAnUnheardSite;
@@ -114,12 +119,49 @@ public final class LaneState {
     if (!context.unheard().equals(later.unheard())) {
       parked.onUnheardChanged(!context.unheard().containsAll(later.unheard()));
     }
+    if (context.allowances() != later.allowances()) {
+      for (LaneRule rule : later.lane().members()) {
+        if (later.lagsAnywhere(rule) && !context.lagsAnywhere(rule)) {
+          lagBeganMs.put(rule.id(), later.nowMs());
+        }
+      }
+      lagBeganMs.keySet().removeIf(id -> later.lane().member(id) == null);
+    }
     context = later;
     lacksAnUnheardSite = lacksAnUnheardSite();
     if (before != later.lane()) {
       leftovers.onChanged(before);
       unheardEvents.onChanged(later.lane());
     }
+  }
+
+  /**
+   * Brings {@link OpenKey#safeFromExpiryMs} up to date. A key that waits only for unheard sites
+   * gets no turns, so its pending ends have waited for a lagging rule only since that lag began.
+   */
+  void noteIfSafeFromExpiry(OpenKey key) {
+    long oldMs = context.nowMs() - Time.EVALUATED_MS;
+    // Ends that are in the background may come back undecided, so their wait goes on.
+    Span waiting =
+        key.hull(
+            owed -> owed.background == null ? owed.ends : owed.background.ends.hull(owed.ends));
+    // A wait for young ends loses nothing, and must not count against old ones that join it.
+    if (waiting != null && waiting.firstMs() < oldMs) {
+      return;
+    }
+    long safeMs = context.nowMs();
+    Span pending = key.hull(owed -> owed.pending);
+    if (pending != null && pending.firstMs() < oldMs) {
+      for (LaneRule rule : lane().members()) {
+        if (context.lagsAnywhere(rule)
+            && !rule.isPreparing()
+            && !pending.within(rule.fromMs(), Math.min(rule.untilMs(), oldMs) - 1).isEmpty()) {
+          long beganMs = lagBeganMs.getOrDefault(rule.id(), Time.MIN_TIME);
+          safeMs = Math.min(safeMs, Math.max(key.safeFromExpiryMs, beganMs));
+        }
+      }
+    }
+    key.safeFromExpiryMs = safeMs;
   }
 
   public ClaimRebalancer rebalancer() {

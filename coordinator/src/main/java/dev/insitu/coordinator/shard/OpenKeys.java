@@ -166,10 +166,7 @@ public final class OpenKeys {
     }
     key.sinceBeat = Math.min(key.sinceBeat, sinceBeat);
     // A pass may reach back beyond the horizon. Those ends did not expire while the key waited.
-    long nowMs = lane.context().nowMs();
-    if (key.openFromMs() >= nowMs - Time.EVALUATED_MS) {
-      key.safeFromExpiryMs = nowMs;
-    }
+    lane.noteIfSafeFromExpiry(key);
     for (LaneRule rule : rules) {
       Obligation owed = key.owe(rule.id());
       owed.ends = ends.hull(owed.ends);

@@ -121,6 +121,7 @@ final class ShardProcessor {
       LaneState lane = lanes.get(open.lane());
       if (lane != null) {
         lane.reopen(open.key(), Span.from(open.fromMs()), open.sinceBeat()).isInherited = true;
+        lane.due().inherit(open, start.beat());
       }
     }
     apply(first);

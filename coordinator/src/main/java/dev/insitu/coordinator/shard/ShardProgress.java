@@ -223,6 +223,9 @@ final class ShardProgress {
             .forEach(site -> laggards.merge(site.name(), leftOutBeat, Math::min));
       }
     }
+    for (LaneState lane : lanes) {
+      listing.add(lane.due().following(beat, LISTED_BYTES / BYTES_PER_KEY).toList());
+    }
     return new Checkpoint(
         Shards.only(shard), heldBackBeat, laggards, listing.keys, received.seats());
   }

@@ -85,7 +85,7 @@ final class Wakeups {
    * Wakes all pending keys. A site bears on most of them only by its allowance, so sites that keep
    * coming and going cause only one sweep in the time of an alert's deadline.
    */
-  private void sweep(long nowMs) {
+  void sweep(long nowMs) {
     epoch++;
     owesSweep = false;
     sweptMs = nowMs;

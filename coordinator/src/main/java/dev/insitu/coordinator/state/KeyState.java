@@ -415,7 +415,7 @@ public final class KeyState {
       if (!distances.isEmpty()) {
         distances.removeIf(distance -> distance.add(pushed) > KeyWeigher.MOST_EVENTS);
       }
-      if (push.replaces() == null || !replace(pushed, push.replaces())) {
+      if (push.replaces() == null || !replace(lane, pushed, push.replaces())) {
         if (unmerged > 0
             || !events.isEmpty() && events.get(events.size() - 1).timeMs() > push.timeMs()) {
           unmerged++;
@@ -462,15 +462,16 @@ public final class KeyState {
 
   /**
    * Puts an event in the place of its earlier push, which had fewer columns. Two pushes that are
-   * the same in all that they carry can't be told apart, and needn't be.
+   * the same in all that the lane's rules read of them can't be told apart, and needn't be.
    */
-  private boolean replace(PushedEvent later, Projection columns) {
+  private boolean replace(Lane lane, PushedEvent later, Projection columns) {
+    Projection lasting = lane.lasting(columns);
     Predicate<PushedEvent> isEarlier =
         earlier ->
             earlier.site().equals(later.site())
                 && earlier.savedBeat() == later.savedBeat()
                 && earlier.columns().equals(columns)
-                && columns.matches(earlier.event(), later.event())
+                && lasting.matches(earlier.event(), later.event())
                 && (earlier.seq() < 0 || earlier.seq() == later.seq());
     if (pages != null) {
       settle();

@@ -101,6 +101,17 @@ class GapTrackerTest implements Workers {
   }
 
   @Test
+  void aSiteThatIsAwayKeepsItsFirstOpenBeat() {
+    long beat = TOPOLOGY.beatOf(nowMs);
+    apply(new Command.Settled(beat, Map.of("s0", beat - 3_000), Map.of("s0", beat - 7_500)));
+    streams.of(SITE).heard = false;
+
+    passMinutesWithLog(3, Shards.ALL);
+
+    assertThat(log.firstOpenMs("s0")).isEqualTo(TOPOLOGY.timeOf(beat - 7_500));
+  }
+
+  @Test
   void aListedKeyThatExpiredWithoutAnOwnerGetsAGap() {
     long endMs = nowMs - 50 * MINUTE_MS;
     takeOverListedKey(endMs, 20 * MINUTE_MS);

@@ -2,17 +2,20 @@ package dev.insitu.coordinator.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.codec.ByteReader;
 import dev.insitu.protocol.codec.CommandCodec;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.zip.CRC32C;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
+import org.junit.jupiter.api.DynamicContainer;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
 
@@ -26,18 +29,14 @@ import org.junit.jupiter.api.TestFactory;
  */
 class ReleasedEntriesTest {
   @TestFactory
-  List<DynamicTest> theEntriesOfFormat8GiveTheSameRows() throws IOException {
-    return replays("src/test/golden/entries-8.zip");
-  }
-
-  @TestFactory
-  List<DynamicTest> theEntriesOfFormat9GiveTheSameRows() throws IOException {
-    return replays("src/test/golden/entries-9.zip");
-  }
-
-  @TestFactory
-  List<DynamicTest> theEntriesOfFormat10GiveTheSameRows() throws IOException {
-    return replays("src/test/golden/entries-10.zip");
+  List<DynamicContainer> theEntriesOfEachEarlierFormatGiveTheSameRows() throws IOException {
+    List<DynamicContainer> formats = new ArrayList<>();
+    for (FeatureLevel level : EnumSet.complementOf(EnumSet.of(FeatureLevel.NEWEST))) {
+      String archive = "entries-" + level.number() + ".zip";
+      formats.add(
+          DynamicContainer.dynamicContainer(archive, replays("src/test/golden/" + archive)));
+    }
+    return formats;
   }
 
   private static List<DynamicTest> replays(String path) throws IOException {

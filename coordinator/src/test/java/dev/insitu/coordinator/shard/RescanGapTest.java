@@ -14,12 +14,14 @@ import dev.insitu.coordinator.state.SiteIds;
 import dev.insitu.protocol.bounds.Steps;
 import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.catalog.Lane;
+import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.message.RuleWatermark;
 import dev.insitu.protocol.message.Statement;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
@@ -40,7 +42,10 @@ class RescanGapTest implements Workers {
   private static final long EVENT_MS = START_MS - Time.LATEST_MS;
   private static final Topology TOPOLOGY =
       new Topology(
-          List.of(new Topology.Group("s0", List.of("s0a"))), List.of(), Topology.DEFAULT_BEAT_MS);
+          List.of(
+              new Topology.Group("s0", List.of("s0a")), new Topology.Group("s1", List.of("s1a"))),
+          List.of(),
+          Topology.DEFAULT_BEAT_MS);
   private static final SiteIds SITES = new SiteIds(TOPOLOGY);
   private static final SiteId SITE = SITES.all().get(0);
 
@@ -59,6 +64,8 @@ class RescanGapTest implements Workers {
   private final List<CostlyTask> background = new ArrayList<>();
   private boolean isBackgroundBusy;
   private Steps allowance = Steps.NONE;
+  private RuleWatermark watermark = RuleWatermark.CURRENT;
+  private boolean hearsOtherSite = true;
   private long nowMs = START_MS;
 
   @ParameterizedTest
@@ -113,13 +120,68 @@ class RescanGapTest implements Workers {
     assertThat(outputs).anyMatch(RescanGapTest::owesGap);
   }
 
+  @Test
+  void aLagCountsAgainstALongPendingKeyOnlyFromItsBeginning() {
+    Lane lane = holdAMatchUntilItExpires();
+
+    watermark = new RuleWatermark(TOPOLOGY.beatOf(START_MS), 0, 0);
+    callNow(lane);
+    assertThat(outputs).noneMatch(RescanGapTest::owesGap);
+  }
+
+  @Test
+  void aLagThatWentOnWhileAPendingKeySleptIsOwedItsGap() {
+    Lane lane = holdAMatchUntilItExpires();
+
+    watermark = new RuleWatermark(TOPOLOGY.beatOf(START_MS), 0, 0);
+    passSeconds(lane, 90);
+    callNow(lane);
+    assertThat(outputs).anyMatch(RescanGapTest::owesGap);
+  }
+
+  @Test
+  void aPassOverALongPendingKeyOwesItsHeardSiteNoGap() {
+    Lane lane = holdAMatchUntilItExpires();
+
+    allowance = Steps.NONE.set(Time.MIN_TIME, Time.MAX_TIME, WeightLevel.UNLIMITED - 1);
+    passSeconds(lane, 1);
+    shard.rescan(
+        new RescanRequest(RescanRequest.Scope.ALL_RULES, Time.MIN_TIME, TOPOLOGY.beatOf(nowMs)));
+    passSeconds(lane, 5);
+    assertThat(outputs).noneMatch(RescanGapTest::owesGap);
+  }
+
+  private Lane holdAMatchUntilItExpires() {
+    Lane lane = laneOf(">= 10 WAIT FOR ALL SITES");
+    hearsOtherSite = false;
+    shard.acquire(
+        new Command.Checkpoint(Shards.only(0), TOPOLOGY.beatOf(nowMs), Map.of(), List.of()),
+        batch(
+            lane,
+            LongStream.range(0, 10).mapToObj(RescanGapTest::call).toArray(Statement.OfKey[]::new)));
+    passSeconds(lane, 420);
+    assertThat(outputs)
+        .noneMatch(RescanGapTest::owesGap)
+        .anyMatch(it -> it instanceof ShardOutput.Pending owed && owed.fromMs() <= EVENT_MS);
+    return lane;
+  }
+
+  private void callNow(Lane lane) {
+    List<Value> values = List.of(new Value.Text("+1"));
+    shard.deliver(
+        batch(lane, new Statement.Push(0, "+1", nowMs, TOPOLOGY.beatOf(nowMs), 10, values)), nowMs);
+    passSeconds(lane, 5);
+  }
+
   private static Statement.OfKey call(long seq) {
     return new Statement.Push(
         0, "+1", EVENT_MS, TOPOLOGY.beatOf(START_MS), seq, List.of(new Value.Text("+1")));
   }
 
   private static boolean owesGap(ShardOutput output) {
-    return output instanceof ShardOutput.Pending pending && pending.fromMs() <= EVENT_MS;
+    return output instanceof ShardOutput.Pending pending
+        && pending.site().equals(SITE)
+        && pending.fromMs() <= EVENT_MS;
   }
 
   private void passSeconds(Lane lane, int seconds) {
@@ -150,9 +212,21 @@ class RescanGapTest implements Workers {
     List<SitePosition> positions =
         List.of(
             new SitePosition(
-                true, TOPOLOGY.beatOf(nowMs), Shards.NONE, Shards.NONE, never, never, never));
+                true, TOPOLOGY.beatOf(nowMs), Shards.NONE, Shards.NONE, never, never, never),
+            new SitePosition(
+                hearsOtherSite,
+                TOPOLOGY.beatOf(nowMs),
+                Shards.NONE,
+                Shards.NONE,
+                never,
+                never,
+                never));
+    LaneRule rule = lane.members().get(0);
     Allowances allowances =
-        new Allowances(SITES, TOPOLOGY.roster()).with(lane, lane.members().get(0), SITE, allowance);
+        new Allowances(SITES, TOPOLOGY.roster())
+            .with(lane, rule, SITE, allowance)
+            .with(lane, rule, SITE, watermark)
+            .with(lane, rule, SITES.all().get(1), Steps.NONE);
     return new ShardBatch(
         List.of(
             new ShardBatch.Statements(SITE, ShardBatch.Kind.NEWS, false, 0, List.of(statements))),

@@ -205,14 +205,21 @@ public final class Examiner {
             script.rules().stream().filter(it -> it.keyColumn() == keyColumn).toList(), originMs);
     edits.enter(history, script, keyColumn);
     parcels.forEach(parcel -> observations.enter(parcel, history, originMs));
-    Checker.checkKeys(
+    List<Violation> violations =
+        Checker.checkKeys(
             history,
             originMs + programme.endMs(),
             delay ->
                 findings.at(
                     delay.completedMs() - originMs,
-                    tally -> tally.alertsMs().merge(delay.latencyMs(), 1L, Long::sum)))
-        .forEach(findings::violated);
+                    tally -> tally.alertsMs().merge(delay.latencyMs(), 1L, Long::sum)));
+    for (Violation violation : violations) {
+      findings.violated(violation);
+      violation
+          .dueMs()
+          .ifPresent(
+              dueMs -> findings.at(dueMs - originMs, it -> it.add(Tally.Sum.LATE_ALERTS, 1)));
+    }
     long calls = parcels.stream().filter(Observations::isCall).count();
     String column = Traffic.CALLS.columns().get(keyColumn).name();
     findings.count("events checked by " + column, calls);

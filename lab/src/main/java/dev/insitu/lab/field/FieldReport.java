@@ -139,7 +139,7 @@ public final class FieldReport {
           cross-check       coordinators' interfaces carried %.2f times the bytes counted for them
           busiest link      %s, %,d bytes in its peak second
           acknowledgements  %s
-          alerts            %s
+          alerts            %s; %,d late
           a member          %s
           a coordinator     %s
           this harness      %s
@@ -167,6 +167,7 @@ public final class FieldReport {
             tally.get(Gauge.LINK_BYTES).highest(),
             latency(tally.acknowledgementsMs()),
             latency(tally.alertsMs()),
+            tally.get(Sum.LATE_ALERTS),
             usage(tally.get(Gauge.MEMBER_CPU_MS), tally.get(Gauge.MEMBER_RESIDENT_MB)),
             usage(tally.get(Gauge.COORDINATOR_CPU_MS), tally.get(Gauge.COORDINATOR_RESIDENT_MB)),
             usage(tally.get(Gauge.HARNESS_CPU_MS), tally.get(Gauge.HARNESS_RESIDENT_MB)),

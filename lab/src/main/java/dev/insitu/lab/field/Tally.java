@@ -18,6 +18,8 @@ record Tally(
 
   enum Sum {
     EVENTS,
+    /** By the time at which they were due, so also those that were held for a site. */
+    LATE_ALERTS,
     SITE_LINK_BYTES,
     BETWEEN_TEAMS_BYTES,
     /** The parts of those two that are datagrams, records, or the alert log's replication. */

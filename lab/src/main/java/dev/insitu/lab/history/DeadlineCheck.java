@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 
 /** Promise 2: an alert stands for every hit, in time. */
@@ -239,11 +240,11 @@ final class DeadlineCheck {
             .anyMatch(outage -> hasGap(outage, window, endMs))) {
       return false;
     } else if (seenMs < Time.MAX_TIME) {
+      long dueMs = dueMs(key, window, completedMs, seenMs);
       String detail =
           "%s was seen %d ms later, %d ms after it was due"
-              .formatted(
-                  name, seenMs - completedMs, seenMs - dueMs(key, window, completedMs, seenMs));
-      found.add(new Violation(Kind.LATE, detail));
+              .formatted(name, seenMs - completedMs, seenMs - dueMs);
+      found.add(new Violation(Kind.LATE, detail, OptionalLong.of(dueMs)));
     } else if (outages.isEmpty()) {
       found.add(new Violation(Kind.MISSED, name + " has no alert"));
     } else {

@@ -1,9 +1,18 @@
 package dev.insitu.lab.history;
 
 import java.util.Locale;
+import java.util.OptionalLong;
 
-/** One broken promise. */
-public record Violation(Kind kind, String detail) {
+/**
+ * One broken promise.
+ *
+ * @param dueMs for a late alert, when it was due
+ */
+public record Violation(Kind kind, String detail, OptionalLong dueMs) {
+  public Violation(Kind kind, String detail) {
+    this(kind, detail, OptionalLong.empty());
+  }
+
   public enum Kind {
     /** An acknowledged event is lost or changed, or the numbering is broken. */
     SAVED,

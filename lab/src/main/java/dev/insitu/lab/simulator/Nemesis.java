@@ -31,6 +31,7 @@ final class Nemesis {
   private final List<Long> endsMs = new ArrayList<>();
   private long settledMs;
   private boolean breaksLinks;
+  private boolean repeatsTakeovers;
 
   /**
    * All faults are over by {@code untilMs} of simulated time. The clock is the history's. Faults
@@ -62,12 +63,49 @@ final class Nemesis {
     breaksLinks = true;
   }
 
+  /** Gives the coordinators one long outage, and from then on one takeover after another. */
+  void repeatTakeovers() {
+    repeatsTakeovers = true;
+  }
+
   void start() {
     long calmMs = untilMs / random.nextInt(2, 12);
     world.sites.forEach(
         (site, members) ->
             repeat(calmMs * world.sites.size() / 2, spanMs -> harmSite(site, members, spanMs)));
-    repeat(calmMs, this::harmCoordinators);
+    if (repeatsTakeovers) {
+      world.timeline.after(random.nextLong(untilMs / 6, untilMs / 3), this::beginLongOutage);
+    } else {
+      repeat(calmMs, this::harmCoordinators);
+    }
+  }
+
+  private void beginLongOutage() {
+    strike(random.nextLong(30_000, 55_000), this::cutCoordinatorsPower, this::awaitTakeover);
+  }
+
+  private void awaitTakeover() {
+    long startsInMs = RECOVERY_MS + random.nextLong(20_000);
+    long lastsMs = random.nextLong(1_000, 3_000);
+    if (world.timeline.nowMs() + startsInMs + lastsMs < untilMs) {
+      world.timeline.after(
+          startsInMs, () -> strike(lastsMs, this::killAnOwner, this::awaitTakeover));
+    }
+  }
+
+  private void killAnOwner(long spanMs) {
+    List<CoordinatorMachine> active = activeCoordinators();
+    Machine victim = pick(active.isEmpty() ? world.coordinators : active);
+    crash(note(Fault.Kind.COORDINATOR, "", "kill " + victim.name, spanMs), victim);
+  }
+
+  private void cutCoordinatorsPower(long spanMs) {
+    note(Fault.Kind.COORDINATORS_DOWN, "", "power loss", spanMs);
+    world.coordinators.forEach(coordinator -> cutPower(spanMs, coordinator));
+  }
+
+  private List<CoordinatorMachine> activeCoordinators() {
+    return world.coordinators.stream().filter(machine -> machine.coordinator().isActive()).toList();
   }
 
   private void repeat(long calmMs, LongConsumer harm) {
@@ -81,24 +119,24 @@ final class Nemesis {
     spanMs = Math.min(spanMs, untilMs - world.timeline.nowMs() - startsInMs);
     long lastsMs = spanMs;
     if (lastsMs > 0) {
-      world.timeline.after(startsInMs, () -> strike(lastsMs, calmMs, harm));
+      world.timeline.after(startsInMs, () -> strike(lastsMs, harm, () -> repeat(calmMs, harm)));
     }
   }
 
-  private void strike(long lastsMs, long calmMs, LongConsumer harm) {
+  private void strike(long lastsMs, LongConsumer harm, Runnable afterwards) {
     long nowMs = world.timeline.nowMs();
     if (apart
         && (nowMs < settledMs
             || endsMs.stream().anyMatch(endMs -> Math.abs(endMs - nowMs) < RECOVERY_MS))) {
       if (nowMs + lastsMs + RECOVERY_MS < untilMs) {
-        world.timeline.after(RECOVERY_MS / 4, () -> strike(lastsMs, calmMs, harm));
+        world.timeline.after(RECOVERY_MS / 4, () -> strike(lastsMs, harm, afterwards));
       }
       return;
     }
     settledMs = nowMs + RECOVERY_MS;
     endsMs.add(nowMs + lastsMs);
     harm.accept(lastsMs);
-    world.timeline.after(lastsMs, () -> repeat(calmMs, harm));
+    world.timeline.after(lastsMs, afterwards);
   }
 
   private void harmSite(String site, List<SiteMachine> members, long spanMs) {
@@ -139,8 +177,7 @@ final class Nemesis {
   }
 
   private void harmCoordinators(long spanMs) {
-    List<CoordinatorMachine> active =
-        world.coordinators.stream().filter(machine -> machine.coordinator().isActive()).toList();
+    List<CoordinatorMachine> active = activeCoordinators();
     Machine leader = world.alertLog.leader();
     Machine victim =
         !active.isEmpty() && random.nextBoolean()
@@ -153,10 +190,7 @@ final class Nemesis {
     switch (random.nextInt(8)) {
       case 0, 1 -> crash(note(Fault.Kind.COORDINATOR, "", "kill " + victim.name, spanMs), victim);
       case 2, 3 -> pause(note(Fault.Kind.COORDINATOR, "", "pause " + victim.name, spanMs), victim);
-      case 4 -> {
-        note(Fault.Kind.COORDINATORS_DOWN, "", "power loss", spanMs);
-        world.coordinators.forEach(coordinator -> cutPower(spanMs, coordinator));
-      }
+      case 4 -> cutCoordinatorsPower(spanMs);
       case 5 ->
           sever(
               0,

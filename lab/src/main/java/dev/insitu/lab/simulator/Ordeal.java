@@ -73,11 +73,21 @@ public final class Ordeal {
    */
   public static final long FIRST_SETTLE_SEED = 970_000_000_000L;
 
+  /**
+   * From this seed on, scans come in small parts, so loads are long. All coordinators are down for
+   * a while, and then takeovers follow each other faster than loads end. One run in four has long
+   * windows, and one in four SETTLE.
+   */
+  public static final long FIRST_TAKEOVER_SEED = 980_000_000_000L;
+
   /** From this seed up to twice as far, half of the faults break single links. */
   public static final long FIRST_BROKEN_LINK_SEED = 40_000_000_000L;
 
   /** The calm at the end, in which all must recover. */
   private static final long CALM_MS = 75_000;
+
+  /** The further calm after repeated takeovers, for a whole load in small parts. */
+  private static final long LAST_LOAD_MS = 150_000;
 
   private static final long CLIENT_TIMEOUT_MS = 700;
   private static final int PENDING_PAGE = 10;
@@ -90,6 +100,7 @@ public final class Ordeal {
   private final boolean hasDiary;
   private final boolean apart;
   private final boolean breaksLinks;
+  private final boolean repeatsTakeovers;
   private final long spanMs;
   private final Workload workload;
   private final ExtremeKeys extremeKeys;
@@ -119,17 +130,13 @@ public final class Ordeal {
     boolean isWide = isFullRange && forRange.nextInt(3) > 0;
     boolean isFull = isFullRange && (!isWide || forRange.nextBoolean());
     this.breaksLinks = seed / FIRST_BROKEN_LINK_SEED == 1 || isFullRange && forRange.nextBoolean();
-    boolean settles = seed >= FIRST_SETTLE_SEED;
-    boolean isLong = settles ? seed % 8 < 2 : seed >= FIRST_LONG_SEED;
+    this.repeatsTakeovers = seed >= FIRST_TAKEOVER_SEED;
+    boolean settles = repeatsTakeovers ? seed % 8 >= 6 : seed >= FIRST_SETTLE_SEED;
+    boolean isLong = seed >= FIRST_SETTLE_SEED ? seed % 8 < 2 : seed >= FIRST_LONG_SEED;
     this.hasDiary = diary != null;
     this.random = new SplittableRandom(seed);
     this.diary = diary == null ? line -> {} : line -> diary.accept(nowMs() + " " + line);
-    this.spanMs =
-        isLong && random.nextInt(4) > 0
-            ? random.nextLong(7_000_000, 14_000_000)
-            : random.nextInt(25) == 0
-                ? random.nextLong(5_000_000, 9_000_000)
-                : random.nextLong(40_000, 240_000);
+    this.spanMs = repeatsTakeovers ? random.nextLong(150_000, 240_000) : drawSpanMs(random, isLong);
     List<String> sites = IntStream.range(0, random.nextInt(2, 9)).mapToObj(i -> "s" + i).toList();
     boolean isUsual = seed >= FIRST_LIST_SEED;
     boolean withLists = isUsual && (seed < FIRST_JOIN_SEED || seed % 2 == 1);
@@ -177,7 +184,11 @@ public final class Ordeal {
     world.breaches = history::breached;
     world.listener = new ReceivedPushes(world, history, this::nowMs);
     this.fullSites = isFull ? new FullSites(forRange.split(), world, this.diary) : null;
-    if (settles ? seed % 8 >= 6 : seed >= FIRST_CRAMPED_COORDINATOR_SEED && !isUsual) {
+    if (repeatsTakeovers) {
+      world.pieceLimits =
+          new PieceLimits(
+              4 << forRange.nextInt(8), 32 << forRange.nextInt(4), Long.MAX_VALUE, Long.MAX_VALUE);
+    } else if (settles ? seed % 8 >= 6 : seed >= FIRST_CRAMPED_COORDINATOR_SEED && !isUsual) {
       world.pieceLimits = smallPieces(forRange);
       world.workLimits = forRange.nextInt(4) == 0 ? smallLimits(forRange) : WorkLimits.USUAL;
     } else if (seed >= FIRST_CRAMPED_SEED && !isFullRange && !isUsual) {
@@ -232,6 +243,9 @@ public final class Ordeal {
     if (breaksLinks) {
       nemesis.breakSingleLinks();
     }
+    if (repeatsTakeovers) {
+      nemesis.repeatTakeovers();
+    }
     nemesis.start();
     streamChanges.start(spanMs, workload);
     listChanges.start(spanMs);
@@ -253,7 +267,7 @@ public final class Ordeal {
     if (workload.allowsNewRules() && random.nextInt(3) == 0) {
       world.timeline.after(random.nextLong(spanMs), this::addRule);
     }
-    world.timeline.runUntil(spanMs + CALM_MS);
+    world.timeline.runUntil(spanMs + CALM_MS + (repeatsTakeovers ? LAST_LOAD_MS : 0));
     keyFloods.awaitVerdicts(world);
     awaitLevelLogs();
     listChanges.finish(history);
@@ -261,6 +275,14 @@ public final class Ordeal {
     Usage usage = Usage.sum(world.meter.minutes());
     return new Result(
         Checker.check(history, nowMs()), fingerprint + usage.recordBytes + 31 * usage.upkeepBytes);
+  }
+
+  private static long drawSpanMs(SplittableRandom random, boolean isLong) {
+    return isLong && random.nextInt(4) > 0
+        ? random.nextLong(7_000_000, 14_000_000)
+        : random.nextInt(25) == 0
+            ? random.nextLong(5_000_000, 9_000_000)
+            : random.nextLong(40_000, 240_000);
   }
 
   private static WorkLimits smallLimits(SplittableRandom random) {

@@ -57,6 +57,14 @@ class CheckerTest {
   }
 
   @Test
+  void saysWhenALateAlertWasDue() {
+    publish(alert, 13_000);
+    assertThat(Checker.check(history, 3 * HOUR_MS).violations())
+        .extracting(late -> late.dueMs().orElseThrow())
+        .containsExactly(12_010L);
+  }
+
+  @Test
   void letsOnlyAFloodingKeyBeLate() {
     publish(alert, 13_000);
     history.keysFloodAbove(1, 1_000);

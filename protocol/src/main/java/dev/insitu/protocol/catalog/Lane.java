@@ -1,6 +1,7 @@
 package dev.insitu.protocol.catalog;
 
 import dev.insitu.protocol.bounds.WeightLevel;
+import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Roster;
 import dev.insitu.protocol.message.Projection;
 import dev.insitu.protocol.message.Statement;
@@ -40,6 +41,7 @@ public final class Lane {
   private final Set<String> lists;
   private final Projection allColumns;
   private final @Nullable Selection selection;
+  private final @Nullable Projection archivedColumns;
 
   public Lane(LaneSpec spec, List<Schema> streams) {
     this(spec, streams, null);
@@ -78,6 +80,7 @@ public final class Lane {
     }
     this.allColumns = new Projection(anyRule().key().toSend(columns));
     this.selection = spec.keep() == null ? null : select(spec.keep().text(), streams, earlier);
+    this.archivedColumns = selection == null ? null : new Projection(selection.rule().columns());
   }
 
   private static Selection select(String text, List<Schema> streams, @Nullable Lane earlier) {
@@ -257,6 +260,23 @@ public final class Lane {
   /** Every column but the key, and but the tests of other lists, whose answers may yet change. */
   public Projection allColumns() {
     return allColumns;
+  }
+
+  /**
+   * Those of a push's columns that are the same whenever its event is sent. An archived event still
+   * names the others, but has lost their values.
+   */
+  public Projection lasting(Projection sent) {
+    return archivedColumns == null ? sent : sent.within(archivedColumns);
+  }
+
+  /** Those of a pushed event's columns that surely hold what was saved. */
+  public Projection trusted(Event event, Projection sent, long nowMs) {
+    boolean mayBeArchived =
+        archivedColumns != null
+            && event.time() < nowMs - Time.LATEST_MS
+            && archivedColumns.covers(Projection.of(event.values()));
+    return mayBeArchived ? lasting(sent) : sent;
   }
 
   /** What the allowances of all sites weigh together for one rule, at most. It is below 1. */

@@ -189,6 +189,23 @@ public final class LaneRule {
     return filters;
   }
 
+  /** True only if every ceiling that holds for the other member would hold for this one too. */
+  public boolean fitsCeilingsOf(LaneRule other) {
+    return relevance.digest() == other.relevance.digest()
+        && other.columns.covers(columns)
+        && reachMs <= other.reachMs
+        && fromMs() >= other.fromMs()
+        && spec.ranges().equals(other.spec.ranges())
+        && IntStream.range(0, shares.length)
+            .allMatch(
+                own ->
+                    IntStream.range(0, other.shares.length)
+                        .anyMatch(
+                            its ->
+                                shares[own] <= other.shares[its]
+                                    && filters.get(own).weighsAtMost(other.filters.get(its))));
+  }
+
   /** The most that testing and weighing this event takes of a {@link WorkBudget}. */
   public long units(Event event) {
     return compiled.cost().units(event);
@@ -300,7 +317,8 @@ public final class LaneRule {
   }
 
   /**
-   * A ceiling under this weight holds no event at all. It is 0 unless the rule is a certain count.
+   * A ceiling under this weight holds no event that the filter in use counts, but may hold others,
+   * such as a pattern's other steps. It is 0 unless that filter is a certain count.
    */
   public double lightest() {
     return inUse().lightest() * shares[inUse];

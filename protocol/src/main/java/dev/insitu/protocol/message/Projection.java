@@ -42,6 +42,12 @@ public record Projection(BitSet columns) {
     return new Projection(both);
   }
 
+  public Projection within(Projection other) {
+    BitSet common = (BitSet) columns.clone();
+    common.and(other.columns);
+    return new Projection(common);
+  }
+
   /** Without the columns that a stream gained after it had this many. */
   public Projection upTo(int width) {
     return new Projection(columns.get(0, width));

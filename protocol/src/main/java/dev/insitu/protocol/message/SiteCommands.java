@@ -33,7 +33,7 @@ public interface SiteCommands {
   /**
    * Every site's events are judged up to this beat, but for those listed with their own.
    *
-   * @param firstOpenBeats for sites that only a lagging rule holds back, the beat before which none
+   * @param firstOpenBeats for sites that a lagging rule has held back, the beat before which none
    *     of their undecided windows ends, however old the events are
    */
   record Settled(long beat, Map<String, Long> laggards, Map<String, Long> firstOpenBeats)

@@ -25,6 +25,7 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class EntryModelTest {
   /** Both ends of one direction of a connection. */
@@ -68,13 +69,14 @@ class EntryModelTest {
 
   private final Pipe pipe = new Pipe();
 
-  /** The file has what the build of link format 18 made of entries from {@link Samples}. */
-  @Test
-  void anEarlierFormatIsReadAndWrittenAsItsBuildDoes() throws IOException {
+  /** Each file has what its format's build made of entries from {@link Samples}. */
+  @ParameterizedTest
+  @ValueSource(ints = {18, 19})
+  void anEarlierFormatIsReadAndWrittenAsItsBuildDoes(int format) throws IOException {
     ByteReader file =
-        new ByteReader(Files.readAllBytes(Path.of("src/test/golden/log-link-18.bin")));
+        new ByteReader(Files.readAllBytes(Path.of("src/test/golden/log-link-" + format + ".bin")));
     List<byte[]> sent = file.readList(file::readBytes);
-    Pipe earlier = new Pipe(18);
+    Pipe earlier = new Pipe(format);
 
     assertThat(sent).isNotEmpty();
     for (byte[] coded : sent) {

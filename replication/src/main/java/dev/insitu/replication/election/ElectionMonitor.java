@@ -30,6 +30,9 @@ public final class ElectionMonitor {
   /** So seldom will do while {@link #isCalm}. */
   public static final long CALM_TICK_MS = 100;
 
+  /** For so long a leader keeps in memory what its disk has yet to take. */
+  private static final long SPARE_DISK_LIMIT_MS = 5_000;
+
   private static final Logger LOG = LoggerFactory.getLogger(ElectionMonitor.class);
 
   /** What this member is in Raft. */
@@ -50,6 +53,8 @@ public final class ElectionMonitor {
   private final VoteGate gate;
   private final Supplier<OptionalLong> replicaProgress;
   private final StallDetector disk;
+  private final StallDetector spareDisk = new StallDetector(SPARE_DISK_LIMIT_MS);
+  private final StallDetector entries;
   private final StallDetector replica = new StallDetector(LogSettings.Profile.LOCAL.stallLimitMs);
   private final StatusPoll poll;
   private final Succession succession;
@@ -74,6 +79,7 @@ public final class ElectionMonitor {
     this.gate = gate;
     this.replicaProgress = replicaProgress;
     this.disk = new StallDetector(settings.profile().stallLimitMs);
+    this.entries = new StallDetector(settings.profile().stallLimitMs);
     this.restores = new RestoreDetector(settings.majority(), store.isIntact(), store.last());
     this.identities = new IdentityCheck(settings, store, () -> status(false), clock::nowMs);
     this.poll = new StatusPoll(settings.others(), clock);
@@ -81,10 +87,14 @@ public final class ElectionMonitor {
         new Succession(settings.self(), settings.majority(), settings.profile().suspectAfterMs);
   }
 
-  /** Returns the term to leave behind, if this member should call an election now. */
-  public OptionalLong tick(Role current, long pausedMs) {
+  /**
+   * Returns the term to leave behind, if this member should call an election now.
+   *
+   * @param commits rises as a leader's entries are applied, and is empty while none waits
+   */
+  public OptionalLong tick(Role current, OptionalLong commits, long pausedMs) {
     role = current;
-    watchForStalls(pausedMs);
+    watchForStalls(commits, pausedMs);
     long nowMs = clock.nowMs();
     if (current == Role.LEADER) {
       heardLeader(settings.self(), store.term());
@@ -142,8 +152,15 @@ public final class ElectionMonitor {
     return Math.max(quietSinceMs, clock.nowMs() - ELECTION_TIMEOUT_MS);
   }
 
-  private void watchForStalls(long pausedMs) {
-    diskStalled = disk.look(store.progress(), pausedMs);
+  private void watchForStalls(OptionalLong commits, long pausedMs) {
+    OptionalLong writes = store.progress();
+    boolean isSlow = disk.look(writes, pausedMs);
+    boolean hangs = spareDisk.look(writes, pausedMs);
+    boolean holdsUp = entries.look(commits, pausedMs);
+    // The followers' disks make a majority. A coordinator that gave way would cause a takeover.
+    boolean isSpare =
+        settings.profile() == LogSettings.Profile.WIDE && role == Role.LEADER && !holdsUp && !hangs;
+    diskStalled = isSlow && (diskStalled || !isSpare);
     boolean replicaStalled = replica.look(replicaProgress.get(), pausedMs);
     if ((diskStalled || replicaStalled) && !stalled) {
       LOG.warn(

@@ -69,6 +69,7 @@ public final class RaftNode {
       node.shutdown(null);
       throw new IOException("the Raft library could not start from these files");
     }
+    stateMachine.hasStarted = true;
   }
 
   private static void configure(NodeOptions options, LogSettings.Profile profile) {

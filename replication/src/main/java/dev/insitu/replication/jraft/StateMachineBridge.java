@@ -57,6 +57,9 @@ final class StateMachineBridge extends StateMachineAdapter {
   /** The last entry of the snapshot that was written last. */
   volatile LogPosition written = LogPosition.NONE;
 
+  /** Whether the library has loaded the snapshot that was on this disk. */
+  volatile boolean hasStarted;
+
   StateMachineBridge(
       LogSettings settings,
       LogStore store,
@@ -199,6 +202,10 @@ final class StateMachineBridge extends StateMachineAdapter {
         queue.resumeAfter(position.index(), folder).join();
       } else {
         queue.loadSnapshot(position.index(), folder).join();
+      }
+      if (hasStarted) {
+        // The library closes only the snapshot that it starts with, and deletes none that is open.
+        reader.close();
       }
       return true;
     } catch (IOException | RuntimeException e) {

@@ -93,6 +93,14 @@ final class ImpliedFilter implements Filter {
   }
 
   @Override
+  public boolean weighsAtMost(Filter other) {
+    // With a choice there are no groups, so events add up that the other may count once.
+    return other instanceof ImpliedFilter implied && (only != null || implied.only == null)
+        ? filters.stream().allMatch(own -> implied.filters.stream().anyMatch(own::weighsAtMost))
+        : Filter.super.weighsAtMost(other);
+  }
+
+  @Override
   public double lightest() {
     return lightest;
   }

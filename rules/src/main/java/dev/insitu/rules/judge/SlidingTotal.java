@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 
 /** A certain total of a window that moves forward. Values leave in the order in which they came. */
 interface SlidingTotal {
@@ -24,10 +25,15 @@ interface SlidingTotal {
 
   Value total();
 
+  /** How many values it remembers. */
+  default int held() {
+    return 0;
+  }
+
   /** No value will leave from the position {@code staying} on. */
-  static SlidingTotal of(Aggregation aggregation, int staying, WorkBudget work) {
+  static SlidingTotal of(Aggregation aggregation, int staying, LongConsumer charge) {
     return switch (aggregation.kind()) {
-      case COUNT, SUM -> new Sum(work);
+      case COUNT, SUM -> new Sum(charge);
       case COUNT_DISTINCT -> new Distinct(aggregation.high());
       case MIN -> new Extreme(-1, staying);
       case MAX -> new Extreme(1, staying);
@@ -35,11 +41,11 @@ interface SlidingTotal {
   }
 
   final class Sum implements SlidingTotal {
-    private final WorkBudget work;
+    private final LongConsumer charge;
     private Value total = new Value.Int(0);
 
-    Sum(WorkBudget work) {
-      this.work = work;
+    Sum(LongConsumer charge) {
+      this.charge = charge;
     }
 
     @Override
@@ -56,7 +62,7 @@ interface SlidingTotal {
     private void change(Value value, int sign) {
       if (total instanceof Value.Fraction fraction) {
         long bits = Long.SIZE + fraction.denominator().bitLength();
-        work.charge(bits * bits / 16);
+        charge.accept(bits * bits / 16);
       }
       total = Numbers.add(total, value, sign);
     }
@@ -94,6 +100,11 @@ interface SlidingTotal {
     @Override
     public Value total() {
       return new Value.Int(lastPositions.size());
+    }
+
+    @Override
+    public int held() {
+      return lastPositions.size();
     }
   }
 
@@ -174,6 +185,11 @@ interface SlidingTotal {
     @Override
     public Value total() {
       return candidates.isEmpty() ? Value.ABSENT : candidates.getFirst().value();
+    }
+
+    @Override
+    public int held() {
+      return candidates.size();
     }
   }
 }

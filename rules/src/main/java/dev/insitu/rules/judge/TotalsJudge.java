@@ -13,6 +13,7 @@ import dev.insitu.rules.Value;
 import dev.insitu.rules.WorkBudget;
 import dev.insitu.rules.probability.Condition;
 import dev.insitu.rules.probability.CountTest;
+import dev.insitu.rules.probability.TableSize;
 import dev.insitu.rules.probability.Threshold;
 import dev.insitu.rules.probability.Ways;
 import java.util.ArrayList;
@@ -80,114 +81,62 @@ public final class TotalsJudge implements Judge {
         : Value.ABSENT;
   }
 
-  private final class Slide implements Judge.Series {
-    private final List<Event> events;
-    private final WorkBudget work;
-    private final Judge.Series enveloping;
-    private final SlidingTotal[] sliding = new SlidingTotal[aggregations.size()];
-    private final Spread[] spreads = new Spread[uncertain.length];
+  @Override
+  public Judge.Running running() {
+    return new Window(WorkBudget.of(0));
+  }
+
+  private class Window implements Judge.Running {
+    final SlidingTotal[] sliding = new SlidingTotal[aggregations.size()];
+    final Spread[] spreads = new Spread[uncertain.length];
 
     /** What the test reads. */
-    private final Value[] totals = new Value[aggregations.size()];
+    final Value[] totals = new Value[aggregations.size()];
 
     /** For each total, the events before this position make no difference any more. */
-    private final int[] matterFrom = new int[aggregations.size()];
+    final int[] matterFrom = new int[aggregations.size()];
 
-    private int first;
-    private int next;
+    int first;
+    int next;
 
-    // The window slides only as far as these positions, which bounds what its totals must remember.
-    private int lastFirst;
-    private int lastNext;
+    WorkBudget work;
 
-    /** The probability of the window in hand, or NaN until it is known. */
-    private double exact = Double.NaN;
-
-    Slide(List<Event> events, WorkBudget work) {
-      this.events = events;
+    Window(WorkBudget work) {
       this.work = work;
-      enveloping = envelope.over(events, work);
+      Arrays.setAll(
+          sliding,
+          i ->
+              SlidingTotal.of(
+                  aggregations.get(i), Integer.MAX_VALUE, units -> this.work.charge(units)));
+      Arrays.setAll(spreads, i -> new Spread());
     }
 
     @Override
-    public double probability(int from, int until) {
-      moveTo(from, until);
-      if (Double.isNaN(exact)) {
-        exact = isOneCount ? ofOneCount() : uncertain.length > 0 ? fromTable() : holds() ? 1 : 0;
-      }
-      return exact;
+    public void enter(Event event, WorkBudget budget) {
+      work = budget;
+      take(event, true);
     }
 
     @Override
-    public boolean isHit(int from, int until) {
-      moveTo(from, until);
-      return (uncertain.length == 0
-              || (mayHit() && (isOneCount ? countMayHit() : enveloping.isHit(from, until))))
-          && probability(from, until) >= threshold.exact();
+    public void leave(Event event, WorkBudget budget) {
+      work = budget;
+      take(event, false);
     }
 
-    private void moveTo(int from, int until) {
-      if (from < first || until < next || from >= next || from > lastFirst || until > lastNext) {
-        int room = events instanceof PagedList<Event> paged ? paged.mostHeld() / 2 : events.size();
-        lastFirst = from + Math.min(room, events.size() - from);
-        lastNext = until + Math.min(room, events.size() - until);
-        first = from;
-        next = from;
-        Arrays.setAll(sliding, i -> startTotal(i, until));
-        Arrays.setAll(spreads, i -> new Spread());
-        Arrays.setAll(matterFrom, i -> firstThatMatters(i, from, until));
-      }
-      while (next < until) {
-        take(next++, true);
-      }
-      while (first < from) {
-        take(first++, false);
-      }
+    @Override
+    public boolean mayHit(WorkBudget budget) {
+      work = budget;
       Arrays.setAll(totals, i -> sliding[i].total());
+      return uncertain.length == 0 ? holds() : holdsWhereLikely() && (!isOneCount || countMayHit());
     }
 
-    private SlidingTotal startTotal(int aggregation, int until) {
-      Aggregation total = aggregations.get(aggregation);
-      if (total.certain()
-          && total.kind() == Aggregation.Kind.COUNT_DISTINCT
-          && events instanceof PagedList<Event> paged
-          && Math.min(total.high(), until - first) > paged.mostHeld()) {
-        return new SlidingTotal.DistinctOfMany(
-            paged.subList(first, lastFirst),
-            paged.subList(lastFirst, until),
-            paged.subList(until, lastNext),
-            event -> {
-              work.charge(ways.units(event));
-              return valueOf(aggregation, event);
-            },
-            work);
-      }
-      return SlidingTotal.of(total, lastFirst, work);
+    @Override
+    public int held() {
+      return Arrays.stream(sliding).mapToInt(SlidingTotal::held).sum();
     }
 
-    /**
-     * The latest events of a busy key often have all the distinct values that the rule can tell
-     * apart.
-     */
-    private int firstThatMatters(int aggregation, int from, int until) {
-      Aggregation total = aggregations.get(aggregation);
-      if (!total.certain()
-          || total.kind() != Aggregation.Kind.COUNT_DISTINCT
-          || total.high() > (until - from) / 4) {
-        return from;
-      }
-      Set<Value> seen = new HashSet<>(Set.of(Value.ABSENT));
-      int position = until;
-      while (position > from && seen.size() <= total.high()) {
-        work.charge(UNITS_A_TOTAL + ways.units(events.get(--position)));
-        seen.add(valueOf(aggregation, events.get(position)));
-      }
-      return position;
-    }
-
-    private void take(int position, boolean enters) {
-      exact = Double.NaN;
-      Event event = events.get(position);
+    void take(Event event, boolean enters) {
+      int position = enters ? next++ : first++;
       work.charge(UNITS_A_TOTAL * sliding.length + ways.units(event));
       List<TotalsTable.Way> own = uncertain.length == 0 ? List.of() : waysOf(event);
       for (int i = 0; i < uncertain.length; i++) {
@@ -211,7 +160,7 @@ public final class TotalsJudge implements Judge {
     }
 
     /** They cover all worlds, also those in which the event fails the WHERE. */
-    private List<TotalsTable.Way> waysOf(Event event) {
+    List<TotalsTable.Way> waysOf(Event event) {
       List<TotalsTable.Way> own = new ArrayList<>(2);
       double passes =
           ways.forEach(
@@ -229,7 +178,7 @@ public final class TotalsJudge implements Judge {
       return own;
     }
 
-    private boolean holds() {
+    boolean holds() {
       work.charge(testUnits);
       return test.holds(column -> totals[column]);
     }
@@ -238,7 +187,7 @@ public final class TotalsJudge implements Judge {
      * Each of k totals leaves its likely range with a chance under θ/k. So there is no hit if the
      * test fails wherever all stay in theirs.
      */
-    private boolean mayHit() {
+    private boolean holdsWhereLikely() {
       long[] lows = new long[uncertain.length];
       long[] highs = new long[uncertain.length];
       double combinations = 1;
@@ -281,6 +230,106 @@ public final class TotalsJudge implements Judge {
               >= threshold.lenient();
     }
 
+    boolean holdsAt(long total) {
+      totals[uncertain[0]] = new Value.Int(total);
+      return holds();
+    }
+  }
+
+  private final class Slide extends Window implements Judge.Series {
+    private final List<Event> events;
+    private final Judge.Series enveloping;
+    // The window slides only as far as these positions, which bounds what its totals must remember.
+    private int lastFirst;
+    private int lastNext;
+
+    /** The probability of the window in hand, or NaN until it is known. */
+    private double exact = Double.NaN;
+
+    Slide(List<Event> events, WorkBudget work) {
+      super(work);
+      this.events = events;
+      enveloping = envelope.over(events, work);
+    }
+
+    @Override
+    public double probability(int from, int until) {
+      moveTo(from, until);
+      if (Double.isNaN(exact)) {
+        exact = isOneCount ? ofOneCount() : uncertain.length > 0 ? fromTable() : holds() ? 1 : 0;
+      }
+      return exact;
+    }
+
+    @Override
+    public boolean isHit(int from, int until) {
+      moveTo(from, until);
+      return (uncertain.length == 0
+              || (mayHit(work)
+                  && (isOneCount || (enveloping.isHit(from, until) && wideSumMayHit()))))
+          && probability(from, until) >= threshold.exact();
+    }
+
+    private void moveTo(int from, int until) {
+      if (from < first || until < next || from >= next || from > lastFirst || until > lastNext) {
+        int room = events instanceof PagedList<Event> paged ? paged.mostHeld() / 2 : events.size();
+        lastFirst = from + Math.min(room, events.size() - from);
+        lastNext = until + Math.min(room, events.size() - until);
+        first = from;
+        next = from;
+        Arrays.setAll(sliding, i -> startTotal(i, until));
+        Arrays.setAll(spreads, i -> new Spread());
+        Arrays.setAll(matterFrom, i -> firstThatMatters(i, from, until));
+      }
+      exact = next < until || first < from ? Double.NaN : exact;
+      while (next < until) {
+        take(events.get(next), true);
+      }
+      while (first < from) {
+        take(events.get(first), false);
+      }
+      Arrays.setAll(totals, i -> sliding[i].total());
+    }
+
+    private SlidingTotal startTotal(int aggregation, int until) {
+      Aggregation total = aggregations.get(aggregation);
+      if (total.certain()
+          && total.kind() == Aggregation.Kind.COUNT_DISTINCT
+          && events instanceof PagedList<Event> paged
+          && Math.min(total.high(), until - first) > paged.mostHeld()) {
+        return new SlidingTotal.DistinctOfMany(
+            paged.subList(first, lastFirst),
+            paged.subList(lastFirst, until),
+            paged.subList(until, lastNext),
+            event -> {
+              work.charge(ways.units(event));
+              return valueOf(aggregation, event);
+            },
+            work);
+      }
+      return SlidingTotal.of(total, lastFirst, work::charge);
+    }
+
+    /**
+     * The latest events of a busy key often have all the distinct values that the rule can tell
+     * apart.
+     */
+    private int firstThatMatters(int aggregation, int from, int until) {
+      Aggregation total = aggregations.get(aggregation);
+      if (!total.certain()
+          || total.kind() != Aggregation.Kind.COUNT_DISTINCT
+          || total.high() > (until - from) / 4) {
+        return from;
+      }
+      Set<Value> seen = new HashSet<>(Set.of(Value.ABSENT));
+      int position = until;
+      while (position > from && seen.size() <= total.high()) {
+        work.charge(UNITS_A_TOTAL + ways.units(events.get(--position)));
+        seen.add(valueOf(aggregation, events.get(position)));
+      }
+      return position;
+    }
+
     private double ofOneCount() {
       return CountTest.probability(
           next - first,
@@ -289,9 +338,38 @@ public final class TotalsJudge implements Judge {
           work);
     }
 
-    private boolean holdsAt(int count) {
-      totals[uncertain[0]] = new Value.Int(count);
-      return holds();
+    private boolean wideSumMayHit() {
+      return cancelling() <= TableSize.MOST_HELD || wideSum().atMost() >= threshold.lenient();
+    }
+
+    private WideSum wideSum() {
+      return new WideSum(
+          PagedList.map(events.subList(first, next), this::waysOf),
+          aggregations.get(uncertain[0]),
+          this::holdsAt,
+          work);
+    }
+
+    /**
+     * If one sum is all that is uncertain, the most cells that its table needs for amounts that may
+     * cancel. Otherwise 0.
+     */
+    private double cancelling() {
+      if (uncertain.length > 1 || aggregations.get(uncertain[0]).kind() != Aggregation.Kind.SUM) {
+        return 0;
+      }
+      double above = 0;
+      double below = 0;
+      double worlds = 1;
+      for (Event event : events.subList(first, next)) {
+        List<TotalsTable.Way> own = waysOf(event);
+        worlds *= own.size();
+        for (TotalsTable.Way way : own) {
+          above += Math.max(0, way.amount(0));
+          below -= Math.min(0, way.amount(0));
+        }
+      }
+      return above + below < Aggregation.UNBOUNDED ? Math.min(worlds, Math.min(above, below)) : 0;
     }
 
     private double fromTable() {
@@ -305,7 +383,8 @@ public final class TotalsJudge implements Judge {
               totals[uncertain[i]] = values.value(i);
             }
             return holds();
-          });
+          },
+          () -> cancelling() > TableSize.MOST_HELD ? wideSum().probability() : Double.NaN);
     }
   }
 }

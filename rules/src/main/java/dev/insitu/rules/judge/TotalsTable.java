@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
@@ -81,28 +82,48 @@ final class TotalsTable {
     this.work = work;
   }
 
-  /** The probability that a test holds, whose columns are the totals. */
-  double probability(List<Event> window, Function<Event, List<Way>> waysOf, Condition test) {
+  /**
+   * The probability that a test holds, whose columns are the totals.
+   *
+   * @param instead is asked once if the table outgrows its room, and may answer NaN
+   */
+  double probability(
+      List<Event> window,
+      Function<Event, List<Way>> waysOf,
+      Condition test,
+      DoubleSupplier instead) {
     parts.push(start(window, waysOf));
     Consumer<Consumer<List<Event>>> groups = groupsOf(window);
+    groups.accept(group -> carryThrough(group, waysOf, false));
+    double whole =
+        parts.element().position() == passed
+            ? passing(parts.element(), test)
+            : instead.getAsDouble();
+    if (!Double.isNaN(whole)) {
+      return Math.min(1, whole);
+    }
     double probability = 0;
     while (!parts.isEmpty()) {
       passed = 0;
-      groups.accept(group -> carryThrough(group, waysOf));
+      groups.accept(group -> carryThrough(group, waysOf, true));
       probability += passing(parts.pop(), test);
     }
     return Math.min(1, probability);
   }
 
   /** Carries the first part through those of the next events that it has yet to take. */
-  private void carryThrough(List<Event> group, Function<Event, List<Way>> waysOf) {
+  private void carryThrough(List<Event> group, Function<Event, List<Way>> waysOf, boolean splits) {
     work.charge(UNITS_A_CELL);
     int start = passed;
     passed += group.size();
-    while (parts.element().position() < passed) {
+    while (parts.element().position() >= start && parts.element().position() < passed) {
       Part part = parts.pop();
       if (part.rows().values().stream().mapToLong(row -> CELLS_A_ROW + row.size()).sum()
           > part.room()) {
+        if (!splits) {
+          parts.push(part);
+          return;
+        }
         parts.push(half(part, 0));
         parts.push(half(part, 1));
       } else {

@@ -65,7 +65,9 @@ public final class BackupService implements BackupsApi {
   public CompletableFuture<Supplier<CompletableFuture<byte[]>>> backUp(Caller by) {
     return whenReady(FeatureLevel.OLDEST, "backups")
         .thenCompose(ready -> audit.note(new Act(by, Act.Kind.CLUSTER, "", "backup", "")))
-        .thenCompose(noted -> log.freeze())
+        // The leader can confirm that record before this node has applied it.
+        .thenCompose(noted -> runtime.askUpToDate(log.state()::catalog))
+        .thenCompose(applied -> log.freeze())
         .thenApply(Download::new);
   }
 

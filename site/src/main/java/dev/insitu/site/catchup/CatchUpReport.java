@@ -51,8 +51,14 @@ public final class CatchUpReport implements Rescanner.Report {
   public List<Note> write(List<RuleFilter> lagging) {
     lagging.stream().filter(RuleFilter::mayStartCatchingUp).forEach(started::add);
     started.forEach(this::answerPulls);
-    Rescanner.advance(
-        state, cache, lagging.stream().map(rule -> rule.backlog().rescan).toList(), this, slice);
+    started.forEach(rule -> rule.backlog().inherit(this, slice));
+    List<Rescan> rescans =
+        lagging.stream()
+            .map(RuleFilter::backlog)
+            .filter(backlog -> backlog.inherited == null)
+            .map(backlog -> backlog.rescan)
+            .toList();
+    Rescanner.advance(state, cache, rescans, this, slice);
     for (RuleFilter rule : started) {
       Statement.Allowance said = rule.endCatchUpReport();
       // Even a report with no news is needed, since the next one follows it.

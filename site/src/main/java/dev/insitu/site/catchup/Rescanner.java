@@ -273,13 +273,8 @@ public final class Rescanner {
     for (int i = 0; i < bounded.length; i++) {
       Due one = due.get(i);
       RuleFilter rule = one.rescan().rule;
-      int ceiling = one.ceiling(filter);
-      // Where every relevant event weighs something, a sum of 0 shows that there is none.
       boolean fits =
-          bounded[i]
-              || rule.rule().lightest() > 0 && rule.state().weightOf(sums) == 0
-              || ceiling > WeightLevel.NONE
-                  && rule.state().weightOf(sums) <= WeightLevel.weight(ceiling);
+          bounded[i] || rule.state().weightOf(sums) <= WeightLevel.weight(one.ceiling(filter));
 
       if (fits || one.rescan() == leader || report.hasRoomFor(rule)) {
         one.rescan()

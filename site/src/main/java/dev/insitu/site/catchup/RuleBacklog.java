@@ -2,12 +2,14 @@ package dev.insitu.site.catchup;
 
 import dev.insitu.protocol.message.Request;
 import dev.insitu.protocol.message.RuleWatermark;
+import dev.insitu.site.WorkSlice;
 import dev.insitu.site.filter.RuleFilter;
 import dev.insitu.site.log.SiteState;
 import dev.insitu.site.store.LaneEvents;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The work that a site owes for a rule that lags: events to check, and pulls to answer. */
 public final class RuleBacklog {
@@ -35,6 +37,9 @@ public final class RuleBacklog {
 
   private long pushes;
 
+  /** Null unless they stand in for the first part of the rescan. */
+  public @Nullable InheritedClaims inherited;
+
   public RuleBacklog(SiteState site, LaneEvents events, RuleFilter rule, long fromSeq) {
     this.events = events;
     this.site = site;
@@ -58,6 +63,16 @@ public final class RuleBacklog {
   /** The pulls that wait, the oldest first. Whoever answers one removes it. */
   Iterator<WaitingPull> pulls() {
     return pulls.values().iterator();
+  }
+
+  /** Goes on with the {@link #inherited} claims. If they fail, the rescan does it all. */
+  void inherit(Rescanner.Report report, WorkSlice slice) {
+    if (inherited == null || !inherited.isSound()) {
+      inherited = null;
+    } else if (inherited.advance(report, slice)) {
+      rescan.advanceTo(inherited.untilSeq);
+      inherited = null;
+    }
   }
 
   public void countPush() {

@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * once.
  */
 public final class EventWeigher {
+  /** What a relevant event adds to a sum besides its weight, which may be 0. */
+  private static final double PRESENCE = 1e-30;
+
   private final List<LaneRule> conditions = new ArrayList<>();
   private final List<Filter> subjects = new ArrayList<>();
 
@@ -176,8 +179,9 @@ public final class EventWeigher {
   public record Span(RuleState rule, long fromMs) {}
 
   /**
-   * By slot, no less than the events of these spans weigh together. It keeps one running total for
-   * each subject, from the newest event back, and each rule reads it off where its span begins.
+   * By slot, no less than the events of these spans weigh together. It is 0 only if none is
+   * relevant, and so fits a ceiling of nothing only then. It keeps one running total for each
+   * subject, from the newest event back, and each rule reads it off where its span begins.
    *
    * @param events in time order
    */
@@ -212,7 +216,8 @@ public final class EventWeigher {
           if (holds[condition] == null) {
             holds[condition] = conditions.get(condition).evaluator().isRelevant(event);
           }
-          totals[needed[j]] += holds[condition] ? subjects.get(needed[j]).weight(event) : 0;
+          totals[needed[j]] +=
+              holds[condition] ? subjects.get(needed[j]).weight(event) + PRESENCE : 0;
         }
       }
       for (int slot = span.rule().firstSlot; slot < span.rule().endSlot(); slot++) {

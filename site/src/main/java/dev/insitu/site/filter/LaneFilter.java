@@ -269,7 +269,9 @@ public final class LaneFilter {
     for (RuleFilter rule : rules.values()) {
       changed |= !rule.isEnforced();
       rule.prepare(
-          pushing && (!anyNew || isNew(rule) && rule.strategy().recentSaid() >= meanSaid), cache);
+          pushing && (!anyNew || isNew(rule) && rule.strategy().recentSaid() >= meanSaid),
+          cache,
+          rules.values());
     }
     if (changed) {
       enforced = rules.values().stream().filter(RuleFilter::isEnforced).toList();

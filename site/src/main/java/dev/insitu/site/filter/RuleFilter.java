@@ -8,6 +8,7 @@ import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.RuleWatermark;
 import dev.insitu.protocol.message.Statement;
+import dev.insitu.site.catchup.InheritedClaims;
 import dev.insitu.site.catchup.Rescan;
 import dev.insitu.site.catchup.RuleBacklog;
 import dev.insitu.site.catchup.RuleThrottle;
@@ -16,6 +17,7 @@ import dev.insitu.site.lane.RuleState;
 import dev.insitu.site.log.SiteState;
 import dev.insitu.site.store.LaneEvents;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Collection;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -151,7 +153,7 @@ public final class RuleFilter {
   }
 
   /** Begins a report. A higher allowance needs no rescan, and is taken at once. */
-  void prepare(boolean laneHasGivenUp, LaneCache cache) {
+  void prepare(boolean laneHasGivenUp, LaneCache cache, Collection<RuleFilter> others) {
     lanePushes = laneHasGivenUp;
     long nowMs = site.closedMs();
     if (!enforced && cache.index().serves(rule())) {
@@ -161,6 +163,9 @@ public final class RuleFilter {
           Steps.NONE.set(Time.MIN_TIME, Time.MAX_TIME, wantsAllowance() ? share : WeightLevel.NONE);
       long fromSeq = firstSeqFrom(rule().fromMs() - rule().withinMs(), cache);
       backlog = fromSeq < site.closedSeq() ? new RuleBacklog(site, events, this, fromSeq) : null;
+      if (backlog != null) {
+        backlog.inherited = InheritedClaims.find(this, others, cache, site.reportedSeq());
+      }
     } else if (!enforced || withdrawal != null || lags()) {
       return;
     } else if (wantsAllowance() && allowance.last() < share) {

@@ -549,6 +549,23 @@ class BrokenLinkTest {
     assertThat(everUnheard).isEmpty();
   }
 
+  /** It gives the site up during the handover, and has no other site to show it its own fault. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 200, 400})
+  void aGatewayGoesDeafWhileItsOnlySiteChangesItsLeader(int laterMs) {
+    start("3 3 3");
+    pass(SETTLED_MS);
+    Machine gateway =
+        world.machine(active().get(1).coordinator().liveness().view().assignment().gatewayOf(1));
+    cut(leaderOf("s1"), CoordinatorMachine.class::isInstance, Ways.BOTH);
+    pass(laterMs);
+    cut(gateway, it -> !it.location.equals(gateway.location), Ways.IN);
+    pass(SETTLED_MS);
+
+    assertThat(active()).allMatch(it -> it.coordinator().unreachable().isEmpty());
+    assertMatchesAreAlerted(2_000);
+  }
+
   /** It still hears the active location's heartbeats, but learns of no change to the rules. */
   @Test
   void aCoordinatorThatHasLostTheLogSaysNothingOfTheRules() {

@@ -81,6 +81,23 @@ class LateAlertsTest {
     assertOnTime(new Ordeal(970_000_000_620L, false, null).run().verdict().violations());
   }
 
+  /** They come without what an alert shows of them. */
+  @Test
+  void aKeysLateMatchesUnderQuietTakeNoRoundTripEach() {
+    String rules =
+        Stage.RULES
+            .replace("10 MINUTES", "1 SECOND")
+            .replace(">= 2", ">= 5")
+            .replace("0.6;", "0.6 QUIET 5 SECONDS;");
+    Stage quiet = new Stage(rules);
+    long nowMs = quiet.active().nowMs();
+    for (int match = 0; match < 100; match++) {
+      quiet.call("s0", 5, 1, nowMs - 10_000L * match);
+    }
+
+    assertAlertedWithin(quiet, 2_000, 100);
+  }
+
   /** Each site's leader dies in turn, and then the active coordinator, at various paces. */
   @Test
   @ExpectedToFail(
@@ -167,21 +184,21 @@ class LateAlertsTest {
 
   @Test
   @Tag("slow")
-  @ExpectedToFail(value = "The cause is not known.", withExceptions = AssertionError.class)
   void theOrdealIsOnTimeAroundASiteThatIsCutOutward() {
     assertOnTime(new Ordeal(1_000_049_009, true, null).run().verdict().violations());
   }
 
   @Test
   @Tag("slow")
-  @ExpectedToFail(value = "The cause is not known.", withExceptions = AssertionError.class)
   void theOrdealIsOnTimeWhileASiteFlapsAndALocationIsCutOff() {
     assertOnTime(new Ordeal(1_000_049_009, false, null).run().verdict().violations());
   }
 
   @Test
   @Tag("slow")
-  @ExpectedToFail(value = "The cause is not known.", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "A site's last report had an event without the columns that rule it out.",
+      withExceptions = AssertionError.class)
   void theOrdealIsOnTimeWhileASiteFlapsAndACoordinatorIsPaused() {
     assertOnTime(new Ordeal(970_000_007_709L, false, null).run().verdict().violations());
   }

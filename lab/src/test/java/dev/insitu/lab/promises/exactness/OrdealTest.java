@@ -11,10 +11,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
- * A sample of what {@code insitu ordeal} runs by the thousand. Of those, about 0.2% have a late
- * alert, and none of them is in this sample: see docs/faults.md.
+ * A sample of what {@code insitu ordeal} runs by the thousand. Of those, about 6% have a late
+ * alert: see journal/new-seeds.md.
  */
 @Tag("slow")
 class OrdealTest {
@@ -114,6 +115,56 @@ class OrdealTest {
       })
   void anOldWrongAnswerStaysMended(long seed) {
     assertThat(new Ordeal(seed, false, null).run().verdict().violations()).isEmpty();
+  }
+
+  /** The site had long caught up with the rule that it missed, and lags since a later cut. */
+  @Test
+  void aNewOwnerLeavesNoSiteOutForAnEarlierAbsence() {
+    assertAtWorstLate(950_610_000_565L, true);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {2, 3, 6})
+  void everyAnswerIsRightWhileTakeoversComeFasterThanLoadsEnd(long offset) {
+    assertAtWorstLate(Ordeal.FIRST_TAKEOVER_SEED + offset, offset % 2 == 0);
+  }
+
+  @Test
+  void noSiteIsNamedAfterItsFault() {
+    assertAtWorstLate(40_610_000_263L, false);
+    assertAtWorstLate(900_610_020_065L, true);
+  }
+
+  @Test
+  @ExpectedToFail(value = "It is named for a moment.", withExceptions = AssertionError.class)
+  void norIsOneThatANewOwnerMustFirstDialAgain() {
+    assertAtWorstLate(900_610_000_442L, false);
+  }
+
+  @Test
+  void aNewOwnerListsTheOverdueVerdictOfAFloodingKey() {
+    assertAtWorstLate(40_610_000_469L, true);
+  }
+
+  @Test
+  void aFloodingKeyIsListedIfItsWindowsWereOldWhenTheyOpened() {
+    assertAtWorstLate(100_610_020_173L, true);
+  }
+
+  /** A rule has lagged for half an hour, and the lead settles the sites as it wakes. */
+  @Test
+  void aLeadThatHearsNoSiteForAMomentCausesNoGap() {
+    assertAtWorstLate(970_610_000_608L, false);
+  }
+
+  @Test
+  void noPendingWindowHasTooHighAProbability() {
+    assertAtWorstLate(1_610_020_154, false);
+  }
+
+  private static void assertAtWorstLate(long seed, boolean apart) {
+    assertThat(new Ordeal(seed, apart, null).run().verdict().violations())
+        .allMatch(it -> it.kind() == Violation.Kind.LATE);
   }
 
   /** It once had a late alert, while faults overlapped. */

@@ -17,6 +17,7 @@ import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -26,7 +27,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A window with SETTLE is judged once, when it falls due, on the events that were saved by then.
@@ -148,7 +148,6 @@ class SettleTest {
   }
 
   @Test
-  @ExpectedToFail("A checkpoint names only the keys that fall due within a minute")
   void aWindowThatFallsDueDuringALongLoadIsAlertedOnTime() {
     Stage stage = stage("1 MINUTE", JUST_TWO, "80 SECONDS");
     long endMs = stage.active().nowMs();
@@ -165,9 +164,46 @@ class SettleTest {
   }
 
   @Test
-  @ExpectedToFail("A key's window is read again for each beat in which it has an event")
   void theNextEventOfABusyKeyCostsAboutAsMuchAsThatOfAQuietOne() {
     assertThat(workOfAnEventAfter(3_000)).isLessThan(3 * workOfAnEventAfter(100));
+  }
+
+  /** The count wanders about its bound while the window slides, and a few calls come too late. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", "WHERE premium"})
+  void aBusyKeyHasJustItsHitsAlerted(String where) {
+    record Call(long timeMs, long savedMs) {}
+    Stage stage = stage("20 SECONDS", where + " HAVING COUNT(*) = 400", "2 SECONDS");
+    SplittableRandom random = new SplittableRandom(7);
+    List<Call> calls = new ArrayList<>();
+    for (int step = 0; step < 1_200; step++) {
+      long nowMs = stage.active().nowMs();
+      for (int call = random.nextInt(5); call > 0; call--) {
+        calls.add(new Call(nowMs - call - (random.nextInt(300) == 0 ? 7_010 : 0), nowMs));
+        stage.call("s" + call % 2, 1, 1, calls.get(calls.size() - 1).timeMs());
+      }
+      stage.pass(100);
+    }
+    stage.pass(10_000);
+
+    List<Long> hits = new ArrayList<>();
+    for (Call end : calls) {
+      long asOfMs = (Math.max(end.timeMs() + 2_000, end.savedMs()) + 499) / 500 * 500;
+      if (calls.stream()
+              .filter(
+                  it ->
+                      it.savedMs() <= asOfMs
+                          && it.timeMs() <= end.timeMs()
+                          && it.timeMs() > end.timeMs() - 20_000)
+              .count()
+          == 400) {
+        hits.add(end.timeMs());
+      }
+    }
+    assertThat(hits).hasSizeGreaterThan(5);
+    assertThat(stage.alerts())
+        .extracting(Command.Alert::endMs)
+        .containsExactlyInAnyOrderElementsOf(hits);
   }
 
   private static long workOfAnEventAfter(int events) {

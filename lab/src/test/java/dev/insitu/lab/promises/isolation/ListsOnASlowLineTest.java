@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.lab.promises.Stage;
 import dev.insitu.lab.simulator.ListUploads;
+import dev.insitu.protocol.message.Message;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -19,6 +21,30 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ListsOnASlowLineTest {
   private static final int ENTRIES = 100_000;
   private static final int MATCHES = 160;
+
+  /** All but the pieces is lost for a while, which looks like a long queue of them. */
+  @Test
+  void aLeaderThatGoesOnAcknowledgingPiecesIsNotSilent() {
+    Stage stage = new Stage(Stage.RULES + "CREATE LIST hot;");
+    stage.pass(10_000);
+    Set<String> entries =
+        new Random(1).longs(ENTRIES).mapToObj(Long::toHexString).collect(Collectors.toSet());
+    ListUploads.fill(stage.world, Map.of("hot", entries));
+    stage.pass(3_000);
+
+    stage.world.fabric.lose(
+        (to, message) -> to.startsWith("s1/") && !(message instanceof Message.Envelope));
+    stage.call("s0", 2, 0.9);
+    stage.call("s1", 1, 0.001);
+    for (int step = 0; step < 40; step++) {
+      stage.pass(50);
+      assertThat(stage.active().coordinator().unreachable()).isEmpty();
+    }
+
+    stage.cut("s1");
+    stage.pass(1_000);
+    assertThat(stage.active().coordinator().unreachable()).containsExactly("s1");
+  }
 
   @ParameterizedTest
   @ValueSource(ints = {1, 10, 100})

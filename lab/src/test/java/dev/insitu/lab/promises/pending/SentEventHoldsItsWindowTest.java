@@ -622,7 +622,11 @@ class SentEventHoldsItsWindowTest {
   }
 
   private static void callWithCallee(Stage stage, String site) {
-    List<Value> row = List.of(new Value.Text("+1"), new Value.Text("+2"), new Value.Chance(0.9));
+    callWithCallee(stage, site, "+2", 0.9);
+  }
+
+  private static void callWithCallee(Stage stage, String site, String callee, double odds) {
+    List<Value> row = List.of(new Value.Text("+1"), new Value.Text(callee), new Value.Chance(odds));
     Event call = new Event(stage.active().nowMs(), site, row);
     if (!stage.offer("", new Batch(stage.world.script.streams().get(0), null, 0, List.of(call)))) {
       throw new IllegalStateException("the call was refused");
@@ -939,6 +943,88 @@ class SentEventHoldsItsWindowTest {
       stage.cut("s0");
     }
     stage.pass(3_000);
+
+    assertMatch(stage, 900, held);
+  }
+
+  /** The calls are too many to go along with their alert, so marks stand in for them at first. */
+  @ParameterizedTest
+  @CsvSource({"700, false", "900, true"})
+  void aBurstThatWasAlertedHoldsOnlyTheRulesThatReadIt(int duration, boolean held) {
+    Stage stage = stageWithAnAlertedBurst(duration);
+    stage.pass(25_000);
+    loseWithAllCoordinators(stage, "s0");
+
+    assertMatch(stage, 900, held);
+  }
+
+  @Test
+  void aMatchThatOnlyItsStandInsHoldComesWithTheNextCheckpoint() {
+    Stage stage = stageWithAnAlertedBurst(700);
+    stage.cut("s0");
+    timedCall(stage, "s1", stage.active().nowMs(), 900, 0.95);
+    stage.pass(13_000);
+
+    assertThat(stage.alerts()).filteredOn(it -> it.rule().equals("busy")).hasSize(1);
+  }
+
+  /** Only its last call has this duration. */
+  private static Stage stageWithAnAlertedBurst(int duration) {
+    Stage stage =
+        timedStage(
+            timedRule("first", "", "duration >= 600")
+                + " QUIET 1 HOUR;"
+                + timedRule("busy", "", "duration >= 800"));
+    sendCalls(stage, 1, IntStream.range(0, 600).map(i -> i == 599 ? duration : 700).toArray());
+    return stage;
+  }
+
+  /** A push takes no text along. But the site would have sent the call for this rule too. */
+  @ParameterizedTest
+  @CsvSource({"+2, false, false", "+3, false, true", "+3, true, true"})
+  void aCallThatCameWithoutATextHoldsNoRuleForWhichItsSiteKeepsNothing(
+      String callee, boolean takeover, boolean held) {
+    String first = untimedRule("first").replace("BY caller", "BY LEFT(caller, 5)");
+    Stage stage =
+        new Stage(
+            TIMED_STREAM.replace("duration INT", "callee TEXT")
+                + untimedRule("busy").replace("premium", "callee = '+3'")
+                + ";"
+                + first
+                + ";");
+    stage.pass(2_000);
+    callWithCallee(stage, "s0", callee, 0.6);
+    stage.pass(1_000);
+    callWithCallee(stage, "s0", callee, 0.6);
+    stage.pass(3_000);
+    if (takeover) {
+      loseWithAllCoordinators(stage, "s0");
+    } else {
+      stage.cut("s0");
+    }
+    for (int i = 0; i < 3; i++) {
+      callWithCallee(stage, "s1", "+3", 0.95);
+    }
+    stage.pass(2_000);
+
+    assertThat(stage.alerts()).filteredOn(it -> it.rule().equals("busy")).hasSize(held ? 0 : 1);
+  }
+
+  /** No text tells whether the later rule reads them, but its site keeps nothing back for it. */
+  @ParameterizedTest
+  @CsvSource({"700, false", "900, true"})
+  void aViolationHoldsNoLaterRuleForWhichItsSiteKeepsNothing(int duration, boolean held) {
+    String first =
+        timedRule("first", "AT SITES (s0, s1)", "duration >= 600").replace(">= 1 ", ">= 40 ");
+    Stage stage = new Stage(TIMED_STREAM + first + ";");
+    for (int i = 0; i < 10; i++) {
+      timedCall(stage, "s0", stage.active().nowMs(), i == 0 ? duration : 700, 1);
+    }
+    stage.pass(1_500);
+    add(stage, untimedRule("busy").replace("premium", "duration >= 800"));
+    stage.cut("s0");
+    timedCall(stage, "s1", stage.active().nowMs(), 900, 1);
+    timedCall(stage, "s1", stage.active().nowMs(), 900, 1);
 
     assertMatch(stage, 900, held);
   }

@@ -3,13 +3,15 @@ package dev.insitu.lab.promises.rules;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.lab.promises.Stage;
-import dev.insitu.lab.simulator.CoordinatorMachine;
+import dev.insitu.protocol.catalog.FilterChoice;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.message.Request;
 import dev.insitu.protocol.message.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -60,6 +62,38 @@ class JoiningRuleTest {
   }
 
   @Test
+  void aLongRuleThatIsPutAgainCountsTheEventsSinceItsDeletion() {
+    String rule = RULE.formatted("long", 600, "WHERE premium HAVING COUNT(*) >= 2");
+    Stage stage = new Stage(STREAM + rule);
+    append(stage, new Command.DeleteRule("long", stage.active().nowMs() + 1_000));
+    stage.call("s0", 1, 0.99);
+    join(stage, false, rule);
+    stage.call("s1", 1, 0.99);
+    stage.pass(2_000);
+    assertThat(stage.alerts()).extracting(Command.Alert::rule).containsExactly("long");
+  }
+
+  @Test
+  void aStepThatANewFilterLeavesOutCountsAfterALag() {
+    String pattern = "PATTERN (x y) DEFINE x AS site = 's0', y AS site = 's1'";
+    Stage stage = new Stage(STREAM + RULE.formatted("steps", 10, pattern));
+    int onlyTheLast = FilterChoice.among(2, 1, other -> true).number();
+    append(
+        stage, new Command.Refilter(0, 0, onlyTheLast, Map.of(), stage.active().nowMs() + 1_000));
+    Message pause = new Message.Requests(true, List.of(new Request.Pause(0, 1, false)));
+    stage
+        .world
+        .sites
+        .get("s0")
+        .forEach(member -> member.site().receive(stage.active().name, pause));
+    stage.call("s0", 1, 0.5);
+    stage.pass(10_000);
+    stage.call("s1", 1, 0.5);
+    stage.pass(2_000);
+    assertThat(stage.alerts()).extracting(Command.Alert::rule).containsExactly("steps");
+  }
+
+  @Test
   void noKeyIsClaimedAgain() {
     Stage stage = new Stage(STREAM + RULE.formatted("old", 10, "HAVING COUNT(DISTINCT site) >= 4"));
     List<String> phones = IntStream.range(0, 500).mapToObj(phone -> "+" + phone).toList();
@@ -85,9 +119,11 @@ class JoiningRuleTest {
       stage.active().kill();
       stage.pass(5_000);
     }
-    CoordinatorMachine machine = stage.active();
-    stage.world.alertLog.append(
-        machine, CommandCodec.encode(List.of(new Command.PutRule(rule, machine.nowMs()))));
+    append(stage, new Command.PutRule(rule, stage.active().nowMs()));
+  }
+
+  private static void append(Stage stage, Command command) {
+    stage.world.alertLog.append(stage.active(), CommandCodec.encode(List.of(command)));
     stage.pass(5_000);
   }
 }

@@ -1,0 +1,30 @@
+# A campaign of new seeds
+
+Only about 400 seeds of the ordeal had been run on recent code. We wanted 3,000, from all families and half with `--apart`, and reached about 1,800.
+Most ran on 0.4.0 (1e0f6229), and the rest on 34565ea8. About 1% broke a promise other than time, and about 6% were late, with `--apart` nearly as often as without.
+Half of those have tiny limits, wide events or broken links. We [traced late ones afterwards](needless-holds.md).
+
+A second campaign ran 520 seeds on 67a6915a, from the families of the whole language, lists, two streams, long windows and `SETTLE`. Two broke a promise other than time (960710010032a and 960710010007a), and 17 were only late.
+
+A seed takes about 14 s of a core. The profile is flat: half is the coordinators' polls, and the checker is 7%. Runs that simulate hours take 100 s. Java 25 was no faster than 17.
+
+| seeds (`a` is `--apart`) | what the checker says | what we found |
+| --- | --- | --- |
+| 950610000565a | An alert leaves out a healthy site. | **Mended.** A standby noted that the site had missed a rule, and never heard that it caught up. As an owner it held the site's lag against its *last* return. It now keeps the return that the note is for. |
+| 960610010217a, 960610020233 | A site keeps an event that its ceiling does not admit. | **Mended.** A rescan [overlooked a pattern's weightless step](ceilings-after-a-catch-up.md). |
+| 970610010129a, 960710010032a | A summary counts an event too many. | **Mended.** [An archived event counted twice](archived-event-counted-twice.md), which could also raise a false alert. |
+| 1610020154 | A pending window's probability is too high. | Not traced. The seed passes on 3dad93ce, but nothing was changed for it, so the bug probably remains. |
+| 960610000313, 960610001193, 970610010017a, 960620000143, 960620000019 | An exhibit is no real event. | **The checker was wrong.** A site's answer to a list's test names a branch of `CASE` that has probability 0, and the reference's did not. No user sees that column, and no verdict depends on that branch. The reference now names it too, and the comparison is as exact as before. Changing the sites would have been worse: archives hold the old answers, and an event that two builds push differently [counts twice](archived-event-counted-twice.md). |
+| 300610000211, 300610000553a, 300610001469a, 300610010110 | A match has no alert. | Given 500 s of calm in place of 75, the first two are only late. All have tiny limits. |
+| 40610000263 | A status names a site after its fault. | **Mended.** A gateway went deaf while its only site changed its leader, and gave the site up. That stopped the probes which would have shown whose fault it was, until the recheck at 9 s. A gateway that has given up all of its sites now has them probed for the first 3 s. Moving every recheck there mended the seed too, but we feared needless takeovers after short cuts, and did not measure that. |
+| 900610020065a | A status names a healthy site. | **Mended.** Its probes waited about 0.3 s behind a list's pieces, on a detour. Each acknowledgement by the leader now spares the site for 200 ms, which is less than probes take to find it silent. The queue itself remains. |
+| 900610000442 | A status names a site after its fault. | A takeover names it for 0.4 s. The new location's links had probably broken in an earlier cut, and the simulator redials only when it next sends. The site's flapping had ended 6.6 s before, and it took 0.44 s to answer the new owner. |
+| 40610000469a, 100610020173a | The pending list lacks an overdue verdict. | **Mended.** A flooding key was listed once it had waited 1 s at its owner. But its windows were over 3 s old when that wait began, in the first after a takeover. A round trip is now enough if they are 2 s old. |
+| 970610000608 | A needless `gap`. | **Mended.** While a rule lagged, a lead woke from a pause and settled the sites. For those that it took for away, it repeated the settled beat but dropped the first open one. So the next owner took long judged events for expired. Both are now repeated. |
+| 960610010137 | A needless `gap`. | **Mended.** A key that waits only for a site gets no turns, so its note of when it was last safe from expiry was minutes old. Another site returned and lagged for a rule, and that lag counted as just as old. It now counts from its own beginning. A rescan of such a key had the same flaw (`RescanGapTest`). |
+
+## Takeovers faster than loads
+
+The wrong answer that 0ac82808 mended had shown only on real clusters. So the seeds from 980,000,000,000 on have scans in parts of 32 to 256 bytes, an outage of all
+coordinators for 30 to 55 s, and then a takeover every 5 to 27 s. **With that fix taken out, 52 such seeds still gave no wrong answer,** so the family does not yet reach that bug.
+It probably needs thousands of keys, and shards whose checkpoints differ. Every match got its alert by the end of the calm. We did not measure the progress between takeovers.
