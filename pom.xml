@@ -10,6 +10,7 @@
 
   <!-- Each module depends only on those above it. -->
   <modules>
+    <module>testing</module>
     <module>rules</module>
     <module>protocol</module>
     <module>site</module>
@@ -69,12 +70,6 @@
       <groupId>org.assertj</groupId>
       <artifactId>assertj-core</artifactId>
       <version>3.27.7</version>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>net.jqwik</groupId>
-      <artifactId>jqwik</artifactId>
-      <version>1.9.3</version>
       <scope>test</scope>
     </dependency>
     <!-- The test of a known issue is marked @ExpectedToFail. -->

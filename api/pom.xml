@@ -47,6 +47,12 @@
       <artifactId>prometheus-metrics-core</artifactId>
       <version>1.10.0</version>
     </dependency>
+    <dependency>
+      <groupId>dev.insitu</groupId>
+      <artifactId>insitu-testing</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

@@ -47,6 +47,7 @@ import org.junit.jupiter.api.io.TempDir;
  * processes.
  */
 @Tag("slow")
+@Tag("deadline")
 @Timeout(600)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class IdentityTest {
@@ -113,7 +114,7 @@ class IdentityTest {
       cluster.run("certs", "renew");
     }
 
-    assertThat(bench.get().exitCode()).as(bench.get().err()).isZero();
+    assertThat(bench.get().exitCode()).as(bench.get().out() + bench.get().err()).isZero();
     for (LocalNode node : processes.nodes()) {
       TestCluster.await(() -> expiryAt(node) > expiries.get(node.name()));
       assertThat(expiryAt(node)).isGreaterThan(expiries.get(node.name()));

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 @EnabledOnOs(OS.LINUX)
+@Tag("deadline")
 class RigTest {
   @TempDir Path folder;
 
@@ -23,7 +24,7 @@ class RigTest {
             "--sites 6 --phones 6000 --cores 1 --heap 400 --history 12 --seconds 16 --lose 1=s5"
                 + " --pause 2=standby,4=active-location --down 6");
 
-    assertThat(run.exitCode()).as(run.err()).isEqualTo(Failures.FAILED);
+    assertThat(run.exitCode()).as(run.out() + run.err()).isEqualTo(Failures.FAILED);
     assertThat(run.out())
         .contains("s5 is cut off", "a planted match had no alert within 2 s")
         .containsPattern("planted matches: 6\\d alerts timed.* [1-9]\\d* late, 0 never seen")
