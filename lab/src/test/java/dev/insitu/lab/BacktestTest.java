@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.insitu.coordinator.backtest.BacktestReport;
+import dev.insitu.coordinator.memory.TableMemory;
 import dev.insitu.lab.traffic.RandomExtendedRules;
 import dev.insitu.lab.traffic.RandomListRules;
 import dev.insitu.lab.traffic.RandomRules;
@@ -35,6 +36,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -260,6 +263,41 @@ class BacktestTest {
         .containsExactly("s0/599", "s1/0");
     assertThat(wider.counts().alerts()).isZero();
     assertThat(wider.keptFromMs()).isPresent();
+  }
+
+  @Test
+  void aKeyWhoseValuesWouldFillTheHeapIsSkipped() {
+    Schema notes = Script.parseStream("CREATE STREAM notes (author TEXT, body TEXT)");
+    BacktestedSites sites = new BacktestedSites(1, List.of(notes), Map.of());
+    sites.memoryBytes = 1 << 20;
+    List<Value> values = List.of(new Value.Text("a"), new Value.Text("x".repeat(1000)));
+    sites.save(notes, Collections.nCopies(300, new Event(START_MS - 1_000, "s0", values)));
+    String rule =
+        "CREATE RULE r ON notes PARTITION BY author WITHIN 1 MINUTE WHERE body <> '' HAVING COUNT(*) > 2";
+
+    assertThat(sites.backtest(rule, START_MS - 60_000, START_MS).report().counts().skippedKeys())
+        .containsExactly("a");
+  }
+
+  @Test
+  void aKeyIsSkippedIfItsTablesGetNoRoom() {
+    BacktestedSites sites = crowd(1);
+    sites.tables =
+        new TableMemory() {
+          @Override
+          public <T> T reserving(
+              long tableBytes,
+              long units,
+              BooleanSupplier stopsWaiting,
+              LongFunction<T> evaluation) {
+            return evaluation.apply(0);
+          }
+        };
+    String rule =
+        "CREATE RULE r ON calls PARTITION BY caller WITHIN 1 MINUTE HAVING SUM(duration) > 1000";
+
+    assertThat(sites.backtest(rule, START_MS - 60_000, START_MS).report().counts().skippedKeys())
+        .containsExactly("k0");
   }
 
   /** Each key is a hit only with the calls of all three sites. */

@@ -5,6 +5,7 @@ import dev.insitu.coordinator.backtest.BacktestReport;
 import dev.insitu.coordinator.backtest.BacktestSpec;
 import dev.insitu.coordinator.backtest.ListedAlerts;
 import dev.insitu.coordinator.backtest.TaskCourier;
+import dev.insitu.coordinator.memory.TableMemory;
 import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.list.Change;
 import dev.insitu.protocol.list.ChangeWriter;
@@ -53,6 +54,7 @@ final class BacktestedSites extends AskedSites {
   double lostShare;
   long siteMemoryBytes = 32 << 20;
   long memoryBytes = 32 << 20;
+  TableMemory tables = TableMemory.UNLIMITED;
   int mostTasks = Integer.MAX_VALUE;
   Runnable onEachStep = () -> {};
   int tasks;
@@ -117,6 +119,7 @@ final class BacktestedSites extends AskedSites {
             this::ask,
             random.nextLong(),
             memoryBytes,
+            tables,
             () -> false,
             alerts,
             reports::add)

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import java.math.BigDecimal;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -22,6 +23,12 @@ import org.jspecify.annotations.Nullable;
  * @param join what it is made of, if it is the row type of a rule on several streams
  */
 public record Schema(String name, List<Column> columns, @Nullable Join join) {
+  /** The most columns that the alert log can hold of an event, the hidden ones included. */
+  public static final int MOST_COLUMNS = 1 << 12;
+
+  /** Every event that a site reads has a place for each, and a column is never dropped. */
+  public static final int MOST_HIDDEN_COLUMNS = 200;
+
   public Schema(String name, List<Column> columns) {
     this(name, columns, null);
   }
@@ -152,6 +159,21 @@ public record Schema(String name, List<Column> columns, @Nullable Join join) {
 
   public static Optional<Schema> named(String name, List<Schema> streams) {
     return streams.stream().filter(stream -> stream.name().equals(name)).findFirst();
+  }
+
+  /** Why no cluster may be given this stream, if that is so. */
+  public Optional<String> refusal() {
+    int most = MOST_COLUMNS - MOST_HIDDEN_COLUMNS;
+    int count = declared().columns().size();
+    return count <= most
+        ? Optional.empty()
+        : Optional.of(
+            String.format(
+                Locale.ROOT,
+                "%s has %,d columns, and a stream may have at most %,d",
+                name,
+                count,
+                most));
   }
 
   /** The streams whose events are its rows. */

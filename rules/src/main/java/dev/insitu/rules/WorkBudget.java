@@ -19,6 +19,12 @@ public final class WorkBudget {
   /** The most work that may be started with no way to stop it: about a second. */
   public static final long MOST_UNCANCELLABLE = 1_000 * UNITS_PER_MILLISECOND;
 
+  /**
+   * The most heap that a unit can take: a new cell of 8 bytes is paid for when it is made, and
+   * again when it is filled.
+   */
+  public static final int BYTES_PER_UNIT = 4;
+
   private final long limit;
   private final BooleanSupplier isCancelled;
   private long spent;
@@ -57,6 +63,11 @@ public final class WorkBudget {
       throw new IllegalArgumentException("work of " + limit + " units must be cancellable");
     }
     return new WorkBudget(limit, () -> false);
+  }
+
+  /** The most heap that so many units can fill, of tables that take at most so many bytes. */
+  public static long mostBytes(long units, long tableBytes) {
+    return BYTES_PER_UNIT * Math.min(units, tableBytes / BYTES_PER_UNIT);
   }
 
   /** Pays for work that is about to be done, or throws {@link Exceeded}. */

@@ -1,5 +1,6 @@
 package dev.insitu.api.console;
 
+import dev.insitu.coordinator.memory.TableMemory;
 import dev.insitu.protocol.message.AlertCommands.Exhibit;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.rules.Evaluator;
@@ -7,6 +8,7 @@ import dev.insitu.rules.Event;
 import dev.insitu.rules.Judge;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.WorkBudget;
+import dev.insitu.rules.probability.Cost;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -25,7 +27,15 @@ public record ProbabilityTimeline(Rule rule, List<Step> steps, boolean complete)
   /** The probability on the evidence up to this exhibit. */
   public record Step(Exhibit exhibit, double probability) {}
 
-  public static ProbabilityTimeline of(Rule rule, Command.Alert alert) {
+  public static ProbabilityTimeline of(Rule rule, Command.Alert alert, TableMemory tables) {
+    return tables.reserving(
+        Cost.windowBytes(rule),
+        WorkBudget.MOST_UNCANCELLABLE,
+        () -> true,
+        units -> of(rule, alert, WorkBudget.of(units)));
+  }
+
+  private static ProbabilityTimeline of(Rule rule, Command.Alert alert, WorkBudget work) {
     Evaluator evaluator = Evaluator.of(rule);
     Judge judge = Judge.of(rule);
     List<Exhibit> exhibits = new ArrayList<>(alert.evidence());
@@ -33,7 +43,7 @@ public record ProbabilityTimeline(Rule rule, List<Step> steps, boolean complete)
     List<Event> seen = new ArrayList<>();
     List<Step> steps = new ArrayList<>();
     double probability = 0;
-    WorkBudget work = WorkBudget.of(WorkBudget.MOST_UNCANCELLABLE);
+
     // A very large event may be shown without the columns that the rule reads.
     int width = Math.max(evaluator.columns().length(), rule.key().columns().length());
     for (Exhibit exhibit : exhibits) {

@@ -13,6 +13,7 @@ import dev.insitu.coordinator.catalog.RuleHistory;
 import dev.insitu.coordinator.catalog.RuleStatus;
 import dev.insitu.coordinator.investigation.EventSearch;
 import dev.insitu.coordinator.investigation.Findings;
+import dev.insitu.coordinator.memory.TableMemory;
 import dev.insitu.host.config.Caller;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.cluster.FeatureLevel;
@@ -110,6 +111,8 @@ public interface CoordinatorApi extends NodeApi {
   TokensApi tokens();
 
   BacktestsApi backtests();
+
+  TableMemory tables();
 
   /** Refuses a rule that names a site which the cluster lacks. */
   default void checkSites(Rule rule) {}

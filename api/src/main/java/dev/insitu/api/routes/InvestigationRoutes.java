@@ -19,6 +19,7 @@ import dev.insitu.protocol.message.FoundEvent;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Shadow;
 import dev.insitu.rules.WorkBudget;
+import dev.insitu.rules.probability.Cost;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -31,6 +32,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -203,7 +205,7 @@ final class InvestigationRoutes {
     }
   }
 
-  private static List<KeyStanding> standings(
+  private List<KeyStanding> standings(
       EventSearch search, Findings findings, List<Lane> lanes, long nowMs) {
     List<LaneRule> rules =
         lanes.stream()
@@ -212,18 +214,19 @@ final class InvestigationRoutes {
             .sorted(Comparator.comparing(member -> member.rule().name()))
             .toList();
     List<KeyStanding> standings = new ArrayList<>();
+    long untilMs = Math.min(nowMs, search.untilMs());
     long unitsLeft = ALL_UNITS;
     for (LaneRule rule : rules) {
-      WorkBudget work = WorkBudget.of(Math.min(RULE_UNITS, unitsLeft));
-      standings.add(
-          KeyStanding.of(
-              lanes.stream().filter(lane -> lane.members().contains(rule)).findAny().orElseThrow(),
-              rule,
-              search,
-              findings,
-              Math.min(nowMs, search.untilMs()),
-              work));
-      unitsLeft -= work.spent();
+      Lane lane = lanes.stream().filter(it -> it.members().contains(rule)).findAny().orElseThrow();
+      LongFunction<Long> judge =
+          units -> {
+            WorkBudget work = WorkBudget.of(units);
+            standings.add(KeyStanding.of(lane, rule, search, findings, untilMs, work));
+            return work.spent();
+          };
+      long units = Math.min(RULE_UNITS, unitsLeft);
+      unitsLeft -=
+          coordinator.tables().reserving(Cost.windowBytes(rule.rule()), units, () -> true, judge);
     }
     return standings;
   }

@@ -124,7 +124,10 @@ final class OneAlertRoutes {
                 coordinator
                     .ruleOf(found.offset(), found.alert())
                     .thenApplyAsync(
-                        rule -> reply(ProbabilityTimeline.of(rule, found.alert())), calculator));
+                        rule ->
+                            reply(
+                                ProbabilityTimeline.of(rule, found.alert(), coordinator.tables())),
+                        calculator));
   }
 
   private static Reply reply(ProbabilityTimeline rise) {

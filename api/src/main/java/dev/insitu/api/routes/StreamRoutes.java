@@ -81,6 +81,12 @@ final class StreamRoutes {
       throw Problem.badRequest(
           "the text creates " + stream.name() + ", but the path names " + name);
     }
+    stream
+        .refusal()
+        .ifPresent(
+            reason -> {
+              throw new Problem(422, reason);
+            });
     return coordinator.putStream(stream, request.caller()).thenApply(StreamRoutes::show);
   }
 

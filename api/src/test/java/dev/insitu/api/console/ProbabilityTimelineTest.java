@@ -2,6 +2,7 @@ package dev.insitu.api.console;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.insitu.coordinator.memory.TableMemory;
 import dev.insitu.protocol.message.AlertCommands.Exhibit;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.rules.Event;
@@ -70,7 +71,8 @@ class ProbabilityTimelineTest {
     ProbabilityTimeline rise =
         ProbabilityTimeline.of(
             sums,
-            new Command.Alert(false, "sums", 1, "pay", "a", 7, 0.5, 7, 7, List.of(), evidence));
+            new Command.Alert(false, "sums", 1, "pay", "a", 7, 0.5, 7, 7, List.of(), evidence),
+            TableMemory.UNLIMITED);
 
     assertThat(rise.steps()).hasSize(8);
     assertThat(rise.complete()).isFalse();
@@ -80,7 +82,8 @@ class ProbabilityTimelineTest {
     return ProbabilityTimeline.of(
         TWO_CALLS,
         new Command.Alert(
-            false, "two", 1, "calls", "a", 3, 0.5, 3, 3, List.of(), List.of(evidence)));
+            false, "two", 1, "calls", "a", 3, 0.5, 3, 3, List.of(), List.of(evidence)),
+        TableMemory.UNLIMITED);
   }
 
   private static Exhibit call(long timeMs) {

@@ -18,6 +18,7 @@ import dev.insitu.coordinator.catalog.RuleStatus;
 import dev.insitu.coordinator.investigation.EventCursor;
 import dev.insitu.coordinator.investigation.EventSearch;
 import dev.insitu.coordinator.investigation.Findings;
+import dev.insitu.coordinator.memory.TableMemory;
 import dev.insitu.host.config.Caller;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneSpec;
@@ -99,6 +100,11 @@ public class FakeCoordinator extends FakeNode implements CoordinatorApi {
   @Override
   public ListsApi lists() {
     return new FakeLists();
+  }
+
+  @Override
+  public TableMemory tables() {
+    return TableMemory.UNLIMITED;
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.insitu.coordinator.backtest;
 
 import com.google.protobuf.ByteString;
 import dev.insitu.coordinator.backtest.Candidates.Candidate;
+import dev.insitu.coordinator.memory.TableMemory;
 import dev.insitu.protocol.backtest.FetchedEvents;
 import dev.insitu.protocol.backtest.KeyHashes;
 import dev.insitu.protocol.backtest.TimeSlots;
@@ -24,6 +25,7 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
@@ -63,6 +65,9 @@ public final class Backtest {
 
   /** What an event takes while its key is judged, over what the results may take. */
   private static final int BYTES_PER_EVENT = 64;
+
+  /** The same for a byte of its values as they were sent. */
+  private static final int BYTES_PER_SENT_BYTE = 4;
 
   /** The way to the sites. */
   public interface Sites {
@@ -114,6 +119,7 @@ public final class Backtest {
       Sites courier,
       long secret,
       long memoryBytes,
+      TableMemory tables,
       BooleanSupplier isStopped,
       ListedAlerts listed,
       Consumer<BacktestReport> onReport) {
@@ -130,7 +136,7 @@ public final class Backtest {
     BitSet read = spec.columns();
     variants.dials().forEach(dial -> dial.settings().forEach(it -> read.or(it.rule().columns())));
     columns = spec.rule().key().toSend(read).stream().toArray();
-    judge = new KeyJudge(spec, variants, listed, isStopped);
+    judge = new KeyJudge(spec, variants, listed, tables, isStopped);
     mostResultBytes = (int) Math.min(MOST_RESULT_BYTES, memoryBytes / Math.max(1, sites.size()));
     fetchBytes = Math.min(FIRST_FETCH_BYTES, mostResultBytes);
   }
@@ -245,13 +251,24 @@ public final class Backtest {
   }
 
   private void judge(String key, List<Part> parts, List<String> unheard) {
+    LongSummaryStatistics sizes =
+        parts.stream().mapToLong(part -> part.fetched().getEvents().size()).summaryStatistics();
+    long mostBytes = Math.max(FIRST_FETCH_BYTES, memoryBytes / BYTES_PER_SENT_BYTE);
+    // A site sends a key without events if they are too many.
+    if (sizes.getMin() == 0 || sizes.getSum() > mostBytes) {
+      judge.skip(key);
+      return;
+    }
+    long mostEvents = memoryBytes / BYTES_PER_EVENT;
     List<Command.Exhibit> all = new ArrayList<>();
     for (Part part : parts) {
-      all.addAll(FetchedEvents.unpack(part.fetched(), part.site(), spec.rule(), columns));
-      if (part.fetched().getEvents().isEmpty() || all.size() > memoryBytes / BYTES_PER_EVENT) {
-        judge.skip(key);
-        return;
-      }
+      all.addAll(
+          FetchedEvents.unpack(
+              part.fetched(), part.site(), spec.rule(), columns, mostEvents + 1 - all.size()));
+    }
+    if (all.size() > mostEvents) {
+      judge.skip(key);
+      return;
     }
     all.sort(Comparator.comparingLong(exhibit -> exhibit.event().time()));
     judge.judge(key, all, unheard);

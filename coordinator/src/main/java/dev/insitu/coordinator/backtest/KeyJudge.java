@@ -1,12 +1,14 @@
 package dev.insitu.coordinator.backtest;
 
 import dev.insitu.coordinator.alerts.Evidence;
+import dev.insitu.coordinator.memory.TableMemory;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Judge;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.WorkBudget;
+import dev.insitu.rules.probability.Cost;
 import dev.insitu.rules.syntax.Variants;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
@@ -34,6 +36,11 @@ final class KeyJudge {
   private final LaneRule compiled;
   private final Judge loosest;
   private final ListedAlerts listed;
+  private final TableMemory tables;
+
+  /** The most that the tables of any variant take. */
+  private final long tableBytes;
+
   private final BooleanSupplier isStopped;
   private final Map<Variants.Setting, Variant> counted = new IdentityHashMap<>();
   private final List<String> skippedKeys = new ArrayList<>();
@@ -51,10 +58,21 @@ final class KeyJudge {
     }
   }
 
-  KeyJudge(BacktestSpec spec, Variants variants, ListedAlerts listed, BooleanSupplier isStopped) {
+  KeyJudge(
+      BacktestSpec spec,
+      Variants variants,
+      ListedAlerts listed,
+      TableMemory tables,
+      BooleanSupplier isStopped) {
     this.spec = spec;
     this.variants = variants;
     this.listed = listed;
+    this.tables = tables;
+    tableBytes =
+        variants.dials().stream()
+            .flatMap(dial -> dial.settings().stream())
+            .mapToLong(setting -> Cost.windowBytes(setting.rule()))
+            .reduce(Cost.windowBytes(spec.rule()), Math::max);
     this.isStopped = isStopped;
     compiled = LaneRule.alone(spec.rule());
     loosest = Judge.of(variants.loosest());
@@ -120,7 +138,12 @@ final class KeyJudge {
 
   private <T> Optional<T> bounded(Function<WorkBudget, T> task) {
     try {
-      return Optional.of(task.apply(new WorkBudget(MOST_UNITS, isStopped)));
+      return Optional.of(
+          tables.reserving(
+              tableBytes,
+              MOST_UNITS,
+              isStopped,
+              units -> task.apply(new WorkBudget(units, isStopped))));
     } catch (WorkBudget.Exceeded exceeded) {
       if (exceeded.wasCancelled()) {
         throw new CancellationException();

@@ -8,6 +8,7 @@ import dev.insitu.rules.WorkBudget;
 import dev.insitu.rules.probability.EventSeries;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
 import java.util.List;
 
 /** All windows of one key, whose relevant events are all known. */
@@ -75,7 +76,8 @@ final class KeyWindows {
   /** The windows that get an alert, in order. */
   IntList matches(Judge judge, WorkBudget work) {
     IntList found = new IntArrayList();
-    search(0, untils.size() - 1, judge.over(events, work), found);
+    // A series keeps its tables, and those of one judge must not outlast its turn.
+    search(0, untils.size() - 1, judge.over(EventSeries.of(new ArrayList<>(events)), work), found);
     return found;
   }
 

@@ -23,9 +23,6 @@ public final class BackgroundWork {
   /** At this level the budget is some hours, and there it has no limit. */
   private static final int LAST_LEVEL = 8;
 
-  /** A new cell of 8 bytes is paid for when it is made, and again when it is filled. */
-  private static final int BYTES_PER_UNIT = 4;
-
   private final AtomicLong spent = new AtomicLong();
   private volatile boolean cancelled;
 
@@ -58,7 +55,7 @@ public final class BackgroundWork {
   private <T> void start(
       int level, Rule rule, Function<WorkBudget, T> work, Consumer<T> then, Workers workers) {
     long units = level == LAST_LEVEL ? Long.MAX_VALUE : INLINE_UNITS << GROWTH_BITS * level;
-    long mostBytes = BYTES_PER_UNIT * Math.min(units, Cost.windowBytes(rule) / BYTES_PER_UNIT);
+    long mostBytes = WorkBudget.mostBytes(units, Cost.windowBytes(rule));
     workers.executeCostly(
         level,
         rule.name(),

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.insitu.coordinator.catalog.HeldRules;
 import dev.insitu.ingest.TextFile;
+import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.probability.CompiledSize;
 import java.io.IOException;
@@ -30,6 +31,14 @@ public final class FoundingScript {
               file,
               bytes,
               HeldRules.MAX_TEXT_BYTES));
+    }
+    for (Schema stream : script.streams()) {
+      stream
+          .refusal()
+          .ifPresent(
+              reason -> {
+                throw new IllegalArgumentException(file + ": " + reason);
+              });
     }
     long tests = script.rules().stream().mapToLong(rule -> CompiledSize.tests(rule.body())).sum();
     if (tests > HeldRules.MAX_COMPILED_TESTS) {

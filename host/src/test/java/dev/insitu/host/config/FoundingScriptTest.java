@@ -12,6 +12,20 @@ import org.junit.jupiter.api.io.TempDir;
 
 class FoundingScriptTest {
   @Test
+  void aStreamThatIsTooWideForTheAlertLogIsRefused(@TempDir Path folder) throws IOException {
+    Path file =
+        Files.writeString(
+            folder.resolve("rules.sql"),
+            IntStream.range(0, 3_897)
+                .mapToObj(i -> "c" + i + " INT")
+                .collect(joining(", ", "CREATE STREAM s (", ");")));
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> FoundingScript.read(file))
+        .withMessageContaining("at most 3,896");
+  }
+
+  @Test
   void aFileThatNoLogEntryCouldHoldIsRefused(@TempDir Path folder) throws IOException {
     String rule =
         "CREATE RULE r%d ON s PARTITION BY k WITHIN 1 MINUTE WHERE k = '%s' HAVING COUNT(*) >= 3;";

@@ -8,9 +8,11 @@ import dev.insitu.protocol.proto.FetchedKey;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Value;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.RandomAccess;
 
 /** Some columns of one key's events at one site. Each event is relative to the last. */
 public final class FetchedEvents {
@@ -48,25 +50,60 @@ public final class FetchedEvents {
     return new ByteReader(fetched.getKey().toByteArray()).readKey();
   }
 
-  /** The events have their key back, and lack the columns that were not sent. */
+  /**
+   * The first events, at most so many. They have their key back, and lack the columns that were not
+   * sent.
+   */
   public static List<Command.Exhibit> unpack(
-      FetchedKey fetched, String site, Rule rule, int[] columns) {
+      FetchedKey fetched, String site, Rule rule, int[] columns, long most) {
     Value[] blank = new Value[rule.stream().columns().size()];
     Arrays.fill(blank, Value.ABSENT);
     rule.key().restore(keyOf(fetched), blank);
+    int[] places = new int[blank.length];
+    Arrays.fill(places, -1);
+    for (int place = 0; place < columns.length; place++) {
+      places[columns[place]] = place;
+    }
     List<Command.Exhibit> events = new ArrayList<>();
     ByteReader in = new ByteReader(fetched.getEvents().toByteArray());
     long seq = 0;
     long timeMs = 0;
-    while (in.hasMore()) {
+    while (in.hasMore() && events.size() < most) {
       seq += in.readSignedLong();
       timeMs += in.readSignedLong();
-      Value[] values = blank.clone();
-      for (int column : columns) {
-        values[column] = in.readValue();
+      Value[] sent = new Value[columns.length];
+      for (int place = 0; place < sent.length; place++) {
+        sent[place] = in.readValue();
       }
-      events.add(new Command.Exhibit(seq, new Event(timeMs, site, Arrays.asList(values))));
+      events.add(
+          new Command.Exhibit(seq, new Event(timeMs, site, new SparseRow(blank, places, sent))));
     }
     return events;
+  }
+
+  /** A row that takes heap only for the columns that were sent, however wide its stream is. */
+  private static final class SparseRow extends AbstractList<Value> implements RandomAccess {
+    private final Value[] blank;
+
+    /** By column, its place among those that were sent, or -1. */
+    private final int[] places;
+
+    private final Value[] sent;
+
+    SparseRow(Value[] blank, int[] places, Value[] sent) {
+      this.blank = blank;
+      this.places = places;
+      this.sent = sent;
+    }
+
+    @Override
+    public Value get(int column) {
+      return places[column] < 0 ? blank[column] : sent[places[column]];
+    }
+
+    @Override
+    public int size() {
+      return blank.length;
+    }
   }
 }

@@ -7,13 +7,13 @@ import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Projection;
 import dev.insitu.rules.Event;
+import dev.insitu.rules.Schema;
 import dev.insitu.rules.Value;
 import java.util.List;
 
 /** The stored forms of the {@code SentCommands}. */
 final class SentKinds {
   /** Far more than any stream has. It bounds what a garbled entry can allocate. */
-  private static final int MOST_COLUMNS = 1 << 12;
 
   /** What events of a block have in common. It is spelled once, as a name is. */
   record Form(String stream, int width, Projection columns, int copies) {}
@@ -100,7 +100,7 @@ final class SentKinds {
     }
     Form form = in.forms.get(number);
     require(
-        form.columns().columns().length() <= form.width() && form.width() <= MOST_COLUMNS,
+        form.columns().columns().length() <= form.width() && form.width() <= Schema.MOST_COLUMNS,
         "an event's columns are out of range");
     long timeMs = in.time();
     String site = in.name();

@@ -5,6 +5,7 @@ import dev.insitu.rules.Numbers;
 import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Predicate.Literal;
 import dev.insitu.rules.Predicate.Operand;
+import dev.insitu.rules.RuleException;
 import dev.insitu.rules.ScalarFunction;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Value;
@@ -25,13 +26,14 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.antlr.v4.runtime.ParserRuleContext;
+import org.antlr.v4.runtime.Token;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves and type-checks expressions. */
 final class ExpressionReader {
   static final List<String> AGGREGATES = List.of("COUNT", "SUM", "MIN", "MAX", "AVG");
 
-  private static final int MOST_TOKENS = 200;
+  static final int MOST_TOKENS = 200;
   private static final Map<String, List<Kind>> PARAMETERS =
       Map.of(
           "ABS",
@@ -97,10 +99,14 @@ final class ExpressionReader {
     return term.arguments() == null ? "" : term.first.getText().toUpperCase(Locale.ROOT);
   }
 
+  static RuleException tooLong(Token start) {
+    return Mistakes.at(
+        start, "an expression has at most " + MOST_TOKENS + " words and signs", "simplify it");
+  }
+
   Typed read(SumContext sum) {
     if (sum.getSourceInterval().length() > MOST_TOKENS) {
-      throw Mistakes.at(
-          sum, "an expression has at most " + MOST_TOKENS + " words and signs", "simplify it");
+      throw tooLong(sum.getStart());
     }
     Typed result = read(sum.product(0));
     for (int i = 0; i < sum.operators.size(); i++) {

@@ -20,8 +20,6 @@ import org.jspecify.annotations.Nullable;
  * columns of its own.
  */
 final class Scope {
-  /** Every event that a site reads has a place for each, and a column is never dropped. */
-  private static final int MOST_LIST_TESTS = 200;
 
   private Schema stream;
   private final @Nullable Collection<String> lists;
@@ -117,10 +115,12 @@ final class Scope {
         return position;
       }
     }
-    if (stream.columns().size() - stream.version() >= MOST_LIST_TESTS) {
+    if (stream.columns().size() - stream.version() >= Schema.MOST_HIDDEN_COLUMNS) {
       throw Mistakes.at(
               place,
-              "the rules on a stream can have " + MOST_LIST_TESTS + " different tests of lists",
+              "the rules on a stream can have "
+                  + Schema.MOST_HIDDEN_COLUMNS
+                  + " different tests of lists",
               "test an expression and a list that another rule has tested")
           .asTooCostly();
     }

@@ -6,7 +6,6 @@ import dev.insitu.rules.RuleException;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
-import dev.insitu.rules.syntax.grammar.RulesLexer;
 import dev.insitu.rules.syntax.grammar.RulesParser;
 import dev.insitu.rules.syntax.grammar.RulesParser.ChoiceContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.ColumnContext;
@@ -25,9 +24,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
-import org.antlr.v4.runtime.CharStreams;
-import org.antlr.v4.runtime.CommonTokenStream;
-import org.antlr.v4.runtime.Token;
 import org.antlr.v4.runtime.tree.Trees;
 import org.jspecify.annotations.Nullable;
 
@@ -129,28 +125,7 @@ public final class ScriptReader {
   }
 
   static RulesParser parser(String text) {
-    CommonTokenStream tokens = new CommonTokenStream(new RulesLexer(CharStreams.fromString(text)));
-    tokens.fill();
-    refuseDeepNesting(tokens.getTokens());
-    RulesParser parser = new RulesParser(tokens);
-    parser.removeErrorListeners();
-    parser.addErrorListener(new Mistakes());
-    return parser;
-  }
-
-  /** The parser recurses at each parenthesis, so this has to be known before it starts. */
-  private static void refuseDeepNesting(List<Token> tokens) {
-    int depth = 0;
-    for (Token token : tokens) {
-      if (token.getText().equals(")")) {
-        depth--;
-      } else if (token.getText().equals("(") && ++depth > DEEPEST_NESTING) {
-        throw Mistakes.at(
-            token,
-            "parentheses are nested more than " + DEEPEST_NESTING + " deep",
-            "a chain of ANDs or of ORs needs none");
-      }
-    }
+    return new BoundedParser(text);
   }
 
   private static Schema stream(CreateStreamContext stream) {

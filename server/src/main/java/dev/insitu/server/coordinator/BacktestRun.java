@@ -8,6 +8,7 @@ import dev.insitu.coordinator.backtest.Backtest;
 import dev.insitu.coordinator.backtest.BacktestReport;
 import dev.insitu.coordinator.backtest.BacktestSpec;
 import dev.insitu.coordinator.backtest.ListedAlerts;
+import dev.insitu.coordinator.memory.TableMemory;
 import dev.insitu.protocol.proto.BacktestResult;
 import dev.insitu.protocol.proto.BacktestTask;
 import java.security.SecureRandom;
@@ -44,6 +45,7 @@ final class BacktestRun implements Runnable {
   private final List<String> sites;
   private final long limitMs;
   private final Sender sender;
+  private final TableMemory tables;
   private final LongSupplier clockMs;
   private final long startedMs;
   private final ListedAlerts alerts = new ListedAlerts();
@@ -57,11 +59,17 @@ final class BacktestRun implements Runnable {
   private final AtomicInteger shownPercent = new AtomicInteger();
 
   BacktestRun(
-      BacktestSpec spec, List<String> sites, long limitMs, Sender sender, LongSupplier clockMs) {
+      BacktestSpec spec,
+      List<String> sites,
+      long limitMs,
+      Sender sender,
+      TableMemory tables,
+      LongSupplier clockMs) {
     this.spec = spec;
     this.sites = sites;
     this.limitMs = limitMs;
     this.sender = sender;
+    this.tables = tables;
     this.clockMs = clockMs;
     startedMs = clockMs.getAsLong();
   }
@@ -79,6 +87,7 @@ final class BacktestRun implements Runnable {
                   this::ask,
                   secret,
                   MEMORY_BYTES,
+                  tables,
                   stop::isDone,
                   alerts,
                   latest -> report = Optional.of(latest)));

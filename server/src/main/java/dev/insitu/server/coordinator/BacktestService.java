@@ -6,6 +6,7 @@ import dev.insitu.api.routes.BacktestsApi;
 import dev.insitu.api.routes.SideThreads;
 import dev.insitu.coordinator.backtest.BacktestSpec;
 import dev.insitu.coordinator.backtest.TaskCourier;
+import dev.insitu.coordinator.memory.TableMemory;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.proto.BacktestResult;
 import dev.insitu.protocol.proto.BacktestTask;
@@ -30,6 +31,7 @@ final class BacktestService implements BacktestsApi, AutoCloseable {
   private static final long KEPT_MS = 3_600_000;
 
   private final NodeRuntime runtime;
+  private final TableMemory tables;
   private final CoreThread courierThread;
   private final TaskCourier courier;
   private final Executor threads =
@@ -37,8 +39,9 @@ final class BacktestService implements BacktestsApi, AutoCloseable {
   private final Map<String, BacktestRun> runs = new LinkedHashMap<>();
 
   /** Any thread may ask which sites are known to be away. */
-  BacktestService(NodeRuntime runtime, Supplier<Set<String>> away) {
+  BacktestService(NodeRuntime runtime, TableMemory tables, Supplier<Set<String>> away) {
     this.runtime = runtime;
+    this.tables = tables;
     courierThread = runtime.newThread("backtest-courier");
     courier =
         new TaskCourier(
@@ -76,6 +79,7 @@ final class BacktestService implements BacktestsApi, AutoCloseable {
               runtime.topology().siteList().names(),
               limitMs,
               this::send,
+              tables,
               runtime::monotonicMs);
       threads.execute(run);
       runs.put(id, run);

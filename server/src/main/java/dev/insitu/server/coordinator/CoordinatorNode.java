@@ -57,7 +57,7 @@ public final class CoordinatorNode implements Role {
     coordinator = newCoordinator();
 
     monitor = new CoordinatorMonitor(runtime, logService, coordinator, workers);
-    service = new CoordinatorService(runtime, logService, coordinator, monitor);
+    service = new CoordinatorService(runtime, logService, coordinator, monitor, workers);
   }
 
   private Coordinator newCoordinator() throws IOException {

@@ -34,6 +34,7 @@ import dev.insitu.coordinator.investigation.EventSearch;
 import dev.insitu.coordinator.investigation.Findings;
 import dev.insitu.coordinator.investigation.Investigator;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
+import dev.insitu.coordinator.memory.TableMemory;
 import dev.insitu.host.config.Caller;
 import dev.insitu.host.config.Connections;
 import dev.insitu.host.config.KafkaSettings;
@@ -78,6 +79,7 @@ final class CoordinatorService implements CoordinatorApi {
   private final AlertLogService logService;
   private final Coordinator coordinator;
   private final CoordinatorMonitor monitor;
+  private final TableMemory tables;
   private final RuleChanges ruleChanges;
   private final ListService lists;
   private final BackupService backups;
@@ -92,18 +94,21 @@ final class CoordinatorService implements CoordinatorApi {
       NodeRuntime runtime,
       AlertLogService logService,
       Coordinator coordinator,
-      CoordinatorMonitor monitor)
+      CoordinatorMonitor monitor,
+      TableMemory tables)
       throws IOException {
     this.runtime = runtime;
     this.logService = logService;
     this.coordinator = coordinator;
     this.monitor = monitor;
+    this.tables = tables;
 
     investigations =
         new InvestigationService(
             runtime, () -> Set.copyOf(coordinator.liveness().view().unheard()));
     backtests =
-        new BacktestService(runtime, () -> Set.copyOf(coordinator.liveness().view().unheard()));
+        new BacktestService(
+            runtime, tables, () -> Set.copyOf(coordinator.liveness().view().unheard()));
 
     audit = new AuditService(runtime, logService.state());
     tokens = new TokenService(runtime, logService.state(), audit);
@@ -256,6 +261,11 @@ final class CoordinatorService implements CoordinatorApi {
   @Override
   public ListsApi lists() {
     return lists;
+  }
+
+  @Override
+  public TableMemory tables() {
+    return tables;
   }
 
   @Override

@@ -1,8 +1,10 @@
 package dev.insitu.server.coordinator;
 
 import dev.insitu.coordinator.liveness.Timeouts;
+import dev.insitu.coordinator.memory.TableMemory;
 import dev.insitu.coordinator.shard.WorkClass;
 import dev.insitu.coordinator.shard.Workers;
+import dev.insitu.rules.WorkBudget;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
@@ -17,15 +19,19 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The threads of a coordinator's shards: one for each core, and some more for each level of costly
  * work. The operating system shares the cores among the levels, so a short task never waits for a
- * long one to end. Tasks with large tables also wait until there is memory for them.
+ * long one to end. Tasks with large tables also wait until there is memory for them, and so do
+ * clients' evaluations.
  */
-final class WorkerPool implements Workers, AutoCloseable {
+final class WorkerPool implements Workers, TableMemory, AutoCloseable {
   private static final int BYTES_PER_PERMIT = 1 << 20;
 
   /** Tasks under this share of the memory are not counted: the number of threads bounds them. */
@@ -33,6 +39,13 @@ final class WorkerPool implements Workers, AutoCloseable {
 
   /** Shards without live work get the share of the turns that the live class leaves. */
   private static final int DEFERRED_ONE_IN = 1 + WorkClass.LIVE.share / WorkClass.sharesOfOthers();
+
+  /**
+   * What one evaluation for a client may take, over the memory for tables. The largest run alone.
+   */
+  private static final double MOST_FOR_A_CLIENT = 2.5;
+
+  private static final long RETRY_NANOS = 5_000_000;
 
   private final int cores;
   private final int allPermits;
@@ -52,6 +65,9 @@ final class WorkerPool implements Workers, AutoCloseable {
     private final int mostThreads;
     private final Map<String, ArrayDeque<CostlyTask>> queues = new LinkedHashMap<>();
     private int threads;
+
+    /** Whether a task waits for memory. Clients then get none. */
+    private volatile boolean lacksMemory;
 
     Level(int level) {
       // Each further level may hold several times the memory, so it gets fewer threads.
@@ -73,10 +89,7 @@ final class WorkerPool implements Workers, AutoCloseable {
     private void work() {
       for (CostlyTask task; (task = next()) != null; ) {
         task.run();
-        if (permitsFor(task) > 0) {
-          memory.release(permitsFor(task));
-          levels.values().forEach(Level::wake);
-        }
+        release(permitsFor(task.mostBytes()));
         task.finish();
       }
     }
@@ -84,7 +97,8 @@ final class WorkerPool implements Workers, AutoCloseable {
     private synchronized @Nullable CostlyTask next() {
       for (String rule : queues.keySet()) {
         ArrayDeque<CostlyTask> queue = Objects.requireNonNull(queues.get(rule));
-        if (memory.tryAcquire(permitsFor(queue.element()))) {
+        if (memory.tryAcquire(permitsFor(queue.element().mostBytes()))) {
+          lacksMemory = false;
           CostlyTask task = queue.remove();
           queues.remove(rule);
           if (!queue.isEmpty()) {
@@ -93,6 +107,7 @@ final class WorkerPool implements Workers, AutoCloseable {
           return task;
         }
       }
+      lacksMemory = !queues.isEmpty();
       threads--;
       return null;
     }
@@ -149,6 +164,40 @@ final class WorkerPool implements Workers, AutoCloseable {
   }
 
   @Override
+  public <T> T reserving(
+      long tableBytes, long units, BooleanSupplier stopsWaiting, LongFunction<T> evaluation) {
+    long allBytes = (long) allPermits * BYTES_PER_PERMIT;
+    long fitting = unitsWithin((long) (MOST_FOR_A_CLIENT * allBytes), tableBytes, units);
+    int permits = permitsFor(WorkBudget.mostBytes(fitting, tableBytes));
+    while (permits > 0 && (liveWorkLacksMemory() || !memory.tryAcquire(permits))) {
+      if (stopsWaiting.getAsBoolean()) {
+        return evaluation.apply(unitsWithin(allBytes / SMALL_SHARE, tableBytes, units));
+      }
+      LockSupport.parkNanos(RETRY_NANOS);
+    }
+    try {
+      return evaluation.apply(fitting);
+    } finally {
+      release(permits);
+    }
+  }
+
+  private static long unitsWithin(long roomBytes, long tableBytes, long units) {
+    return tableBytes <= roomBytes ? units : Math.min(units, roomBytes / WorkBudget.BYTES_PER_UNIT);
+  }
+
+  private boolean liveWorkLacksMemory() {
+    return levels.values().stream().anyMatch(level -> level.lacksMemory);
+  }
+
+  private void release(int permits) {
+    if (permits > 0) {
+      memory.release(permits);
+      levels.values().forEach(Level::wake);
+    }
+  }
+
+  @Override
   public void close() {
     turns.shutdownNow();
     background.shutdownNow();
@@ -161,8 +210,8 @@ final class WorkerPool implements Workers, AutoCloseable {
   }
 
   /** The largest task leaves a quarter, so that it doesn't hold up all that are shorter. */
-  private int permitsFor(CostlyTask task) {
-    long permits = Math.min(task.mostBytes() / BYTES_PER_PERMIT, allPermits * 3L / 4);
+  private int permitsFor(long bytes) {
+    long permits = Math.min(bytes / BYTES_PER_PERMIT, allPermits * 3L / 4);
     return permits < allPermits / SMALL_SHARE ? 0 : (int) permits;
   }
 

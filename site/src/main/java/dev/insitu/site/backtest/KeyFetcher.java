@@ -26,6 +26,14 @@ final class KeyFetcher implements Pass.Collector {
    */
   private static final int ROOM_IN_KEYS = 4;
 
+  /** The heap that a key takes here, beside its text and its events: two maps, and a buffer. */
+  private static final int HELD_KEY_BYTES = 340;
+
+  /**
+   * What a key counts in a result, beside its own bytes, as the coordinator makes objects of it.
+   */
+  private static final int SENT_KEY_BYTES = 48;
+
   private final Rule rule;
   private final BacktestTask task;
   private final int[] columns;
@@ -37,13 +45,15 @@ final class KeyFetcher implements Pass.Collector {
 
   private final NavigableMap<Integer, Map<String, FetchedEvents>> byHash = new TreeMap<>();
   private final Set<String> tooLarge = new HashSet<>();
+  private final long roomBytes;
   private int untilHash;
   private long heldBytes;
 
-  KeyFetcher(Rule rule, BacktestTask task, int[] columns) {
+  KeyFetcher(Rule rule, BacktestTask task, int[] columns, long memoryBytes) {
     this.rule = rule;
     this.task = task;
     this.columns = columns;
+    roomBytes = memoryBytes / 2 + ROOM_IN_KEYS * (long) task.getFetch().getMostKeyBytes();
     evaluator = Evaluator.of(rule);
     untilHash = task.getUntilHash();
     slots = TimeSlots.of(task, rule.withinMs());
@@ -76,7 +86,7 @@ final class KeyFetcher implements Pass.Collector {
       return;
     }
     Map<String, FetchedEvents> keys = byHash.computeIfAbsent(hash, unused -> new TreeMap<>());
-    heldBytes += keys.containsKey(key) ? 0 : key.length();
+    heldBytes += keys.containsKey(key) ? 0 : HELD_KEY_BYTES + key.length();
     FetchedEvents events = keys.computeIfAbsent(key, unused -> new FetchedEvents());
     heldBytes += events.add(seq, event, columns);
     long mostKeyBytes = task.getFetch().getMostKeyBytes();
@@ -85,12 +95,12 @@ final class KeyFetcher implements Pass.Collector {
       heldBytes -= events.size();
       keys.put(key, new FetchedEvents());
     }
-    while (heldBytes > ROOM_IN_KEYS * mostKeyBytes && byHash.size() > 1) {
+    while (heldBytes > roomBytes && byHash.size() > 1) {
       untilHash = byHash.lastKey();
       byHash
           .pollLastEntry()
           .getValue()
-          .forEach((name, dropped) -> heldBytes -= name.length() + dropped.size());
+          .forEach((name, dropped) -> heldBytes -= HELD_KEY_BYTES + name.length() + dropped.size());
     }
   }
 
@@ -100,7 +110,7 @@ final class KeyFetcher implements Pass.Collector {
       for (Map.Entry<String, FetchedEvents> key : byHash.pollFirstEntry().getValue().entrySet()) {
         FetchedKey fetched = key.getValue().under(key.getKey());
         result.addKeys(fetched);
-        bytes += fetched.getSerializedSize();
+        bytes += SENT_KEY_BYTES + fetched.getSerializedSize();
       }
     }
     result.setUntilHash(byHash.isEmpty() ? untilHash : byHash.firstKey());

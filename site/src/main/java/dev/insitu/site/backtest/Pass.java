@@ -61,7 +61,7 @@ final class Pass {
     Collector collector =
         task.hasWeigh()
             ? new KeyWeigher(rule, task, held.mostEvents(), host.memoryBytes())
-            : new KeyFetcher(rule, task, sent);
+            : new KeyFetcher(rule, task, sent, host.memoryBytes());
     int[] hashes = new int[MOST_ROWS];
     long events = 0;
     long oldestMs = Time.MAX_TIME;
