@@ -242,7 +242,8 @@ final class Leader {
         Time.MAX_TIME,
         List.of(),
         Map.of(),
-        ListAnchors.getDefaultInstance());
+        ListAnchors.getDefaultInstance(),
+        List.of());
   }
 
   private void propose(Entry.Move move) {

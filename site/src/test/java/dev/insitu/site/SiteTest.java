@@ -67,7 +67,7 @@ public class SiteTest {
       CREATE RULE roams ON calls PARTITION BY caller WITHIN 3 MINUTES WHERE callee > 2 HAVING COUNT(DISTINCT site) >= 4 WITH PROBABILITY >= 1;
       CREATE RULE both ON calls PARTITION BY caller WITHIN 30 SECONDS WHERE premium HAVING COUNT(DISTINCT callee) >= 3 AND SUM(callee) > 9 WITH PROBABILITY >= 0.5;""");
   static final LaneSpec LANE = LaneSpec.of(0, Plan.ADAPTIVE, SCRIPT.rules().subList(0, 2));
-  private static final Topology TOPOLOGY =
+  static final Topology TOPOLOGY =
       new Topology(
           IntStream.range(0, 8)
               .mapToObj(i -> new Topology.Group("s" + i, List.of("s" + i + "a")))

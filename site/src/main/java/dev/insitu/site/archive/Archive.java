@@ -1,5 +1,7 @@
 package dev.insitu.site.archive;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
 import static dev.insitu.rules.EventBlock.MOST_ROWS;
 import static dev.insitu.rules.EventBlock.first;
 import static dev.insitu.rules.EventBlock.next;
@@ -36,6 +38,8 @@ public final class Archive {
 
   private static final int MOST_UNWRITTEN = 4096;
 
+  private static final int SAMPLES = 8;
+
   /** Visits an event's number and row, and returns whether to go on. */
   interface RowVisitor {
     boolean visit(long seq, byte[] row);
@@ -61,6 +65,12 @@ public final class Archive {
   private long keptFromMs = Time.MIN_TIME;
   private long newestMs = Time.MIN_TIME;
   private int mostRowBytes;
+
+  /**
+   * Every member has been shown the events before this number. It follows from the log alone, while
+   * {@code resumeSeq} also depends on how far this member has got with its index.
+   */
+  private long agreedSeq;
 
   /**
    * The events that have aged since before this instant have expired, even if they are still there.
@@ -89,6 +99,7 @@ public final class Archive {
       isNew = true;
       firstSeq = owner.recent.firstSeq();
       resumeSeq = firstSeq;
+      agreedSeq = firstSeq;
       return;
     }
     ByteReader in = new ByteReader(stored);
@@ -100,6 +111,7 @@ public final class Archive {
     floorMs = in.readSignedLong();
     leaptToMs = in.readSignedLong();
     leaptMs = in.readSignedLong();
+    agreedSeq = in.hasMore() ? in.readSignedLong() : resumeSeq;
     owner.store.scan(
         ofDates,
         RowKeys.after(ofDates),
@@ -112,7 +124,7 @@ public final class Archive {
   private void commit() {
     ByteWriter out = new ByteWriter();
     LongStream.of(
-            firstSeq, resumeSeq, keptFromMs, newestMs, mostRowBytes, floorMs, leaptToMs, leaptMs)
+            firstSeq, resumeSeq, keptFromMs, newestMs, mostRowBytes, floorMs, leaptToMs, leaptMs, agreedSeq)
         .forEach(out::writeSignedLong);
     unwritten.add(Write.put(RowKeys.of(Table.ARCHIVES, id), out.toByteArray()));
     owner.commit(unwritten);
@@ -182,8 +194,18 @@ public final class Archive {
     }
   }
 
-  /** Takes what this member has not indexed yet of the events that are about to expire. */
+  long agreedSeq() {
+    return agreedSeq;
+  }
+
+  /**
+   * Takes what this member has not indexed yet of the events before this number. Every member must
+   * call it at the same places in the log.
+   */
   public void fillBefore(long untilSeq) {
+    if (untilSeq <= agreedSeq) {
+      return;
+    }
     if (resumeSeq < untilSeq) {
       owner.recent.scanBlocks(
           rows().selection.rule().stream(),
@@ -197,8 +219,10 @@ public final class Archive {
             }
             return true;
           });
-      markFilled(untilSeq);
+      resumeSeq = untilSeq;
     }
+    agreedSeq = untilSeq;
+    commit();
   }
 
   // Forgetting.
@@ -256,6 +280,7 @@ public final class Archive {
       dates.values().removeIf(first -> first >= seq);
       firstSeq = Math.min(firstSeq, seq);
       resumeSeq = seq;
+      agreedSeq = Math.min(agreedSeq, seq);
       commit();
     }
   }
@@ -265,6 +290,30 @@ public final class Archive {
       unwritten.add(Write.deleteAll(RowKeys.of(table, id)));
     }
     owner.commit(unwritten);
+  }
+
+  // Comparing.
+
+  /** Its oldest event, and a few more that are spread evenly over the numbers. */
+  public List<ArchiveSample> samples() {
+    Set<ArchiveSample> samples = new LinkedHashSet<>();
+    for (int i = 0; i < SAMPLES; i++) {
+      scan(
+          firstSeq + i * (resumeSeq - firstSeq) / SAMPLES,
+          resumeSeq,
+          (seq, row) -> {
+            samples.add(new ArchiveSample(id, seq, ArchivedRows.savedAtMs(row)));
+            return false;
+          });
+    }
+    return List.copyOf(samples);
+  }
+
+  /** An event that has expired here, or is still to be indexed, is not lacking. */
+  boolean lacks(ArchiveSample sample) {
+    return sample.seq() < Math.max(resumeSeq, owner.recent.firstSeq())
+        && sample.savedAtMs() >= floorMs
+        && row(sample.seq()) == null;
   }
 
   // Reading.

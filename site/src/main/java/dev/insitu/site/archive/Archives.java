@@ -124,16 +124,22 @@ public final class Archives {
   }
 
   /**
-   * Call it when events have expired. An archive that lacks some of those has had no lane for an
-   * hour, and could never be whole again.
+   * Call it when events have expired. If some member's archive may lack any of those, it has had no
+   * lane since, and could never be whole again. All members drop it at the same move.
    */
   public void dropUnused() {
     for (Archive archive : List.copyOf(archives.values())) {
-      if (archive.resumeSeq() < recent.firstSeq()) {
+      if (archive.agreedSeq() < recent.firstSeq()) {
         archives.remove(archive.id);
         archive.drop();
       }
     }
+  }
+
+  /** A store that is ahead of the replay may have dropped the archive since, and lacks nothing. */
+  public boolean lacks(ArchiveSample sample) {
+    Archive archive = archives.get(sample.archive());
+    return !isAhead() && (archive == null || archive.lacks(sample));
   }
 
   /** Empties the list. */

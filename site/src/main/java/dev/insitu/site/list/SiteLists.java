@@ -171,6 +171,14 @@ public final class SiteLists {
     return names().isEmpty() ? anchors.build() : anchors.setSeenIndex(lastIndex).build();
   }
 
+  /** Whether this member has neither the version that a checkpoint names, nor a later one. */
+  public boolean lacks(ListAnchor anchor) {
+    return named(anchor.getList()).latest().version().getChangedMs()
+            < anchor.getVersion().getChangedMs()
+        && versions(anchor.getList()).stream()
+            .noneMatch(held -> held.version().equals(anchor.getVersion()));
+  }
+
   /** The first entry that a replay needs in order to begin at the checkpoint with this index. */
   public static long firstNeeded(ListAnchors anchors, long index) {
     return anchors.equals(ListAnchors.getDefaultInstance())

@@ -1,5 +1,6 @@
 package dev.insitu.site.log;
 
+import dev.insitu.site.archive.ArchiveSample;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Statement;
 import dev.insitu.protocol.proto.ListAnchors;
@@ -87,6 +88,7 @@ public sealed interface Entry {
    * @param seqOffset see {@code EventStore#skipPublicSeqs}
    * @param confirmedMs the instant of the last {@link Confirm}, or {@code Time.MAX_TIME}
    * @param lists the earlier entries that such a replay needs
+   * @param archived some events of each archive in use, since level 12
    */
   record Checkpoint(
       long step,
@@ -101,6 +103,7 @@ public sealed interface Entry {
       long confirmedMs,
       List<Statement> allowances,
       Map<String, Long> bookmarks,
-      ListAnchors lists)
+      ListAnchors lists,
+      List<ArchiveSample> archived)
       implements Move {}
 }

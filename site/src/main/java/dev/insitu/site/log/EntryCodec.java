@@ -1,5 +1,6 @@
 package dev.insitu.site.log;
 
+import dev.insitu.site.archive.ArchiveSample;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.codec.ByteReader;
 import dev.insitu.protocol.codec.ByteWriter;
@@ -41,6 +42,11 @@ public final class EntryCodec {
 
   /** Comes before a checkpoint of a site that has lists. */
   private static final int LIST_ANCHORS = 12;
+
+  // Since level 12.
+
+  /** Comes before a checkpoint of a site that has archives. */
+  private static final int ARCHIVE_SAMPLES = 13;
 
   private EntryCodec() {}
 
@@ -85,6 +91,10 @@ public final class EntryCodec {
         begin(out, LIST_ANCHORS, 0);
         out.writeBytes(checkpoint.lists().toByteArray());
       }
+      if (!checkpoint.archived().isEmpty()) {
+        begin(out, ARCHIVE_SAMPLES, 0);
+        out.writeList(checkpoint.archived(), item -> writeSample(out, item));
+      }
       begin(out, CHECKPOINT, checkpoint.step());
       out.writeSignedLong(checkpoint.incarnation().sinceMs());
       out.writeSignedLong(checkpoint.incarnation().lostFromMs());
@@ -109,10 +119,10 @@ public final class EntryCodec {
   }
 
   public static Entry decode(byte[] bytes) {
-    return read(new ByteReader(bytes), ListAnchors.getDefaultInstance());
+    return read(new ByteReader(bytes), ListAnchors.getDefaultInstance(), List.of());
   }
 
-  private static Entry read(ByteReader in, ListAnchors anchors) {
+  private static Entry read(ByteReader in, ListAnchors anchors, List<ArchiveSample> archived) {
     int type = (int) in.readVarLong();
     long step = in.readSignedLong();
     return switch (type) {
@@ -138,10 +148,10 @@ public final class EntryCodec {
       case RESUME -> new Entry.Resume(step, readDoubt(in));
       case AT_LEVEL -> {
         FeatureLevel.of(step);
-        yield read(in, anchors);
+        yield read(in, anchors, archived);
       }
-      case LIST_ANCHORS -> read(in, Protos.parse(ListAnchors.parser(), in.readBytes()));
-
+      case LIST_ANCHORS -> read(in, Protos.parse(ListAnchors.parser(), in.readBytes()), archived);
+      case ARCHIVE_SAMPLES -> read(in, anchors, in.readList(() -> readSample(in)));
       case ENVELOPE -> readEnvelope(in);
       case SEAL -> new Entry.Seal(step);
       case CHECKPOINT ->
@@ -158,7 +168,8 @@ public final class EntryCodec {
               in.readSignedLong(),
               in.readList(() -> Plain.readStatement(in)),
               readBookmarks(in),
-              anchors);
+              anchors,
+              archived);
       default -> throw new UnknownFormatException("entries of kind " + type + " in a site's log");
     };
   }
@@ -204,6 +215,16 @@ public final class EntryCodec {
       bytes += 32 + (offer instanceof Entry.Fresh fresh ? fresh.batch().length : 0);
     }
     return bytes;
+  }
+
+  private static void writeSample(ByteWriter out, ArchiveSample sample) {
+    out.writeSignedLong(sample.archive());
+    out.writeVarLong(sample.seq());
+    out.writeSignedLong(sample.savedAtMs());
+  }
+
+  private static ArchiveSample readSample(ByteReader in) {
+    return new ArchiveSample(in.readSignedLong(), in.readVarLong(), in.readSignedLong());
   }
 
   private static void writeDoubt(ByteWriter out, RollbackCheck.Doubt doubt) {

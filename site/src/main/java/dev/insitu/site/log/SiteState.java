@@ -1,5 +1,8 @@
 package dev.insitu.site.log;
 
+import dev.insitu.protocol.proto.ListAnchor;
+import dev.insitu.protocol.cluster.FeatureLevel;
+import dev.insitu.site.archive.ArchiveSample;
 import dev.insitu.protocol.catalog.CatalogDelta;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneCompiler;
@@ -277,7 +280,20 @@ public final class SiteState {
         confirmedMs,
         allowances(),
         bookmarks(),
-        lists.anchors());
+        lists.anchors(),
+        archiveSamples());
+  }
+
+  private List<ArchiveSample> archiveSamples() {
+    if (!catalog.level().allows(FeatureLevel.V12) || interrupted) {
+      return List.of();
+    }
+    return lanes().stream()
+        .map(LaneCache::archive)
+        .filter(Objects::nonNull)
+        .distinct()
+        .flatMap(archive -> archive.samples().stream())
+        .toList();
   }
 
   public Map<String, Long> bookmarks() {
@@ -359,16 +375,31 @@ public final class SiteState {
     return true;
   }
 
-  private void pass(Entry.Checkpoint checkpoint) {
+  /** Throws unless this member holds the events, archives and lists that its leader held. */
+  private void compareWith(Entry.Checkpoint checkpoint) {
     if (checkpoint.nextSeq() != store.nextSeq()) {
       throw new IllegalStateException(
           "this member counts %d saved events where its leader counted %d, so it must not serve"
               .formatted(store.nextSeq(), checkpoint.nextSeq()));
     }
+    for (ArchiveSample sample : checkpoint.archived()) {
+      if (archives.lacks(sample)) {
+        throw new MissingStateException("an archived event that was saved at " + sample.savedAtMs());
+      }
+    }
+    for (ListAnchor anchor : checkpoint.lists().getListsList()) {
+      if (lists.lacks(anchor)) {
+        throw new MissingStateException("a version of the list " + anchor.getList());
+      }
+    }
+  }
+
+  private void pass(Entry.Checkpoint checkpoint) {
     // A member that replays from here starts with all of the rules.
     if (!hasAllRules()) {
       adopt(catalog, compiler.compile(catalog));
     }
+    compareWith(checkpoint);
     if (!checkpoint.incarnation().equals(incarnation)) {
       incarnation = checkpoint.incarnation();
       backlog = new ReportBuffer(checkpoint.nextReport());
@@ -515,17 +546,12 @@ public final class SiteState {
   }
 
   private void adopt(Message.Catalog later, Map<Integer, Lane> compiled) {
+    lanes().stream().filter(cache -> !compiled.containsKey(cache.lane().id())).forEach(this::closeLane);
     catalog = later;
     store.adopt(later.streams());
     lists.setFilled(later.extras().getFilledListsList());
     awaitingLists.clear();
     indexer.onNewRules();
-    lanes.forEach(
-        (id, cache) -> {
-          if (cache.archive() != null && !compiled.containsKey(id)) {
-            archives.dropLane(id);
-          }
-        });
     lanes.keySet().retainAll(compiled.keySet());
     for (Lane lane : compiled.values()) {
       LaneCache known = lanes.get(lane.id());
@@ -536,6 +562,20 @@ public final class SiteState {
       }
     }
     openLanes();
+  }
+
+  /**
+   * Leaves a long lane's archive for a rule that may be put again. If a rule was open, the leader
+   * has filled it, so a member that is replaying and has indexed nothing must do so now.
+   */
+  private void closeLane(LaneCache cache) {
+    Archive archive = cache.archive();
+    if (archive != null) {
+      if (cache.rules().stream().anyMatch(RuleState::isOpen)) {
+        archive.fillBefore(closedSeq);
+      }
+      archives.dropLane(cache.lane().id());
+    }
   }
 
   /** Takes an update of a list. A first version lets the lanes begin that test that list. */

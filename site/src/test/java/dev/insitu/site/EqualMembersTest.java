@@ -1,0 +1,193 @@
+package dev.insitu.site;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.insitu.protocol.catalog.LaneSpec;
+import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.FeatureLevel;
+import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.message.Network;
+import dev.insitu.protocol.proto.CatalogExtras;
+import dev.insitu.protocol.proto.ListEdits;
+import dev.insitu.protocol.proto.ListUpdate;
+import dev.insitu.protocol.proto.ListVersion;
+import dev.insitu.site.archive.HeapStore;
+import dev.insitu.site.lane.FloodLimits;
+import dev.insitu.site.lane.LaneCache;
+import dev.insitu.site.log.Entry;
+import dev.insitu.site.log.EntryCodec;
+import dev.insitu.site.log.MissingStateException;
+import dev.insitu.site.store.HeapPages;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
+import org.junit.jupiter.api.Test;
+
+/** What a member holds follows from its log and its snapshot, and not from when it was down. */
+class EqualMembersTest {
+  private static final long STEP_MS = 150_000;
+  private static final List<String> RULES =
+      List.of(
+          "CREATE RULE dear ON calls PARTITION BY caller WITHIN 6 HOURS WHERE premium HAVING COUNT(*) >= 500 WITH PROBABILITY >= 0.8;",
+          "CREATE RULE far ON calls PARTITION BY caller WITHIN 3 DAYS WHERE callee > 1 HAVING COUNT(*) >= 500;");
+
+  private final Map<String, LaneSpec> lanes = new TreeMap<>();
+  private final HeapStore leadersArchives = new HeapStore();
+  private final SiteTest.Harness leader =
+      new SiteTest.Harness(FloodLimits.USUAL, new HeapPages(), leadersArchives, SiteTest.LANE);
+  private int lastLane;
+
+  /** A follower, with the snapshot that it made when it last trimmed its log. */
+  private final class Follower implements Network {
+    final HeapStore archives = new HeapStore();
+    final HeapStore snapshot = new HeapStore();
+    Site site = newSite();
+    int trimmedTo;
+    int applied;
+    int downSteps;
+
+    Site newSite() {
+      Site fresh = new Site("s0a", SiteTest.TOPOLOGY, this, entry -> new CompletableFuture<>());
+      fresh.keepArchivesIn(archives);
+      return fresh;
+    }
+
+    void restart() {
+      if (applied < leader.site.trimIndex()) {
+        trimmedTo = (int) leader.site.trimIndex();
+        snapshot.copyFrom(leadersArchives);
+      }
+      archives.copyFrom(snapshot);
+      site = newSite();
+      applied = trimmedTo;
+    }
+
+    void replay() {
+      for (; applied < leader.log.size(); applied++) {
+        site.apply(applied, leader.log.get(applied));
+      }
+    }
+
+    void indexAndTrim() {
+      while (site.catchUp()) {}
+      if (site.trimIndex() > trimmedTo) {
+        trimmedTo = (int) site.trimIndex();
+        snapshot.copyFrom(archives);
+      }
+    }
+
+    @Override
+    public void send(String node, Message message) {}
+
+    @Override
+    public boolean isCongested(String node) {
+      return false;
+    }
+  }
+
+  @RepeatedTest(60)
+  void restartsTrimsAndChangesOfRulesLeaveAllMembersEqual(RepetitionInfo seed) {
+    SplittableRandom random = new SplittableRandom(seed.getCurrentRepetition());
+    List<Follower> followers = List.of(new Follower(), new Follower());
+    RULES.forEach(this::putOrDelete);
+    for (int step = 0; step < 400; step++) {
+      if (random.nextInt(15) == 0) {
+        putOrDelete(RULES.get(random.nextInt(RULES.size())));
+      }
+      passStep(random.nextInt(1 + seed.getCurrentRepetition() % 6) == 0);
+      for (Follower follower : followers) {
+        if (follower.downSteps == 0 && random.nextInt(12) == 0) {
+          follower.downSteps = random.nextInt(1, 40);
+        }
+        if (follower.downSteps > 0 && --follower.downSteps == 0) {
+          follower.restart();
+        }
+        if (follower.downSteps == 0) {
+          follower.replay();
+          follower.indexAndTrim();
+          assertThat(archivedBy(follower.site)).as("step %d", step).isEqualTo(archivedBy(leader.site));
+          assertThat(follower.site.read("calls", 0, 1000)).isEqualTo(leader.site.read("calls", 0, 1000));
+        }
+      }
+    }
+    assertThat(leader.site.trimIndex()).isPositive();
+  }
+
+  @Test
+  void aMemberWhoseSnapshotLacksArchivedEventsStopsInItsReplay() {
+    putOrDelete(RULES.get(0));
+    for (int steps : List.of(0, 20)) {
+      passSteps(steps);
+      Follower follower = new Follower();
+      if (steps > 0) {
+        follower.archives.copyFrom(leadersArchives);
+      }
+      passSteps(80);
+      follower.applied = (int) leader.site.trimIndex();
+
+      assertThatThrownBy(follower::replay)
+          .isInstanceOf(MissingStateException.class)
+          .hasMessageContaining("an archived event");
+    }
+  }
+
+  @Test
+  void aMemberThatLacksAVersionOfAListStopsAtTheNextCheckpoint() {
+    Follower follower = new Follower();
+    follower.replay();
+    ListEdits.Builder first =
+        ListEdits.newBuilder().setComplete(true).setTo(ListVersion.newBuilder().setNumber(1).setChangedMs(1));
+    leader.log.add(
+        EntryCodec.encode(new Entry.OfList(ListUpdate.newBuilder().setList("barred").setEdits(first).build())));
+    follower.applied++;
+    passSteps(5);
+
+    assertThatThrownBy(follower::replay)
+        .isInstanceOf(MissingStateException.class)
+        .hasMessageContaining("the list barred");
+  }
+
+  private void passSteps(int count) {
+    for (int step = 0; step < count; step++) {
+      passStep(true);
+    }
+  }
+
+  private void passStep(boolean withEvent) {
+    if (withEvent) {
+      leader.append(leader.entry(null, SiteTest.call(leader.nowMs, "k" + leader.nowMs % 11, 0.5)));
+    }
+    leader.pass(STEP_MS);
+    while (leader.site.catchUp()) {}
+  }
+
+  private void putOrDelete(String rule) {
+    if (lanes.remove(rule) == null) {
+      var member = new LaneSpec.Member(0, rule, 1, 0, leader.nowMs, Time.MAX_TIME, false);
+      lanes.put(
+          rule, new LaneSpec(++lastLane, Plan.ADAPTIVE, List.of(member), new LaneSpec.Keep(rule, Time.MIN_TIME)));
+    }
+    leader.tell(
+        new Message.Catalog(++leader.catalogVersion, 0, SiteTest.SCRIPT.streams(), List.copyOf(lanes.values()))
+            .with(CatalogExtras.newBuilder().setLevel(FeatureLevel.V12.number()).build()));
+  }
+
+  /** By lane, the numbers of its events. */
+  private static Map<Integer, List<Long>> archivedBy(Site member) {
+    Map<Integer, List<Long>> held = new TreeMap<>();
+    for (LaneCache cache : member.inspect(state -> Optional.of(state.lanes())).orElseThrow()) {
+      List<Long> seqs = new ArrayList<>();
+      cache.store().scan(0, member.savedEvents(), Time.MAX_TIME, saved -> seqs.add(saved.seq()));
+      held.put(cache.lane().id(), seqs);
+    }
+    return held;
+  }
+}
