@@ -164,6 +164,7 @@ public final class ApplyQueue {
 
   /** Has the replica forget what it was given, since another log follows. Waits until it has. */
   void forget() {
+    failWaiters();
     CompletableFuture<Boolean> forgotten = new CompletableFuture<>();
     synchronized (this) {
       if (closed || handedIndex == 0) {
@@ -180,6 +181,16 @@ public final class ApplyQueue {
           finish(0, forgotten, true);
         });
     forgotten.join();
+  }
+
+  /** Their indexes mean nothing in another log, which would pass them in the middle of a replay. */
+  private void failWaiters() {
+    List<CompletableFuture<Void>> stale;
+    synchronized (this) {
+      stale = List.copyOf(waiters.values());
+      waiters.clear();
+    }
+    stale.forEach(waiter -> waiter.completeExceptionally(new IOException("the log was replaced")));
   }
 
   /** How far the replica has got, if entries are waiting for it. */

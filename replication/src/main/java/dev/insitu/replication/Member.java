@@ -29,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,6 +54,10 @@ final class Member {
   private final LatestSnapshot latestSnapshot;
   private final FileScrubber snapshotScrubber;
   private final AtomicReference<Throwable> fault = new AtomicReference<>();
+
+  /** It ends with this run, since the next may follow another log with the same indexes. */
+  private final AtomicLong trimBefore = new AtomicLong();
+
   private final ExecutorService workers =
       Executors.newCachedThreadPool(new DefaultThreadFactory("log-worker", true));
   private volatile Optional<RaftNode> raft = Optional.empty();
@@ -126,19 +131,19 @@ final class Member {
   }
 
   /**
-   * A restorable group would go on by itself if all its members dropped their files, and its
-   * snapshots hold what nobody else has. So there a damaged one is mended, and nothing is dropped.
+   * A damaged snapshot is mended from a peer, and nothing is dropped. So the log stays whole even
+   * if the snapshots of most members are damaged at once.
    */
-  private LogPosition checkSnapshot(LogFolder folder, boolean hasPeers) throws IOException {
+  private static LogPosition checkSnapshot(LogFolder folder, boolean hasPeers) throws IOException {
     try {
       return SnapshotFiles.checkLatest(folder);
     } catch (DamagedFileException damage) {
-      throw hasPeers && gate.isRestorable() ? new DamagedSnapshotException(damage) : damage;
+      throw hasPeers ? new DamagedSnapshotException(damage) : damage;
     }
   }
 
   /** Throws once this member cannot go on. */
-  void tick(long trimBefore, long pausedMs) throws IOException {
+  void tick(long pausedMs) throws IOException {
     if (fault.get() != null) {
       throw new IOException(fault.get());
     }
@@ -190,7 +195,7 @@ final class Member {
     unmaintainedMs += pausedMs;
     if (unmaintainedMs >= MAINTAIN_EVERY_MS && gate.isOpen() && scrub.isDone()) {
       unmaintainedMs = 0;
-      scrub = CompletableFuture.runAsync(() -> maintain(trimBefore), workers);
+      scrub = CompletableFuture.runAsync(this::maintain, workers);
     }
   }
 
@@ -249,11 +254,15 @@ final class Member {
         || (restoredAt.isPresent() && !monitor.identities.isNewTerm(termFloor));
   }
 
-  private void maintain(long trimBefore) {
+  void trimBefore(long index) {
+    trimBefore.accumulateAndGet(index, Math::max);
+  }
+
+  private void maintain() {
     try {
       store.syncMark();
       store.renewMarks();
-      raft.orElseThrow().trimBefore(trimBefore);
+      raft.orElseThrow().trimBefore(trimBefore.get());
       scrubber.step();
       if (snapshotScrubber.step()) {
         SnapshotFiles.markChecked(store.folder);

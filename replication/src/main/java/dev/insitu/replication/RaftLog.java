@@ -3,6 +3,7 @@ package dev.insitu.replication;
 import dev.insitu.replication.ReplicatedLog.Replica;
 import dev.insitu.replication.disk.LogFolder;
 import dev.insitu.replication.election.VoteGate;
+import dev.insitu.replication.jraft.SnapshotFiles;
 import dev.insitu.replication.jraft.SnapshotMender;
 import dev.insitu.replication.peers.Peers;
 import dev.insitu.transport.LinkCounters;
@@ -15,7 +16,6 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +52,6 @@ public final class RaftLog implements ReplicatedLog {
   private final CountDownLatch stopping = new CountDownLatch(1);
   private final Semaphore stopped = new Semaphore(0);
   private final LinkCounters counters = new LinkCounters();
-  private final AtomicLong trimBefore = new AtomicLong();
   private volatile @Nullable Member member;
   private volatile @Nullable String failure;
 
@@ -144,7 +143,7 @@ public final class RaftLog implements ReplicatedLog {
 
   @Override
   public void trimBefore(long index) {
-    trimBefore.accumulateAndGet(index, Math::max);
+    Optional.ofNullable(member).ifPresent(running -> running.trimBefore(index));
   }
 
   @Override
@@ -265,6 +264,11 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
+  public void rejectSnapshot() throws IOException {
+    SnapshotFiles.reject(folder);
+  }
+
+  @Override
   public boolean hasLaggard() {
     return Optional.ofNullable(member).filter(Member::hasLaggard).isPresent();
   }
@@ -317,7 +321,7 @@ public final class RaftLog implements ReplicatedLog {
     Member running = member;
     try {
       if (running != null) {
-        running.tick(trimBefore.get(), pausedMs);
+        running.tick(pausedMs);
         if (running.givesWay()) {
           giveWay();
         }
@@ -345,7 +349,9 @@ public final class RaftLog implements ReplicatedLog {
       failure = damage.getMessage();
       LOG.error("{}: {}", settings.self(), failure);
       queue.onSnapshotDamaged(damage);
-      new SnapshotMender(settings, folder, stopping).mend(counters);
+      // No backup has a site's archives, so even damaged ones are kept.
+      boolean keepsDamaged = !gates.apply(settings.members().size()).isRestorable();
+      new SnapshotMender(settings, folder, stopping).mend(counters, keepsDamaged);
       startMember();
     }
   }

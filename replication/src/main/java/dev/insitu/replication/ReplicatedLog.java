@@ -45,6 +45,12 @@ public interface ReplicatedLog extends AutoCloseable {
     return false;
   }
 
+  /**
+   * Notes that the latest snapshot is of no use to the replica, although it matches its checksums.
+   * This member replaces it with another's when it is next opened.
+   */
+  default void rejectSnapshot() throws IOException {}
+
   /** Who leads, as far as this member knows. */
   Optional<String> leader();
 

@@ -213,6 +213,48 @@ class TwoLogsTest {
     }
   }
 
+  @Test
+  void aMemberThatGivesWayDoesNotTrimTheNewLogWhereItTrimmedTheOld() throws Exception {
+    try (Group group = new Group(root, 3)) {
+      group.startAll();
+      group.writeSeries("m0", "old", 40, 100);
+      long oldTrim = group.write("m0", "kept");
+      group.assertAllHold(List.of("kept"));
+      trimAndAwaitMarker(group, oldTrim);
+
+      group.setLinks("m2", Relay.State.CUT);
+      for (String name : group.except("m2")) {
+        group.stop(name);
+        group.wipeDisk(name);
+      }
+      group.start("m0");
+      group.start("m1");
+      await(
+          "a new log",
+          () -> {
+            group.except("m2").forEach(name -> group.log(name).forceVote());
+            return group.log("m0").isCaughtUp() && group.log("m1").isCaughtUp();
+          });
+      group.setLinks("m2", Relay.State.OPEN);
+      await("m2 to give way", () -> group.tape("m2").resets.get() > 0);
+      long newTrim = group.write("m0", "first");
+      assertThat(newTrim).isLessThan(oldTrim - 1);
+      List<String> later = group.writeSeries("m0", "later", (int) oldTrim, 100);
+      group.assertAllHold(later);
+      trimAndAwaitMarker(group, newTrim);
+
+      group.stop("m2");
+      group.start("m2");
+      group.assertAllHold(later);
+    }
+  }
+
+  private void trimAndAwaitMarker(Group group, long index) throws Exception {
+    Path marker = new LogFolder(root.resolve("m2")).snapshots().resolve("snapshot_" + (index - 1));
+    group.log("m2").trimBefore(index);
+    await("a marker just before " + index, () -> Files.exists(marker));
+  }
+
   private void awaitSnapshot(Group group, String name) throws Exception {
     LogFolder files = new LogFolder(root.resolve(name));
     await(

@@ -18,8 +18,8 @@ import org.slf4j.LoggerFactory;
 /**
  * One running process of a cluster: a member of a site, or a coordinator.
  *
- * <p>A coordinator whose alert store fails, because its disk is full or a file has rotted, starts
- * anew within its process. A start rebuilds the store from the log, so no other recovery is needed.
+ * <p>A node whose working files fail, because its disk is full or a file has rotted, starts anew
+ * within its process. A start rebuilds them from the log, so no other recovery is needed.
  */
 public final class Node implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
@@ -89,7 +89,7 @@ public final class Node implements AutoCloseable {
   }
 
   private void onFailure(Throwable failure) {
-    if (config.isCoordinator() && failure instanceof UncheckedIOException) {
+    if (failure instanceof UncheckedIOException) {
       new Thread(this::recover, config.name() + "-recovery").start();
     } else {
       end.completeExceptionally(failure);
@@ -113,7 +113,7 @@ public final class Node implements AutoCloseable {
     }
     stop();
     try {
-      LOG.info("{} starts anew, to rebuild its alert store", config.name());
+      LOG.info("{} starts anew, to rebuild its files from its log", config.name());
       run();
       return true;
     } catch (IOException | UncheckedIOException failure) {
@@ -124,7 +124,8 @@ public final class Node implements AutoCloseable {
 
   private boolean isDiskWritable() {
     try {
-      new LogFolder(config.data().resolve("alerts")).proveWritable();
+      new LogFolder(config.isCoordinator() ? config.data().resolve("alerts") : config.data())
+          .proveWritable();
       return true;
     } catch (IOException full) {
       return false;

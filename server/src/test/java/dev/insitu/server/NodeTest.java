@@ -20,6 +20,7 @@ import dev.insitu.replication.disk.LogFolder;
 import dev.insitu.replication.disk.LogPosition;
 import dev.insitu.replication.disk.LogStore;
 import dev.insitu.server.runtime.NodeRuntime;
+import java.io.File;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -34,7 +35,10 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -440,11 +444,7 @@ class NodeTest {
     JsonNode alert = awaitAlert("+1");
     Path store = folder.data("z").resolve("alerts");
     NodeRuntime rotten = nodes.get("z").runtime().orElseThrow();
-    while (Folders.list(folder.data("z").resolve("log/raft/snapshots")).stream()
-        .noneMatch(it -> it.toString().matches(".*snapshot_\\d+"))) {
-      rotten.log().snapshot();
-      Thread.sleep(50);
-    }
+    awaitSnapshot("z");
     try (FileChannel table = FileChannel.open(tableFileIn(store.resolve("live")), WRITE)) {
       table.write(ByteBuffer.wrap("rot".getBytes(UTF_8)), 9);
     }
@@ -463,6 +463,71 @@ class NodeTest {
     awaitAlert("+2");
     assertThat(call("z", "GET", "/v1/alerts", "").findValuesAsText("key"))
         .containsExactly("+1", "+2");
+  }
+
+  /** Only a file that says how the folder is to be read may keep the node from starting. */
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "z"})
+  @Timeout(400)
+  void aFlippedBitInAnyKindOfFileChangesNoAnswer(String name) throws Exception {
+    putAndAwait(
+        "x",
+        "slow",
+        "CREATE RULE slow ON calls PARTITION BY caller WITHIN 12 HOURS HAVING COUNT(*) >= 900;");
+    save("a", "+1,3000,1");
+    awaitAlert("+1");
+    String path = name.equals("a") ? EVENTS : "/v1/alerts?rule=long_talk";
+    JsonNode answer = call(name, "GET", path, "");
+    awaitSnapshot(name);
+    nodes.remove(name).close();
+    Set<String> kinds = filesByKind(name).keySet();
+    start(name);
+    for (String kind : kinds) {
+      awaitSnapshot(name);
+      nodes.remove(name).close();
+      Path file = filesByKind(name).get(kind);
+      // Working files go when their node is closed.
+      byte[] sound = file == null ? new byte[0] : Files.readAllBytes(file);
+      if (sound.length > 0) {
+        byte[] rotten = sound.clone();
+        rotten[Math.min(100, sound.length / 2)] ^= 0x40;
+        Files.write(file, rotten);
+      }
+      try {
+        start(name);
+      } catch (IOException refusal) {
+        assertThat(kind).as(refusal.getMessage()).isIn("format", "beat", "shares", "sharding");
+        assertThat(refusal).hasMessageContaining(folder.data(name).toString());
+        Files.write(file, sound);
+        start(name);
+      }
+      call(name, "GET", "/ready", "");
+      assertThat(call(name, "GET", path, "")).as(kind).isEqualTo(answer);
+    }
+  }
+
+  private void awaitSnapshot(String name) throws Exception {
+    NodeRuntime runtime = nodes.get(name).runtime().orElseThrow();
+    while (Folders.list(folder.data(name).resolve("log/raft/snapshots")).stream()
+        .noneMatch(it -> it.toString().matches(".*snapshot_\\d+"))) {
+      if (runtime.config().isCoordinator()) {
+        runtime.log().snapshot();
+      } else {
+        // The first entry is Raft's own, so a site can do without it.
+        runtime.log().trimBefore(2);
+      }
+      Thread.sleep(50);
+    }
+  }
+
+  /** One file for each path that differs in more than its numbers. */
+  private Map<String, Path> filesByKind(String name) {
+    Map<String, Path> files = new TreeMap<>();
+    Path data = folder.data(name);
+    for (File file : FileUtils.listFiles(data.toFile(), null, true)) {
+      files.put(data.relativize(file.toPath()).toString().replaceAll("\\d+", ""), file.toPath());
+    }
+    return files;
   }
 
   /** All that is left of the vote is the term that the others learned from the forced voter. */

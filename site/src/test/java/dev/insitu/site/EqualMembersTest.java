@@ -113,8 +113,11 @@ class EqualMembersTest {
         if (follower.downSteps == 0) {
           follower.replay();
           follower.indexAndTrim();
-          assertThat(archivedBy(follower.site)).as("step %d", step).isEqualTo(archivedBy(leader.site));
-          assertThat(follower.site.read("calls", 0, 1000)).isEqualTo(leader.site.read("calls", 0, 1000));
+          assertThat(archivedBy(follower.site))
+              .as("step %d", step)
+              .isEqualTo(archivedBy(leader.site));
+          assertThat(follower.site.read("calls", 0, 1000))
+              .isEqualTo(leader.site.read("calls", 0, 1000));
         }
       }
     }
@@ -144,9 +147,12 @@ class EqualMembersTest {
     Follower follower = new Follower();
     follower.replay();
     ListEdits.Builder first =
-        ListEdits.newBuilder().setComplete(true).setTo(ListVersion.newBuilder().setNumber(1).setChangedMs(1));
+        ListEdits.newBuilder()
+            .setComplete(true)
+            .setTo(ListVersion.newBuilder().setNumber(1).setChangedMs(1));
     leader.log.add(
-        EntryCodec.encode(new Entry.OfList(ListUpdate.newBuilder().setList("barred").setEdits(first).build())));
+        EntryCodec.encode(
+            new Entry.OfList(ListUpdate.newBuilder().setList("barred").setEdits(first).build())));
     follower.applied++;
     passSteps(5);
 
@@ -173,10 +179,13 @@ class EqualMembersTest {
     if (lanes.remove(rule) == null) {
       var member = new LaneSpec.Member(0, rule, 1, 0, leader.nowMs, Time.MAX_TIME, false);
       lanes.put(
-          rule, new LaneSpec(++lastLane, Plan.ADAPTIVE, List.of(member), new LaneSpec.Keep(rule, Time.MIN_TIME)));
+          rule,
+          new LaneSpec(
+              ++lastLane, Plan.ADAPTIVE, List.of(member), new LaneSpec.Keep(rule, Time.MIN_TIME)));
     }
     leader.tell(
-        new Message.Catalog(++leader.catalogVersion, 0, SiteTest.SCRIPT.streams(), List.copyOf(lanes.values()))
+        new Message.Catalog(
+                ++leader.catalogVersion, 0, SiteTest.SCRIPT.streams(), List.copyOf(lanes.values()))
             .with(CatalogExtras.newBuilder().setLevel(FeatureLevel.V12.number()).build()));
   }
 

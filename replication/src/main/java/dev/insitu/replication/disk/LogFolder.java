@@ -113,6 +113,12 @@ public class LogFolder {
     Files.copy(file, Files.createDirectories(damaged()).resolve(file.getFileName()));
   }
 
+  /** Where snapshots that are being replaced can be kept, in place of what was there. */
+  public Path placeForDamagedSnapshots() throws IOException {
+    clearDamaged();
+    return Files.createDirectories(damaged()).resolve(snapshots().getFileName());
+  }
+
   /** Fails unless the disk takes a whole segment, so that a full one is not retried in vain. */
   public void proveWritable() throws IOException {
     Path probe = root.resolve("probe");

@@ -27,6 +27,7 @@ import java.util.zip.CRC32C;
 public final class SnapshotFiles {
   private static final String MANIFEST = "log.manifest";
   private static final String UNCHECKED = "unchecked";
+  private static final String REJECTED = "rejected";
   private static final long SMALL_BYTES = 4 << 20;
 
   /** The file that tells a marker with files from a whole state. */
@@ -45,6 +46,9 @@ public final class SnapshotFiles {
    * last run ended before that had read them all, damage may be why, and they are read now.
    */
   public static LogPosition checkLatest(LogFolder folder) throws IOException {
+    if (Files.exists(folder.current().resolve(REJECTED))) {
+      throw new DamagedFileException(folder.snapshots(), "it does not hold all that it should");
+    }
     boolean defers =
         !Files.exists(folder.current().resolve(UNCHECKED))
             && Files.isDirectory(folder.snapshots())
@@ -53,6 +57,16 @@ public final class SnapshotFiles {
       Files.createFile(folder.current().resolve(UNCHECKED));
     }
     return checkLatestIn(folder.snapshots(), defers ? SMALL_BYTES : Long.MAX_VALUE);
+  }
+
+  /** Makes {@link #checkLatest} fail until a {@link SnapshotMender} has set to work. */
+  public static void reject(LogFolder folder) throws IOException {
+    Files.writeString(folder.current().resolve(REJECTED), "");
+  }
+
+  /** If no peer has a better snapshot, a restart thus gives this one another try. */
+  static void clearRejection(LogFolder folder) throws IOException {
+    Files.deleteIfExists(folder.current().resolve(REJECTED));
   }
 
   /** The scrubber has read all files of the latest snapshot. */

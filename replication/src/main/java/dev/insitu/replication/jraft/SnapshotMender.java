@@ -17,6 +17,8 @@ import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
@@ -63,8 +65,14 @@ public final class SnapshotMender {
     this.stopping = stopping;
   }
 
-  /** Returns once the snapshot is replaced, or the member is stopping. */
-  public void mend(LinkCounters counters) throws IOException, InterruptedException {
+  /**
+   * Returns once the snapshot is replaced, or the member is stopping.
+   *
+   * @param keepsDamaged whether the old files go to {@link LogFolder#damaged}, or are deleted
+   */
+  public void mend(LinkCounters counters, boolean keepsDamaged)
+      throws IOException, InterruptedException {
+    SnapshotFiles.clearRejection(folder);
     Path fetched = folder.mending();
     Folders.delete(fetched);
     Files.createDirectories(fetched);
@@ -75,7 +83,7 @@ public final class SnapshotMender {
       LogFolder.sync(fetched);
       Path damaged = folder.current().resolve("snapshots.damaged");
       Folders.delete(damaged);
-      Files.move(folder.snapshots(), damaged);
+      Files.move(folder.snapshots(), keepsDamaged ? folder.placeForDamagedSnapshots() : damaged);
       Files.move(fetched, folder.snapshots());
       LogFolder.sync(folder.current());
       Folders.delete(damaged);
@@ -88,8 +96,12 @@ public final class SnapshotMender {
         new Peers(settings, ForkJoinPool.commonPool(), CompactFrameCodec::new, counters)) {
       peers.setLogId(LogStore.identityIn(folder).id());
       peers.open((caller, call, body) -> Peers.refuse("this member's snapshot is damaged"));
+      // The replica may reject a peer's snapshot too, so the next mending must be able to take
+      // another.
+      List<String> others = new ArrayList<>(settings.others());
+      Collections.shuffle(others);
       while (!stopping.await(RETRY_MS, TimeUnit.MILLISECONDS)) {
-        for (String other : settings.others()) {
+        for (String other : others) {
           try {
             fetch(peers, other, leastIndex);
             LOG.info("{}: has fetched a sound snapshot from {}", settings.self(), other);

@@ -1,6 +1,7 @@
 package dev.insitu.server.site;
 
 import dev.insitu.host.Folders;
+import dev.insitu.replication.disk.DamagedFileException;
 import dev.insitu.server.runtime.RocksDbFiles;
 import dev.insitu.site.archive.SortedStore;
 import java.io.IOException;
@@ -10,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BiPredicate;
@@ -25,6 +27,7 @@ import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksObject;
+import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
@@ -39,6 +42,7 @@ import org.rocksdb.WriteOptions;
 public final class ArchiveStore implements SortedStore, AutoCloseable {
   private static final long CACHE_BYTES = 16 << 20;
   private static final long MEMTABLE_BYTES = 16 << 20;
+  private static final int CHECK_OPEN_FILES = 32;
   private static final int BLOCK_BYTES = 8 << 10;
 
   private interface Call<T extends @Nullable Object> {
@@ -105,6 +109,8 @@ public final class ArchiveStore implements SortedStore, AutoCloseable {
   /**
    * Fills an empty folder with at least what was written before the call, or with nothing if no row
    * was.
+   *
+   * @throws UncheckedIOException if the store has failed, or gives no sound copy
    */
   public void saveCopy(Path target) throws IOException {
     if (isEmpty()) {
@@ -116,8 +122,10 @@ public final class ArchiveStore implements SortedStore, AutoCloseable {
         rows -> {
           try (FlushOptions options = new FlushOptions();
               Checkpoint checkpoint = Checkpoint.create(rows)) {
+            long lastWrite = rows.getLatestSequenceNumber();
             rows.flush(options.setWaitForFlush(true));
             checkpoint.createCheckpoint(fresh.toString());
+            check(fresh, lastWrite);
             return true;
           }
         });
@@ -126,13 +134,39 @@ public final class ArchiveStore implements SortedStore, AutoCloseable {
     }
   }
 
-  /** Replaces the rows with a copy, whose folder may be deleted afterwards. */
-  public void loadCopy(Path source) {
-    replace(
-        () -> {
-          RocksDbFiles.copy(source, Files.createDirectories(live));
-          open();
-        });
+  /**
+   * A checkpoint copies the list of table files, which a running database never reads again. Damage
+   * there can pass for a torn last record, and the copy then opens with fewer rows.
+   */
+  private static void check(Path checkpoint, long lastWrite) throws RocksDBException {
+    try (Options frugal = new Options().setMaxOpenFiles(CHECK_OPEN_FILES);
+        RocksDB copy = RocksDB.openReadOnly(frugal, checkpoint.toString())) {
+      if (copy.getLatestSequenceNumber() < lastWrite) {
+        throw new RocksDBException("the list of its files has lost its end");
+      }
+    }
+  }
+
+  /**
+   * Replaces the rows with a copy, whose folder may be deleted afterwards.
+   *
+   * @throws DamagedFileException if the copy is at fault, and not this disk
+   */
+  public void loadCopy(Path source) throws DamagedFileException {
+    try {
+      replace(
+          () -> {
+            RocksDbFiles.copy(source, Files.createDirectories(live));
+            open();
+          });
+    } catch (UncheckedIOException failure) {
+      if (Objects.requireNonNull(failure.getCause()).getCause() instanceof RocksDBException cause
+          && cause.getStatus() != null
+          && cause.getStatus().getCode() == Status.Code.Corruption) {
+        throw new DamagedFileException(source, String.valueOf(cause.getMessage()));
+      }
+      throw failure;
+    }
   }
 
   /** What its table files take on the disk. */

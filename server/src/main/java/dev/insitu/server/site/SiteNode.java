@@ -17,6 +17,7 @@ import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.proto.EventQuestions;
 import dev.insitu.replication.RaftLog;
 import dev.insitu.replication.ReplicatedLog;
+import dev.insitu.replication.disk.DamagedFileException;
 import dev.insitu.rules.Schema;
 import dev.insitu.server.alertlog.WitnessFile;
 import dev.insitu.server.runtime.CoreThread;
@@ -27,6 +28,7 @@ import dev.insitu.server.runtime.Role;
 import dev.insitu.site.Site;
 import dev.insitu.site.log.Batch;
 import dev.insitu.site.log.BatchCodec;
+import dev.insitu.site.log.MissingStateException;
 import dev.insitu.site.log.Receipt;
 import dev.insitu.site.log.SavedBatch;
 import dev.insitu.site.lookup.LookupServer;
@@ -195,7 +197,12 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
 
   @Override
   public byte[] apply(long index, byte[] entry) {
-    byte[] result = site.apply(index, entry);
+    byte[] result;
+    try {
+      result = site.apply(index, entry);
+    } catch (MissingStateException missing) {
+      throw rejectSnapshot(new IOException(missing.getMessage(), missing));
+    }
     if (begun) {
       runtime.pollWithin(pauseMs());
     }
@@ -212,26 +219,47 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
 
   @Override
   public void saveCarried(Path folder) throws IOException {
-    archives.saveCopy(folder);
+    try {
+      archives.saveCopy(folder);
+    } catch (UncheckedIOException failure) {
+      runtime.core().fail(failure);
+      throw failure;
+    }
   }
 
   @Override
   public void loadCarried(Path folder) {
-    archives.loadCopy(folder);
+    try {
+      archives.loadCopy(folder);
+    } catch (DamagedFileException damage) {
+      throw rejectSnapshot(damage);
+    }
   }
 
-  /**
-   * A snapshot's table files are the archive's own, so the node starts anew from the last sound
-   * one.
-   */
+  /** Throwing the result makes the node start anew, from another member's snapshot. */
+  private UncheckedIOException rejectSnapshot(IOException reason) {
+    try {
+      runtime.log().rejectSnapshot();
+    } catch (IOException failure) {
+      reason.addSuppressed(failure);
+    }
+    return new UncheckedIOException(reason);
+  }
+
   @Override
   public void checkSnapshotFile(Path file) throws IOException {
     try {
       RocksDbFiles.check(file);
     } catch (IOException damage) {
-      runtime.core().fail(new UncheckedIOException(damage));
+      onSnapshotDamaged(damage);
       throw damage;
     }
+  }
+
+  /** A snapshot's table files are the archive's own, so the node starts anew from a sound one. */
+  @Override
+  public void onSnapshotDamaged(IOException damage) {
+    runtime.core().fail(new UncheckedIOException(damage));
   }
 
   @Override

@@ -1,7 +1,5 @@
 package dev.insitu.site.archive;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
 import static dev.insitu.rules.EventBlock.MOST_ROWS;
 import static dev.insitu.rules.EventBlock.first;
 import static dev.insitu.rules.EventBlock.next;
@@ -17,10 +15,12 @@ import dev.insitu.site.archive.SortedStore.Write;
 import dev.insitu.site.store.EventStore;
 import dev.insitu.site.store.SavedBlock;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -124,7 +124,15 @@ public final class Archive {
   private void commit() {
     ByteWriter out = new ByteWriter();
     LongStream.of(
-            firstSeq, resumeSeq, keptFromMs, newestMs, mostRowBytes, floorMs, leaptToMs, leaptMs, agreedSeq)
+            firstSeq,
+            resumeSeq,
+            keptFromMs,
+            newestMs,
+            mostRowBytes,
+            floorMs,
+            leaptToMs,
+            leaptMs,
+            agreedSeq)
         .forEach(out::writeSignedLong);
     unwritten.add(Write.put(RowKeys.of(Table.ARCHIVES, id), out.toByteArray()));
     owner.commit(unwritten);

@@ -1,11 +1,11 @@
 package dev.insitu.site.log;
 
-import dev.insitu.site.archive.ArchiveSample;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Statement;
 import dev.insitu.protocol.proto.ListAnchors;
 import dev.insitu.protocol.proto.ListUpdate;
 import dev.insitu.site.admission.Charge;
+import dev.insitu.site.archive.ArchiveSample;
 import java.util.List;
 import java.util.Map;
 

@@ -1,6 +1,5 @@
 package dev.insitu.site.log;
 
-import dev.insitu.site.archive.ArchiveSample;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.codec.ByteReader;
 import dev.insitu.protocol.codec.ByteWriter;
@@ -13,6 +12,7 @@ import dev.insitu.protocol.proto.ListAnchors;
 import dev.insitu.protocol.proto.SiteEntryBody;
 import dev.insitu.site.admission.Charge;
 import dev.insitu.site.admission.Load;
+import dev.insitu.site.archive.ArchiveSample;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -1,19 +1,19 @@
 package dev.insitu.site.log;
 
-import dev.insitu.protocol.proto.ListAnchor;
-import dev.insitu.protocol.cluster.FeatureLevel;
-import dev.insitu.site.archive.ArchiveSample;
 import dev.insitu.protocol.catalog.CatalogDelta;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneCompiler;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.codec.ByteReader;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Statement;
+import dev.insitu.protocol.proto.ListAnchor;
 import dev.insitu.protocol.proto.ListUpdate;
 import dev.insitu.site.WorkLimits;
 import dev.insitu.site.archive.Archive;
+import dev.insitu.site.archive.ArchiveSample;
 import dev.insitu.site.archive.Archives;
 import dev.insitu.site.archive.SortedStore;
 import dev.insitu.site.index.Indexer;
@@ -384,7 +384,8 @@ public final class SiteState {
     }
     for (ArchiveSample sample : checkpoint.archived()) {
       if (archives.lacks(sample)) {
-        throw new MissingStateException("an archived event that was saved at " + sample.savedAtMs());
+        throw new MissingStateException(
+            "an archived event that was saved at " + sample.savedAtMs());
       }
     }
     for (ListAnchor anchor : checkpoint.lists().getListsList()) {
@@ -546,7 +547,9 @@ public final class SiteState {
   }
 
   private void adopt(Message.Catalog later, Map<Integer, Lane> compiled) {
-    lanes().stream().filter(cache -> !compiled.containsKey(cache.lane().id())).forEach(this::closeLane);
+    lanes().stream()
+        .filter(cache -> !compiled.containsKey(cache.lane().id()))
+        .forEach(this::closeLane);
     catalog = later;
     store.adopt(later.streams());
     lists.setFilled(later.extras().getFilledListsList());
