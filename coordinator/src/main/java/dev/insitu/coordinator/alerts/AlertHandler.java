@@ -127,8 +127,8 @@ public final class AlertHandler implements StateHandler {
   }
 
   /**
-   * Whether the alert's version is known and not superseded, its window is not pending, and its
-   * match has no alert.
+   * Whether the log would take the alert now: its version is known and not superseded, its owner
+   * knows all sites, its window is not pending, and its match is known to have no alert.
    */
   public boolean isDue(Command.Alert alert, long readPosition) {
     return isDue(alert, readPosition, alertedEnds(alert.rule(), alert.key()));
@@ -137,6 +137,8 @@ public final class AlertHandler implements StateHandler {
   private boolean isDue(Command.Alert alert, long readPosition, AlertedEnds ends) {
     Rule rule = ruleOf(alert).orElse(null);
     if (rule == null
+        || !sites.knowsAllSites(alert.seats())
+        || alert.endMs() < alerted.completeFromMs()
         || catalog.ruleSet().isSuperseded(alert)
         || sent.contradicts(withoutRemovedSites(alert), rule, readPosition)) {
       return false;
@@ -152,8 +154,9 @@ public final class AlertHandler implements StateHandler {
   }
 
   private void add(Batch batch, Command.Alert alert) {
-    if (sites.knowsAllSites(alert.seats())
-        && (alert.revision() ? unrevised.removeIfRevised(batch, alert) : addIfNew(batch, alert))) {
+    if (alert.revision()
+        ? sites.knowsAllSites(alert.seats()) && unrevised.removeIfRevised(batch, alert)
+        : addIfNew(batch, alert)) {
       Command.Alert record = alert.withSeats(Command.Alert.ANY_SEATS);
       if (Shadow.isShadow(alert.rule())) {
         // It is never revised, and no verdict rests on its evidence.
@@ -167,7 +170,7 @@ public final class AlertHandler implements StateHandler {
 
   private boolean addIfNew(Batch batch, Command.Alert alert) {
     AlertedEnds ends = alertedEnds(alert.rule(), alert.key());
-    if (alert.endMs() < alerted.completeFromMs() || !isDue(alert, sent.fence(), ends)) {
+    if (!isDue(alert, sent.fence(), ends)) {
       return false;
     }
     if (records.written() % ALERTS_PER_SWEEP == 0) {

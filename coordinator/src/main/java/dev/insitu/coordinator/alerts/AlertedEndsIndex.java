@@ -28,7 +28,7 @@ public final class AlertedEndsIndex {
 
   private final KeyValueStore store;
   private byte[] sweepFrom = {};
-  private long completeFromMs = Time.MIN_TIME;
+  private volatile long completeFromMs = Time.MIN_TIME;
 
   public AlertedEndsIndex(KeyValueStore store) {
     this.store = store;

@@ -194,8 +194,8 @@ public final class LaneEvaluator {
     }
 
     floods.watch(key, environment.memory(), context.nowMs());
+    rules.proposals.reopenLost(key);
     oweGapIfExpired(key, context);
-    key.forgetAnsweredProposals(alert -> isLogged(key, alert));
     if (state.coverage().isRationed()
         && !state.coverage().isComplete(key.state.key)
         && !competeForLookup(key)) {
@@ -385,12 +385,6 @@ public final class LaneEvaluator {
             / Math.min(LEAST_SHARE, doubted + open.table.due(workClass) / 4);
     long forSites = UNITS_PER_SITE * state.context().covered().size();
     return Math.min(BackgroundWork.INLINE_UNITS, share + forSites);
-  }
-
-  private boolean isLogged(OpenKey key, OpenKey.Proposed alert) {
-    Long endMs =
-        environment.alertLog().alertedEnds(alert.rule(), key.state.key).higher(alert.endMs() - 1);
-    return endMs != null && endMs == alert.endMs();
   }
 
   @Nullable Span unexpired(@Nullable Span ends) {

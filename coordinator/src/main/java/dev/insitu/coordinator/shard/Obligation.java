@@ -28,7 +28,7 @@ public final class Obligation {
     public final long sinceMs;
     final BackgroundWork work = new BackgroundWork();
 
-    /** The ends that new statements have borne on since it began. */
+    /** The ends that have been opened since it began, and that its result does not decide. */
     public @Nullable Span deferred;
 
     /** The last gap that was proposed in place of its verdict. */

@@ -88,7 +88,7 @@ public final class OpenKey {
   long recheckSinceMs;
 
   /** The first end that a proposed alert may have been taken to stand for. */
-  long countedOnFromMs = Time.MAX_TIME;
+  private long countedOnFromMs = Time.MAX_TIME;
 
   /** A replay of the sites' mentions from this beat on would reopen all of its undecided ends. */
   long sinceBeat = NO_BEAT;
@@ -237,7 +237,7 @@ public final class OpenKey {
   long inProgressFromMs() {
     Span open = Span.hull(fresh, recheck);
     for (Proposed alert : proposed) {
-      open = new Span(alert.endMs(), alert.endMs()).hull(open);
+      open = new Span(Math.min(alert.endMs(), countedOnFromMs), alert.endMs()).hull(open);
     }
     for (Obligation owed : obligations) {
       open = Span.hull(open, owed.ends);
@@ -267,6 +267,16 @@ public final class OpenKey {
   public boolean hasProposed(LaneRule rule) {
     return !proposed.isEmpty()
         && proposed.stream().anyMatch(alert -> alert.rule().equals(rule.rule().name()));
+  }
+
+  /** Notes that an evaluation of these ends has taken the rule's proposed alerts for logged. */
+  void countOnProposals(LaneRule rule, Span ends) {
+    for (Proposed alert : proposed) {
+      if (alert.rule().equals(rule.rule().name())) {
+        long firstMs = Math.max(ends.firstMs(), alert.endMs() - rule.rule().quietMs() + 1);
+        countedOnFromMs = Math.min(countedOnFromMs, firstMs);
+      }
+    }
   }
 
   /** What may have counted on an alert that was lost is evaluated again, in the background too. */

@@ -38,6 +38,15 @@ final class ProposedAlerts {
     proposals.values().removeIf(this::wakeAnswered);
   }
 
+  /** Opens the key's windows again whose alerts the log has lost or refused. */
+  void reopenLost(OpenKey key) {
+    key.forgetAnsweredProposals(alert -> isLogged(alert.rule(), key.state.key, alert.endMs()));
+  }
+
+  private boolean isLogged(String rule, String key, long endMs) {
+    return environment.alertLog().alertedEnds(rule, key).contains(endMs);
+  }
+
   void propose(OpenKey key, Rule rule, Decision.Raised raised, long readPosition) {
     Command.Alert alert = raised.alert();
     state.beforeShowing(alert.key(), new Span(alert.endMs(), alert.endMs()).events(rule.reachMs()));
@@ -58,14 +67,15 @@ final class ProposedAlerts {
     while (!queue.isEmpty() && queue.element().ticket().isDone()) {
       Proposal done = queue.remove();
       Command.Alert alert = done.raised().alert();
-      boolean lost = environment.alertLog().isDue(alert, done.readPosition());
-      if (!lost) {
+      if (isLogged(alert.rule(), alert.key(), alert.endMs())) {
         long latencyMs = state.context().nowMs() - done.raised().savedAfterMs();
         environment.output().accept(new ShardOutput.Alerted(alert.rule(), alert.key(), latencyMs));
-      }
-      if (state.context().nowMs() - alert.raisedAtMs() < Timeouts.ALERT_DEADLINE_MS
+        state.open().wake(done.key());
+      } else if (state.context().nowMs() - alert.raisedAtMs() < Timeouts.ALERT_DEADLINE_MS
           && alert.unheard().equals(state.context().unheardNames())
-          && lost
+          && environment
+              .alertLog()
+              .isDue(alert.withSeats(environment.sites().seats()), done.readPosition())
           && state.openKey(alert.key()) == done.key()) {
         propose(done.key(), done.rule(), done.raised(), done.readPosition());
       } else {

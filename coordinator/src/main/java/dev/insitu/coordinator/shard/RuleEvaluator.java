@@ -113,7 +113,11 @@ final class RuleEvaluator {
     EvaluationContext context = state.context();
     Span all = lane.unexpired(Span.hull(unweighed, owed.takeUndecided()));
     Span ends = all == null ? null : all.within(member.fromMs(), member.untilMs() - 1);
-    if (owed.background != null || ends == null || ends.isEmpty()) {
+    if (ends == null || ends.isEmpty()) {
+      open.table.take(owed);
+      return 0;
+    } else if (owed.background != null) {
+      owed.background.defer(ends);
       open.table.take(owed);
       return 0;
     } else if (owed.key.fetch != null) {
@@ -267,7 +271,7 @@ final class RuleEvaluator {
     owed.background = null;
     workByRule.merge(costly.ruleName(), costly.work.takeSpent(), Long::sum);
     EvaluationContext then = input.key().context();
-    Span again = costly.deferred;
+    Span again = Span.hull(costly.deferred, owed.takeUndecided());
     if (then.unheard().isEmpty() || then.unheard().equals(state.context().unheard())) {
       if (decision.cutShort()) {
         owed.key.backlog.noteUnfinished(costly.member, costly.ends, owed.sinceMs);
@@ -298,10 +302,7 @@ final class RuleEvaluator {
     decision
         .alerts()
         .forEach(alert -> proposals.propose(key, rule.rule(), alert, input.key().readPosition()));
-    for (long endMs : input.proposed()) {
-      long firstMs = Math.max(ends.firstMs(), endMs - rule.rule().quietMs() + 1);
-      key.countedOnFromMs = Math.min(key.countedOnFromMs, firstMs);
-    }
+    key.countOnProposals(rule, ends);
     owed.ends = decision.waiting();
     owed.pending = decision.pending();
     if (decision.due() != null) {
