@@ -59,13 +59,24 @@ public final class WindowFetch {
     }
   }
 
+  /**
+   * Which sites an evaluation has counted, and where it took their events from. Its finding holds
+   * only while these stay the same.
+   *
+   * @param leftOut the unheard sites whose events do not count
+   * @param recalled the sites whose events came from the log, which may have only some of them
+   * @param wantedMs see {@link #advance}
+   */
+  private record Inputs(
+      Set<SiteId> unheard, Set<SiteId> leftOut, Set<SiteId> recalled, long wantedMs) {}
+
   final LaneState lane;
   public final LaneRule member;
+  public final String key;
 
   private final ShardEnvironment environment;
   private final Executor shard;
 
-  private final String key;
   private final Span span;
 
   private @Nullable RequestRound fetch;
@@ -77,6 +88,7 @@ public final class WindowFetch {
   private @Nullable BackgroundWork background;
   private @Nullable Finding foundInBackground;
   private boolean foundComplete;
+  private @Nullable Inputs inputs;
 
   /** The events that the log has of unheard sites, in place of those that the key's state has. */
   private Map<SiteId, List<PushedEvent>> recalled = Map.of();
@@ -136,10 +148,10 @@ public final class WindowFetch {
     return latest;
   }
 
-  /** Whether its member is still held, and ends where it did. */
-  public boolean isCurrent() {
+  /** Whether its member is still held in one of these lanes, and ends where it did. */
+  public boolean isCurrent(Collection<LaneState> lanes) {
     LaneRule now = lane.lane().member(member.id());
-    return now != null && now.untilMs() == member.untilMs();
+    return lanes.contains(lane) && now != null && now.untilMs() == member.untilMs();
   }
 
   /** Whether the window ends after its member does, so that only what was saved before counts. */
@@ -304,9 +316,12 @@ public final class WindowFetch {
   /**
    * The finding, or null while events are still being gathered or evaluated. A part of the window
    * is enough if it makes the hit certain and has an event that is sought.
+   *
+   * @param wantedMs the caller is after the events that were saved by this instant. It moves when a
+   *     site leaves and returns again.
    */
   public @Nullable Finding advance(
-      EvaluationContext context, boolean urgent, Predicate<PushedEvent> sought) {
+      EvaluationContext context, long wantedMs, boolean urgent, Predicate<PushedEvent> sought) {
     if (background != null && pull != null && lane.peek(key).isPaged() && mayGather(urgent)) {
       pullOn(pull);
     }
@@ -316,7 +331,10 @@ public final class WindowFetch {
     lane.beforeShowing(key, span);
     Set<SiteId> unseen = ceilings().keySet();
     boolean complete = unseen.stream().noneMatch(lane.context()::hears);
-    Finding finding = foundInBackground;
+    Inputs now =
+        new Inputs(lane.context().unheard(), context.unheard(), recalled.keySet(), wantedMs);
+    Finding finding = now.equals(inputs) ? foundInBackground : null;
+    inputs = now;
     foundInBackground = null;
     if (finding != null) {
       complete = foundComplete;

@@ -122,11 +122,15 @@ public final class QueryExecutor {
     }
     KeyQuestion question = due.iterator().next();
     due.remove(question);
-    if (!question.answer.isDone()) {
+    WindowFetch window = question.window;
+    boolean isCurrent = window.isCurrent(lanes);
+    if (!isCurrent) {
+      ask(window.member.rule().name(), window.key, question.askedMs, question.answer);
+    } else if (!question.answer.isDone()) {
       advance(question);
     }
-    if (question.answer.isDone()) {
-      question.window.cancel();
+    if (!isCurrent || question.answer.isDone()) {
+      window.cancel();
       keys.remove(question);
     }
     return 1;
@@ -144,7 +148,8 @@ public final class QueryExecutor {
       return;
     }
     question.begun = true;
-    WindowFetch.Finding finding = question.window.advance(context, true, any -> true);
+    WindowFetch.Finding finding =
+        question.window.advance(context, question.askedMs, true, any -> true);
     if (finding != null && finding.context().asOfMs() >= question.askedMs) {
       question.answer.complete(status(question, finding));
     } else if (question.window.isEvaluating()

@@ -161,7 +161,7 @@ public final class Revisions {
     }
     Task task = due.iterator().next();
     due.remove(task);
-    if (!task.window.isCurrent()) {
+    if (!task.window.isCurrent(lanes)) {
       drop(task);
       start(task.offset, task.alert);
       return;
@@ -296,8 +296,8 @@ public final class Revisions {
             .toList();
     EvaluationContext context = counting(task, lost, recalled, live);
     WindowFetch.Finding finding =
-        task.window.advance(context, false, event -> back.contains(event.site()));
-    if (finding == null || !finding.context().unheard().equals(context.unheard())) {
+        task.window.advance(context, returnedMs, false, event -> back.contains(event.site()));
+    if (finding == null) {
       return;
     }
     boolean tookPart = finding.counted().stream().anyMatch(event -> back.contains(event.site()));

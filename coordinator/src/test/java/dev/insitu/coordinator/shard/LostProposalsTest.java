@@ -13,12 +13,13 @@ import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.SiteIds;
 import dev.insitu.protocol.bounds.Steps;
 import dev.insitu.protocol.catalog.Lane;
-import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.cluster.Topology;
+import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Statement;
 import dev.insitu.rules.Script;
@@ -27,12 +28,9 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-
-import dev.insitu.protocol.codec.CommandCodec;
-import dev.insitu.protocol.cluster.FeatureLevel;
-import java.util.SplittableRandom;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -81,7 +79,8 @@ class LostProposalsTest {
     private final ArrayDeque<Runnable> turns = new ArrayDeque<>();
     private final ArrayDeque<CostlyTask> background = new ArrayDeque<>();
     private final ArrayDeque<Append> appends = new ArrayDeque<>();
-    private final AlertLogStateMachine log = new AlertLogStateMachine(TOPOLOGY, new InMemoryStore());
+    private final AlertLogStateMachine log =
+        new AlertLogStateMachine(TOPOLOGY, new InMemoryStore());
     private final AlertProposer proposer =
         new AlertProposer(
             entry -> {
@@ -100,18 +99,19 @@ class LostProposalsTest {
     Owner(Script script) {
       lane = new Lane(LaneSpec.of(0, Plan.ADAPTIVE, script.rules()), script.streams());
       List<String> rules = List.of(script.rules().get(0).text());
-      Command found = new Command.Found("c0", 1, Plan.ADAPTIVE, script.streams(), rules, 1, FeatureLevel.NEWEST);
+      Command found =
+          new Command.Found(
+              "c0", 1, Plan.ADAPTIVE, script.streams(), rules, 1, FeatureLevel.NEWEST);
       apply(CommandCodec.encode(List.of(found)));
       shard.acquire(
           new Command.Checkpoint(Shards.only(Shards.of("+1")), 0, Map.of(), List.of()),
-          batch(
-              IntStream.rangeClosed(1, CALLS)
-                  .mapToObj(Owner::call)
-                  .toList()));
+          batch(IntStream.rangeClosed(1, CALLS).mapToObj(Owner::call).toList()));
     }
 
     private static Statement.OfKey call(int timeMs) {
-      List<Value> values = List.of(new Value.Text("+1"), new Value.Chance(0.5), new Value.Int(460 + timeMs * 37 % 61));
+      List<Value> values =
+          List.of(
+              new Value.Text("+1"), new Value.Chance(0.5), new Value.Int(460 + timeMs * 37 % 61));
       return new Statement.Push(0, "+1", timeMs, 1, timeMs, values);
     }
 
@@ -164,7 +164,8 @@ class LostProposalsTest {
               new SitePosition(
                   true, TOPOLOGY.beatOf(nowMs), Shards.NONE, Shards.NONE, never, never, never));
       Allowances allowances =
-          new Allowances(SITES, TOPOLOGY.roster()).with(lane, lane.members().get(0), SITE, Steps.NONE);
+          new Allowances(SITES, TOPOLOGY.roster())
+              .with(lane, lane.members().get(0), SITE, Steps.NONE);
       return new ShardBatch(
           List.of(new ShardBatch.Statements(SITE, ShardBatch.Kind.NEWS, false, 0, statements)),
           IntList.of(),

@@ -256,6 +256,28 @@ class RevisionTest {
     assertThat(stage.alerts()).last().matches(last -> last.revision() && last.unheard().isEmpty());
   }
 
+  /** Of a certain alert the log has only the evidence, which is too little once s1 is back. */
+  @ParameterizedTest
+  @CsvSource({"0.5, 2000", "0.5, 4000", "0.49, 2000"})
+  void aCostlyRevisionIsWorkedOutAnewIfASecondSiteReturnsMeanwhile(double premium, int apartMs) {
+    stage = new Stage(COSTLY_RULES);
+    stage.cut("s0");
+    IntStream.range(0, 100).forEach(batch -> stage.call("s0", 80, premium + batch * 1e-5));
+    stage.pass(3_000);
+    stage.call("s1", 4_000, 1);
+    stage.pass(10_000);
+    stage.cut("s1");
+    takeOver();
+    stage.active().backgroundSlowdown = 500;
+    stage.heal("s0");
+    stage.pass(apartMs);
+    stage.heal("s1");
+    stage.pass(300_000);
+
+    assertThat(stage.alerts()).extracting(Command.Alert::probability).containsExactly(1.0, 1.0);
+    assertThat(stage.alerts().get(1).unheard()).isEmpty();
+  }
+
   private void alertAndLoseTheSecondSite() {
     stage.cut("s0");
     stage.call("s0", 1, 0.9);
