@@ -11,6 +11,7 @@ import dev.insitu.api.http.Route;
 import dev.insitu.coordinator.alerts.AlertFilter;
 import dev.insitu.coordinator.alerts.AlertPage;
 import dev.insitu.coordinator.alerts.OlderPage;
+import dev.insitu.coordinator.backup.EventLayouts;
 import dev.insitu.ingest.Json;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.rules.Rule;
@@ -126,7 +127,11 @@ final class OneAlertRoutes {
                     .thenApplyAsync(
                         rule ->
                             reply(
-                                ProbabilityTimeline.of(rule, found.alert(), coordinator.tables())),
+                                ProbabilityTimeline.of(
+                                    rule,
+                                    EventLayouts.asReadBy(
+                                        rule, found.alert(), coordinator.streams()),
+                                    coordinator.tables())),
                         calculator));
   }
 

@@ -2,6 +2,7 @@ package dev.insitu.cli.backup;
 
 import dev.insitu.api.backup.BackupReader;
 import dev.insitu.cli.client.Nodes;
+import dev.insitu.coordinator.backup.ListDigest;
 import dev.insitu.host.Folders;
 import dev.insitu.ingest.ListFile;
 import dev.insitu.protocol.list.ChangeReader;
@@ -56,6 +57,7 @@ record ListRestore(RestoreSteps steps, Path entries, Path annotations) {
             expired.add(entry.getText());
           } else {
             lasting.addAnnotated(entry);
+            list.setNotesDigest(list.getNotesDigest() + ListDigest.ofNote(entry));
           }
         }
         if (lasting.getAnnotatedCount() > 0) {

@@ -49,10 +49,13 @@ public final class RuleRestore {
       String name = saved.getKey();
       Rule rule = Script.parseRule(saved.getValue(), streams);
       RulesUpdate update = Shadow.isShadow(name) ? shadows : rules;
-      // A shadow may have been promoted since.
-      if (update.has(rule) || rules.has(rule)) {
+      boolean wasPromoted =
+          rules.has(rule)
+              && rules.hasPutAnother(rule)
+              && !rule.text().equals(wanted.get(rule.name()));
+      if (update.has(rule)) {
         outcomes.put(name, "present");
-      } else if (update.hasPutAnother(rule) && !overwrite) {
+      } else if ((wasPromoted || update.hasPutAnother(rule)) && !overwrite) {
         outcomes.put(name, "kept");
       } else {
         put(name, rule, update);

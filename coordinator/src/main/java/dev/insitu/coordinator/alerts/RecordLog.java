@@ -173,6 +173,11 @@ public final class RecordLog {
     return offset >= bounds.first && bounds.skipped.firstUsedFrom(offset) > offset;
   }
 
+  /** The first of the highest so many consecutive offsets that are vacant. */
+  public OptionalLong vacantRun(long length) {
+    return written.skipped.highestRun(length).stream().filter(this::isVacant).findFirst();
+  }
+
   /** Whether the record at this offset has come from a backup. */
   public boolean isRestored(long offset) {
     return restored.contains(offset);

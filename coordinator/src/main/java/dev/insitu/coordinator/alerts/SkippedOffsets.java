@@ -8,6 +8,7 @@ import dev.insitu.coordinator.log.Rows;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 
 /** The ranges of offsets that the {@link RecordLog} left out, one after each loss. Immutable. */
@@ -79,6 +80,14 @@ final class SkippedOffsets {
   /** The offset of the gap record that follows the last range, or 0. */
   long end() {
     return ranges.isEmpty() ? 0 : ranges.lastEntry().getValue();
+  }
+
+  /** The first of the highest so many consecutive offsets that are left out. */
+  OptionalLong highestRun(long length) {
+    return ranges.descendingMap().entrySet().stream()
+        .filter(range -> range.getValue() - range.getKey() >= length)
+        .mapToLong(range -> range.getValue() - length)
+        .findFirst();
   }
 
   long count() {

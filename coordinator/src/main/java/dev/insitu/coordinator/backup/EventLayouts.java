@@ -7,6 +7,7 @@ import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.proto.BackupHead;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Join;
+import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Value;
 import java.util.Arrays;
@@ -26,7 +27,11 @@ public final class EventLayouts {
   private final Map<String, Optional<UnaryOperator<Event>>> movers = new HashMap<>();
 
   EventLayouts(BackupHead head, List<Schema> own) {
-    this.saved = streamsOf(head);
+    this(streamsOf(head), own);
+  }
+
+  private EventLayouts(List<Schema> saved, List<Schema> own) {
+    this.saved = saved;
     this.own = own;
   }
 
@@ -34,11 +39,27 @@ public final class EventLayouts {
     return head.getStreamsList().stream().map(Plain::parseStream).toList();
   }
 
+  /**
+   * An alert of this log, with its evidence laid out as its rule reads it. They differ if the
+   * rule's version has come from a backup.
+   */
+  public static Command.Alert asReadBy(Rule rule, Command.Alert alert, List<Schema> streams) {
+    List<Schema> read = rule.stream().sources();
+    return beginsWith(columnsOf(alert.stream(), streams), columnsOf(alert.stream(), read))
+        ? alert
+        : new EventLayouts(streams, read).moved(alert).orElse(alert);
+  }
+
   /** Gives the same bytes back unless a value has to move. */
   ByteString encode(Command.Published record, ByteString asSaved) {
-    if (!(record instanceof Command.Alert alert)) {
-      return asSaved;
-    }
+    return record instanceof Command.Alert alert
+        ? moved(alert)
+            .map(it -> ByteString.copyFrom(CommandCodec.encode(List.of(it))))
+            .orElse(asSaved)
+        : asSaved;
+  }
+
+  private Optional<Command.Alert> moved(Command.Alert alert) {
     return movers
         .computeIfAbsent(alert.stream(), this::moverOf)
         .map(
@@ -46,18 +67,16 @@ public final class EventLayouts {
                 alert.evidence().stream()
                     .map(it -> new Command.Exhibit(it.seq(), mover.apply(it.event())))
                     .toList())
-        .map(
-            evidence ->
-                ByteString.copyFrom(CommandCodec.encode(List.of(alert.withEvidence(evidence)))))
-        .orElse(asSaved);
+        .map(alert::withEvidence);
   }
 
   private Optional<UnaryOperator<Event>> moverOf(String stream) {
     List<String> from = columnsOf(stream, saved);
     List<String> to = columnsOf(stream, own);
+
     if (to.isEmpty() && !from.isEmpty()) {
       throw new IllegalArgumentException("the cluster has no stream " + stream);
-    } else if (to.size() >= from.size() && to.subList(0, from.size()).equals(from)) {
+    } else if (beginsWith(to, from)) {
       return Optional.empty();
     }
     int[] sources = to.stream().mapToInt(from::indexOf).toArray();
@@ -73,6 +92,10 @@ public final class EventLayouts {
                                 ? Value.ABSENT
                                 : event.values().get(source))
                     .toList()));
+  }
+
+  private static boolean beginsWith(List<String> columns, List<String> first) {
+    return columns.size() >= first.size() && columns.subList(0, first.size()).equals(first);
   }
 
   private static List<String> columnsOf(String stream, List<Schema> streams) {

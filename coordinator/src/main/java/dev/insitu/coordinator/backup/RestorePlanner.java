@@ -2,13 +2,12 @@ package dev.insitu.coordinator.backup;
 
 import dev.insitu.coordinator.alerts.AlertPage;
 import dev.insitu.coordinator.alerts.RecordLog;
+import dev.insitu.coordinator.cases.CaseMerge;
 import dev.insitu.coordinator.cases.CaseRows;
 import dev.insitu.coordinator.catalog.RuleHistory;
 import dev.insitu.coordinator.list.ListHandler;
 import dev.insitu.coordinator.list.ListRows;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
-import dev.insitu.protocol.clock.Time;
-import dev.insitu.protocol.list.Change;
 import dev.insitu.protocol.list.ListCommands;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.proto.AuditRecord;
@@ -16,6 +15,7 @@ import dev.insitu.protocol.proto.BackupHead;
 import dev.insitu.protocol.proto.BackupPiece;
 import dev.insitu.protocol.proto.BeginRestore;
 import dev.insitu.protocol.proto.CaseAlert;
+import dev.insitu.protocol.proto.CaseEdit;
 import dev.insitu.protocol.proto.CommandBody;
 import dev.insitu.protocol.proto.ListComparison;
 import dev.insitu.protocol.proto.ListEntry;
@@ -27,14 +27,15 @@ import dev.insitu.protocol.proto.SavedList;
 import dev.insitu.protocol.proto.SavedRecord;
 import dev.insitu.protocol.proto.SavedRecords;
 import dev.insitu.protocol.proto.SavedRule;
-import dev.insitu.rules.KeyedHash;
-import dev.insitu.rules.Rule;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.EnumMap;
-import java.util.HashMap;
-import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.Collectors;
 
 /**
  * Works out which commands bring one piece of a backup into the log. It does all the searching, so
@@ -51,6 +52,8 @@ public final class RestorePlanner {
     /** A version whose number has another text here. */
     CLASHING,
     PRESENT,
+    /** An alert that stays out, since the log has another for its key within its QUIET. */
+    QUIETED,
     /** Retention has gone past it. */
     EXPIRED
   }
@@ -68,12 +71,12 @@ public final class RestorePlanner {
   private final BackupHead head;
   private final List<Command> commands = new ArrayList<>();
   private final Map<Outcome, Long> outcomes = new EnumMap<>(Outcome.class);
-  private final RecordFinder finder = new RecordFinder();
-  private final Map<String, Long> quietMs = new HashMap<>();
+  private final RecordPlacer liveRecords;
 
   public RestorePlanner(AlertLogStateMachine state, BackupHead head) {
     this.state = state;
     this.head = head;
+    liveRecords = new RecordPlacer(state, state.records());
   }
 
   public List<Command> commands() {
@@ -130,22 +133,30 @@ public final class RestorePlanner {
 
   private void plan(SavedRecords saved) {
     RecordLog log = state.records().of(saved.getShadow());
-    // Each record has a spare offset just before the last gap, in case its own is taken.
-    long spare =
-        log.lastJump()
-            - (saved.getShadow() ? head.getShadows() : head.getAlerts()).getCount()
-            + saved.getAfter();
+    RecordPlacer placer = new RecordPlacer(state, log);
+    // Records whose offsets are taken go just before a gap, and leave room there for those that
+    // follow.
+    long left =
+        (saved.getShadow() ? head.getShadows() : head.getAlerts()).getCount() - saved.getAfter();
+    OptionalLong firstSpare = log.vacantRun(Math.max(left, saved.getRecordsCount()));
+    long moved = 0;
     EventLayouts layouts = new EventLayouts(head, state.catalog().streams());
     SavedRecords.Builder command = SavedRecords.newBuilder().setShadow(saved.getShadow());
     int bytes = 0;
     for (SavedRecord record : saved.getRecordsList()) {
       Command.Published published = RecordLog.decode(record);
-      Outcome outcome = outcomeOf(log, record, published, spare);
+      Outcome outcome = placer.outcomeOf(record, published);
       count(outcome);
       if (outcome == Outcome.RESTORED || outcome == Outcome.MOVED) {
+        long offset =
+            outcome == Outcome.MOVED
+                ? firstSpare.orElseThrow(
+                        () -> new IllegalArgumentException("the log has no offsets left for it"))
+                    + moved++
+                : record.getOffset();
         command.addRecords(
             SavedRecord.newBuilder()
-                .setOffset(outcome == Outcome.MOVED ? spare : record.getOffset())
+                .setOffset(offset)
                 .setCommand(layouts.encode(published, record.getCommand())));
         bytes += record.getSerializedSize();
       }
@@ -154,7 +165,6 @@ public final class RestorePlanner {
         command.clearRecords();
         bytes = 0;
       }
-      spare++;
     }
     if (bytes > 0) {
       add(CommandBody.newBuilder().setRestoreRecords(command));
@@ -162,29 +172,50 @@ public final class RestorePlanner {
   }
 
   private void plan(SavedCases saved) {
-    for (SavedCase part : saved.getCasesList()) {
-      Outcome outcome = plan(part);
-      if (!part.getContinued()) {
-        count(outcome);
+    Map<Long, List<SavedCase>> partsById =
+        saved.getCasesList().stream()
+            .collect(
+                Collectors.groupingBy(
+                    part -> part.getHead().getId(), LinkedHashMap::new, Collectors.toList()));
+    for (List<SavedCase> parts : partsById.values()) {
+      // Each part gets the edit that decides the status, so that it does not matter which is
+      // applied first.
+      List<CaseEdit> deciding =
+          parts.stream()
+              .flatMap(part -> part.getEditsList().stream())
+              .filter(CaseEdit::hasStatus)
+              .max(Comparator.comparingLong(CaseEdit::getAtMs))
+              .stream()
+              .toList();
+      List<Outcome> ofParts =
+          parts.stream().map(part -> plan(part.toBuilder().addAllEdits(deciding).build())).toList();
+      if (!parts.get(0).getContinued()) {
+        count(ofParts.contains(Outcome.RESTORED) ? Outcome.RESTORED : ofParts.get(0));
       }
     }
   }
 
   private Outcome plan(SavedCase saved) {
-    if (state.cases().rows().holds(saved)) {
+    if (holds(saved)) {
       return Outcome.PRESENT;
     }
     List<CaseAlert> alerts =
         saved.getAlertsList().stream()
             .map(alert -> located(saved.getHead().getKey(), alert))
             .toList();
-    if (saved.getHead().getEditedMs() == 0 && alerts.stream().noneMatch(CaseAlert::hasOffset)) {
+    SavedCase here = saved.toBuilder().clearAlerts().addAllAlerts(alerts).build();
+    if (!here.equals(saved) && holds(here)) {
+      return Outcome.PRESENT;
+    } else if (saved.getHead().getEditedMs() == 0
+        && alerts.stream().noneMatch(CaseAlert::hasOffset)) {
       return Outcome.EXPIRED;
     }
-    add(
-        CommandBody.newBuilder()
-            .setRestoreCase(saved.toBuilder().clearAlerts().addAllAlerts(alerts)));
+    add(CommandBody.newBuilder().setRestoreCase(here));
     return Outcome.RESTORED;
+  }
+
+  private boolean holds(SavedCase part) {
+    return !new CaseMerge(state.cases().rows(), part).changesAnything();
   }
 
   private void plan(AuditRecord record) {
@@ -207,10 +238,20 @@ public final class RestorePlanner {
             .mapToLong(ListVersion::getChangedMs)
             .max()
             .orElse(0);
-    if (lostMs == 0
-        && lists.heads().stream().anyMatch(it -> it.getName().equals(name))
-        && (own.getVersion().equals(saved.getVersion()) || hasEntries(own, saved))) {
-      return ListStanding.SAME;
+    ListRows rows = lists.rows(name);
+    if (lostMs == 0 && lists.heads().stream().anyMatch(it -> it.getName().equals(name))) {
+      if (own.getVersion().equals(saved.getVersion())) {
+        return ListStanding.SAME;
+      }
+      if (ListDigest.hasEntries(rows, own, saved)) {
+        if (ListDigest.hasNotes(rows, own, saved)) {
+          return ListStanding.SAME;
+        }
+        if (own.getVersion().getChangedMs() == saved.getVersion().getChangedMs() + 1) {
+          // A restore has dated it so, and was interrupted before it had brought all notes back.
+          return ListStanding.OLDER;
+        }
+      }
     }
     long changedMs = Math.max(lostMs, own.getVersion().getChangedMs());
     if (changedMs == 0 && state.catalog().extras().getFilledListsList().contains(name)) {
@@ -219,54 +260,6 @@ public final class RestorePlanner {
     return changedMs > saved.getVersion().getChangedMs()
         ? ListStanding.CHANGED
         : ListStanding.OLDER;
-  }
-
-  private boolean hasEntries(ListHead own, ListComparison saved) {
-    if (own.getSize() != saved.getSize()) {
-      return false;
-    }
-    long digest = 0;
-    for (Iterator<Change> entries =
-            state.lists().rows(own.getName()).entriesAfter(own, new byte[0]);
-        entries.hasNext(); ) {
-      digest += KeyedHash.shared(entries.next().text());
-    }
-    return digest == saved.getDigest();
-  }
-
-  private Outcome outcomeOf(
-      RecordLog log, SavedRecord record, Command.Published published, long spare) {
-    boolean hasPlace = log.isVacant(record.getOffset());
-    if (record.getOffset() < log.firstOffset()) {
-      return Outcome.EXPIRED;
-    } else if (!hasPlace && log.holds(record)) {
-      return Outcome.PRESENT;
-    } else if (published instanceof Command.Alert alert
-        && (!hasPlace || alert.endMs() >= head.getTakenMs() - Time.KEPT_MS)
-        && isStoodFor(log, alert)) {
-      return Outcome.PRESENT;
-    }
-    return hasPlace ? Outcome.RESTORED : log.isVacant(spare) ? Outcome.MOVED : Outcome.PRESENT;
-  }
-
-  /** Whether the log has the match at another offset, as when it was raised again after a loss. */
-  private boolean isStoodFor(RecordLog log, Command.Alert alert) {
-    long quiet = quietMs(alert.rule(), alert.version());
-    Long near = state.alertedEnds(alert.rule(), alert.key()).higher(alert.endMs() - quiet);
-    if (near == null) {
-      return false;
-    } else if (!alert.revision() && near - alert.endMs() < quiet) {
-      return true;
-    }
-    // The index may have forgotten all but the key's latest end.
-    return finder.near(log, alert.rule(), alert.key(), alert.endMs(), quiet).stream()
-        .anyMatch(item -> !alert.revision() || item.record().raisedAtMs() >= alert.raisedAtMs());
-  }
-
-  private long quietMs(String rule, int version) {
-    return quietMs.computeIfAbsent(
-        rule + "/" + version,
-        id -> state.ruleSet().history().rule(rule, version).map(Rule::quietMs).orElse(1L));
   }
 
   /** The same alert as this log has it, or the one that stands for it here. */
@@ -279,17 +272,12 @@ public final class RestorePlanner {
         && found.endMs() == alert.getEndMs()) {
       return alert;
     }
-    if (alert.hasOffset() && alert.getOffset() >= log.firstOffset()) {
-      for (long reachMs : new long[] {1, quietMs(alert.getRule(), alert.getVersion())}) {
-        List<AlertPage.Item> near =
-            finder.near(log, alert.getRule(), key, alert.getEndMs(), reachMs);
-        if (!near.isEmpty()) {
-          AlertPage.Item last = near.get(near.size() - 1);
-          return CaseRows.summaryOf(last.offset(), (Command.Alert) last.record());
-        }
-      }
-    }
-    return alert.toBuilder().clearOffset().build();
+    Optional<AlertPage.Item> own =
+        alert.hasOffset() && alert.getOffset() >= log.firstOffset()
+            ? liveRecords.standingFor(alert.getRule(), alert.getVersion(), key, alert.getEndMs())
+            : Optional.empty();
+    return own.map(item -> CaseRows.summaryOf(item.offset(), (Command.Alert) item.record()))
+        .orElseGet(() -> alert.toBuilder().clearOffset().build());
   }
 
   private void add(CommandBody.Builder body) {

@@ -124,7 +124,11 @@ public final class CaseHandler implements StateHandler {
   }
 
   public void restore(Batch batch, SavedCase saved) {
-    new CaseMerge(rows, writer, batch, saved).write();
+    if (catalog.ruleSet().catalog().level().allows(FeatureLevel.V12)) {
+      new CaseMerge(rows, saved).write(batch, writer);
+    } else {
+      new Level10CaseMerge(rows, writer, batch, saved).write();
+    }
   }
 
   private boolean isOn() {

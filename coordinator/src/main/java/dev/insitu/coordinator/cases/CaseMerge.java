@@ -3,120 +3,147 @@ package dev.insitu.coordinator.cases;
 import dev.insitu.coordinator.log.KeyValueStore.Batch;
 import dev.insitu.protocol.proto.Case;
 import dev.insitu.protocol.proto.CaseAlert;
+import dev.insitu.protocol.proto.CaseEdit;
 import dev.insitu.protocol.proto.CaseStatus;
 import dev.insitu.protocol.proto.SavedCase;
-import java.nio.ByteBuffer;
-import java.util.HashSet;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Merges one part of a backup's case into the log. A case is known by its key and the instant at
- * which it was opened. It gets the alerts and the edits of both, and the later edit decides its
- * status and its assignee.
+ * Merges one part of a backup's case into its key's cases. A case is known by its key and the
+ * instant at which it was opened. The parts may come twice, and in any order.
+ *
+ * <ol>
+ *   <li>A case has the edits of both. The latest that sets a status or an assignee decides that.
+ *   <li>An alert counts in one case. Of two that have it, that is the one whose status was set
+ *       last.
+ *   <li>A verdict covers only the alerts that its case had. Any other is in an open case.
+ *   <li>A key has one open case. Two become one, with the alerts and the edits of both.
+ * </ol>
  */
-final class CaseMerge {
-  /** A larger case is not merged into another, but stays open beside it. */
-  private static final int MOST_MOVED_ALERTS = 1000;
-
+public final class CaseMerge {
   private final CaseRows rows;
-  private final CaseWriter writer;
-  private final Batch batch;
   private final SavedCase saved;
-  private final List<Case> ofKey;
-  private final @Nullable Case old;
-  private final Case.Builder merged;
+  private final List<CaseDraft> ofKey = new ArrayList<>();
+  private final CaseDraft merged;
 
-  /** The store does not show these yet. */
-  private final Set<ByteBuffer> added = new HashSet<>();
-
-  CaseMerge(CaseRows rows, CaseWriter writer, Batch batch, SavedCase saved) {
+  /** Works out the changes, and writes nothing. */
+  public CaseMerge(CaseRows rows, SavedCase saved) {
     this.rows = rows;
-    this.writer = writer;
-    this.batch = batch;
     this.saved = saved;
     Case head = saved.getHead();
-    ofKey = rows.casesOf(head.getKey());
     Optional<Case> withId = rows.find(head.getId());
-    old =
-        Stream.concat(withId.stream(), ofKey.stream())
-            .filter(one -> CaseRows.isSame(one, head))
-            .findFirst()
-            .orElse(null);
+    Stream.concat(
+            withId.filter(one -> CaseRows.isSame(one, head)).stream(),
+            rows.casesOf(head.getKey()).stream())
+        .distinct()
+        .forEach(one -> ofKey.add(CaseDraft.ofStored(rows, one)));
     merged =
-        old != null
-            ? old.toBuilder()
-            : head.toBuilder()
-                .clearRules()
-                .clearLastOffset()
-                .setId(withId.isEmpty() ? head.getId() : writer.newId(batch));
+        openedAt(head.getOpenedMs())
+            .orElseGet(() -> create(head.toBuilder().setId(withId.isEmpty() ? head.getId() : 0)));
+    merge();
   }
 
-  void write() {
-    Case head = saved.getHead();
-    if (head.getEditedMs() > merged.getEditedMs()) {
-      merged
-          .setStatus(head.getStatus())
-          .setAssignee(head.getAssignee())
-          .setEditedMs(head.getEditedMs())
-          .setVersion(Math.max(merged.getVersion() + 1, head.getVersion()));
+  /** Whether the log lacks anything of this part. */
+  public boolean changesAnything() {
+    return ofKey.stream().anyMatch(CaseDraft::isChanged);
+  }
+
+  void write(Batch batch, CaseWriter writer) {
+    ofKey.stream().filter(CaseDraft::isChanged).forEach(draft -> draft.write(batch, writer));
+  }
+
+  private void merge() {
+    boolean wasOpen = merged.isOpen();
+    mergeHistory();
+    if (wasOpen && !merged.isOpen()) {
+      // Each part takes back those that the backup's verdict covers.
+      CaseDraft open = openCase();
+      merged.alerts().forEach(alert -> merged.move(alert, open));
     }
-    merged.setSeverity(Math.max(merged.getSeverity(), head.getSeverity()));
-    saved.getEditsList().forEach(edit -> CaseWriter.putEdit(batch, merged.getId(), edit));
-    List<Case> others = ofKey.stream().filter(other -> other.getId() != merged.getId()).toList();
-    List<Case> keepers = others.stream().filter(this::keepsItsAlerts).toList();
-    saved.getAlertsList().stream()
-        .filter(
-            alert ->
-                keepers.stream().allMatch(other -> rows.alertLike(other.getId(), alert).isEmpty()))
-        .forEach(this::add);
-    others.stream().filter(other -> !keepsItsAlerts(other)).forEach(this::takeFrom);
-    if (old != null || !isBlank(merged)) {
-      writer.put(batch, old, merged.build());
+    // The verdict is the log's own if the backup has the case open, and then covers none of these.
+    boolean belongHere = merged.isOpen() || saved.getHead().getStatus() != CaseStatus.CASE_OPEN;
+    long decidedMs = dateOf(latest(CaseEdit::hasStatus));
+    for (CaseAlert alert : saved.getAlertsList()) {
+      CaseDraft holder = first(one -> one.find(alert).isPresent()).orElse(null);
+      if (holder == null) {
+        (belongHere ? merged : openCase()).addAlert(alert, saved.getHead().getSeverity());
+      } else if (belongHere
+          && holder != merged
+          && decidedMs > dateOf(holder.latest(CaseEdit::hasStatus))) {
+        holder.move(alert, merged);
+      }
     }
-  }
-
-  /**
-   * An alert counts in one case only. Somebody's work on another case gives way only to a verdict.
-   */
-  private boolean keepsItsAlerts(Case other) {
-    return other.getEditedMs() != 0 && merged.getStatus() == CaseStatus.CASE_OPEN;
-  }
-
-  private static boolean isBlank(Case.Builder one) {
-    return one.getRulesCount() == 0 && one.getEditedMs() == 0;
-  }
-
-  private void add(CaseAlert alert) {
-    if (added.add(ByteBuffer.wrap(CaseRows.alertKey(merged.getId(), alert)))
-        && (old == null || rows.alertLike(merged.getId(), alert).isEmpty())) {
-      CaseWriter.addAlert(batch, merged, alert);
+    if (merged.isOpen() && !merged.isBlank()) {
+      CaseDraft kept = merged;
+      for (CaseDraft other : ofKey) {
+        if (other != merged && other.isOpen()) {
+          kept = join(kept, other);
+        }
+      }
     }
   }
 
-  /**
-   * The other case was opened since a loss, perhaps by alerts that were raised again. It gives
-   * those up, and all the rest if they would have joined this case.
-   */
-  private void takeFrom(Case other) {
-    if (merged.getStatus() == CaseStatus.CASE_OPEN
-        && CaseRows.alertCount(other) <= MOST_MOVED_ALERTS) {
-      rows.alerts(other.getId(), Long.MAX_VALUE, MOST_MOVED_ALERTS).forEach(this::add);
-      merged.setSeverity(Math.max(merged.getSeverity(), other.getSeverity()));
-      writer.delete(batch, other);
-      return;
+  private void mergeHistory() {
+    for (CaseEdit edit : saved.getEditsList()) {
+      if (first(one -> one.has(edit)).isEmpty()) {
+        merged.addEdit(edit);
+      }
     }
-    Case.Builder rest = other.toBuilder();
-    saved.getAlertsList().stream()
-        .filter(alert -> rows.alertLike(other.getId(), alert).isPresent())
-        .forEach(alert -> CaseWriter.removeAlert(batch, rest, alert));
-    if (isBlank(rest)) {
-      writer.delete(batch, other);
-    } else {
-      writer.put(batch, other, rest.build());
+    Case before = merged.head.build();
+    latest(CaseEdit::hasStatus).ifPresent(edit -> merged.head.setStatus(edit.getStatus()));
+    latest(CaseEdit::hasAssignee).ifPresent(edit -> merged.head.setAssignee(edit.getAssignee()));
+    if (!merged.head.build().equals(before)) {
+      merged.head.setVersion(Math.max(before.getVersion(), saved.getHead().getVersion()));
     }
+  }
+
+  /** Returns the one that is left. If somebody works on the log's own, that keeps its id. */
+  private static CaseDraft join(CaseDraft restored, CaseDraft own) {
+    CaseDraft kept = own.edits().isEmpty() ? restored : own;
+    (kept == own ? restored : own).dissolveInto(kept);
+    kept.latest(CaseEdit::hasAssignee).ifPresent(edit -> kept.head.setAssignee(edit.getAssignee()));
+    return kept;
+  }
+
+  /** The backup's edits count even if an earlier join has taken them to another case. */
+  private Optional<CaseEdit> latest(Predicate<CaseEdit> kind) {
+    return Stream.concat(merged.latest(kind).stream(), saved.getEditsList().stream().filter(kind))
+        .max(Comparator.comparingLong(CaseEdit::getAtMs));
+  }
+
+  private static long dateOf(Optional<CaseEdit> edit) {
+    return edit.map(CaseEdit::getAtMs).orElse(0L);
+  }
+
+  /** The key's open case. If it has none, one is opened just after the merged case's last edit. */
+  private CaseDraft openCase() {
+    return first(CaseDraft::isOpen)
+        .orElseGet(
+            () -> {
+              long openedMs = merged.head.getEditedMs() + 1;
+              while (openedAt(openedMs).isPresent()) {
+                openedMs++;
+              }
+              return create(Case.newBuilder().setKey(merged.head.getKey()).setOpenedMs(openedMs));
+            });
+  }
+
+  private Optional<CaseDraft> openedAt(long openedMs) {
+    return first(one -> one.head.getOpenedMs() == openedMs);
+  }
+
+  private Optional<CaseDraft> first(Predicate<CaseDraft> test) {
+    return ofKey.stream().filter(test).findFirst();
+  }
+
+  private CaseDraft create(Case.Builder head) {
+    CaseDraft draft = CaseDraft.ofNew(rows, head);
+    ofKey.add(draft);
+    return draft;
   }
 }

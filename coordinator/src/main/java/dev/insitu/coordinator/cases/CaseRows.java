@@ -14,7 +14,6 @@ import dev.insitu.protocol.proto.CaseEdit;
 import dev.insitu.protocol.proto.CaseRule;
 import dev.insitu.protocol.proto.CaseStatus;
 import dev.insitu.protocol.proto.EditCase;
-import dev.insitu.protocol.proto.SavedCase;
 import dev.insitu.rules.KeyedHash;
 import java.util.ArrayList;
 import java.util.List;
@@ -91,13 +90,6 @@ public final class CaseRows {
     return one.getRulesList().stream().mapToLong(CaseRule::getAlerts).sum();
   }
 
-  /** This log's form of another log's case, which may have another id here. */
-  Optional<Case> findSame(Case other) {
-    return find(other.getId())
-        .filter(own -> isSame(own, other))
-        .or(() -> casesOf(other.getKey()).stream().filter(own -> isSame(own, other)).findFirst());
-  }
-
   static boolean isSame(Case one, Case other) {
     return one.getKey().equals(other.getKey()) && one.getOpenedMs() == other.getOpenedMs();
   }
@@ -106,20 +98,6 @@ public final class CaseRows {
   public long nextId() {
     byte[] row = store.get(STATE, NEXT_ID);
     return row == null ? 1 : Rows.number(row, 1);
-  }
-
-  /** Whether the log has all of this part of a backup's case. */
-  public boolean holds(SavedCase saved) {
-    return findSame(saved.getHead())
-        .map(Case::getId)
-        .filter(
-            id ->
-                saved.getAlertsList().stream().allMatch(alert -> alertLike(id, alert).isPresent()))
-        .filter(
-            id ->
-                saved.getEditsList().stream()
-                    .allMatch(edit -> editOf(id, edit.getCall()).isPresent()))
-        .isPresent();
   }
 
   public Optional<Case> find(long id) {

@@ -78,22 +78,27 @@ final class CaseWriter {
     }
     if (old == null) {
       count(batch, next, 1);
-    } else if (old.getStatus() != next.getStatus() || old.getRulesCount() != next.getRulesCount()) {
+    } else if (old.getStatus() != next.getStatus() || !ruleNames(old).equals(ruleNames(next))) {
       count(batch, next, 1);
       count(batch, old, -1);
     }
   }
 
-  /** Only for a case without edits. */
   void delete(Batch batch, Case old) {
     long id = old.getId();
     batch.delete(STATE, CaseRows.caseKey(id));
     unwritten.computeIfAbsent(old.getKey(), rows::idsOf).remove(batch, id);
     reindex(batch, id, CaseTerms.of(old), Set.of());
     count(batch, old, -1);
+    if (old.getEditedMs() != 0) {
+      for (CaseEdit edit : rows.edits(id, 0, Integer.MAX_VALUE)) {
+        batch.delete(STATE, CaseRows.editKey(id, edit.getAtMs()));
+        batch.delete(STATE, CaseRows.callKey(id, edit.getCall()));
+      }
+    }
     List<CaseAlert> alerts = rows.alerts(id, Long.MAX_VALUE, LEAST_ALERTS_OF_A_RANGE);
     if (alerts.size() < LEAST_ALERTS_OF_A_RANGE) {
-      alerts.forEach(alert -> batch.delete(STATE, CaseRows.alertKey(id, alert)));
+      alerts.forEach(alert -> deleteAlert(batch, id, alert));
     } else {
       batch.deleteRange(STATE, CaseRows.firstAlertKey(id), CaseRows.firstAlertKey(id + 1));
     }
@@ -114,11 +119,15 @@ final class CaseWriter {
   }
 
   static void removeAlert(Batch batch, Case.Builder from, CaseAlert alert) {
-    batch.delete(STATE, CaseRows.alertKey(from.getId(), alert));
+    deleteAlert(batch, from.getId(), alert);
     countAlerts(from, alert.getRule(), -1);
   }
 
-  private static void countAlerts(Case.Builder of, String rule, long change) {
+  static void deleteAlert(Batch batch, long id, CaseAlert alert) {
+    batch.delete(STATE, CaseRows.alertKey(id, alert));
+  }
+
+  static void countAlerts(Case.Builder of, String rule, long change) {
     Map<String, Long> counts = new TreeMap<>(Map.of(rule, change));
     of.getRulesList().forEach(it -> counts.merge(it.getName(), it.getAlerts(), Long::sum));
     counts.remove(rule, 0L);
@@ -130,6 +139,10 @@ final class CaseWriter {
   static void putEdit(Batch batch, long id, CaseEdit edit) {
     batch.put(STATE, CaseRows.editKey(id, edit.getAtMs()), edit.toByteArray());
     batch.put(STATE, CaseRows.callKey(id, edit.getCall()), Rows.of(edit.getAtMs()));
+  }
+
+  private static List<String> ruleNames(Case one) {
+    return one.getRulesList().stream().map(CaseRule::getName).toList();
   }
 
   private static void reindex(Batch batch, long id, Set<Long> before, Set<Long> after) {

@@ -24,15 +24,10 @@ import dev.insitu.rules.Event;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Shadow;
 import dev.insitu.rules.Value;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Takes backups of one log, and merges them into others. */
@@ -213,6 +208,15 @@ class RestorePlannerTest {
     assertThat(restored.evidence().get(0).event().values())
         .containsExactly(call.value(0), Value.ABSENT, call.value(1));
     assertThat(other.state.ruleOf(item.offset(), restored).orElseThrow().text()).contains(">= 6");
+    assertThat(
+            EventLayouts.asReadBy(
+                    other.state.ruleOf(item.offset(), restored).orElseThrow(),
+                    restored,
+                    other.state.catalog().streams())
+                .evidence()
+                .get(0)
+                .event())
+        .isEqualTo(call);
     assertThat(other.state.rules().get(0).rule().text()).contains(">= 9");
     assertThat(other.state.ruleSet().history().versionsOf(shadow)).hasSize(1);
     assertThat(other.state.records().of(true).read(AlertFilter.ALL, 0, 9).items())
@@ -239,23 +243,11 @@ class RestorePlannerTest {
   }
 
   private static List<BackupPiece> backUp(KeyValueStore store) {
-    BackupPieces pieces = new BackupPieces(store, "test", TAKEN_MS);
-    return Stream.iterate(pieces.next(), piece -> !piece.hasEnd(), piece -> pieces.next()).toList();
+    return TestBackups.backUp(store, TAKEN_MS);
   }
 
-  /** Each command is logged twice, and out of turn. */
   private static Map<RestorePlanner.Outcome, Long> restore(TestLog into, List<BackupPiece> pieces) {
-    Map<RestorePlanner.Outcome, Long> outcomes = new HashMap<>();
-    for (BackupPiece piece : pieces) {
-      RestorePlanner planner = new RestorePlanner(into.state, pieces.get(0).getHead());
-      planner.plan(piece, NOW_MS);
-      planner.outcomes().forEach((outcome, count) -> outcomes.merge(outcome, count, Long::sum));
-      List<Command> commands = new ArrayList<>(planner.commands());
-      commands.addAll(planner.commands());
-      Collections.shuffle(commands, new Random(1));
-      commands.forEach(into::apply);
-    }
-    return outcomes;
+    return TestBackups.restore(into, pieces, NOW_MS);
   }
 
   private static List<String> idsIn(TestLog log) {

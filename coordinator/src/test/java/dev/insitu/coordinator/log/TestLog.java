@@ -58,6 +58,15 @@ public final class TestLog {
     return state.records().nextOffset() > before;
   }
 
+  /** An older copy of this log, in an empty store. */
+  public TestLog copyOfFirst(int count, KeyValueStore store) {
+    TestLog copy = new TestLog(store);
+    entries
+        .subList(1, count)
+        .forEach(entry -> copy.apply(CommandCodec.decode(entry).toArray(Command[]::new)));
+    return copy;
+  }
+
   public List<AlertPage.Item> readAll(AlertFilter filter, long offset, int limit) {
     List<AlertPage.Item> items = new ArrayList<>();
     while (offset < state.records().nextOffset()) {
