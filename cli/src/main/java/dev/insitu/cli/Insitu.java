@@ -112,6 +112,11 @@ public final class Insitu {
     try {
       int exitCode = commandLineFor(arguments).setOut(out).execute(arguments);
       out.flush();
+      if (StandardOutput.hasLostResults()) {
+        System.err.println(
+            "insitu: the output could not be written, and is incomplete; its disk may be full");
+        System.exit(Failures.FAILED);
+      }
       System.exit(exitCode);
     } catch (OutOfMemoryError full) {
       System.err.println("insitu: " + Failures.OUT_OF_MEMORY);

@@ -12,6 +12,7 @@ import dev.insitu.ingest.BatchFormat;
 import dev.insitu.ingest.Intake;
 import dev.insitu.ingest.Json;
 import dev.insitu.rules.Schema;
+import dev.insitu.rules.Value;
 import dev.insitu.site.log.Batch;
 import dev.insitu.site.log.Receipt;
 import dev.insitu.site.log.SavedBatch;
@@ -226,7 +227,13 @@ final class EventRoutes {
         .thenApplyAsync(saved -> page(saved.stream(), fromSeq, saved.events()), request.thread());
   }
 
-  private static Reply page(Schema stream, long fromSeq, List<SavedEvent> events) {
+  private static Reply page(Schema savedAs, long fromSeq, List<SavedEvent> events) {
+    // A batch does not note which columns may be missing. Its events are whole, so no absent value
+    // was merely left out.
+    Schema stream =
+        new Schema(
+            savedAs.name(),
+            savedAs.columns().stream().map(column -> column.withFallback(Value.ABSENT)).toList());
     return Reply.json(
         json -> {
           long nextSeq = fromSeq;

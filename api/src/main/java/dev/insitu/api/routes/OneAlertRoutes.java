@@ -65,6 +65,7 @@ final class OneAlertRoutes {
         .thenApply(
             page -> {
               if (page.items().isEmpty()
+                  || page.items().get(0).offset() != offset
                   || !(page.items().get(0).record() instanceof Command.Alert alert)) {
                 throw Problem.notFound("there is no alert at this offset");
               }

@@ -7,7 +7,11 @@ import dev.insitu.api.http.HttpLimits;
 import dev.insitu.api.http.HttpServer;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.routes.TestClient.Answer;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Value;
+import dev.insitu.site.store.SavedEvent;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -30,6 +34,14 @@ class EventRoutesTest {
   @AfterEach
   void stop() {
     server.close();
+  }
+
+  @Test
+  void aMissingValueIsServedAsNull() {
+    site.events.add(
+        new SavedEvent(0, 1, new Event(1, "s0", List.of(new Value.Text("+1"), Value.ABSENT))));
+
+    assertThat(client.get(EVENTS).response().body()).contains("\"premium\":null");
   }
 
   private Answer post(String body, String... headers) {

@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -271,11 +272,24 @@ public final class RecordLog {
     return low;
   }
 
+  /**
+   * A restore can put old records after the log's own. Those don't count against its younger
+   * records, which no backup may have.
+   */
   public boolean isExpired(long offset, long raisedFromMs, long mostBytes) {
     long used = visible.skipped.firstUsedFrom(offset);
     byte[] row = store.get(RECORDS, Rows.of(used));
-    return row != null
-        && (bytesFrom(used, row) > mostBytes || decode(row).raisedAtMs() < raisedFromMs);
+    if (row == null) {
+      return false;
+    }
+    long raisedAtMs = decode(row).raisedAtMs();
+    return raisedAtMs < raisedFromMs
+        || bytesFrom(used, row, run -> isRestored(used) || !isOlder(run.from(), raisedAtMs))
+            > mostBytes;
+  }
+
+  private boolean isOlder(long offset, long raisedAtMs) {
+    return find(offset).filter(record -> record.raisedAtMs() < raisedAtMs).isPresent();
   }
 
   /** The size that retention counts: the encoded records that are left, and their indexes. */
@@ -283,11 +297,11 @@ public final class RecordLog {
     Bounds bounds = visible;
     long used = bounds.skipped.firstUsedFrom(bounds.first);
     byte[] row = store.get(RECORDS, Rows.of(used));
-    return row == null ? 0 : Math.max(0, bytesFrom(used, row));
+    return row == null ? 0 : Math.max(0, bytesFrom(used, row, run -> true));
   }
 
-  private long bytesFrom(long offset, byte[] row) {
-    return visible.bytes - Rows.number(row, 1) + restored.bytesOfRunsEndingAfter(offset);
+  private long bytesFrom(long offset, byte[] row, Predicate<RestoredRuns.Run> counts) {
+    return visible.bytes - Rows.number(row, 1) + restored.bytesOfRunsEndingAfter(offset, counts);
   }
 
   public void load() {

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * The runs of consecutive records that have come from a backup. Immutable.
@@ -67,7 +68,10 @@ final class RestoredRuns {
     return Objects.requireNonNullElse(runs.higherKey(offset), Long.MAX_VALUE);
   }
 
-  long bytesOfRunsEndingAfter(long offset) {
-    return runs.values().stream().filter(run -> run.until > offset).mapToLong(Run::bytes).sum();
+  long bytesOfRunsEndingAfter(long offset, Predicate<Run> counts) {
+    return runs.values().stream()
+        .filter(run -> run.until > offset && counts.test(run))
+        .mapToLong(Run::bytes)
+        .sum();
   }
 }

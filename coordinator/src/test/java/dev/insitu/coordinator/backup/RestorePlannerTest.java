@@ -165,6 +165,8 @@ class RestorePlannerTest {
 
     assertThat(records.bytes() - ownBytes - bytes).isBetween(1L, 100L);
     assertThat(records.firstToKeep(TAKEN_MS / 2, Long.MAX_VALUE)).isEqualTo(1);
+    assertThat(records.firstToKeep(0, bytes / 2)).isEqualTo(1);
+    other.apply(new Command.Trim(2));
     other.apply(new Command.Trim(records.firstToKeep(0, bytes / 2)));
     assertThat(records.bytes()).isBetween(bytes / 2 - 200, bytes / 2);
   }
