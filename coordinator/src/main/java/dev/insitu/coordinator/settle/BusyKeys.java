@@ -1,5 +1,7 @@
 package dev.insitu.coordinator.settle;
 
+import dev.insitu.protocol.message.Statement;
+import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.coordinator.evaluation.Decision;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeyEvaluation;
@@ -31,7 +33,27 @@ public final class BusyKeys {
   private record Name(int rule, String key) {}
 
   /** The least recently used come first. */
-  private final Map<Name, KeptTotals> kept = new LinkedHashMap<>(0, 0.75f, true);
+  private final Map<Name, KeptTotals> kept = new LinkedHashMap<>();
+
+  /**
+   * Drops the totals that have passed an event which the statement adds or replaces. A replacement
+   * may bring the columns that make the event count.
+   */
+  public void onStatement(Lane lane, Statement.OfKey statement) {
+    long changedMs =
+        statement instanceof Statement.Push push
+            ? push.timeMs()
+            : statement instanceof Statement.Resend resend ? resend.fromMs() : Time.MAX_TIME;
+    if (!kept.isEmpty() && changedMs < Time.MAX_TIME) {
+      for (LaneRule member : lane.members()) {
+        if (member.rule().settles()) {
+          kept.computeIfPresent(
+              new Name(member.id(), statement.key()),
+              (name, totals) -> totals.lastMs() < changedMs ? totals : null);
+        }
+      }
+    }
+  }
 
   /** Null unless each of the ends is ruled out, or only waits for its time. */
   public @Nullable Decision decide(KeyState key, KeyEvaluation.Input input, WorkBudget work) {

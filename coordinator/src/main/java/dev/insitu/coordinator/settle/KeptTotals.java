@@ -27,7 +27,7 @@ final class KeptTotals {
   private long firstMs;
   private long lastMs;
 
-  /** The key's events in the span, relevant or not. A late one shows by changing this number. */
+  /** The key's events in the span, relevant or not. An eviction shows by changing this number. */
   private int size;
 
   private long entered;
@@ -41,6 +41,11 @@ final class KeptTotals {
     this.totals = empty;
     this.firstMs = member.rule().firstMs(endMs);
     this.lastMs = firstMs - 1;
+  }
+
+  /** The last instant whose events have entered. */
+  long lastMs() {
+    return lastMs;
   }
 
   long usedBeat() {

@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.shard;
 
+import dev.insitu.coordinator.settle.BusyKeys;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeySnapshot;
 import dev.insitu.coordinator.memory.HeapUse;
@@ -53,6 +54,7 @@ public final class LaneState {
   private final OpenKeys open;
   private final ParkedKeys parked = new ParkedKeys(this);
   private final DueWindows due = new DueWindows(this);
+  private final BusyKeys busyKeys = new BusyKeys();
   private final LeftoverEvictor leftovers;
   private final PullPacer pacer = new PullPacer(this);
 
@@ -172,6 +174,10 @@ public final class LaneState {
     return pacer;
   }
 
+  BusyKeys busyKeys() {
+    return busyKeys;
+  }
+
   LeftoverEvictor leftovers() {
     return leftovers;
   }
@@ -255,6 +261,7 @@ public final class LaneState {
       store.open(own.get(0).key());
     }
     recorder.take(this, from, own);
+    own.forEach(statement -> busyKeys.onStatement(lane(), statement));
     if (!isLoaded) {
       take(from, own);
     } else if (!isKnown) {

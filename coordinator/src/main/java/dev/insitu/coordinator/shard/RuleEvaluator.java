@@ -8,7 +8,6 @@ import dev.insitu.coordinator.evaluation.PausedKeySplitter;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.pull.PullRound;
 import dev.insitu.coordinator.pull.SiteRequests;
-import dev.insitu.coordinator.settle.BusyKeys;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.Span;
@@ -29,7 +28,6 @@ final class RuleEvaluator {
   final SiteRequests requests;
   final ProposedAlerts proposals;
 
-  private final BusyKeys busyKeys = new BusyKeys();
   private final LaneEvaluator lane;
   private final LaneState state;
   private final OpenKeys open;
@@ -142,7 +140,7 @@ final class RuleEvaluator {
         input(owed.key, member, ends, member.isPreparing() || isNext && mayRaise(owed.key, member));
     WorkBudget work = WorkBudget.of(budget);
     try {
-      Decision decision = busyKeys.decide(owed.key.state, input, work);
+      Decision decision = state.busyKeys().decide(owed.key.state, input, work);
       if (decision == null) {
         decision = PausedKeySplitter.decide(input, resumedMs(owed.key, member), work);
       }

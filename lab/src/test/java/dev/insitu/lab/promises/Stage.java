@@ -1,5 +1,7 @@
 package dev.insitu.lab.promises;
 
+import dev.insitu.protocol.message.Request;
+import dev.insitu.protocol.message.Message;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.lab.simulator.CoordinatorMachine;
@@ -152,6 +154,16 @@ public final class Stage {
 
   public void pass(long spanMs) {
     world.timeline.runUntil(world.timeline.nowMs() + spanMs);
+  }
+
+  /** Lets time pass while a site is told again and again to pause a rule of the first lane. */
+  public void pauseRule(String site, int rule, long spanMs) {
+    Message pause = new Message.Requests(true, List.of(new Request.Pause(0, rule, false)));
+    String from = world.coordinators.get(0).name;
+    for (long passedMs = 0; passedMs < spanMs; passedMs += 100) {
+      world.sites.get(site).forEach(member -> member.handle(from, pause));
+      pass(100);
+    }
   }
 
   public void restartCoordinators() {

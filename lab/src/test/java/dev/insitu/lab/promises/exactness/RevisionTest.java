@@ -9,8 +9,6 @@ import dev.insitu.lab.simulator.Machine;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.Command;
-import dev.insitu.protocol.message.Message;
-import dev.insitu.protocol.message.Request;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
@@ -123,11 +121,11 @@ class RevisionTest {
     stage.pass(5_000);
     stage.world.coordinators.forEach(Machine::kill);
     stage.heal("s0");
-    pause("s0", 1_000);
+    stage.pauseRule("s0", 0, 1_000);
     stage.call("s0", 1, 0.9, thenMs);
-    pause("s0", 2_000);
+    stage.pauseRule("s0", 0, 2_000);
     stage.world.coordinators.forEach(Machine::start);
-    pause("s0", 15_000);
+    stage.pauseRule("s0", 0, 15_000);
     stage.pass(15_000);
 
     assertRevised();
@@ -293,15 +291,6 @@ class RevisionTest {
     stage.pass(10_000);
     stage.cut(site);
     stage.pass(3_000);
-  }
-
-  private void pause(String site, long spanMs) {
-    Message pause = new Message.Requests(true, List.of(new Request.Pause(0, 0, false)));
-    String from = stage.world.coordinators.get(0).name;
-    for (long passedMs = 0; passedMs < spanMs; passedMs += 100) {
-      stage.world.sites.get(site).forEach(member -> member.handle(from, pause));
-      stage.pass(100);
-    }
   }
 
   private void takeOver() {

@@ -1,5 +1,8 @@
 package dev.insitu.lab.promises.exactness;
 
+import java.util.Collections;
+import dev.insitu.site.log.BatchCodec;
+import dev.insitu.site.log.Batch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -204,6 +207,41 @@ class SettleTest {
     assertThat(stage.alerts())
         .extracting(Command.Alert::endMs)
         .containsExactlyInAnyOrderElementsOf(hits);
+  }
+
+  /** While the rule lags at s1, that site sends the late calls only with the other rule's column. */
+  @Test
+  void aBusyKeyCountsAnEventWhoseColumnComesLater() {
+    String rule = "CREATE RULE %s ON calls PARTITION BY caller WITHIN 10 MINUTES %s SETTLE 2 SECONDS;";
+    Stage stage = new Stage("CREATE STREAM calls (caller TEXT, cents INT, seconds INT);" + rule.formatted("other", "HAVING COUNT(*) >= 200 AND AVG(seconds) < 1"));
+    Command put =
+        new Command.PutRule(
+            rule.formatted("r", "HAVING COUNT(*) >= 100 AND SUM(cents) - 2 * COUNT(*) = -500"),
+            stage.active().nowMs());
+    stage.world.alertLog.append(stage.active(), CommandCodec.encode(List.of(put)));
+    stage.pass(70_000);
+    long firstMs = stage.active().nowMs();
+    callForACent(stage, "s0", 200, firstMs);
+    callForACent(stage, "s1", 200, firstMs);
+    for (int second = 0; second < 70; second++) {
+      if (second >= 20 && second < 30) {
+        stage.pauseRule("s1", 1, 1_000);
+      } else {
+        stage.pass(1_000);
+      }
+      callForACent(stage, "s0", 1, firstMs + 1_000L * (second + 1));
+      if (second == 23) {
+        callForACent(stage, "s1", 40, firstMs + 1);
+      }
+    }
+
+    assertThat(stage.alerts()).extracting(Command.Alert::endMs).containsExactly(firstMs + 60_000);
+  }
+
+  private static void callForACent(Stage stage, String site, int count, long timeMs) {
+    Event call = new Event(timeMs, site, List.of(new Value.Text("+1"), new Value.Int(1), new Value.Int(60)));
+    Batch batch = new Batch(stage.world.script.streams().get(0), null, 0, Collections.nCopies(count, call));
+    stage.world.sites.get(site).get(0).save(BatchCodec.encode(batch));
   }
 
   private static long workOfAnEventAfter(int events) {
