@@ -1,5 +1,7 @@
 package dev.insitu.protocol.cluster;
 
+import java.util.Collections;
+import java.util.Optional;
 import dev.insitu.protocol.cluster.Topology.Group;
 import java.util.List;
 import java.util.Set;
@@ -27,6 +29,15 @@ public record SiteList(List<Group> sites, List<String> seats) {
 
   public boolean isRemoved(String name) {
     return seats.contains(name) && sites.stream().noneMatch(site -> site.name().equals(name));
+  }
+
+  /**
+   * The first of a rule's sites that it may not name. It may go on naming removed sites beside a
+   * present one, since its lane and its archive depend on those names.
+   */
+  public Optional<String> firstUnknown(List<String> named) {
+    List<String> known = Collections.disjoint(named, names()) ? names() : seats;
+    return named.stream().filter(site -> !known.contains(site)).findFirst();
   }
 
   /** This list after all the additions and removals that the other one knows of. */

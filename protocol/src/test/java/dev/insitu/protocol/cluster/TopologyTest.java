@@ -43,6 +43,17 @@ class TopologyTest {
     }
   }
 
+  @Test
+  void aRuleMayNameARemovedSiteBesideAPresentOne() {
+    SiteList list =
+        new SiteList(List.of(new Topology.Group("s0", List.of("s0a"))), List.of("s0", "s1"));
+
+    assertThat(list.firstUnknown(List.of("s0", "s1"))).isEmpty();
+    assertThat(list.firstUnknown(List.of())).isEmpty();
+    assertThat(list.firstUnknown(List.of("s1"))).contains("s1");
+    assertThat(list.firstUnknown(List.of("s0", "s1", "s2"))).contains("s2");
+  }
+
   private static Topology teams(String... members) {
     return new Topology(
         List.of(new Topology.Group("site", List.of("s1"))),

@@ -90,12 +90,9 @@ final class RuleChanges {
 
   /** Refuses a rule that names a site which the cluster lacks. */
   void checkSites(Rule rule) {
-    List<String> sites = runtime.topology().siteList().names();
-    for (String site : rule.sites()) {
-      if (!sites.contains(site)) {
-        throw Problem.badRequest(
-            "AT SITES names " + site + ", which is not a site of this cluster");
-      }
+    String site = runtime.topology().siteList().firstUnknown(rule.sites()).orElse(null);
+    if (site != null) {
+      throw Problem.badRequest("AT SITES names " + site + ", which is not a site of this cluster");
     }
   }
 
