@@ -5,12 +5,14 @@ import dev.insitu.coordinator.shard.LaneState;
 import dev.insitu.coordinator.shard.Obligation;
 import dev.insitu.coordinator.shard.OpenKey;
 import dev.insitu.coordinator.shard.ShardEnvironment;
+import dev.insitu.coordinator.shard.ShardOutput;
 import dev.insitu.coordinator.state.KeyState;
+import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.Command;
 
 /**
- * Lets the costly verdicts of a deleted or replaced version be given up, once all its windows have
+ * Lets the open verdicts of a deleted or replaced version be given up, once all its windows have
  * expired and gap records stand for them. Its lane may end soon after, and the work with it.
  */
 public final class DeletedRuleGaps {
@@ -29,6 +31,27 @@ public final class DeletedRuleGaps {
     return isAbandoned(costly) && isCoveredByGaps(key, costly);
   }
 
+  /**
+   * Owes a gap for the windows that still wait for their beat when the log drops their version, as
+   * after a long stall. Call it before the lane takes a later context, or ends.
+   */
+  public void oweForDroppedVersions() {
+    if (state.due().isEmpty()) {
+      return;
+    }
+    for (LaneRule member : state.lane().members()) {
+      if (member.untilMs() < environment.alertLog().settledMs() - Time.KEPT_MS) {
+        long fromMs = state.due().giveUp(member);
+        if (fromMs < Time.MAX_TIME) {
+          state
+              .context()
+              .covered()
+              .forEach(site -> environment.output().accept(new ShardOutput.Owed(site, fromMs)));
+        }
+      }
+    }
+  }
+
   private boolean isAbandoned(Obligation.Background costly) {
     long nowMs = state.context().nowMs();
     return nowMs - costly.sinceMs > PATIENCE_MS
@@ -43,8 +66,7 @@ public final class DeletedRuleGaps {
     if (costly.gapTicket != null && !costly.gapTicket.isDone()) {
       return false;
     }
-    long fromMs =
-        state.owedFromMs(key.state, costly.ends.hull(costly.deferred)) & -Time.COARSE_GRAIN_MS;
+    long fromMs = state.owedFromMs(key, costly.ends.hull(costly.deferred)) & -Time.COARSE_GRAIN_MS;
     long untilMs = costly.member.untilMs();
     boolean covered = true;
     for (KeyState.Party party : key.state.parties()) {

@@ -9,6 +9,7 @@ import dev.insitu.coordinator.log.StateMap;
 import dev.insitu.coordinator.log.StateMaps;
 import dev.insitu.coordinator.sites.SiteTable;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.message.Command;
 import java.util.List;
 import java.util.OptionalLong;
@@ -58,10 +59,15 @@ public final class GapHandler implements StateHandler {
 
   /** When the site was removed, or {@link Time#MAX_TIME} if the log does not show that. */
   public long removedMs(String site) {
-    if (!sites.siteList().isRemoved(site)) {
-      return Time.MAX_TIME;
-    }
     // A site that had left before the log began has no gap, until the log finds a loss.
+    return sites.siteList().isRemoved(site) ? lostUntilMs(site) : Time.MAX_TIME;
+  }
+
+  /**
+   * Events that the site saved up to this instant may be gone, by an accepted loss or its removal.
+   * It is {@link Time#MIN_TIME} if the log knows of neither.
+   */
+  public long lostUntilMs(String site) {
     Command.Gap last = lostEvents.get(site);
     return last == null ? Time.MIN_TIME : last.raisedAtMs();
   }
@@ -217,7 +223,13 @@ public final class GapHandler implements StateHandler {
   /** A site's loss or removal ends the wait for it, and its gap tells only of its own events. */
   public void publishLostEvents(
       Batch batch, String site, long savedFromMs, long savedUntilMs, long atMs) {
-    Command.Gap gap = gapForEvents(site, savedFromMs, savedUntilMs, atMs);
+    long begunMs =
+        catalog.ruleSet().catalog().level().allows(FeatureLevel.V12)
+            ? sites.begunMs(site)
+            : Time.MIN_TIME;
+    Command.Gap gap =
+        gapForEvents(
+            site, Math.max(savedFromMs, Math.min(begunMs, savedUntilMs)), savedUntilMs, atMs);
     lostEvents.put(batch, site, new Command.Gap(site, gap.fromMs(), gap.untilMs(), savedUntilMs));
     long owedMs = owedFromMs(site);
     if (publish(batch, gap) && owedMs < atMs - Time.EVALUATED_MS) {

@@ -222,10 +222,11 @@ public final class GapTracker {
 
   /** Notes the oldest event that the site's latest reports account for. */
   public void note(SiteStream stream, int lateMinutes, long nowMs) {
+    String site = stream.site.name();
+    // A site that was never settled, and whose first events have expired, reports no lower bound.
+    long firstMs = Math.max(alertLog.firstOpenMs(site), alertLog.begunMs(site) - Time.EVALUATED_MS);
     long eventMs =
-        Math.max(
-            topology.timeOf(stream.closedBeat) - (lateMinutes + 1L) * MINUTE_MS,
-            alertLog.firstOpenMs(stream.site.name()));
+        Math.max(topology.timeOf(stream.closedBeat) - (lateMinutes + 1L) * MINUTE_MS, firstMs);
     oldestByMinute.merge(Math.floorDiv(nowMs, MINUTE_MS), eventMs, Math::min);
     boolean matters = eventMs < oldestMs || !stream.heard || isTooOld(eventMs, nowMs);
     if (matters && stream.closedBeat > alertLog.settledBeat(stream.site.name())) {

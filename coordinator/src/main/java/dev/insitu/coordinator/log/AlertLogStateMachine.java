@@ -326,6 +326,10 @@ public final class AlertLogStateMachine {
     return settled.firstOpenMs(site);
   }
 
+  public long begunMs(String site) {
+    return sites.begunMs(site);
+  }
+
   public long settledMs() {
     return settled.settledMs();
   }
@@ -338,6 +342,10 @@ public final class AlertLogStateMachine {
 
   public long removedMs(String site) {
     return gaps.removedMs(site);
+  }
+
+  public long lostUntilMs(String site) {
+    return gaps.lostUntilMs(site);
   }
 
   public long owedFromMs(String site) {

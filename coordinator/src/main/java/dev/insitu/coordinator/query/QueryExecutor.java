@@ -167,8 +167,11 @@ public final class QueryExecutor {
     WindowFetch window = question.window;
     boolean allHeard = finding.context().unheard().isEmpty();
     List<String> removed = environment.removedSitesOf(window.member.rule(), question.askedMs);
+    boolean isJudged =
+        environment.isJudgedBy(window.member, question.askedMs, finding.context().nowMs());
     boolean match =
-        window.reachesThreshold(finding)
+        isJudged
+            && window.reachesThreshold(finding)
             && !finding.missesKnownEvent()
             && (allHeard || !window.isHeld());
     return new KeyStatus(
@@ -177,7 +180,7 @@ public final class QueryExecutor {
             ? (window.member.rule().endsInAbsence()
                 ? KeyStatus.Verdict.PENDING
                 : KeyStatus.Verdict.MATCH)
-            : allHeard && removed.isEmpty() && window.isWhole(finding)
+            : isJudged && allHeard && removed.isEmpty() && window.isWhole(finding)
                 ? KeyStatus.Verdict.CLEAR
                 : KeyStatus.Verdict.PENDING,
         question.askedMs,

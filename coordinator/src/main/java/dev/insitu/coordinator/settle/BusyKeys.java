@@ -1,7 +1,5 @@
 package dev.insitu.coordinator.settle;
 
-import dev.insitu.protocol.message.Statement;
-import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.coordinator.evaluation.Decision;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeyEvaluation;
@@ -11,8 +9,10 @@ import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.Span;
 import dev.insitu.protocol.bounds.Steps;
 import dev.insitu.protocol.bounds.WeightLevel;
+import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.message.Statement;
 import dev.insitu.rules.Judge;
 import dev.insitu.rules.WorkBudget;
 import java.util.Iterator;

@@ -104,6 +104,14 @@ public final class DueWindows {
     }
   }
 
+  /** Forgets the rule's windows, and returns the first of their ends, or {@link Time#MAX_TIME}. */
+  public long giveUp(LaneRule rule) {
+    return Stream.ofNullable(byRule.remove(rule.id()))
+        .flatMap(queue -> queue.byKey.values().stream())
+        .mapToLong(waiting -> waiting.due().ends().firstMs())
+        .reduce(Time.MAX_TIME, Math::min);
+  }
+
   /** Opens the keys whose beat has come. Call it when a watermark may have moved. */
   public void openDue() {
     if (isEmpty()) {

@@ -55,13 +55,13 @@ public final class LaneEvaluator {
   public final LaneState state;
   public final PendingLister lister;
   public final KeysInProgress inProgress;
+  final DeletedRuleGaps deletedRules;
 
   private final ShardEnvironment environment;
 
   private final Map<String, Long> workByRule;
   private final RuleEvaluator rules;
   private final Wakeups wakeups;
-  private final DeletedRuleGaps deletedRules;
 
   private final OpenKeys open;
   private final IntPredicate mayWorkOff;
@@ -460,6 +460,7 @@ public final class LaneEvaluator {
     return !window.waitingFor().isEmpty()
         && !window.isListedByAnother(member.rule())
         && window.endMs() >= state.context().horizonMs()
+        && environment.isJudgedBy(member, window.endMs(), state.context().nowMs())
         && !isAlerted(member, window.key(), window.endMs());
   }
 
@@ -560,7 +561,7 @@ public final class LaneEvaluator {
         && !key.backlog.ownsGap(context.nowMs())
         && key.safeFromExpiryMs - Time.EVALUATED_MS < context.horizonMs()) {
       // Ends that were opened from the beginning of time expire too, though no event lies there.
-      long eventMs = state.firstEventMs(key.state, blocked);
+      long eventMs = state.firstEventMs(key, blocked);
       for (KeyState.Party party : key.state.parties()) {
         environment
             .output()

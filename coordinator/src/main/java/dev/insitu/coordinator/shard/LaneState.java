@@ -1,6 +1,5 @@
 package dev.insitu.coordinator.shard;
 
-import dev.insitu.coordinator.settle.BusyKeys;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeySnapshot;
 import dev.insitu.coordinator.memory.HeapUse;
@@ -9,6 +8,7 @@ import dev.insitu.coordinator.memory.MemoryBudget;
 import dev.insitu.coordinator.pull.ClaimRebalancer;
 import dev.insitu.coordinator.sent.SentRecorder;
 import dev.insitu.coordinator.sent.UnheardEvents;
+import dev.insitu.coordinator.settle.BusyKeys;
 import dev.insitu.coordinator.settle.DueWindows;
 import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.coordinator.state.KeyStateStore;
@@ -479,14 +479,19 @@ public final class LaneState {
    * Ends that begin at the horizon were opened from the beginning of time, and not by an event
    * there.
    */
-  public long owedFromMs(KeyState key, Span pending) {
+  public long owedFromMs(OpenKey key, Span pending) {
     return pending.firstMs() > context.horizonMs() ? pending.firstMs() : firstEventMs(key, pending);
   }
 
-  /** The time of the first known event from these ends on, or the present if there is none. */
-  long firstEventMs(KeyState key, Span ends) {
-    int first = PushedEvent.indexOf(key.events(), ends.firstMs());
-    return first < key.events().size() ? key.events().get(first).timeMs() : context.nowMs();
+  /**
+   * The first end from these on that an event is known to make, or the present if there is none.
+   */
+  long firstEventMs(OpenKey key, Span ends) {
+    List<PushedEvent> events = key.state.events();
+    int first = PushedEvent.indexOf(events, ends.firstMs());
+    long heldMs = first < events.size() ? events.get(first).timeMs() : context.nowMs();
+    Span due = key.dueEnds == null ? null : key.dueEnds.within(ends.firstMs(), heldMs);
+    return due == null || due.isEmpty() ? heldMs : due.firstMs();
   }
 
   /** The member in force for the windows of a rule that end at this instant, if it is here. */

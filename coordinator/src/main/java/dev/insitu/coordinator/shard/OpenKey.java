@@ -87,6 +87,12 @@ public final class OpenKey {
 
   long recheckSinceMs;
 
+  /**
+   * The ends that have fallen due under SETTLE since it was opened. Events are known to make
+   * windows there, though they may have been evicted, and no recent report tells of them.
+   */
+  @Nullable Span dueEnds;
+
   /** The first end that a proposed alert may have been taken to stand for. */
   private long countedOnFromMs = Time.MAX_TIME;
 

@@ -180,10 +180,8 @@ public final class OpenKeys {
     OpenKey key = open(name, OpenKey.Origin.BULK);
     key.noteCause(OpenKey.Origin.BULK);
     key.sinceBeat = Math.min(key.sinceBeat, sinceBeat);
+    key.dueEnds = ends.hull(key.dueEnds);
     Obligation owed = key.owe(rule.id());
-    if (owed.background != null) {
-      owed.background.defer(ends);
-    }
     owed.ends = ends.hull(owed.ends);
     wake(owed);
   }

@@ -166,7 +166,7 @@ public final class ParkedKeys {
         new Parked(
             ends,
             key.sinceBeat,
-            lane.owedFromMs(key.state, ends),
+            lane.owedFromMs(key, ends),
             awaitsOneWatermark ? last.rule : Parked.ANY_RULE,
             awaitsOneWatermark ? last.wakeBeat : 0,
             List.copyOf(key.listedRules),

@@ -75,7 +75,8 @@ final class RuleEvaluator {
     }
     Obligation.Background costly = owed.background;
     Span all = costly == null ? owed.ends : costly.ends.hull(costly.deferred);
-    Span newest = NewestWindows.ends(member, context.nowMs());
+    Span newest =
+        environment.judgedBy(member, NewestWindows.ends(member, context.nowMs()), context.nowMs());
     if (all == null
         || newest.isEmpty()
         || all.firstMs() >= newest.firstMs()
@@ -110,7 +111,7 @@ final class RuleEvaluator {
       long budget) {
     EvaluationContext context = state.context();
     Span all = lane.unexpired(Span.hull(unweighed, owed.takeUndecided()));
-    Span ends = all == null ? null : all.within(member.fromMs(), member.untilMs() - 1);
+    Span ends = all == null ? null : environment.judgedBy(member, all, context.nowMs());
     if (ends == null || ends.isEmpty()) {
       open.table.take(owed);
       return 0;
@@ -330,8 +331,8 @@ final class RuleEvaluator {
 
   private void recordPending(Obligation owed, Span pending, EvaluationContext context) {
     OpenKey key = owed.key;
-    long fromMs = state.owedFromMs(key.state, pending);
-    long eventMs = state.firstEventMs(key.state, pending);
+    long fromMs = state.owedFromMs(key, pending);
+    long eventMs = state.firstEventMs(key, pending);
     for (SiteId site : context.unheard()) {
       environment.output().accept(new ShardOutput.Pending(site, fromMs, eventMs, key.sinceBeat));
     }

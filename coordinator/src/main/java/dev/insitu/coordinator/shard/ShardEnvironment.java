@@ -5,6 +5,8 @@ import dev.insitu.coordinator.log.AlertProposer;
 import dev.insitu.coordinator.memory.MemoryBudget;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.SiteIds;
+import dev.insitu.coordinator.state.Span;
+import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.message.Command;
@@ -57,6 +59,35 @@ public record ShardEnvironment(
         allowed.withUnheard(unheard).withSeats(sites.seats()),
         proposer.outbox().shownBy(alert, rule),
         isOfLevel9 && !alert.unheard().isEmpty() ? readPosition : AlertProposer.UNFENCED);
+  }
+
+  /**
+   * Those of these ends on which the member gives a verdict. Under SETTLE a missing event can make
+   * a match, so no window is judged that began before a site lost its events or was removed. That
+   * site's gap stands for them.
+   */
+  public Span judgedBy(LaneRule member, Span ends, long nowMs) {
+    Rule rule = member.rule();
+    long lostMs = Time.MIN_TIME;
+    if (rule.settles()) {
+      for (SiteId site : sites.all()) {
+        if (rule.covers(site.name())) {
+          lostMs = Math.max(lostMs, alertLog.lostUntilMs(site.name()));
+        }
+      }
+      for (String site : sites.removed()) {
+        if (rule.covers(site)) {
+          // An owner goes by its deployment file before the log has the removal.
+          long removedMs = alertLog.removedMs(site);
+          lostMs = Math.max(lostMs, removedMs == Time.MAX_TIME ? nowMs : removedMs);
+        }
+      }
+    }
+    return ends.within(Math.max(member.fromMs(), lostMs + rule.reachMs()), member.untilMs() - 1);
+  }
+
+  public boolean isJudgedBy(LaneRule member, long endMs, long nowMs) {
+    return !judgedBy(member, new Span(endMs, endMs), nowMs).isEmpty();
   }
 
   /** The removed sites that may have had events in the rule's window with this end. */

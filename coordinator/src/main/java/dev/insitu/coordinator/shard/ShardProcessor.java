@@ -428,6 +428,7 @@ final class ShardProcessor {
   }
 
   private void updateLanes(List<EvaluationContext> contexts) {
+    evaluators.values().forEach(lane -> lane.deletedRules.oweForDroppedVersions());
     Set<String> nowUnheard = new HashSet<>();
     for (EvaluationContext context : contexts) {
       LaneEvaluator known = evaluators.get(context.lane().id());

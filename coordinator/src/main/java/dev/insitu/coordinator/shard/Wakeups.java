@@ -120,9 +120,6 @@ final class Wakeups {
   private void resume(OpenKey key) {
     for (Obligation owed : key.obligations) {
       if (owed.suspended != null) {
-        if (owed.background != null) {
-          owed.background.defer(owed.suspended);
-        }
         owed.ends = owed.suspended.hull(owed.ends);
         owed.suspended = null;
         open.wake(owed);

@@ -3,6 +3,7 @@ package dev.insitu.coordinator.sites;
 import dev.insitu.coordinator.log.KeyValueStore.Batch;
 import dev.insitu.coordinator.log.StateMap;
 import dev.insitu.coordinator.log.StateMaps;
+import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.SiteList;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Message;
@@ -28,6 +29,15 @@ public final class SiteTable {
   /** The history of the site's log that its reports must come from, once it has reported. */
   public Optional<Message.Incarnation> incarnationOf(String site) {
     return Optional.ofNullable(incarnations.get(site)).map(Command.Register::incarnation);
+  }
+
+  /**
+   * When the site's present log was begun, or {@link Time#MIN_TIME} if it has not reported. It has
+   * saved nothing earlier, or else the gap of its loss stands for that.
+   */
+  public long begunMs(String site) {
+    Command.Register last = incarnations.get(site);
+    return last == null ? Time.MIN_TIME : Math.min(last.incarnation().sinceMs(), last.atMs());
   }
 
   /** An owner that has yet to learn of a new site has passed over that site's events. */

@@ -2,6 +2,7 @@ package dev.insitu.coordinator.gaps;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.insitu.coordinator.alerts.AlertFilter;
 import dev.insitu.coordinator.ingress.ShardDispatcher;
 import dev.insitu.coordinator.ingress.SiteStreams;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
@@ -12,11 +13,14 @@ import dev.insitu.coordinator.shard.ShardEnvironment;
 import dev.insitu.coordinator.shard.Workers;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.SiteIds;
+import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.SiteCommands.Checkpoint;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -124,6 +128,37 @@ class GapTrackerTest implements Workers {
     takeOverListedKey(Time.MIN_TIME, 2 * MINUTE_MS);
 
     assertThat(log.records().nextOffset()).isZero();
+  }
+
+  @Test
+  void theGapOfASiteThatWasNeverSettledBeginsWithTheOldestEventThatItCouldSave() {
+    register(Time.MAX_TIME);
+    nowMs += 150 * MINUTE_MS;
+    streams.of(SITE).closedBeat = TOPOLOGY.beatOf(nowMs);
+
+    gaps.onScanned(streams.of(SITE), 1 << 24, nowMs);
+    passMinutesWithLog(1, Shards.ALL);
+
+    assertThat(firstGap().fromMs()).isEqualTo(START_MS - Time.EVALUATED_MS);
+  }
+
+  @Test
+  void soDoesTheGapForAllOfItsDisks() {
+    apply(new Command.Found("c0", 1, Plan.ADAPTIVE, List.of(), List.of(), nowMs, FeatureLevel.V12));
+    register(Time.MAX_TIME);
+    nowMs += MINUTE_MS;
+
+    register(0);
+
+    assertThat(firstGap().fromMs()).isEqualTo(START_MS - Time.EVALUATED_MS);
+  }
+
+  private void register(long lostFromMs) {
+    apply(new Command.Register("s0", new Message.Incarnation(nowMs, lostFromMs), nowMs));
+  }
+
+  private Command.Gap firstGap() {
+    return (Command.Gap) log.records().read(AlertFilter.ALL, 0, 1).items().get(0).record();
   }
 
   private void takeOverListedKey(long fromMs, long outageMs) {

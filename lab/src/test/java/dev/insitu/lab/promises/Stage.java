@@ -1,7 +1,5 @@
 package dev.insitu.lab.promises;
 
-import dev.insitu.protocol.message.Request;
-import dev.insitu.protocol.message.Message;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.lab.simulator.CoordinatorMachine;
@@ -12,7 +10,9 @@ import dev.insitu.lab.simulator.World;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.PendingWindow;
+import dev.insitu.protocol.message.Request;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;

@@ -1,9 +1,9 @@
 package dev.insitu.protocol.cluster;
 
-import java.util.Collections;
-import java.util.Optional;
 import dev.insitu.protocol.cluster.Topology.Group;
+import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 

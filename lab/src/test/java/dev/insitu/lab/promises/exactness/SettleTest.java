@@ -1,8 +1,5 @@
 package dev.insitu.lab.promises.exactness;
 
-import java.util.Collections;
-import dev.insitu.site.log.BatchCodec;
-import dev.insitu.site.log.Batch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -18,7 +15,10 @@ import dev.insitu.protocol.message.PendingWindow;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
+import dev.insitu.site.log.Batch;
+import dev.insitu.site.log.BatchCodec;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -209,11 +209,17 @@ class SettleTest {
         .containsExactlyInAnyOrderElementsOf(hits);
   }
 
-  /** While the rule lags at s1, that site sends the late calls only with the other rule's column. */
+  /**
+   * While the rule lags at s1, that site sends the late calls only with the other rule's column.
+   */
   @Test
   void aBusyKeyCountsAnEventWhoseColumnComesLater() {
-    String rule = "CREATE RULE %s ON calls PARTITION BY caller WITHIN 10 MINUTES %s SETTLE 2 SECONDS;";
-    Stage stage = new Stage("CREATE STREAM calls (caller TEXT, cents INT, seconds INT);" + rule.formatted("other", "HAVING COUNT(*) >= 200 AND AVG(seconds) < 1"));
+    String rule =
+        "CREATE RULE %s ON calls PARTITION BY caller WITHIN 10 MINUTES %s SETTLE 2 SECONDS;";
+    Stage stage =
+        new Stage(
+            "CREATE STREAM calls (caller TEXT, cents INT, seconds INT);"
+                + rule.formatted("other", "HAVING COUNT(*) >= 200 AND AVG(seconds) < 1"));
     Command put =
         new Command.PutRule(
             rule.formatted("r", "HAVING COUNT(*) >= 100 AND SUM(cents) - 2 * COUNT(*) = -500"),
@@ -239,8 +245,10 @@ class SettleTest {
   }
 
   private static void callForACent(Stage stage, String site, int count, long timeMs) {
-    Event call = new Event(timeMs, site, List.of(new Value.Text("+1"), new Value.Int(1), new Value.Int(60)));
-    Batch batch = new Batch(stage.world.script.streams().get(0), null, 0, Collections.nCopies(count, call));
+    Event call =
+        new Event(timeMs, site, List.of(new Value.Text("+1"), new Value.Int(1), new Value.Int(60)));
+    Batch batch =
+        new Batch(stage.world.script.streams().get(0), null, 0, Collections.nCopies(count, call));
     stage.world.sites.get(site).get(0).save(BatchCodec.encode(batch));
   }
 

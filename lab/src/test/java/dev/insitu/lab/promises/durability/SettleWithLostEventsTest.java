@@ -1,0 +1,93 @@
+package dev.insitu.lab.promises.durability;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.insitu.lab.promises.Stage;
+import dev.insitu.lab.simulator.Machine;
+import dev.insitu.lab.simulator.SiteMachine;
+import dev.insitu.protocol.cluster.SiteList;
+import dev.insitu.protocol.cluster.Topology;
+import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.message.KeyStatus;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.cartesian.CartesianTest;
+
+/** Two dear calls at s0 match, unless a cheap one at s2 lies between. Then s2's events are lost. */
+class SettleWithLostEventsTest {
+  private static final String RULES =
+      """
+      CREATE STREAM calls (caller TEXT, premium UNCERTAIN BOOLEAN);
+      CREATE RULE r ON calls %s PARTITION BY caller WITHIN 1 MINUTE %s
+      WITH PROBABILITY >= 0.7 SETTLE %d SECONDS;""";
+  private static final String UPPER_BOUND =
+      "HAVING COUNT(*) = 2 AND COUNT(*) FILTER (WHERE premium) >= 2";
+  private static final String ABSENCE =
+      "PATTERN (a NOT cheap b) DEFINE a AS premium, cheap AS NOT premium, b AS premium";
+  private static final String STRICT = "STRICT PATTERN (a b) DEFINE a AS premium, b AS premium";
+
+  enum Loss {
+    ACCEPTED,
+    REMOVAL
+  }
+
+  @CartesianTest
+  void aWindowThatMayLackThemGetsAGapAndNoAlert(
+      @CartesianTest.Enum Loss loss,
+      @CartesianTest.Values(strings = {UPPER_BOUND, ABSENCE, STRICT}) String body,
+      @CartesianTest.Values(ints = {2, 15}) int settleSeconds) {
+    Stage stage = new Stage(RULES.formatted("", body, settleSeconds));
+    long endMs = callAndLose(stage, loss);
+    CompletableFuture<KeyStatus> status =
+        stage.active().coordinator().keyStatus("r", "+1", stage.active().nowMs());
+    stage.pass(60_000);
+    long laterMs = callTwice(stage);
+    stage.pass(20_000);
+
+    assertThat(stage.alerts()).extracting(Command.Alert::endMs).containsExactly(laterMs);
+    assertThat(stage.gaps())
+        .singleElement()
+        .matches(gap -> gap.site().equals("s2") && gap.fromMs() <= endMs && endMs <= gap.untilMs());
+    assertThat(status)
+        .isCompletedWithValueMatching(it -> it.verdict() == KeyStatus.Verdict.PENDING);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aRuleThatDoesNotCoverTheSiteGoesOn(Loss loss) {
+    Stage stage = new Stage(RULES.formatted("AT SITES (s0, s1)", UPPER_BOUND, 15));
+    long endMs = callAndLose(stage, loss);
+
+    assertThat(stage.alerts()).extracting(Command.Alert::endMs).containsExactly(endMs);
+  }
+
+  private static long callAndLose(Stage stage, Loss loss) {
+    stage.pass(5_000);
+    List<SiteMachine> members = stage.world.sites.get("s2");
+    int copy = members.get(0).log.length();
+    long endMs = callTwice(stage);
+    stage.call("s2", 1, 0, endMs - 1);
+    stage.pass(5_000);
+    if (loss == Loss.ACCEPTED) {
+      members.forEach(Machine::kill);
+      members.get(0).log.forceRestore(copy);
+      members.forEach(Machine::start);
+    } else {
+      Topology all = stage.world.topology;
+      Topology rest = all.with(new SiteList(all.sites().subList(0, 2), all.roster().seats()));
+      stage.world.coordinators.forEach(machine -> machine.topology = rest);
+      stage.restartCoordinators();
+    }
+    stage.pass(15_000);
+    return endMs;
+  }
+
+  private static long callTwice(Stage stage) {
+    long endMs = stage.active().nowMs();
+    stage.call("s0", 1, 1, endMs - 2);
+    stage.call("s0", 1, 1, endMs);
+    return endMs;
+  }
+}
