@@ -70,7 +70,7 @@ The next run took 60 s, but had half the traffic, as had an earlier one that too
 
 - **Coordinators stopped under the first long upload**, in four runs with traffic and in neither of two with little or none. A snapshot's check found that the checkpoint lacked the latest writes, and took that
   for a damaged store. Our first guess was an empty range deletion, which takes a sequence number and leaves no row. It was wrong. With three column families, 232 checkpoints under
-  writes showed nothing. With eight, of which six were seldom written, 12 of 223 lacked a few writes when taken just after an automatic flush. We did not find the cause inside RocksDB.
+  writes showed nothing. With eight, of which six were seldom written, 12 of 223 lacked a few writes when taken just after an automatic flush. [The cause is in RocksDB](checkpoint-lacks-latest-writes.md).
   An upload fills the write buffers just as a snapshot falls due, since both are 16 MB. The checkpoint is now made again.
 - **A site stayed on an old version.** A former leader's stale word reached the gateway last, and the new leader dropped the gateway's repeats in silence. The ordeal found it in its sixth seed. A refused update is now answered.
 - **A replay could differ from the live members.** It began at a whole list, knew no earlier version, and so took a late repeat of the list's very first edit. A property test found it in 2 of 150 seeds.

@@ -101,6 +101,29 @@ class RocksDbStoreTest {
     }
   }
 
+  /** One table has been flushed more often, and is written just as another's buffer is full. */
+  @Test
+  void aSnapshotTakenDuringAFlushHoldsTheLatestWrite() throws IOException {
+    try (RocksDbStore source = open("a", false);
+        RocksDbStore target = open("b", false)) {
+      for (int round = 0; round < 8; round++) {
+        Batch filling = new Batch();
+        for (int key = 0; round >= 3 && key < 20; key++) {
+          filling.put(Table.RECORDS, Rows.of(key), new byte[1 << 20]);
+        }
+        source.write(filling);
+        Batch latest = new Batch();
+        latest.put(Table.STATE, Rows.of(0), Rows.of(round));
+        source.write(latest);
+
+        Path snapshot = Files.createDirectory(folder.resolve("snapshot" + round));
+        source.saveSnapshot(snapshot);
+        target.loadSnapshot(snapshot);
+        assertThat(rows(target, Table.STATE, 0, 1)).containsExactly(0L, (long) round);
+      }
+    }
+  }
+
   @Test
   void itKeepsItsContentsOnlyIfAskedToAndIfTheyAreWhole() throws IOException {
     for (boolean damaged : List.of(false, true)) {
