@@ -427,7 +427,7 @@ public final class RecordLog {
   /** Gives the next record this offset, unless the log is already further on. */
   public void skipTo(Batch batch, long offset) {
     if (shadows != null && shadows.hasBegun()) {
-      shadows.change(batch, (log, own) -> log.skipTo(own, offset));
+      shadows.skipTo(batch, offset);
     }
     Bounds old = written;
     if (offset > old.next) {

@@ -66,6 +66,10 @@ public final class ShadowLog implements StateHandler {
     copy(own, batch);
   }
 
+  public void skipTo(KeyValueStore.Batch batch, long offset) {
+    change(batch, (log, own) -> log.skipTo(own, offset));
+  }
+
   /** Goes on with a gap at a later offset. */
   public void jump(KeyValueStore.Batch batch, long offset, Command.Gap gap) {
     change(

@@ -38,6 +38,16 @@ final class RuleTable {
   /** The span of ends for which a version answers, under any filter. */
   private record Tenure(Rule rule, int version, long fromMs, long untilMs) {}
 
+  /** What the long lanes archive for each of their versions. */
+  private record Archived(List<LaneSpec> lanes) {
+    Optional<LaneSpec.Keep> of(Rule rule, int version) {
+      return lanes.stream()
+          .filter(lane -> lane.members().stream().anyMatch(it -> it.version() == version && it.text().equals(rule.text())))
+          .flatMap(lane -> Stream.ofNullable(lane.keep()))
+          .findFirst();
+    }
+  }
+
   private final Map<String, NamedRule> rules = new LinkedHashMap<>();
   private final RuleHistory history;
   private final LaneTable lanes;
@@ -76,8 +86,7 @@ final class RuleTable {
     List<HeldRules.Held> all = new ArrayList<>();
     for (LaneSpec lane : lanes.all()) {
       LaneSpec.Keep keep = lane.keep();
-      HeldRules.Kept kept =
-          keep == null ? null : new HeldRules.Kept(ruleOf(keep.text()), keep.countsFromMs());
+      HeldRules.Kept kept = keep == null ? null : keptBy(keep);
       for (LaneSpec.Member member : lane.members()) {
         all.add(
             new HeldRules.Held(
@@ -85,6 +94,10 @@ final class RuleTable {
       }
     }
     return new HeldRules(all, level.get().allows(FeatureLevel.V9));
+  }
+
+  private HeldRules.Kept keptBy(LaneSpec.Keep keep) {
+    return new HeldRules.Kept(ruleOf(keep.text()), keep.countsFromMs());
   }
 
   Rule ruleOf(LaneSpec.Member member) {
@@ -108,13 +121,21 @@ final class RuleTable {
 
   /** Only for a rule that has no current version. */
   void putInForce(RuleVersion version) {
-    join(version, false);
+    putInForce(version, Optional.empty());
+  }
+
+  private void putInForce(RuleVersion version, Optional<LaneSpec.Keep> archived) {
+    join(version, false, archived);
     keep(named(version.rule().name()).withCurrent(version));
   }
 
   void prepare(RuleVersion version) {
+    prepare(version, Optional.empty());
+  }
+
+  private void prepare(RuleVersion version, Optional<LaneSpec.Keep> archived) {
     dropCandidate(version.rule().name());
-    join(version, true);
+    join(version, true, archived);
     keep(named(version.rule().name()).withCandidate(version));
   }
 
@@ -190,6 +211,7 @@ final class RuleTable {
   void rebaseOnto(CatalogMerge merge, int leastVersion) {
     Map<String, NamedRule> own = new LinkedHashMap<>(rules);
     List<Tenure> tenures = tenures();
+    Archived archived = new Archived(level.get().allows(FeatureLevel.V12) ? lanes.all() : List.of());
     rules.clear();
     lanes.reopen(readopt(merge.lost().lanes()));
     keepLiveFrom(own);
@@ -202,7 +224,7 @@ final class RuleTable {
       List<Tenure> ofName = tenures.stream().filter(it -> it.rule.name().equals(name)).toList();
       merge
           .lacksChangesAfter(name, showsChangeSince(adopted, name, lastMs))
-          .ifPresent(afterMs -> repeat(name, ofName, afterMs, lastMs, leastVersion));
+          .ifPresent(afterMs -> repeat(name, ofName, archived, afterMs, lastMs, leastVersion));
     }
     merge.laterStamps().forEach(history::adopt);
     for (NamedRule rule : own.values()) {
@@ -210,7 +232,7 @@ final class RuleTable {
       if (later != null && later.fromMs() > merge.lost().changedMs()) {
         dropCandidate(rule.name());
         if (!named(rule.name()).hasCurrent(later.rule().text())) {
-          prepare(reenter(later.rule(), later.version(), later.fromMs(), leastVersion));
+          prepare(reenter(later.rule(), later.version(), later.fromMs(), leastVersion), archived.of(later.rule(), later.version()));
         }
       }
     }
@@ -261,7 +283,7 @@ final class RuleTable {
 
   /** From a rule's first change after {@code afterMs} on, its own versions stay as they were. */
   private void repeat(
-      String name, List<Tenure> tenures, long afterMs, long lastChangeMs, int leastVersion) {
+      String name, List<Tenure> tenures, Archived archived, long afterMs, long lastChangeMs, int leastVersion) {
     long firstChangeMs =
         tenures.stream()
             .flatMapToLong(it -> LongStream.of(it.fromMs, it.untilMs))
@@ -270,7 +292,7 @@ final class RuleTable {
     remove(name, firstChangeMs);
     for (Tenure tenure : tenures) {
       if (tenure.untilMs > firstChangeMs) {
-        putInForce(reenter(tenure.rule, tenure.version, tenure.fromMs, leastVersion));
+        putInForce(reenter(tenure.rule, tenure.version, tenure.fromMs, leastVersion), archived.of(tenure.rule, tenure.version));
         if (tenure.untilMs != Time.MAX_TIME) {
           remove(name, tenure.untilMs);
         }
@@ -340,9 +362,17 @@ final class RuleTable {
     return lane.with(members);
   }
 
-  /** Puts a rule into the lane of its key, so that it finds the sites' indexes and claims ready. */
-  private void join(RuleVersion version, boolean preparing) {
-    LaneChoice choice = LaneChoice.of(held(), version.rule(), version.fromMs());
+  /**
+   * Puts a rule into the lane of its key, so that it finds the sites' indexes and claims ready.
+   *
+   * @param archived what sites already keep for this version, if a recovery makes it join again. It
+   *     then counts the same events as before, from the same instant.
+   */
+  private void join(RuleVersion version, boolean preparing, Optional<LaneSpec.Keep> archived) {
+    LaneChoice choice =
+        archived
+            .map(keep -> LaneChoice.among(held().all(), keptBy(keep), version.rule(), version.fromMs()))
+            .orElseGet(() -> LaneChoice.of(held(), version.rule(), version.fromMs()));
     int lane = choice.lane().orElseGet(() -> lanes.open(plan.get(), choice.keep()));
     parsed.put(version.rule().text(), version.rule());
     lanes.add(

@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.gaps;
 
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.coordinator.alerts.RecordLog;
 import dev.insitu.coordinator.catalog.CatalogState;
 import dev.insitu.coordinator.log.CommandRouter;
@@ -151,7 +152,7 @@ public final class GapHandler implements StateHandler {
    */
   public void publishLoss(Batch batch, long fromMs, long atMs) {
     Command.Gap gap = new Command.Gap(Command.Gap.ALL_SITES, fromMs, atMs, atMs);
-    records.skipTo(batch, atMs * OFFSETS_PER_MS);
+    skipLostOffsets(batch, atMs);
     records.append(batch, gap);
     lastGaps.put(batch, gap.site(), gap);
     losses.put(batch, Long.toString(atMs), gap);
@@ -161,6 +162,15 @@ public final class GapHandler implements StateHandler {
         publishLostEvents(batch, site, fromMs + Time.EVALUATED_MS, atMs, atMs);
       }
     }
+  }
+
+  /** The shadows' log jumps even if it is empty, since it may have lost all its records. */
+  public void skipLostOffsets(Batch batch, long atMs) {
+    long offset = atMs * OFFSETS_PER_MS;
+    if (catalog.rulebook().catalog().level().allows(FeatureLevel.V12)) {
+      records.shadows().skipTo(batch, offset);
+    }
+    records.skipTo(batch, offset);
   }
 
   /** Covers every window that could hold an event which the site saved in this span. */

@@ -61,7 +61,7 @@ public final class SiteHandler implements StateHandler {
     if (next.followsLoss()) {
       if (records.written() == 0 && sites.incarnationOf(site).isEmpty()) {
         // This log may have been emptied, and can't find that out before the site is admitted.
-        records.skipTo(batch, register.atMs() * GapHandler.OFFSETS_PER_MS);
+        gaps.skipLostOffsets(batch, register.atMs());
       }
       // What was never settled may be part of an earlier loss, of which the site could not tell.
       long savedFromMs = Math.min(next.lostFromMs(), topology.timeOf(settled.settledBeat(site)));

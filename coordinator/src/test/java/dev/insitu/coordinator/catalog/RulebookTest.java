@@ -229,6 +229,31 @@ class RulebookTest {
     assertThat(log.members()).noneMatch(LaneSpec.Member::preparing);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRetunedRuleKeepsCountingFromItsInstantWhenASiteBringsBackALostChange(boolean live) {
+    String mule = "CREATE RULE mule ON s PARTITION BY a WITHIN 30 DAYS FROM NOW HAVING COUNT(*) >= %d;";
+    Command first = new Command.PutRule(mule.formatted(9), 20);
+    Log lost = founded().then(first).activate("mule", 20).put("other", "b = 'y'", 30);
+    Log log = founded().then(first).activate("mule", 20).then(new Command.PutRule(mule.formatted(8), 40));
+
+    (live ? log.activate("mule", 40) : log).recover(lost.state.catalog(), 50);
+
+    assertThat(log.members()).extracting(LaneSpec.Member::text).contains(mule.formatted(8));
+    assertThat(log.state.catalog().lanes())
+        .filteredOn(lane -> lane.keep() != null)
+        .extracting(LaneSpec::keep)
+        .containsExactly(new LaneSpec.Keep(mule.formatted(9), 20));
+  }
+
+  @Test
+  void theShadowsLogJumpsToAGapEvenIfItHasLostAllItsRecords() {
+    Log log = founded().recover(founded().put("other", "b = 'y'", 30).state.catalog(), 50);
+
+    assertThat(log.state.records().of(true).read(AlertFilter.ALL, 40, 100).items())
+        .containsExactly(new AlertPage.Item(50_000, log.records().get(0)));
+  }
+
   @Test
   void preparationsGoOnAfterARestore() {
     Log lost = founded().prepare("first", "b = 'y'", 20).prepare("second", "b = 'y'", 21);
