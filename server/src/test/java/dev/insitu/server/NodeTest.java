@@ -1,5 +1,6 @@
 package dev.insitu.server;
 
+import dev.insitu.replication.disk.MemoryMark;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -566,6 +567,45 @@ class NodeTest {
   }
 
   @Test
+  void aRollbackOfAllVotersThatNoNodeOrReaderShowsLeavesAGapAheadOfEveryOffset() throws Exception {
+    List<String> coordinators = NAMES.subList(3, 6);
+    Map<Path, byte[]> snapshot = stopAndSnapshot(coordinators);
+    startAll(coordinators);
+    save("a", "+1,3000,1");
+    long next = awaitAlert("+1").get("offset").asLong() + 1;
+    for (String name : NAMES) {
+      nodes.remove(name).close();
+      Files.deleteIfExists(folder.data(name).resolve("witness"));
+    }
+    rollBackDisks(coordinators, snapshot);
+
+    startAll(NAMES);
+    awaitAlert("+1");
+    assertThat(call("z", "GET", "/v1/alerts?from=" + next, "").findValuesAsText("type"))
+        .containsExactly("gap", "alert");
+  }
+
+  @Test
+  void aSiteThatIsRolledBackWhileCutOffSavesNothingUntilTheLossIsAccepted() throws Exception {
+    List<String> members = NAMES.subList(0, 3);
+    NAMES.subList(3, 6).forEach(name -> nodes.remove(name).close());
+    Map<Path, byte[]> snapshot = stopAndSnapshot(members);
+    startAll(members);
+    save("a", "+2,1,1");
+    members.forEach(name -> nodes.remove(name).close());
+    rollBackDisks(members, snapshot);
+
+    for (String name : members) {
+      start(name);
+    }
+    for (String reason = ""; !reason.contains("force-vote"); Thread.sleep(50)) {
+      HttpResponse<String> answer = attempt("a", "GET", "/ready", "");
+      assertThat(answer.statusCode()).isEqualTo(503);
+      reason = answer.body();
+    }
+  }
+
+  @Test
   void aRollbackOfASiteThatNoCoordinatorHasHeardIsNoticedByASender() throws Exception {
     List<String> members = NAMES.subList(0, 3);
     String kept = seenAfterSaving("a", "+1,1,1");
@@ -606,12 +646,20 @@ class NodeTest {
     return snapshot;
   }
 
-  private void rollBack(List<String> group, Map<Path, byte[]> snapshot) throws IOException {
+  private void rollBackDisks(List<String> group, Map<Path, byte[]> snapshot) throws IOException {
     for (Map.Entry<Path, byte[]> file : snapshot.entrySet()) {
       Files.write(file.getKey(), file.getValue());
     }
     for (String name : group) {
       matchTimeIn(folder.data(name).resolve("log/raft/mark"));
+    }
+  }
+
+  /** The machines' memory shows nothing either, as in new containers. */
+  private void rollBack(List<String> group, Map<Path, byte[]> snapshot) throws IOException {
+    rollBackDisks(group, snapshot);
+    for (String name : group) {
+      Files.deleteIfExists(MemoryMark.fileOf(new LogFolder(folder.data(name).resolve("log"))));
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.insitu.replication.disk;
 
+import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
@@ -58,6 +59,9 @@ public final class LogStore implements AutoCloseable {
   /** A second copy, so that the loss of one mark hides no loss of entries. */
   private final WriteMark endMark;
 
+  /** A third, which shows a rollback of the disk. */
+  private final Optional<WriteMark> memoryMark;
+
   private final boolean restorable;
   private volatile boolean current;
 
@@ -92,7 +96,10 @@ public final class LogStore implements AutoCloseable {
       identity = identityIn(folder);
       WriteMark.Content left = WriteMark.read(markFile());
       WriteMark.Content end = WriteMark.read(endFile());
-      boolean lostEntries = left.last().max(end.last()).compareTo(last()) > 0;
+      memoryMark = MemoryMark.open(folder);
+      LogPosition remembered =
+          memoryMark.isPresent() ? WriteMark.read(memoryMark.get().path).last() : LogPosition.NONE;
+      boolean lostEntries = left.last().max(end.last()).max(remembered).compareTo(last()) > 0;
       boolean lostMarks = left.equals(WriteMark.Content.NONE) && end.equals(WriteMark.Content.NONE);
       if (lostEntries || lostMarks || WriteMark.wasPutBack(markFile())) {
         intactMark.remove();
@@ -312,6 +319,9 @@ public final class LogStore implements AutoCloseable {
               : new WriteMark.Content(previousRun, laterRuns, durableTerm, last);
       mark.write(content);
       endMark.write(content);
+      if (memoryMark.isPresent()) {
+        memoryMark.get().write(content);
+      }
     }
   }
 
@@ -342,5 +352,8 @@ public final class LogStore implements AutoCloseable {
     log.close();
     mark.close();
     endMark.close();
+    if (memoryMark.isPresent()) {
+      memoryMark.get().close();
+    }
   }
 }

@@ -130,6 +130,35 @@ class DamagedLogTest {
     assertIntact(false);
   }
 
+  /** Such a member has no proof of its disk, and so can't elect one that has lagged. */
+  @Test
+  void aRollbackOfAllFilesInPlaceIsALoss() throws IOException {
+    Map<Path, byte[]> snapshot = new HashMap<>();
+    for (Path file : List.of(segment, mark, mark.resolveSibling("end"))) {
+      snapshot.put(file, Files.readAllBytes(file));
+    }
+    try (LogStore store = open()) {
+      append(store, 4);
+    }
+    for (Map.Entry<Path, byte[]> file : snapshot.entrySet()) {
+      Files.write(file.getKey(), file.getValue());
+    }
+    assertIntact(false);
+  }
+
+  @Test
+  void theMarkInMemoryOfADeletedLogGoesAtTheNextStartOfAnother() throws IOException {
+    LogFolder other = new LogFolder(root.resolve("other"));
+    other.create();
+    new LogStore(other, LogPosition.NONE, true, false, failure -> {}).close();
+    Path remembered = MemoryMark.fileOf(other);
+    assertThat(remembered).isNotEmptyFile();
+
+    Files.move(other.current(), other.damaged());
+    assertIntact(true);
+    assertThat(remembered).doesNotExist();
+  }
+
   @Test
   void whatIsCutOffIsKeptUntilTheMemberHasCaughtUp() throws IOException {
     try (LogStore store = open()) {

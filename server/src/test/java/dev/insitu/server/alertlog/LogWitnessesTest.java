@@ -1,5 +1,6 @@
 package dev.insitu.server.alertlog;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -102,6 +103,20 @@ class LogWitnessesTest {
     pass();
     assertThat(lossesFrom(3)).isOne();
     assertThat(new ReaderWitnesses(state).missingRecord(seen, nowMs)).isEmpty();
+  }
+
+  /** A known issue where the machines' memory is gone too: see journal/rollback-in-place.md. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aRollbackThatNoWitnessOutlivesIsNoticed() {
+    publish(2);
+    int copy = entries.size();
+    cutOff.addAll(MEMBERS);
+    publish(1);
+    cutOff.clear();
+    restartWith(copy);
+    pass();
+    assertThat(lossesFrom(3)).isOne();
   }
 
   @Test

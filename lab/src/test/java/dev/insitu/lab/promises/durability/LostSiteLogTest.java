@@ -1,5 +1,6 @@
 package dev.insitu.lab.promises.durability;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.lab.promises.Stage;
@@ -181,6 +182,19 @@ class LostSiteLogTest {
     stage.pass(5_000);
     assertOneGapAround(lostMs);
     assertThat(save("s2", "+new", 0.9)).isGreaterThan(lost);
+  }
+
+  /** A known issue where the machines' memory is gone too: see journal/rollback-in-place.md. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aRollbackOfTheLastMomentBeforeAStopIsNoticed() {
+    stage.pass(200);
+    int copy = member().log.length();
+    stage.call("s2", 1, 0.1);
+    stage.pass(50);
+    restart(member().log::restore, copy, 1_000);
+
+    assertThat(member().site().entryToAcceptLoss()).isPresent();
   }
 
   /** No coordinator has heard of the batch, so only its receipt can show it. */
