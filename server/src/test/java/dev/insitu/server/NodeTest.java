@@ -1,6 +1,5 @@
 package dev.insitu.server;
 
-import dev.insitu.replication.disk.MemoryMark;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -20,6 +19,7 @@ import dev.insitu.protocol.cluster.Topology.Group;
 import dev.insitu.replication.disk.LogFolder;
 import dev.insitu.replication.disk.LogPosition;
 import dev.insitu.replication.disk.LogStore;
+import dev.insitu.replication.disk.MemoryMark;
 import dev.insitu.server.runtime.NodeRuntime;
 import java.io.File;
 import java.io.IOException;

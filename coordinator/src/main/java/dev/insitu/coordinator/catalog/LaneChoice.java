@@ -64,8 +64,7 @@ record LaneChoice(OptionalInt lane, HeldRules.@Nullable Kept kept) {
     return among(covering, new HeldRules.Kept(selection, countsFromMs), rule, fromMs);
   }
 
-  static LaneChoice among(
-      List<Held> held, HeldRules.@Nullable Kept kept, Rule rule, long fromMs) {
+  static LaneChoice among(List<Held> held, HeldRules.@Nullable Kept kept, Rule rule, long fromMs) {
     return new LaneChoice(
         held.stream()
             .filter(it -> Objects.equals(specOf(it.kept()), specOf(kept)))

@@ -42,7 +42,10 @@ final class RuleTable {
   private record Archived(List<LaneSpec> lanes) {
     Optional<LaneSpec.Keep> of(Rule rule, int version) {
       return lanes.stream()
-          .filter(lane -> lane.members().stream().anyMatch(it -> it.version() == version && it.text().equals(rule.text())))
+          .filter(
+              lane ->
+                  lane.members().stream()
+                      .anyMatch(it -> it.version() == version && it.text().equals(rule.text())))
           .flatMap(lane -> Stream.ofNullable(lane.keep()))
           .findFirst();
     }
@@ -211,7 +214,8 @@ final class RuleTable {
   void rebaseOnto(CatalogMerge merge, int leastVersion) {
     Map<String, NamedRule> own = new LinkedHashMap<>(rules);
     List<Tenure> tenures = tenures();
-    Archived archived = new Archived(level.get().allows(FeatureLevel.V12) ? lanes.all() : List.of());
+    Archived archived =
+        new Archived(level.get().allows(FeatureLevel.V12) ? lanes.all() : List.of());
     rules.clear();
     lanes.reopen(readopt(merge.lost().lanes()));
     keepLiveFrom(own);
@@ -232,7 +236,9 @@ final class RuleTable {
       if (later != null && later.fromMs() > merge.lost().changedMs()) {
         dropCandidate(rule.name());
         if (!named(rule.name()).hasCurrent(later.rule().text())) {
-          prepare(reenter(later.rule(), later.version(), later.fromMs(), leastVersion), archived.of(later.rule(), later.version()));
+          prepare(
+              reenter(later.rule(), later.version(), later.fromMs(), leastVersion),
+              archived.of(later.rule(), later.version()));
         }
       }
     }
@@ -283,7 +289,12 @@ final class RuleTable {
 
   /** From a rule's first change after {@code afterMs} on, its own versions stay as they were. */
   private void repeat(
-      String name, List<Tenure> tenures, Archived archived, long afterMs, long lastChangeMs, int leastVersion) {
+      String name,
+      List<Tenure> tenures,
+      Archived archived,
+      long afterMs,
+      long lastChangeMs,
+      int leastVersion) {
     long firstChangeMs =
         tenures.stream()
             .flatMapToLong(it -> LongStream.of(it.fromMs, it.untilMs))
@@ -292,7 +303,9 @@ final class RuleTable {
     remove(name, firstChangeMs);
     for (Tenure tenure : tenures) {
       if (tenure.untilMs > firstChangeMs) {
-        putInForce(reenter(tenure.rule, tenure.version, tenure.fromMs, leastVersion), archived.of(tenure.rule, tenure.version));
+        putInForce(
+            reenter(tenure.rule, tenure.version, tenure.fromMs, leastVersion),
+            archived.of(tenure.rule, tenure.version));
         if (tenure.untilMs != Time.MAX_TIME) {
           remove(name, tenure.untilMs);
         }
@@ -371,7 +384,9 @@ final class RuleTable {
   private void join(RuleVersion version, boolean preparing, Optional<LaneSpec.Keep> archived) {
     LaneChoice choice =
         archived
-            .map(keep -> LaneChoice.among(held().all(), keptBy(keep), version.rule(), version.fromMs()))
+            .map(
+                keep ->
+                    LaneChoice.among(held().all(), keptBy(keep), version.rule(), version.fromMs()))
             .orElseGet(() -> LaneChoice.of(held(), version.rule(), version.fromMs()));
     int lane = choice.lane().orElseGet(() -> lanes.open(plan.get(), choice.keep()));
     parsed.put(version.rule().text(), version.rule());

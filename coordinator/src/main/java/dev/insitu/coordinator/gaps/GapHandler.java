@@ -1,6 +1,5 @@
 package dev.insitu.coordinator.gaps;
 
-import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.coordinator.alerts.RecordLog;
 import dev.insitu.coordinator.catalog.CatalogState;
 import dev.insitu.coordinator.log.CommandRouter;

@@ -232,10 +232,12 @@ class RulebookTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aRetunedRuleKeepsCountingFromItsInstantWhenASiteBringsBackALostChange(boolean live) {
-    String mule = "CREATE RULE mule ON s PARTITION BY a WITHIN 30 DAYS FROM NOW HAVING COUNT(*) >= %d;";
+    String mule =
+        "CREATE RULE mule ON s PARTITION BY a WITHIN 30 DAYS FROM NOW HAVING COUNT(*) >= %d;";
     Command first = new Command.PutRule(mule.formatted(9), 20);
     Log lost = founded().then(first).activate("mule", 20).put("other", "b = 'y'", 30);
-    Log log = founded().then(first).activate("mule", 20).then(new Command.PutRule(mule.formatted(8), 40));
+    Log log =
+        founded().then(first).activate("mule", 20).then(new Command.PutRule(mule.formatted(8), 40));
 
     (live ? log.activate("mule", 40) : log).recover(lost.state.catalog(), 50);
 

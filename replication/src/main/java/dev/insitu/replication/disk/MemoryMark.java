@@ -68,7 +68,8 @@ public final class MemoryMark {
   private static void createPrivately(Path folder) throws IOException {
     try {
       Files.createDirectory(
-          folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+          folder,
+          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
     } catch (FileAlreadyExistsException earlier) {
       if (!Files.getAttribute(folder, "unix:uid", NOFOLLOW_LINKS).equals(ownUser())) {
         throw new IOException(folder + " belongs to another user", earlier);

@@ -267,8 +267,8 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
   /**
    * Returns the last entry of a new checkpoint. When RocksDB waits for an atomic flush, it mixes up
    * the tables' buffer numbers, and so may wait only for an earlier flush that is under way. The
-   * checkpoint is then whole, but lacks the latest writes. The next one has them, which it has not if
-   * the list of files has lost its end.
+   * checkpoint is then whole, but lacks the latest writes. The next one has them, which it has not
+   * if the list of files has lost its end.
    */
   private long checkpoint(RocksDB db, Path target) throws RocksDBException, IOException {
     long lastWrite = db.getLatestSequenceNumber();

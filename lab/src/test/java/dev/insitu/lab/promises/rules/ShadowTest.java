@@ -83,7 +83,7 @@ class ShadowTest {
     stage.call("s0", 2, 0.6);
     stage.pass(5_000);
 
-    assertThat(shadowAlerts()).hasSize(1);
+    assertThat(shadowRecords()).hasExactlyElementsOfTypes(Command.Gap.class, Command.Alert.class);
     assertThat(stage.alerts()).isEmpty();
   }
 
@@ -100,6 +100,10 @@ class ShadowTest {
   }
 
   private List<Command.Alert> shadowAlerts() {
+    return shadowRecords().stream().map(Command.Alert.class::cast).toList();
+  }
+
+  private List<Command.Published> shadowRecords() {
     return stage
         .active()
         .coordinator()
@@ -110,7 +114,7 @@ class ShadowTest {
         .read(AlertFilter.ALL, 0, 1_000)
         .items()
         .stream()
-        .map(it -> (Command.Alert) it.record())
+        .map(it -> it.record())
         .toList();
   }
 }
