@@ -27,6 +27,7 @@ final class RecordPlacer {
   private final RecordLog log;
   private final RecordFinder finder = new RecordFinder();
   private final Map<String, Long> quietMs = new HashMap<>();
+  private final Set<String> movedIds = new HashSet<>();
   private @Nullable Set<Command.Published> gaps;
 
   RecordPlacer(AlertLogStateMachine state, RecordLog log) {
@@ -42,7 +43,15 @@ final class RecordPlacer {
     } else if (!hasPlace && log.holds(record)) {
       return Outcome.PRESENT;
     } else if (published instanceof Command.Alert alert) {
-      return elsewhere(alert).orElse(ifLacking);
+      Outcome outcome =
+          elsewhere(alert)
+              .orElseGet(
+                  () ->
+                      wouldPrecedeItsAlert(alert, record.getOffset()) ? Outcome.MOVED : ifLacking);
+      if (outcome == Outcome.MOVED) {
+        movedIds.add(alert.id());
+      }
+      return outcome;
     }
     return gaps().contains(published) ? Outcome.PRESENT : ifLacking;
   }
@@ -54,6 +63,13 @@ final class RecordPlacer {
       near = finder.near(log, rule, key, endMs, quietMs(rule, version));
     }
     return near.stream().reduce((earlier, later) -> later);
+  }
+
+  private boolean wouldPrecedeItsAlert(Command.Alert record, long offset) {
+    return record.revision()
+        && (movedIds.contains(record.id())
+            || finder.near(log, record.rule(), record.key(), record.endMs(), 1).stream()
+                .anyMatch(item -> item.offset() > offset));
   }
 
   private Optional<Outcome> elsewhere(Command.Alert alert) {

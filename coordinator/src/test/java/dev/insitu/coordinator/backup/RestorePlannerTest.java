@@ -156,6 +156,21 @@ class RestorePlannerTest {
   }
 
   @Test
+  void aRevisionIsMovedWithItsAlert() {
+    InMemoryStore revised = new InMemoryStore();
+    new TestLog(revised)
+        .apply(
+            alert("each", "ana", 5, "s1"),
+            new Command.Alert(true, "each", 1, "calls", "ana", 5, 1, 9, 9, List.of(), List.of()));
+    other.apply(alert("each", "own", TAKEN_MS));
+    restore(other, backUp(revised));
+
+    assertThat(other.readAll(new AlertFilter(null, "ana", 0, NOW_MS), 0, 9))
+        .map(it -> ((Command.Alert) it.record()).revision())
+        .containsExactly(false, true);
+  }
+
+  @Test
   void retentionCountsRestoredRecordsAndRemovesNoYoungOneBeforeThem() {
     other.apply(alert("each", "old", 0), alert("each", "young", TAKEN_MS));
     long ownBytes = other.state.records().bytes();
