@@ -4,6 +4,7 @@ import dev.insitu.rules.ListEntries;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.regex.Pattern;
 
 /** Reads a list as people save it: an entry a line, with any blank lines and spaces around them. */
 public final class ListFile {
@@ -11,6 +12,31 @@ public final class ListFile {
   private static final int MOST_LINE_CHARACTERS = 4096;
 
   private static final String VERBATIM = "# the next line is an entry as it stands";
+
+  /** Each of the patterns below needs one of these, and most entries have none. */
+  private static final Pattern SEPARATOR = Pattern.compile("[\\h,;|#/]");
+
+  /** A phone number, an IP address or range, or an e-mail address. No remark is part of one. */
+  private static final String ADDRESS = "(?:\\+?[0-9][0-9./-]*|[^\\h@]+@[\\w.-]+)";
+
+  private static final Pattern COMMENT =
+      Pattern.compile(
+          String.join(
+              "|",
+              "(?:^|\\h)(?:#+|//)\\h",
+              "^(?:;|--)\\h",
+              "^" + ADDRESS + "(?:\\h+(?:#|--|//)|(?:#|//)\\h*\\p{L})",
+              "^\\+[0-9]+:?\\h[\\h(-]*\\p{L}{2}"));
+
+  private static final Pattern ROW =
+      Pattern.compile(
+          String.join(
+              "|",
+              "^(?:" + ADDRESS + "|\"[^\"]*\"|'[^']*')\\h*[,;|]",
+              "[,;|]\"[^\"]*\"$",
+              "^\\|.*\\|",
+              "\\h;\\h",
+              "[,;]$"));
 
   /** A line that is no entry. */
   public static final class BadLine extends IOException {
@@ -83,11 +109,6 @@ public final class ListFile {
     return false;
   }
 
-  /** Whether a number is followed by another column. */
-  private static boolean isNumberAndMore(String entry) {
-    return (entry.indexOf(',') > 0 || entry.indexOf(';') > 0) && entry.matches("\\+?[0-9]+[,;].*");
-  }
-
   /** Such a line would load, and then never match an event. */
   private static Optional<String> signOfTable(String entry) {
     if (entry.startsWith("\"") && entry.endsWith("\"")) {
@@ -97,13 +118,11 @@ public final class ListFile {
       return Optional.of(
           "a spreadsheet has rounded this number: format the column as text, and export it again");
     }
-    if (entry.startsWith("# ") || entry.startsWith("```")) {
-      return Optional.of("the line looks like a comment: give only entries");
+    boolean separated = SEPARATOR.matcher(entry).find();
+    if (entry.startsWith("```") || (separated && COMMENT.matcher(entry).find())) {
+      return Optional.of("the line seems to hold a comment: give only entries");
     }
-    return isNumberAndMore(entry)
-            || entry.endsWith(",")
-            || entry.endsWith(";")
-            || entry.startsWith("sep=")
+    return entry.startsWith("sep=") || (separated && ROW.matcher(entry).find())
         ? Optional.of("the line looks like a row of a table: save one column, as plain text")
         : Optional.empty();
   }

@@ -67,6 +67,48 @@ class ListFileTest {
     assertThatThrownBy(() -> read((printed + "y,").getBytes(UTF_8))).hasMessageContaining("table");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "+88216 # satellite",
+        "+88216#satellite",
+        "+88216 // satellite",
+        "+88216 -- satellite",
+        "+88216 satellite",
+        "+88216 (satellite)",
+        "+88216 ; case 1207",
+        "+88216 , satellite",
+        "\"+88216\",satellite",
+        "\"+88216\",\"satellite\",3",
+        "shop,\"a, b\"",
+        "+88216|satellite",
+        "| +88216 | satellite |",
+        "192.0.2.0/24 ; SBL1",
+        "ana@example.com,Ana",
+        "example.com # phishing"
+      })
+  void anEntryWithACommentOrAnotherColumnIsRefusedUnlessItIsMarked(String line) throws IOException {
+    assertThatThrownBy(() -> read(line.getBytes(UTF_8))).isInstanceOf(ListFile.BadLine.class);
+    assertThat(read(ListFile.format(line).getBytes(UTF_8))).containsExactly(line);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "+385 91 123",
+        "+1 (555) 0100",
+        "7 Eleven",
+        "Shop #12",
+        "Acme, Inc.",
+        "*#06#",
+        "192.0.2.0/24",
+        "https://example.com/a#b",
+        "auth0|123"
+      })
+  void ordinaryTextsWithSuchCharactersAreEntries(String line) throws IOException {
+    assertThat(read(line.getBytes(UTF_8))).containsExactly(line);
+  }
+
   @Test
   void soAreOtherEncodingsAndLongLines() {
     assertThatThrownBy(() -> read(new byte[] {'a', '\n', (byte) 0xE8, '\n'}))
