@@ -1,27 +1,20 @@
 package dev.insitu.cli;
 
-import dev.insitu.host.config.ConfigException;
-import dev.insitu.ingest.TextFile;
 import dev.insitu.rules.Rule;
-import dev.insitu.rules.RuleException;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
-import java.util.function.Function;
-import java.util.regex.Pattern;
 import picocli.CommandLine.Option;
 
 /** The {@code --rules} option, for any command to mix in. */
 public final class RulesFile {
-  private static final Pattern DECLARATION = Pattern.compile("(?im)^\\s*CREATE\\s+STREAM\\b");
-  private static final Pattern RULE = Pattern.compile("(?im)^\\s*CREATE\\s+RULE\\b");
-
   @Option(
       names = "--rules",
       required = true,
@@ -34,7 +27,7 @@ public final class RulesFile {
   }
 
   public static Script parse(Path file) throws IOException {
-    return parse(file, Script::parse);
+    return RulesText.read(file).script();
   }
 
   /** The text of examples/rules.sql, which the program carries with it. */
@@ -42,32 +35,6 @@ public final class RulesFile {
     try (InputStream text = RulesFile.class.getResourceAsStream("/examples/rules.sql")) {
       return new String(text.readAllBytes(), StandardCharsets.UTF_8);
     }
-  }
-
-  /** The rules of a file that declares its streams, or else its one rule on a cluster's. */
-  public static List<Rule> rulesFor(List<Schema> streams, Path file) throws IOException {
-    if (!declaresStreams(file) && RULE.matcher(TextFile.readWhole(file)).results().count() > 1) {
-      throw new IllegalArgumentException(
-          file
-              + " has several rules, so it must declare their streams; 'insitu streams list' prints them");
-    }
-    return parse(
-        file,
-        text ->
-            DECLARATION.matcher(text).find()
-                ? Script.parse(text).rules()
-                : List.of(Script.parseRule(text, streams)));
-  }
-
-  /** Such a file also declares its lists. Any other holds one rule for a cluster. */
-  public static boolean declaresStreams(Path file) throws IOException {
-    return DECLARATION.matcher(TextFile.readWhole(file)).find();
-  }
-
-  /** Refuses a file's one rule if it tests any other list. */
-  public static void requireLists(List<Schema> streams, List<String> lists, Path file)
-      throws IOException {
-    parse(file, text -> Script.parseRule(text, streams, lists));
   }
 
   public static Rule named(List<Rule> rules, String name) {
@@ -81,18 +48,16 @@ public final class RulesFile {
                         .formatted(name, rules.stream().map(Rule::name).toList())));
   }
 
-  private static <T> T parse(Path file, Function<String, T> parser) throws IOException {
-    try {
-      return parser.apply(TextFile.readWhole(file));
-    } catch (RuleException mistake) {
-      throw new ConfigException(file, mistake);
-    }
-  }
-
-  /** The file's path, once it is known to hold no mistake. */
+  /** The path of the file, once it is known to hold no mistake, or of a copy if it is a pipe. */
   public Path checked() throws IOException {
-    parse();
-    return file;
+    RulesText rules = RulesText.read(file);
+    rules.script();
+    if (Files.isRegularFile(file)) {
+      return file;
+    }
+    Path copy = Files.createTempFile("insitu-rules", ".sql");
+    copy.toFile().deleteOnExit();
+    return Files.writeString(copy, rules.text());
   }
 
   /** A short trace may lack a site for good reason, so this is not an error. */

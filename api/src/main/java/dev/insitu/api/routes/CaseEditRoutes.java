@@ -7,20 +7,15 @@ import dev.insitu.api.http.Problem;
 import dev.insitu.api.http.Reply;
 import dev.insitu.api.http.Request;
 import dev.insitu.api.http.Route;
-import dev.insitu.protocol.proto.Case;
 import dev.insitu.protocol.proto.CaseEdit;
 import dev.insitu.protocol.proto.CaseStatus;
 import dev.insitu.protocol.proto.EditCase;
-import dev.insitu.protocol.proto.ListEntry;
 import dev.insitu.protocol.proto.OpenCase;
 import dev.insitu.rules.KeyedHash;
-import dev.insitu.rules.ListEntries;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -49,7 +44,8 @@ final class CaseEditRoutes {
   }
 
   private CompletableFuture<Reply> open(Request request) {
-    CaseEdit.Builder edit = editBy(request).setStatus(CaseStatus.CASE_OPEN);
+    ChangeRequest asked = ChangeRequest.of(request);
+    CaseEdit.Builder edit = editBy(asked).setStatus(CaseStatus.CASE_OPEN);
     String key = null;
     for (Map.Entry<String, JsonNode> field : JsonBody.fieldsOf(request, OPENING)) {
       switch (field.getKey()) {
@@ -63,12 +59,13 @@ final class CaseEditRoutes {
     }
     return coordinator
         .cases()
-        .open(OpenCase.newBuilder().setKey(key).setEdit(edit).build(), request.caller())
+        .open(OpenCase.newBuilder().setKey(key).setEdit(edit).build(), asked)
         .thenApply(CaseRoutes::reply);
   }
 
   private CompletableFuture<Reply> edit(Request request) {
-    CaseEdit.Builder edit = editBy(request);
+    ChangeRequest asked = ChangeRequest.of(request);
+    CaseEdit.Builder edit = editBy(asked);
     Set<Map.Entry<String, JsonNode>> fields = JsonBody.fieldsOf(request, EDIT);
     if (fields.isEmpty()) {
       throw Problem.badRequest(EDIT);
@@ -90,7 +87,7 @@ final class CaseEditRoutes {
         .ifPresent(command::setExpectedVersion);
     return coordinator
         .cases()
-        .edit(command.setOverrules(tag.isPresent()).build(), request.caller())
+        .edit(command.setOverrules(tag.isPresent()).build(), asked)
         .thenApply(CaseRoutes::reply);
   }
 
@@ -102,44 +99,21 @@ final class CaseEditRoutes {
     return Integer.parseInt(version.group(1));
   }
 
-  /** The list comes first, so that no case tells of an entry that was not made. */
   private CompletableFuture<Reply> putOnList(Request request) {
-    long id = CaseRoutes.idOf(request);
-    String list = request.arguments().get(1);
-    EditCase note = EditCase.newBuilder().setId(id).setEdit(editBy(request).setList(list)).build();
-    return coordinator
-        .cases()
-        .find(id)
-        .thenCompose(
-            found ->
-                coordinator
-                    .lists()
-                    .edit(list, entryFor(found), OptionalLong.empty(), request.caller()))
-        .thenCompose(listed -> coordinator.cases().edit(note, request.caller()))
-        .thenApply(CaseRoutes::reply);
+    ChangeRequest asked = ChangeRequest.of(request);
+    EditCase note =
+        EditCase.newBuilder()
+            .setId(CaseRoutes.idOf(request))
+            .setEdit(editBy(asked).setList(request.arguments().get(1)))
+            .build();
+    return coordinator.cases().putOnList(note, asked).thenApply(CaseRoutes::reply);
   }
 
-  private static ListEntry entryFor(Case one) {
-    ListEntries.refusal(one.getKey())
-        .ifPresent(
-            reason -> {
-              throw Problem.conflict("this key can't be on a list: " + reason);
-            });
-    return ListEntry.newBuilder()
-        .setText(one.getKey())
-        .setPresent(true)
-        .setReason("case " + one.getId())
-        .build();
-  }
-
-  private static CaseEdit.Builder editBy(Request request) {
-    String author = request.caller().user();
-    String call =
-        request
-            .header("Idempotency-Key")
-            .filter(key -> !key.isEmpty())
-            .orElseGet(() -> UUID.randomUUID().toString());
-    return CaseEdit.newBuilder().setAuthor(author).setCall(KeyedHash.shared(author + "\n" + call));
+  private static CaseEdit.Builder editBy(ChangeRequest asked) {
+    String author = asked.by().user();
+    return CaseEdit.newBuilder()
+        .setAuthor(author)
+        .setCall(KeyedHash.shared(author + "\n" + asked.key()));
   }
 
   private static String text(Map.Entry<String, JsonNode> field, int mostCharacters) {

@@ -2,7 +2,6 @@ package dev.insitu.api.routes;
 
 import dev.insitu.coordinator.cases.CaseRows;
 import dev.insitu.coordinator.cases.CaseSearch;
-import dev.insitu.host.config.Caller;
 import dev.insitu.protocol.proto.Case;
 import dev.insitu.protocol.proto.CaseAlert;
 import dev.insitu.protocol.proto.CaseEdit;
@@ -37,8 +36,11 @@ public interface CasesApi {
   CompletableFuture<List<CaseEdit>> edits(long id, long afterMs, int limit);
 
   /** Gives the key's open case, which may have been there already. */
-  CompletableFuture<Case> open(OpenCase open, Caller by);
+  CompletableFuture<Case> open(OpenCase open, ChangeRequest request);
 
   /** Gives the case as it then is. */
-  CompletableFuture<Case> edit(EditCase edit, Caller by);
+  CompletableFuture<Case> edit(EditCase edit, ChangeRequest request);
+
+  /** Puts the case's key on the edit's list, and the edit into its history, or does neither. */
+  CompletableFuture<Case> putOnList(EditCase edit, ChangeRequest request);
 }

@@ -3,7 +3,6 @@ package dev.insitu.api.routes;
 import dev.insitu.api.console.Explanation;
 import dev.insitu.api.console.OverviewCollector;
 import dev.insitu.api.health.HealthCollector;
-import dev.insitu.api.http.ArrivalClock;
 import dev.insitu.api.http.Precondition;
 import dev.insitu.coordinator.alerts.AlertCounts;
 import dev.insitu.coordinator.alerts.AlertFilter;
@@ -14,7 +13,6 @@ import dev.insitu.coordinator.catalog.RuleStatus;
 import dev.insitu.coordinator.investigation.EventSearch;
 import dev.insitu.coordinator.investigation.Findings;
 import dev.insitu.coordinator.memory.TableMemory;
-import dev.insitu.host.config.Caller;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.message.Command;
@@ -29,7 +27,6 @@ import dev.insitu.rules.Severity;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -41,15 +38,9 @@ public interface CoordinatorApi extends NodeApi {
   /**
    * When and on what terms a change of a rule was asked for.
    *
-   * @param firstTryMs cluster time before the client's first try, if the client tells it
    * @param set the puts that this one becomes live with
    */
-  record Asked(
-      Caller by,
-      ArrivalClock.Arrival arrival,
-      OptionalLong firstTryMs,
-      Precondition precondition,
-      Optional<ChangeSetId> set) {}
+  record Asked(ChangeRequest request, Precondition precondition, Optional<ChangeSetId> set) {}
 
   /** The next offset of the alert log, and how the sites are doing. */
   record Standing(long records, OverviewCollector.View view) {}
@@ -137,7 +128,7 @@ public interface CoordinatorApi extends NodeApi {
   List<RuleHistory.Recorded> versionsOf(String name);
 
   /** Creates a stream or adds columns to it, and gives the stream as it then is. */
-  CompletableFuture<Schema> putStream(Schema stream, Caller by);
+  CompletableFuture<Schema> putStream(Schema stream, ChangeRequest request);
 
   /** Gives the number of the version with this text, which may still be preparing. */
   CompletableFuture<Integer> putRule(Rule rule, Asked asked);
@@ -167,7 +158,7 @@ public interface CoordinatorApi extends NodeApi {
   FeatureLevel featureLevel();
 
   /** Completes once this coordinator is at that level. It does not ask what the nodes run. */
-  CompletableFuture<?> raiseFeatureLevel(FeatureLevel level, Caller by);
+  CompletableFuture<?> raiseFeatureLevel(FeatureLevel level, ChangeRequest request);
 
   /** Asks every node how it is. This works even while this coordinator is not ready. */
   CompletableFuture<HealthCollector.Report> nodes();

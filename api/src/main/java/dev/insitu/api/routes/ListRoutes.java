@@ -42,7 +42,7 @@ final class ListRoutes {
     return List.of(
         new Route("GET", "/v1/lists", Route.Access.READ, this::all),
         new Route("GET", PATH, Route.Access.READ, this::show).withQuery("after", "limit"),
-        new Route("PUT", PATH, Route.Access.RULES, new Upload()).withQuery("changed_at"),
+        new Route("PUT", PATH, Route.Access.RULES, new Upload()).withQuery("changed_at", "empty"),
         new Route("GET", PATH + "/{entry}", Route.Access.READ, this::showEntry),
         new Route("PUT", PATH + "/{entry}", Route.Access.RULES, this::add),
         new Route("DELETE", PATH + "/{entry}", Route.Access.RULES, this::remove));
@@ -122,7 +122,7 @@ final class ListRoutes {
     }
     return coordinator
         .lists()
-        .edit(request.arguments().get(0), entry.build(), lifeMs, request.caller())
+        .edit(request.arguments().get(0), entry.build(), lifeMs, ChangeRequest.of(request))
         .thenApply(ListRoutes::reply);
   }
 
@@ -130,7 +130,7 @@ final class ListRoutes {
     ListEntry removal = ListEntry.newBuilder().setText(entryOf(request)).build();
     return coordinator
         .lists()
-        .edit(request.arguments().get(0), removal, OptionalLong.empty(), request.caller())
+        .edit(request.arguments().get(0), removal, OptionalLong.empty(), ChangeRequest.of(request))
         .thenApply(ListRoutes::reply);
   }
 
@@ -224,12 +224,16 @@ final class ListRoutes {
                 name,
                 body,
                 Math.max(1, request.time("changed_at", Long.MAX_VALUE)),
-                request.caller())
+                request.flag("empty"),
+                ChangeRequest.of(request))
             .thenApply(ListRoutes::reply);
       } else if (!request.header("If-None-Match").get().equals("*") || body.toFile().length() > 0) {
         throw Problem.badRequest("'If-None-Match: *' only creates a list, and takes no entries");
       }
-      return coordinator.lists().create(name, request.caller()).thenApply(ListRoutes::reply);
+      return coordinator
+          .lists()
+          .create(name, ChangeRequest.of(request))
+          .thenApply(ListRoutes::reply);
     }
   }
 }

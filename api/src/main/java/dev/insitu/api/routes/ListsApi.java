@@ -1,6 +1,5 @@
 package dev.insitu.api.routes;
 
-import dev.insitu.host.config.Caller;
 import dev.insitu.protocol.proto.ListEntry;
 import dev.insitu.protocol.proto.ListHead;
 import java.nio.file.Path;
@@ -33,17 +32,20 @@ public interface ListsApi {
    * Adds or removes an entry. One that expires after a time, and not at an instant, has that time
    * given.
    */
-  CompletableFuture<Status> edit(String list, ListEntry entry, OptionalLong lifeMs, Caller by);
+  CompletableFuture<Status> edit(
+      String list, ListEntry entry, OptionalLong lifeMs, ChangeRequest request);
 
   /** A file for the body of an upload, which the caller removes. */
   Path newUploadFile();
 
   /**
    * Makes the entries of a file the whole list, which is created if need be. The change is dated no
-   * later than {@code changedMs}, unless the list's last one was.
+   * later than {@code changedMs}, unless the list's last one was. A file without entries replaces a
+   * list that has had some only with {@code mayEmpty}.
    */
-  CompletableFuture<Status> replace(String list, Path file, long changedMs, Caller by);
+  CompletableFuture<Status> replace(
+      String list, Path file, long changedMs, boolean mayEmpty, ChangeRequest request);
 
   /** Creates an empty list, and leaves one that exists alone. */
-  CompletableFuture<Status> create(String list, Caller by);
+  CompletableFuture<Status> create(String list, ChangeRequest request);
 }

@@ -208,11 +208,7 @@ final class RuleRoutes {
 
   static CoordinatorApi.Asked asked(Request request) {
     return new CoordinatorApi.Asked(
-        request.caller(),
-        request.arrival(),
-        request.header("Asked-At").stream()
-            .mapToLong(text -> Request.number("Asked-At", text))
-            .findAny(),
+        ChangeRequest.of(request),
         Precondition.of(request),
         request.header("Change-Set").map(RuleRoutes::changeSet));
   }

@@ -87,7 +87,7 @@ final class StreamRoutes {
             reason -> {
               throw new Problem(422, reason);
             });
-    return coordinator.putStream(stream, request.caller()).thenApply(StreamRoutes::show);
+    return coordinator.putStream(stream, ChangeRequest.of(request)).thenApply(StreamRoutes::show);
   }
 
   private static Reply show(Schema stream) {

@@ -52,7 +52,7 @@ final class TokenRoutes {
             Route.Access.ADMINISTER,
             request ->
                 tokens
-                    .revoke(request.arguments().get(0), request.caller())
+                    .revoke(request.arguments().get(0), ChangeRequest.of(request))
                     .thenApply(TokenRoutes::list)),
         new Route("GET", "/v1/sign-in", Route.Access.ANYONE, this::signIn));
   }
@@ -77,7 +77,7 @@ final class TokenRoutes {
       throw Problem.badRequest("sha256 must be the 64 digits that sha256sum prints");
     }
     return tokens
-        .add(digest, user, role, body.path("site").asText(), request.caller())
+        .add(digest, user, role, body.path("site").asText(), ChangeRequest.of(request))
         .thenApply(
             added ->
                 Reply.json(

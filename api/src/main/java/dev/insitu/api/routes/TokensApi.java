@@ -1,6 +1,5 @@
 package dev.insitu.api.routes;
 
-import dev.insitu.host.config.Caller;
 import dev.insitu.host.config.Right;
 import java.net.URI;
 import java.util.List;
@@ -30,10 +29,11 @@ public interface TokensApi {
   CompletableFuture<List<Listed>> all();
 
   /** Adding the same token again changes nothing. */
-  CompletableFuture<Listed> add(String digest, String user, Right role, String site, Caller by);
+  CompletableFuture<Listed> add(
+      String digest, String user, Right role, String site, ChangeRequest request);
 
   /** Revokes the token with this id, or all of this user's, and gives them. */
-  CompletableFuture<List<Listed>> revoke(String name, Caller by);
+  CompletableFuture<List<Listed>> revoke(String name, ChangeRequest request);
 
   /** Absent unless a provider is configured. It throws a 503 while that has never answered. */
   Optional<SignIn> signIn();

@@ -6,7 +6,6 @@ import dev.insitu.api.http.Problem;
 import dev.insitu.api.http.Reply;
 import dev.insitu.api.http.Request;
 import dev.insitu.api.http.Route;
-import dev.insitu.host.config.Caller;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.message.NodeStatus;
 import dev.insitu.protocol.proto.NodeBuild;
@@ -43,11 +42,13 @@ final class UpgradeRoutes {
             .map(names -> Set.copyOf(Arrays.asList(names.split(",", -1))))
             .orElse(Set.of());
     return check()
-        .thenCompose(check -> raise(check, excused, request.caller()).thenApply(raised -> check))
+        .thenCompose(
+            check -> raise(check, excused, ChangeRequest.of(request)).thenApply(raised -> check))
         .thenApplyAsync(this::reply, request.thread());
   }
 
-  private CompletableFuture<?> raise(UpgradeCheck check, Set<String> excused, Caller by) {
+  private CompletableFuture<?> raise(
+      UpgradeCheck check, Set<String> excused, ChangeRequest request) {
     for (String name : excused) {
       if (!check.knows(name)) {
         throw Problem.badRequest("the cluster has no node or site '" + name + "'");
@@ -62,7 +63,7 @@ final class UpgradeRoutes {
           "the cluster stays at feature level %d: first %s"
               .formatted(coordinator.featureLevel().number(), obstacle.get()));
     }
-    return coordinator.raiseFeatureLevel(FeatureLevel.NEWEST, by);
+    return coordinator.raiseFeatureLevel(FeatureLevel.NEWEST, request);
   }
 
   private CompletableFuture<UpgradeCheck> check() {

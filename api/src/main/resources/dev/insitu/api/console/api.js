@@ -58,6 +58,18 @@ export async function patiently(task) {
 
 export const get = (path) => call("GET", path);
 
+/** The headers that all tries of one change share, so that it is made once and undoes no later one. */
+export async function newChange() {
+  const { now } = await patiently(() => get("v1/streams"));
+  return { "Idempotency-Key": crypto.getRandomValues(new Uint32Array(4)).join("-"), ...(now && { "Asked-At": now }) };
+}
+
+/** Makes a change, and repeats it through a failover. */
+export async function callOnce(method, path, body, limitMs, headers) {
+  const identity = await newChange();
+  return patiently(() => call(method, path, body, limitMs, { ...headers, ...identity }));
+}
+
 /** For what the page shows as the present. It gives up early, since the old answer stays meanwhile. */
 export const getStatus = (path) => call("GET", path, undefined, STATUS_LIMIT_MS);
 

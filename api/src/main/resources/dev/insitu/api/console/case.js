@@ -1,6 +1,6 @@
 // One case: its alerts, its history, and all that an analyst can do to it.
 
-import { address, call, get, isPassing, me, patiently } from "./api.js";
+import { address, call, get, isPassing, me, newChange, patiently } from "./api.js";
 import { button, byId, html, link, show, span, table } from "./dom.js";
 import { count, dateTime, percent } from "./format.js";
 import { onSubmit } from "./forms.js";
@@ -9,7 +9,7 @@ import { severityOf } from "./records.js";
 
 const ALERTS_A_PAGE = 50;
 
-/** For each change that may or may not have been made, the key under which it can be repeated. */
+/** For each change that may or may not have been made, the headers with which it can be repeated. */
 const unconfirmed = new Map();
 
 export const casePage = {
@@ -23,9 +23,9 @@ export const statusOf = ({ status }) => status.replace("_", " ");
 export async function change(method, path, fields, headers = {}) {
   const body = fields && JSON.stringify(fields);
   const name = `${path} ${body}`;
-  if (!unconfirmed.has(name)) unconfirmed.set(name, crypto.getRandomValues(new Uint32Array(4)).join("-"));
+  if (!unconfirmed.has(name)) unconfirmed.set(name, await newChange());
   try {
-    const answer = await patiently(() => call(method, path, body, undefined, { ...headers, "Idempotency-Key": unconfirmed.get(name) }));
+    const answer = await patiently(() => call(method, path, body, undefined, { ...headers, ...unconfirmed.get(name) }));
     unconfirmed.delete(name);
     return answer;
   } catch (problem) {

@@ -1,6 +1,6 @@
 // The page of rules, and their editor. It changes only the version of a rule that its user has seen.
 
-import { address, call, exchange, get, isPassing, patiently } from "./api.js";
+import { address, call, exchange, get, isPassing, newChange, patiently } from "./api.js";
 import { backtest, forgetBacktest, isTried, noteText, startBacktests } from "./backtest.js";
 import { button, byId, html, remember, show } from "./dom.js";
 import { drafts } from "./drafts.js";
@@ -186,8 +186,7 @@ function showActions() {
 
 /** A change that is held up on its way must undo no later one. Without a tag, it succeeds only if there is no such rule. */
 async function send(method, path, text, etag) {
-  const { now } = await get("v1/streams");
-  return exchange(method, path, text, undefined, { ...(now && { "Asked-At": now }), ...(etag ? { "If-Match": etag } : { "If-None-Match": "*" }) });
+  return exchange(method, path, text, undefined, { ...(await newChange()), ...(etag ? { "If-Match": etag } : { "If-None-Match": "*" }) });
 }
 
 async function change(method, target, etag) {

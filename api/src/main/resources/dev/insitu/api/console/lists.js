@@ -1,6 +1,6 @@
 // The lists: their entries, which sites have them, and the forms that change them.
 
-import { address, call, get, getStatus, whileSeen } from "./api.js";
+import { address, callOnce, get, getStatus, whileSeen } from "./api.js";
 import { button, go, html, link, show, span, table } from "./dom.js";
 import { amount, dateTime, some } from "./format.js";
 import { onSubmit } from "./forms.js";
@@ -46,12 +46,12 @@ export const listsPage = {
   start(main) {
     main.append(html("section", { class: "card" }, html("h2", {}, "Lists"), overview, createForm, createOutcome), detail);
     onSubmit(createForm, ({ list }) => change(createForm, createOutcome, async () => {
-      await call("PUT", pathOf(list.trim()), undefined, undefined, { "If-None-Match": "*" });
+      await callOnce("PUT", pathOf(list.trim()), undefined, undefined, { "If-None-Match": "*" });
       go("lists", { list: list.trim() });
     }));
     onSubmit(addForm, ({ entry, reason, life }) => change(addForm, outcome, async () => {
       const body = JSON.stringify({ reason, expires_in: life ? Number(life) : undefined });
-      const { version } = await call("PUT", entryPath(entry.trim()), body);
+      const { version } = await callOnce("PUT", entryPath(entry.trim()), body);
       return `Version ${version} has ${entry.trim()}.`;
     }));
     onSubmit(fileForm, replace);
@@ -124,7 +124,7 @@ function showEntries() {
 const cells = ({ entry, changed_at, expires_at, reason }) => [
   span("key", entry), dateTime(changed_at), expires_at ? dateTime(expires_at) : "", reason ?? "",
   button("Remove", () => confirm(`Remove ${entry} from ${shown.get("list")}?`) && change(null, outcome, async () => {
-    const { version } = await call("DELETE", entryPath(entry));
+    const { version } = await callOnce("DELETE", entryPath(entry));
     return `Version ${version} no longer has ${entry}.`;
   })),
 ];
@@ -134,7 +134,7 @@ function replace() {
   if (!confirm(`Replace all entries of ${list} by those of ${file.name}? Their reasons and expiries are dropped.`)) return;
   change(fileForm, outcome, async () => {
     show(outcome, html("p", { class: "note" }, `Loading ${file.name}. The present version of ${list} stays in force meanwhile.`));
-    const { version, size } = await call("PUT", pathOf(list), file, UPLOAD_LIMIT_MS, { "Content-Type": "text/plain" });
+    const { version, size } = await callOnce("PUT", pathOf(list), file, UPLOAD_LIMIT_MS, { "Content-Type": "text/plain" });
     return `Version ${version} of ${list} has ${entries(size)}.`;
   });
 }

@@ -70,6 +70,9 @@ paths:
       summary: Create a stream, or add columns that are NULL or have a DEFAULT. Any other change gets 409.
       tags: [coordinator]
       security: [{token: [administer]}]
+      parameters:
+        - $ref: "#/components/parameters/change_key"
+        - $ref: "#/components/parameters/asked_at"
       requestBody: {description: The whole CREATE STREAM statement., required: true, content: {text/plain: {}}}
       responses:
         "200": {$ref: "#/components/responses/Stream"}
@@ -251,7 +254,6 @@ paths:
   /v1/rules/{name}:
     parameters:
       - $ref: "#/components/parameters/name"
-      - {name: Asked-At, in: header, schema: {type: integer}, description: Cluster time before the first try. A change that was asked for later is not undone.}
       - {name: If-Match, in: header, schema: {type: string}, description: A change gets 412 unless the rule has this ETag.}
       - {name: If-None-Match, in: header, schema: {type: string}, description: "With *, a put gets 412 if the rule exists."}
       - {name: Change-Set, in: header, schema: {type: string}, description: "ID/N: the N puts with this value become live together, or not at all."}
@@ -272,6 +274,8 @@ paths:
       tags: [coordinator]
       security: [{token: [rules]}]
       parameters:
+        - $ref: "#/components/parameters/change_key"
+        - $ref: "#/components/parameters/asked_at"
         - $ref: "#/components/parameters/shadow"
       requestBody: {$ref: "#/components/requestBodies/Rule"}
       responses:
@@ -282,6 +286,8 @@ paths:
       tags: [coordinator]
       security: [{token: [rules]}]
       parameters:
+        - $ref: "#/components/parameters/change_key"
+        - $ref: "#/components/parameters/asked_at"
         - $ref: "#/components/parameters/shadow"
       responses:
         "200": {$ref: "#/components/responses/Deletion"}
@@ -431,6 +437,9 @@ paths:
       tags: [coordinator]
       security: [{token: [rules]}]
       parameters:
+        - $ref: "#/components/parameters/change_key"
+        - $ref: "#/components/parameters/asked_at"
+        - {name: empty, in: query, description: Lets a file without entries empty the list., schema: {type: boolean}}
         - {name: changed_at, in: query, description: "Dates the change back, as a restore does. Epoch milliseconds.", schema: {type: integer}}
       requestBody: {description: "One entry a line, up to 1 GiB.", content: {text/plain: {}}}
       responses:
@@ -451,6 +460,9 @@ paths:
       summary: Add an entry, or replace its reason and its expiry
       tags: [coordinator]
       security: [{token: [rules]}]
+      parameters:
+        - $ref: "#/components/parameters/change_key"
+        - $ref: "#/components/parameters/asked_at"
       requestBody:
         content:
           application/json:
@@ -467,6 +479,9 @@ paths:
       summary: Remove an entry, or get 404 if the list lacks it
       tags: [coordinator]
       security: [{token: [rules]}]
+      parameters:
+        - $ref: "#/components/parameters/change_key"
+        - $ref: "#/components/parameters/asked_at"
       responses:
         "200": {$ref: "#/components/responses/List"}
         default: {$ref: "#/components/responses/Problem"}
@@ -517,7 +532,8 @@ paths:
       tags: [coordinator]
       security: [{token: [cases]}]
       parameters:
-        - {$ref: "#/components/parameters/case_call"}
+        - $ref: "#/components/parameters/change_key"
+        - $ref: "#/components/parameters/asked_at"
       requestBody:
         content:
           application/json:
@@ -543,7 +559,8 @@ paths:
       tags: [coordinator]
       security: [{token: [cases]}]
       parameters:
-        - {$ref: "#/components/parameters/case_call"}
+        - $ref: "#/components/parameters/change_key"
+        - $ref: "#/components/parameters/asked_at"
         - {name: If-Match, in: header, schema: {type: string}, description: "The case's ETag, or *. Without it, a change that would replace a verdict or another's assignment gets 409."}
       requestBody:
         content:
@@ -610,7 +627,8 @@ paths:
       tags: [coordinator]
       security: [{token: [rules]}]
       parameters:
-        - {$ref: "#/components/parameters/case_call"}
+        - $ref: "#/components/parameters/change_key"
+        - $ref: "#/components/parameters/asked_at"
       responses:
         "200": {$ref: "#/components/responses/Case"}
         default: {$ref: "#/components/responses/Problem"}
@@ -736,6 +754,9 @@ paths:
       summary: Adds a token for a user
       tags: [coordinator]
       security: [{token: [administer]}]
+      parameters:
+        - $ref: "#/components/parameters/change_key"
+        - $ref: "#/components/parameters/asked_at"
       requestBody:
         required: true
         content:
@@ -758,7 +779,10 @@ paths:
       summary: Revokes the token with this id, or all of this user's, for good
       tags: [coordinator]
       security: [{token: [administer]}]
-      parameters: [{$ref: "#/components/parameters/name"}]
+      parameters:
+        - $ref: "#/components/parameters/change_key"
+        - $ref: "#/components/parameters/asked_at"
+        - $ref: "#/components/parameters/name"
       responses:
         "200": {$ref: "#/components/responses/Tokens"}
         default: {$ref: "#/components/responses/Problem"}
@@ -855,7 +879,8 @@ components:
     until: {name: until, in: query, schema: {type: integer}, description: Only windows that end at or before this epoch millisecond.}
     min_probability: {name: min_probability, in: query, schema: {type: number, minimum: 0, maximum: 1}}
     max_probability: {name: max_probability, in: query, schema: {type: number, minimum: 0, maximum: 1}}
-    case_call: {name: Idempotency-Key, in: header, schema: {type: string}, description: "A repeat by the same user has no effect, and gets 422 if its body differs."}
+    asked_at: {name: Asked-At, in: header, schema: {type: integer}, description: Cluster time before the first try. A change that was asked for later is not undone.}
+    change_key: {name: Idempotency-Key, in: header, schema: {type: string}, description: "A repeat by the same user has no effect, and gets 422 if its body differs."}
   requestBodies:
     Rule: {description: One CREATE RULE statement., required: true, content: {text/plain: {}}}
   responses:

@@ -3,7 +3,6 @@ package dev.insitu.api.routes;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.insitu.coordinator.cases.CaseSearch;
-import dev.insitu.host.config.Caller;
 import dev.insitu.protocol.proto.Case;
 import dev.insitu.protocol.proto.CaseAlert;
 import dev.insitu.protocol.proto.CaseEdit;
@@ -65,12 +64,17 @@ final class FakeCases implements CasesApi {
   }
 
   @Override
-  public CompletableFuture<Case> open(OpenCase open, Caller by) {
+  public CompletableFuture<Case> open(OpenCase open, ChangeRequest request) {
     return completedFuture(CASE);
   }
 
   @Override
-  public CompletableFuture<Case> edit(EditCase edit, Caller by) {
+  public CompletableFuture<Case> edit(EditCase edit, ChangeRequest request) {
+    return completedFuture(CASE);
+  }
+
+  @Override
+  public CompletableFuture<Case> putOnList(EditCase edit, ChangeRequest request) {
     return completedFuture(CASE);
   }
 }

@@ -19,7 +19,6 @@ import dev.insitu.coordinator.investigation.EventCursor;
 import dev.insitu.coordinator.investigation.EventSearch;
 import dev.insitu.coordinator.investigation.Findings;
 import dev.insitu.coordinator.memory.TableMemory;
-import dev.insitu.host.config.Caller;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.catalog.Plan;
@@ -190,7 +189,7 @@ public class FakeCoordinator extends FakeNode implements CoordinatorApi {
   }
 
   @Override
-  public CompletableFuture<Schema> putStream(Schema stream, Caller by) {
+  public CompletableFuture<Schema> putStream(Schema stream, ChangeRequest request) {
     return completedFuture(stream);
   }
 
@@ -215,7 +214,7 @@ public class FakeCoordinator extends FakeNode implements CoordinatorApi {
   }
 
   @Override
-  public CompletableFuture<?> raiseFeatureLevel(FeatureLevel level, Caller by) {
+  public CompletableFuture<?> raiseFeatureLevel(FeatureLevel level, ChangeRequest request) {
     throw new AssertionError("it is at the newest level");
   }
 

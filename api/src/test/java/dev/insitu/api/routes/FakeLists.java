@@ -3,7 +3,6 @@ package dev.insitu.api.routes;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.insitu.api.http.Problem;
-import dev.insitu.host.config.Caller;
 import dev.insitu.protocol.proto.ListEntry;
 import dev.insitu.protocol.proto.ListHead;
 import dev.insitu.protocol.proto.ListVersion;
@@ -47,7 +46,7 @@ final class FakeLists implements ListsApi {
 
   @Override
   public CompletableFuture<Status> edit(
-      String list, ListEntry entry, OptionalLong lifeMs, Caller by) {
+      String list, ListEntry entry, OptionalLong lifeMs, ChangeRequest request) {
     return completedFuture(STATUS);
   }
 
@@ -57,12 +56,13 @@ final class FakeLists implements ListsApi {
   }
 
   @Override
-  public CompletableFuture<Status> replace(String list, Path file, long changedMs, Caller by) {
+  public CompletableFuture<Status> replace(
+      String list, Path file, long changedMs, boolean mayEmpty, ChangeRequest request) {
     return completedFuture(STATUS);
   }
 
   @Override
-  public CompletableFuture<Status> create(String list, Caller by) {
+  public CompletableFuture<Status> create(String list, ChangeRequest request) {
     return completedFuture(STATUS);
   }
 }

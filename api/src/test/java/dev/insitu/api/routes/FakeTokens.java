@@ -2,7 +2,6 @@ package dev.insitu.api.routes;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.insitu.host.config.Caller;
 import dev.insitu.host.config.Right;
 import java.net.URI;
 import java.util.List;
@@ -21,12 +20,12 @@ final class FakeTokens implements TokensApi {
 
   @Override
   public CompletableFuture<Listed> add(
-      String digest, String user, Right role, String site, Caller by) {
+      String digest, String user, Right role, String site, ChangeRequest request) {
     return completedFuture(TOKEN);
   }
 
   @Override
-  public CompletableFuture<List<Listed>> revoke(String name, Caller by) {
+  public CompletableFuture<List<Listed>> revoke(String name, ChangeRequest request) {
     return all();
   }
 

@@ -19,6 +19,7 @@ import java.io.OutputStream;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -97,9 +98,17 @@ record ListRestore(RestoreSteps steps, Path entries, Path annotations) {
       return "kept";
     } else if (!standing.equals("same")) {
       // Under its old date, it is no change that a newer backup would have to keep.
-      String dated =
-          standing.equals("older") ? "?changed_at=" + (list.getVersion().getChangedMs() + 1) : "";
-      steps.coordinators().upload("/v1/lists/" + Nodes.segment(list.getName()) + dated, entries);
+      List<String> query = new ArrayList<>();
+      if (standing.equals("older")) {
+        query.add("changed_at=" + (list.getVersion().getChangedMs() + 1));
+      }
+      if (list.getSize() == 0) {
+        query.add("empty=true");
+      }
+      String path = "/v1/lists/" + Nodes.segment(list.getName());
+      steps
+          .coordinators()
+          .upload(query.isEmpty() ? path : path + "?" + String.join("&", query), entries);
     }
     try (InputStream notes = new BufferedInputStream(Files.newInputStream(annotations))) {
       for (BackupPiece piece = BackupPiece.parseDelimitedFrom(notes);

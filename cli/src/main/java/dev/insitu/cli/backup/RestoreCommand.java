@@ -60,7 +60,7 @@ public final class RestoreCommand implements Callable<Integer> {
       }
       steps.send(piece);
       for (Schema stream : lacking) {
-        coordinators.call("PUT", "/v1/streams/" + Nodes.segment(stream.name()), stream.text());
+        coordinators.change("PUT", "/v1/streams/" + Nodes.segment(stream.name()), stream.text());
       }
       for (piece = reader.next(); piece.hasRule(); piece = reader.next()) {
         restore(steps, piece, report);

@@ -15,7 +15,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.UUID;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -232,12 +231,8 @@ public final class CasesCommand implements Callable<Integer> {
 
   private void send(Target at, Output to, String method, String path, String body, boolean force)
       throws IOException, InterruptedException {
-    List<String> headers =
-        new ArrayList<>(List.of("Idempotency-Key", UUID.randomUUID().toString()));
-    if (force) {
-      headers.addAll(List.of("If-Match", "*"));
-    }
-    JsonNode changed = coordinators(at).call(method, path, body, headers.toArray(String[]::new));
+    String[] headers = force ? new String[] {"If-Match", "*"} : new String[0];
+    JsonNode changed = coordinators(at).change(method, path, body, headers);
     to.result(changed, () -> new CasePrinter(to).printStanding(changed));
   }
 

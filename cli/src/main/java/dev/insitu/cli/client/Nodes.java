@@ -25,7 +25,9 @@ import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
@@ -103,11 +105,37 @@ public final class Nodes {
     return call(method, path, HttpRequest.BodyPublishers.ofString(body), CALL_LIMIT, headers);
   }
 
-  /** Puts a file, of which a large one may take minutes to be confirmed. */
+  /** Makes a change at most once, and never over one that is asked for later. */
+  public JsonNode change(String method, String path, String body, String... headers)
+      throws IOException, InterruptedException {
+    return call(method, path, body, headersOfNewChange(headers));
+  }
+
+  /** Likewise puts a file, of which a large one may take minutes to be confirmed. */
   public JsonNode upload(String path, Path file) throws IOException, InterruptedException {
     Duration limit = uploadLimit(Files.size(file));
     return call(
-        "PUT", path, HttpRequest.BodyPublishers.ofFile(file), limit, "Content-Type", "text/plain");
+        "PUT",
+        path,
+        HttpRequest.BodyPublishers.ofFile(file),
+        limit,
+        headersOfNewChange("Content-Type", "text/plain"));
+  }
+
+  /** Adds the headers that all tries of one change share: its identity, and cluster time. */
+  public String[] headersOfNewChange(String... headers) throws IOException, InterruptedException {
+    List<String> all = new ArrayList<>(List.of(headers));
+    all.addAll(List.of("Idempotency-Key", UUID.randomUUID().toString()));
+    all.addAll(List.of("Asked-At", inTurn(this::clusterTimeAt)));
+    return all.toArray(String[]::new);
+  }
+
+  private String clusterTimeAt(String url) throws IOException, InterruptedException {
+    JsonNode nowMs = send(request(url, "/v1/streams").build()).get("now");
+    if (nowMs == null) {
+      throw new IOException("it is no coordinator, or does not know the time yet");
+    }
+    return nowMs.asText();
   }
 
   private JsonNode call(

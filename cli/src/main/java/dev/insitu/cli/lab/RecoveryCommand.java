@@ -2,6 +2,7 @@ package dev.insitu.cli.lab;
 
 import dev.insitu.cli.Failures;
 import dev.insitu.cli.RulesFile;
+import dev.insitu.cli.RulesText;
 import dev.insitu.lab.simulator.Hardware;
 import dev.insitu.lab.simulator.PlannedChange;
 import dev.insitu.lab.simulator.PlannedFault;
@@ -265,7 +266,7 @@ public final class RecoveryCommand implements Callable<Integer> {
       changes.addAll(PlannedChange.routine(script, editEvery * 1000, seconds * 1000));
     }
     for (Map.Entry<Long, Path> put : puts.entrySet()) {
-      for (Rule rule : RulesFile.rulesFor(script.streams(), put.getValue())) {
+      for (Rule rule : RulesText.read(put.getValue()).rulesFor(script.streams())) {
         changes.add(PlannedChange.put(put.getKey() * 1000, rule));
       }
     }

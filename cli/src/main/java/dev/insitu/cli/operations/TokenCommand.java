@@ -64,7 +64,7 @@ public final class TokenCommand {
       if (site != null) {
         body.put("site", site);
       }
-      ObjectNode added = (ObjectNode) target.coordinators().call("POST", PATH, body.toString());
+      ObjectNode added = (ObjectNode) target.coordinators().change("POST", PATH, body.toString());
       output.result(added.put("token", secret), () -> output.line(secret));
       return 0;
     }
@@ -94,7 +94,7 @@ public final class TokenCommand {
     @Override
     public Integer call() throws IOException, InterruptedException {
       return show(
-          target.coordinators().call("DELETE", PATH + "/" + Nodes.segment(name), ""), output);
+          target.coordinators().change("DELETE", PATH + "/" + Nodes.segment(name), ""), output);
     }
   }
 

@@ -3,6 +3,7 @@ package dev.insitu.cli.rules;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.insitu.cli.Failures;
 import dev.insitu.cli.Output;
+import dev.insitu.cli.RulesText;
 import dev.insitu.cli.TimeRangeOptions;
 import dev.insitu.cli.client.Nodes;
 import dev.insitu.cli.client.Query;
@@ -52,7 +53,8 @@ final class BacktestCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Nodes coordinators = target.coordinators();
-    List<Rule> rules = RulesCommand.chosen(StreamsCommand.fetch(coordinators), file, name);
+    List<Rule> rules =
+        RulesCommand.chosen(StreamsCommand.fetch(coordinators), RulesText.read(file), name);
     int shown = mostAlerts != null ? mostAlerts : output.isJson() ? Integer.MAX_VALUE : 20;
     boolean allHaveResults = true;
     for (Rule rule : rules) {

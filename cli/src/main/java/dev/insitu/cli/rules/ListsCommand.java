@@ -7,6 +7,8 @@ import dev.insitu.cli.client.Target;
 import dev.insitu.ingest.ListFile;
 import dev.insitu.rules.ListEntries;
 import java.io.IOException;
+import java.io.Writer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -36,15 +38,35 @@ public final class ListsCommand {
       @Parameters(paramLabel = "NAME", description = "The list.") String name,
       @Parameters(paramLabel = "FILE", description = "One entry a line.") Path file)
       throws IOException, InterruptedException {
-    // This also checks the file, before any of it is sent.
-    long[] lines = {0};
-    ListFile.read(file, entry -> lines[0]++);
-    if (lines[0] == 0 && !mayEmpty) {
-      throw new IllegalArgumentException(
-          file + " has no entries; if the list is to be empty, add --empty");
+    // A pipe can be read only once, and a file may be rewritten. Every try sends what was checked.
+    Path checked = Files.createTempFile("insitu-list", null);
+    checked.toFile().deleteOnExit();
+    try {
+      long lines = copyEntries(file, checked);
+      if (lines == 0 && !mayEmpty) {
+        throw new IllegalArgumentException(
+            file + " has no entries; if the list is to be empty, add --empty");
+      }
+      output.note("sending %,d lines".formatted(lines));
+      printChange(
+          output,
+          target.coordinators().upload(pathOf(name) + (lines == 0 ? "?empty=true" : ""), checked));
+    } finally {
+      Files.delete(checked);
     }
-    output.note("sending %,d lines".formatted(lines[0]));
-    printChange(output, target.coordinators().upload(pathOf(name), file));
+  }
+
+  private static long copyEntries(Path from, Path to) throws IOException {
+    long[] lines = {0};
+    try (Writer copy = Files.newBufferedWriter(to)) {
+      ListFile.read(
+          from,
+          entry -> {
+            copy.append(ListFile.format(entry)).append('\n');
+            lines[0]++;
+          });
+    }
+    return lines[0];
   }
 
   @Command(description = "Adds entries, or replaces their reason and their expiry.")
@@ -120,7 +142,7 @@ public final class ListsCommand {
 
   /** Leaves a list alone that exists. */
   static void create(Nodes coordinators, String name) throws IOException, InterruptedException {
-    coordinators.call("PUT", pathOf(name), "", "If-None-Match", "*");
+    coordinators.change("PUT", pathOf(name), "", "If-None-Match", "*");
   }
 
   static List<String> names(Nodes coordinators) throws IOException, InterruptedException {
@@ -140,7 +162,7 @@ public final class ListsCommand {
     Nodes coordinators = target.coordinators();
     for (String entry : entries) {
       printChange(
-          output, coordinators.call(method, pathOf(name) + "/" + Nodes.segment(entry), body));
+          output, coordinators.change(method, pathOf(name) + "/" + Nodes.segment(entry), body));
     }
   }
 

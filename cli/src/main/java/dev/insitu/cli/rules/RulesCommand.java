@@ -4,11 +4,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.insitu.cli.Failures;
 import dev.insitu.cli.Output;
 import dev.insitu.cli.RulesFile;
+import dev.insitu.cli.RulesText;
 import dev.insitu.cli.ShadowOption;
 import dev.insitu.cli.client.Nodes;
 import dev.insitu.cli.client.Target;
 import dev.insitu.coordinator.catalog.HeldRules;
-import dev.insitu.ingest.TextFile;
 import dev.insitu.rules.Filter;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.RuleNotes;
@@ -68,12 +68,13 @@ public final class RulesCommand {
       throws IOException, InterruptedException {
     Nodes coordinators = target.coordinators();
     List<Schema> streams = StreamsCommand.fetch(coordinators);
-    List<Rule> rules = chosen(streams, file, name);
+    RulesText source = RulesText.read(file);
+    List<Rule> rules = chosen(streams, source, name);
     requireRoom(rules, file);
     RulesUpdate update = new RulesUpdate(coordinators, output, shadow.query());
     Map<String, String> tags = new HashMap<>();
     TAG_LINE
-        .matcher(TextFile.readWhole(file))
+        .matcher(source.text())
         .results()
         .forEach(line -> tags.put(line.group(1), line.group(2)));
     for (Rule rule : rules) {
@@ -82,7 +83,7 @@ public final class RulesCommand {
         update.requireUnchanged(rule, tag);
       }
     }
-    if (RulesFile.declaresStreams(file)) {
+    if (source.declaresStreams()) {
       for (String list : new Script(streams, rules).lists()) {
         ListsCommand.create(coordinators, list);
       }
@@ -105,9 +106,9 @@ public final class RulesCommand {
   }
 
   /** The file's rule of this name, or else all of them. */
-  static List<Rule> chosen(List<Schema> streams, Path file, @Nullable String name)
-      throws IOException {
-    List<Rule> all = RulesFile.rulesFor(streams, file);
+  static List<Rule> chosen(List<Schema> streams, RulesText source, @Nullable String name) {
+    Path file = source.file();
+    List<Rule> all = source.rulesFor(streams);
     if (all.isEmpty()) {
       throw new IllegalArgumentException(file + " holds no rule");
     }
@@ -164,8 +165,7 @@ public final class RulesCommand {
       @Parameters(paramLabel = "NAME") String name)
       throws IOException, InterruptedException {
     Nodes coordinators = target.coordinators();
-    JsonNode deletion =
-        coordinators.call("DELETE", shadow.query().on(path(name)), "", askedAt(coordinators));
+    JsonNode deletion = coordinators.change("DELETE", shadow.query().on(path(name)), "");
     String from = Output.time(deletion.get("effective_at").asLong());
     output.result(deletion, () -> output.line(title(deletion) + " no longer applies from " + from));
   }
@@ -201,10 +201,11 @@ public final class RulesCommand {
     List<Rule> rules;
     if (target.isGiven()) {
       List<Schema> streams = StreamsCommand.fetch(target.coordinators());
-      rules = RulesFile.rulesFor(streams, file);
+      RulesText source = RulesText.read(file);
+      rules = source.rulesFor(streams);
       requireStreams(streams, rules, file);
-      if (!RulesFile.declaresStreams(file) && !rules.get(0).lists().isEmpty()) {
-        RulesFile.requireLists(streams, ListsCommand.names(target.coordinators()), file);
+      if (!source.declaresStreams() && !rules.get(0).lists().isEmpty()) {
+        source.requireLists(streams, ListsCommand.names(target.coordinators()));
       }
     } else {
       rules = RulesFile.parse(file).rules();
@@ -248,12 +249,6 @@ public final class RulesCommand {
       RulePreparation.cost(rule).ifPresent(parts::add);
     }
     return String.join("; ", parts);
-  }
-
-  /** The header that dates all tries of a change, so that one which is held up undoes no other. */
-  static String[] askedAt(Nodes coordinators) throws IOException, InterruptedException {
-    JsonNode nowMs = coordinators.get("/v1/streams").get("now");
-    return nowMs == null ? new String[0] : new String[] {"Asked-At", nowMs.asText()};
   }
 
   /**

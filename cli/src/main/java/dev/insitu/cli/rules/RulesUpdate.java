@@ -26,7 +26,7 @@ final class RulesUpdate {
   private final Nodes coordinators;
   private final Output output;
   private final Query scope;
-  private final List<String> askedAt;
+  private final List<String> identity;
   private final Map<String, JsonNode> before = new HashMap<>();
 
   /** The scope says whether they are put as shadows. */
@@ -35,7 +35,7 @@ final class RulesUpdate {
     this.scope = scope;
     this.coordinators = coordinators;
     this.output = output;
-    askedAt = List.of(RulesCommand.askedAt(coordinators));
+    identity = List.of(coordinators.headersOfNewChange());
     for (JsonNode rule :
         coordinators
             .call("GET", scope.on("/v1/rules"), "", "Cache-Control", "no-cache")
@@ -83,7 +83,7 @@ final class RulesUpdate {
     String set = UUID.randomUUID() + "/" + rules.size();
     List<JsonNode> puts = new ArrayList<>();
     for (Rule rule : rules) {
-      List<String> headers = new ArrayList<>(askedAt);
+      List<String> headers = new ArrayList<>(identity);
       JsonNode listed = listed(rule);
       if (listed.isMissingNode()) {
         headers.addAll(List.of("If-None-Match", "*"));
@@ -129,7 +129,7 @@ final class RulesUpdate {
       String earlier = wantedText(listed(rule));
       JsonNode tag = puts.get(i).path("etag");
       try {
-        coordinators.call(
+        coordinators.change(
             earlier.isEmpty() ? "DELETE" : "PUT",
             scope.on(RulesCommand.path(rule.name())),
             earlier,

@@ -52,7 +52,7 @@ public final class StreamsCommand {
       JsonNode answer =
           target
               .coordinators()
-              .call("PUT", PATH + "/" + Nodes.segment(stream.name()), stream.text());
+              .change("PUT", PATH + "/" + Nodes.segment(stream.name()), stream.text());
       output.result(answer, () -> output.line(answer.get("text").asText()));
     }
   }

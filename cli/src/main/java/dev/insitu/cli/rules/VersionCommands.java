@@ -37,7 +37,7 @@ final class VersionCommands {
     @Override
     public Integer call() throws IOException, InterruptedException {
       Nodes coordinators = target.coordinators();
-      List<String> headers = List.of(RulesCommand.askedAt(coordinators));
+      List<String> headers = List.of(coordinators.headersOfNewChange());
       JsonNode running =
           first(
                   history(coordinators, name, Query.NONE.with("shadow", true)),
@@ -102,7 +102,7 @@ final class VersionCommands {
     @Override
     public Integer call() throws IOException, InterruptedException {
       Nodes coordinators = target.coordinators();
-      List<String> headers = new ArrayList<>(List.of(RulesCommand.askedAt(coordinators)));
+      List<String> headers = new ArrayList<>(List.of(coordinators.headersOfNewChange()));
       JsonNode history = history(coordinators, name, Query.NONE);
       JsonNode chosen =
           first(

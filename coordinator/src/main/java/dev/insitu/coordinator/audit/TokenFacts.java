@@ -1,19 +1,29 @@
 package dev.insitu.coordinator.audit;
 
+import dev.insitu.coordinator.change.ChangeGuard;
 import dev.insitu.coordinator.log.CommandRouter;
+import dev.insitu.coordinator.log.KeyValueStore.Batch;
 import dev.insitu.coordinator.log.StateHandler;
 import dev.insitu.coordinator.log.StateMap;
 import dev.insitu.coordinator.log.StateMaps;
 import dev.insitu.protocol.codec.Protos;
+import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.proto.ChangeOutcome;
+import dev.insitu.protocol.proto.ChangeTokens;
 import dev.insitu.protocol.proto.CommandBody;
 import dev.insitu.protocol.proto.SignedTokenFact;
 import dev.insitu.protocol.proto.TokenFact;
 import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
 
 /**
  * The tokens that were added or revoked. The log confirms a fact, and every node then keeps a copy.
  */
-public final class TokenFacts implements StateHandler {
+public final class TokenFacts implements StateHandler, ChangeGuard {
+  /** Every node keeps each token for good, so that a revoked one can't return. */
+  public static final int MOST_TOKENS = 10_000;
+
   private final StateMap<SignedTokenFact> facts;
 
   public TokenFacts(StateMaps maps) {
@@ -22,16 +32,79 @@ public final class TokenFacts implements StateHandler {
 
   @Override
   public void register(CommandRouter router) {
+    router.on(CommandBody.KindCase.TOKEN_FACT, (batch, body) -> add(batch, body.getTokenFact()));
     router.on(
-        CommandBody.KindCase.TOKEN_FACT,
-        (batch, body) -> {
-          TokenFact fact =
-              Protos.parse(TokenFact.parser(), body.getTokenFact().getFact().toByteArray());
-          String id = fact.getDigest() + (fact.getRevoked() ? "-" : "+");
-          if (facts.get(id) == null) {
-            facts.put(batch, id, body.getTokenFact());
-          }
-        });
+        CommandBody.KindCase.CHANGE_TOKENS,
+        (batch, body) -> body.getChangeTokens().getFactsList().forEach(fact -> add(batch, fact)));
+    router.guard(this, CommandBody.KindCase.CHANGE_TOKENS);
+  }
+
+  private void add(Batch batch, SignedTokenFact signed) {
+    TokenFact fact = read(signed);
+    String id = idOf(fact.getDigest(), fact.getRevoked());
+    if (facts.get(id) == null) {
+      facts.put(batch, id, signed);
+    }
+  }
+
+  @Override
+  public Optional<ChangeOutcome> obstacleTo(Command envelope) {
+    CommandBody command = ChangeGuard.bodyOf(envelope);
+    ChangeTokens change = command.getChangeTokens();
+    if (!change.getRevokes()) {
+      return obstacleToAdding(read(change.getFacts(0)), change.getUnlogged());
+    }
+    List<String> ending = change.getFactsList().stream().map(it -> read(it).getDigest()).toList();
+    boolean leavesOne =
+        change.getAdministratorsList().stream()
+            .anyMatch(digest -> !ending.contains(digest) && !isRevoked(digest));
+    return leavesOne || ending.isEmpty()
+        ? Optional.empty()
+        : Optional.of(ChangeOutcome.CHANGE_LAST_ADMINISTRATOR);
+  }
+
+  private Optional<ChangeOutcome> obstacleToAdding(TokenFact wanted, int unlogged) {
+    SignedTokenFact known = facts.get(idOf(wanted.getDigest(), false));
+    if (isRevoked(wanted.getDigest())) {
+      return Optional.of(ChangeOutcome.CHANGE_DIGEST_TAKEN);
+    } else if (known != null) {
+      boolean same = read(known).toBuilder().setAtMs(wanted.getAtMs()).build().equals(wanted);
+      return Optional.of(same ? ChangeOutcome.CHANGE_MADE : ChangeOutcome.CHANGE_DIGEST_TAKEN);
+    }
+    return added() + unlogged < MOST_TOKENS
+        ? Optional.empty()
+        : Optional.of(ChangeOutcome.CHANGE_TOO_MANY_TOKENS);
+  }
+
+  /** An addition and a revocation undo each other. Two of one kind don't. */
+  @Override
+  public Subjects subjectsOf(Command envelope) {
+    CommandBody command = ChangeGuard.bodyOf(envelope);
+    ChangeTokens change = command.getChangeTokens();
+    return new Subjects(
+        List.of("tokens/" + idOf(change.getName(), !change.getRevokes())),
+        List.of("tokens/" + idOf(change.getName(), change.getRevokes())));
+  }
+
+  /** How many tokens this log has added, with those that were revoked. */
+  public int added() {
+    return (int) all().stream().filter(signed -> !read(signed).getRevoked()).count();
+  }
+
+  public boolean hasAdded(String digest) {
+    return facts.get(idOf(digest, false)) != null;
+  }
+
+  private boolean isRevoked(String digest) {
+    return facts.get(idOf(digest, true)) != null;
+  }
+
+  private static String idOf(String name, boolean revoked) {
+    return name + (revoked ? "-" : "+");
+  }
+
+  private static TokenFact read(SignedTokenFact signed) {
+    return Protos.parse(TokenFact.parser(), signed.getFact().toByteArray());
   }
 
   /** A live view. */

@@ -60,6 +60,8 @@ public final class CaseHandler implements StateHandler {
 
   @Override
   public void register(CommandRouter router) {
+    router.guard(
+        new CaseGuard(rows), CommandBody.KindCase.OPEN_CASE, CommandBody.KindCase.EDIT_CASE);
     router.on(CommandBody.KindCase.OPEN_CASE, (batch, body) -> open(batch, body.getOpenCase()));
     router.on(CommandBody.KindCase.EDIT_CASE, (batch, body) -> edit(batch, body.getEditCase()));
   }

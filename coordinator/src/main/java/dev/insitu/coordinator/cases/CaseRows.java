@@ -13,6 +13,7 @@ import dev.insitu.protocol.proto.CaseAlert;
 import dev.insitu.protocol.proto.CaseEdit;
 import dev.insitu.protocol.proto.CaseRule;
 import dev.insitu.protocol.proto.CaseStatus;
+import dev.insitu.protocol.proto.ChangeOutcome;
 import dev.insitu.protocol.proto.EditCase;
 import dev.insitu.rules.KeyedHash;
 import java.util.ArrayList;
@@ -35,15 +36,6 @@ public final class CaseRows {
   private static final byte[] EDITS = Rows.of("case edit/");
   private static final byte[] CALLS = Rows.of("case call/");
   private static final byte[] INDEX = Rows.of("case index/");
-
-  /** Why an edit would have no effect. */
-  public enum Refusal {
-    NO_SUCH_CASE,
-    OTHER_VERSION,
-    /** It would replace a verdict or another's assignment that its author may not have seen. */
-    OVERRULES,
-    OTHER_OPEN_CASE
-  }
 
   private final KeyValueStore store;
 
@@ -186,10 +178,10 @@ public final class CaseRows {
         .flatMap(atMs -> get(CaseEdit.parser(), editKey(id, Rows.number(atMs, 1))));
   }
 
-  public Optional<Refusal> refusalOf(EditCase command) {
+  public Optional<ChangeOutcome> refusalOf(EditCase command) {
     Case old = find(command.getId()).orElse(null);
     if (old == null) {
-      return Optional.of(Refusal.NO_SUCH_CASE);
+      return Optional.of(ChangeOutcome.CHANGE_NO_SUCH_CASE);
     }
     CaseEdit edit = command.getEdit();
     boolean endsVerdict =
@@ -203,12 +195,12 @@ public final class CaseRows {
             && !old.getAssignee().equals(edit.getAuthor());
     boolean reopens = endsVerdict && edit.getStatus() == CaseStatus.CASE_OPEN;
     if (command.hasExpectedVersion() && command.getExpectedVersion() != old.getVersion()) {
-      return Optional.of(Refusal.OTHER_VERSION);
+      return Optional.of(ChangeOutcome.CHANGE_OTHER_CASE_VERSION);
     } else if ((endsAssignment || (endsVerdict && !reopens)) && !command.getOverrules()) {
-      return Optional.of(Refusal.OVERRULES);
+      return Optional.of(ChangeOutcome.CHANGE_WOULD_OVERRULE);
     }
     return reopens
-        ? openCaseOf(old.getKey()).map(other -> Refusal.OTHER_OPEN_CASE)
+        ? openCaseOf(old.getKey()).map(other -> ChangeOutcome.CHANGE_OTHER_OPEN_CASE)
         : Optional.empty();
   }
 

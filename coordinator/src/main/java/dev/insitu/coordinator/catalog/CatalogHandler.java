@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.catalog;
 
+import dev.insitu.coordinator.change.ChangeGuard;
 import dev.insitu.coordinator.gaps.GapHandler;
 import dev.insitu.coordinator.log.CommandRouter;
 import dev.insitu.coordinator.log.KeyValueStore.Batch;
@@ -43,6 +44,9 @@ public final class CatalogHandler implements StateHandler {
 
   @Override
   public void register(CommandRouter router) {
+    ChangeGuard guard = new CatalogGuard(catalog);
+    router.guard(guard, CommandBody.KindCase.CHANGE_RULE);
+    router.guard(guard, Command.PutStream.class);
     router.on(Command.Found.class, this::found);
     router.on(Command.Recover.class, this::recover);
     router.on(Command.ActivateRule.class, this::activate);

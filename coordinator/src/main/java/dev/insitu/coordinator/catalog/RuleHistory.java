@@ -51,9 +51,6 @@ public final class RuleHistory {
   private static final String SEVERITIES = "rule severity/";
   private static final byte[] FORGOTTEN = {};
 
-  /** Two coordinators' readings of cluster time are closer than this. */
-  private static final long CLOCKS_DIFFER_MS = 2 * Time.CLOCK_TOLERANCE_MS;
-
   /**
    * No link holds a change up for so long. An alert that is further ahead of one is from before
    * cluster time was set back, and must not put the change off until then.
@@ -341,7 +338,7 @@ public final class RuleHistory {
    * Whether a change that was asked for at this instant would undo one that was asked for later.
    */
   boolean isOvertaken(String name, long askedMs) {
-    return lastAskedMs(name) > askedMs + CLOCKS_DIFFER_MS;
+    return lastAskedMs(name) > askedMs + Time.CLOCKS_DIFFER_MS;
   }
 
   void noteAsked(String name, long askedMs) {

@@ -170,14 +170,17 @@ public final class Rulebook {
   public void put(Command.PutStream put) {
     Schema wanted = put.stream();
     Schema old = streams.get(wanted.name());
-    if (isFounded()
-        && StreamLimit.hasRoom(catalog.streams(), wanted)
-        && (old == null
-            || (SchemaEvolution.refusal(old, wanted).isEmpty()
-                && wanted.version() > old.version()))) {
+    if (canTake(wanted) && (old == null || wanted.version() > old.version())) {
       streams.merge(wanted.name(), wanted, SchemaEvolution::widen);
       publish(put.atMs());
     }
+  }
+
+  boolean canTake(Schema wanted) {
+    Schema old = streams.get(wanted.name());
+    return isFounded()
+        && StreamLimit.hasRoom(catalog.streams(), wanted)
+        && (old == null || SchemaEvolution.refusal(old, wanted).isEmpty());
   }
 
   /** Adds a backup's version to the history. */

@@ -1,6 +1,8 @@
 package dev.insitu.coordinator.catalog;
 
 import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.proto.ChangeOutcome;
+import dev.insitu.protocol.proto.ChangeReceipt;
 import dev.insitu.protocol.proto.ChangeRule;
 import dev.insitu.protocol.proto.ChangeSetMember;
 import dev.insitu.rules.Rule;
@@ -34,10 +36,7 @@ public final class VersionChanges {
   /** Does nothing if the rule lacks the expected tag, unless this is a repeat. */
   public void change(ChangeRule change, int leastVersion) {
     String name = change.getName();
-    NamedRule before = rules.named(name);
-    if (change.hasExpectedTag()
-        && !change.getExpectedTag().equals(before.tag().orElse(""))
-        && !before.isAlready(change.getText())) {
+    if (!hasExpectedTag(change)) {
       return;
     }
     long atMs = change.getAtMs();
@@ -61,6 +60,50 @@ public final class VersionChanges {
     }
   }
 
+  private boolean hasExpectedTag(ChangeRule change) {
+    NamedRule before = rules.named(change.getName());
+    return !change.hasExpectedTag()
+        || change.getExpectedTag().equals(before.tag().orElse(""))
+        || before.isAlready(change.getText());
+  }
+
+  /** Why {@link #change} would do nothing. */
+  Optional<ChangeOutcome> obstacleTo(ChangeRule change) {
+    Optional<ChangeOutcome> conflict = Optional.of(ChangeOutcome.CHANGE_CATALOG_CONFLICT);
+    NamedRule before = rules.named(change.getName());
+    if (!hasExpectedTag(change) || history.isOvertaken(change.getName(), change.getAskedMs())) {
+      return conflict;
+    } else if (change.getText().isEmpty()) {
+      return rules.all().containsKey(change.getName()) ? Optional.empty() : conflict;
+    } else if (before.isAlready(change.getText()) || before.hasCurrent(change.getText())) {
+      return Optional.empty();
+    }
+    return parser
+        .apply(change.getText())
+        .map(rule -> lackOfRoom(rule, change.getAtMs()))
+        .orElse(conflict);
+  }
+
+  private Optional<ChangeOutcome> lackOfRoom(Rule rule, long atMs) {
+    if (rules.held().overtaking(rule.name()).refusal(rule, atMs).isPresent()) {
+      return Optional.of(ChangeOutcome.CHANGE_CATALOG_CONFLICT);
+    }
+    return PreparationLimit.hasRoom(rules.all().values(), history, rule.name(), atMs)
+        ? Optional.empty()
+        : Optional.of(ChangeOutcome.CHANGE_NO_ROOM_YET);
+  }
+
+  /** Notes the version that this change has just put or deleted. */
+  void noteResult(ChangeRule change, ChangeReceipt.Builder receipt) {
+    if (change.getText().isEmpty()) {
+      history
+          .lastDeleted(change.getName())
+          .ifPresent(it -> receipt.setRuleVersion(it.version()).setDeletedMs(it.fromMs()));
+    } else {
+      rules.named(change.getName()).newest().ifPresent(it -> receipt.setRuleVersion(it.version()));
+    }
+  }
+
   /** A new version gets at least the number {@code leastVersion}. */
   public void put(Command.PutRule put, int leastVersion) {
     Rule rule = parser.apply(put.text()).orElse(null);
@@ -73,8 +116,7 @@ public final class VersionChanges {
       history.noteAsked(rule.name(), put.seenMs());
       rules.dropCandidate(rule.name());
       publisher.accept(put.atMs());
-    } else if (rules.held().overtaking(rule.name()).refusal(rule, put.atMs()).isEmpty()
-        && PreparationLimit.hasRoom(rules.all().values(), history, rule.name(), put.atMs())) {
+    } else if (lackOfRoom(rule, put.atMs()).isEmpty()) {
       history.noteAsked(rule.name(), put.seenMs());
       rules.prepare(rules.enter(rule, put.atMs(), leastVersion));
       publisher.accept(put.atMs());

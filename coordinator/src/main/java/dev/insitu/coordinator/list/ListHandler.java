@@ -11,6 +11,8 @@ import dev.insitu.coordinator.log.Rows;
 import dev.insitu.coordinator.log.StateHandler;
 import dev.insitu.coordinator.log.StateMap;
 import dev.insitu.coordinator.log.StateMaps;
+import dev.insitu.coordinator.sites.SiteTable;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.list.ChangeReader;
 import dev.insitu.protocol.proto.BeginListUpload;
 import dev.insitu.protocol.proto.CommandBody;
@@ -40,6 +42,7 @@ public final class ListHandler implements StateHandler {
   private final KeyValueStore store;
   private final CatalogState catalog;
   private final CatalogHandler rules;
+  private final SiteTable sites;
   private final StateMap<ListHead> heads;
   private final StateMap<ListHeld> holdings;
 
@@ -47,7 +50,12 @@ public final class ListHandler implements StateHandler {
   private volatile long changes;
 
   public ListHandler(
-      KeyValueStore store, StateMaps maps, CatalogState catalog, CatalogHandler rules) {
+      KeyValueStore store,
+      StateMaps maps,
+      CatalogState catalog,
+      CatalogHandler rules,
+      SiteTable sites) {
+    this.sites = sites;
     this.store = store;
     this.catalog = catalog;
     this.rules = rules;
@@ -57,6 +65,11 @@ public final class ListHandler implements StateHandler {
 
   @Override
   public void register(CommandRouter router) {
+    router.guard(
+        new ListGuard(this),
+        CommandBody.KindCase.BEGIN_LIST_UPLOAD,
+        CommandBody.KindCase.COMMIT_LIST_UPLOAD,
+        CommandBody.KindCase.EDIT_LIST);
     router.on(
         CommandBody.KindCase.BEGIN_LIST_UPLOAD,
         (batch, body) -> begin(batch, body.getBeginListUpload()));
@@ -127,6 +140,13 @@ public final class ListHandler implements StateHandler {
         && !rows(head.getName()).hasHad(held);
   }
 
+  /** The sites whose version {@link #isLost}. */
+  public List<String> holdersOfLostChanges(ListHead head) {
+    return sites.siteList().names().stream()
+        .filter(site -> isLost(head, heldBy(site, head.getName())))
+        .toList();
+  }
+
   public boolean hasRoomFor(String list) {
     return heads.get(list) != null || heads.values().size() < MOST_LISTS;
   }
@@ -146,8 +166,20 @@ public final class ListHandler implements StateHandler {
       heads.put(
           batch,
           head.getName(),
-          head.toBuilder().setUpload(begin.getUpload()).setUploadFloor(head.getVersion()).build());
+          head.toBuilder()
+              .setUpload(begin.getUpload())
+              .setUploadFloor(floorOf(begin, head))
+              .build());
     }
+  }
+
+  /** The edits below the last upload's floor are gone, so no floor lies before that. */
+  private ListVersion floorOf(BeginListUpload begin, ListHead head) {
+    if (!begin.hasFloor() || !ordersByRequest()) {
+      return head.getVersion();
+    }
+    ListVersion lowest = head.getBase().getFloor();
+    return begin.getFloor().getNumber() > lowest.getNumber() ? begin.getFloor() : lowest;
   }
 
   private void stage(Batch batch, StageListPiece piece) {
@@ -163,7 +195,10 @@ public final class ListHandler implements StateHandler {
         STATE, rows.indexKey(piece.getRun(), reader.change().entry()), Rows.of(piece.getNumber()));
   }
 
-  /** The edits that were made during the upload stay on top of it. */
+  /**
+   * The edits that were made during the upload stay on top of it. An expiry that was set before the
+   * upload is one of those that it drops, so an uploaded entry that has expired meanwhile returns.
+   */
   private void commit(Batch batch, CommitListUpload commit) {
     ListHead head = head(commit.getList());
     if (head.getUpload() != commit.getBase().getId()) {
@@ -187,7 +222,12 @@ public final class ListHandler implements StateHandler {
         floor.getNumber(),
         edit -> {
           boolean uploaded = rows.isIn(commit.getBase(), edit.getTextBytes().toByteArray());
-          next.setSize(next.getSize() + (edit.getPresent() ? 1 : 0) - (uploaded ? 1 : 0));
+          if (uploaded && edit.getExpiryOf() > 0 && edit.getExpiryOf() <= floor.getNumber()) {
+            // It stays an edit, since the upload's difference may lack the entry.
+            write(batch, rows, edit.toBuilder().setPresent(true).clearExpiryOf().build());
+          } else {
+            next.setSize(next.getSize() + (edit.getPresent() ? 1 : 0) - (uploaded ? 1 : 0));
+          }
           return true;
         });
     dropRuns(batch, head.getName(), head.getBase().getId());
@@ -222,7 +262,10 @@ public final class ListHandler implements StateHandler {
     boolean same =
         old.map(entry -> entry.toBuilder().clearVersion().build().equals(wanted))
             .orElse(!wanted.getPresent());
-    if (same || !hasRoomFor(head.getName()) || (old.isEmpty() && head.getSize() >= MOST_ENTRIES)) {
+    boolean renews = edit.getRenews() && ordersByRequest();
+    if ((same && !renews)
+        || !hasRoomFor(head.getName())
+        || (old.isEmpty() && head.getSize() >= MOST_ENTRIES)) {
       return;
     }
     ListVersion version = versionAfter(head, edit.getAtMs());
@@ -251,7 +294,11 @@ public final class ListHandler implements StateHandler {
         write(
             batch,
             rows,
-            ListEntry.newBuilder().setText(entry.getText()).setVersion(version).build());
+            ListEntry.newBuilder()
+                .setText(entry.getText())
+                .setVersion(version)
+                .setExpiryOf(ordersByRequest() ? entry.getVersion().getNumber() : 0)
+                .build());
         next.setSize(next.getSize() - 1);
       } else {
         batch.delete(
@@ -299,7 +346,11 @@ public final class ListHandler implements StateHandler {
     changed = true;
   }
 
-  private boolean isFilled(String list) {
+  private boolean ordersByRequest() {
+    return catalog.ruleSet().catalog().level().allows(FeatureLevel.V12);
+  }
+
+  boolean isFilled(String list) {
     return catalog.rulebook().catalog().extras().getFilledListsList().contains(list);
   }
 }

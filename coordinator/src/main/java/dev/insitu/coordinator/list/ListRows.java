@@ -122,6 +122,17 @@ public final class ListRows {
         || Arrays.equals(store.get(STATE, versionKey(version.getNumber())), version.toByteArray());
   }
 
+  /** The last version up to this instant, but none before the floor of the last upload. */
+  public ListVersion versionAt(ListHead head, long atMs) {
+    ListVersion lowest = head.getBase().getFloor();
+    ListVersion version = head.getVersion();
+    while (version.getChangedMs() > atMs && version.getNumber() > lowest.getNumber()) {
+      byte[] row = store.get(STATE, versionKey(version.getNumber() - 1));
+      version = row == null ? lowest : Protos.parse(ListVersion.parser(), row);
+    }
+    return version;
+  }
+
   byte[] piece(long run, int number) {
     byte[] piece = store.get(STATE, pieceKey(run, number));
     if (piece == null) {

@@ -14,6 +14,7 @@ import dev.insitu.coordinator.catalog.CatalogHandler;
 import dev.insitu.coordinator.catalog.CatalogState;
 import dev.insitu.coordinator.catalog.RuleSet;
 import dev.insitu.coordinator.catalog.RuleVersion;
+import dev.insitu.coordinator.change.ChangeHandler;
 import dev.insitu.coordinator.gaps.GapHandler;
 import dev.insitu.coordinator.gaps.LossHandler;
 import dev.insitu.coordinator.gaps.SettleHandler;
@@ -78,6 +79,7 @@ public final class AlertLogStateMachine {
   private final WebhookHandler webhook;
   private final AuditTrail audit;
   private final TokenFacts tokens;
+  private final ChangeHandler changes;
 
   private volatile long appliedIndex;
 
@@ -105,11 +107,12 @@ public final class AlertLogStateMachine {
     rules = add(new CatalogHandler(maps, catalog, sites, heard, gaps));
     // It loads after the catalog, whose level it reads.
     add(sent);
-    lists = add(new ListHandler(store, maps, catalog, rules));
+    lists = add(new ListHandler(store, maps, catalog, rules, sites));
     checkpoints = add(new CheckpointHandler(maps, sites));
     webhook = add(new WebhookHandler(maps));
     audit = add(new AuditTrail(store));
     tokens = add(new TokenFacts(maps));
+    changes = add(new ChangeHandler(store, router));
     add(new RestoreHandler(records, alerts, cases, rules, gaps));
     add(new SiteHandler(topology, records, sites, settled, gaps, rules));
     add(new SettleHandler(settled, sent.format8(), gaps, rules, handlers));
@@ -231,6 +234,10 @@ public final class AlertLogStateMachine {
 
   public AuditTrail audit() {
     return audit;
+  }
+
+  public ChangeHandler changes() {
+    return changes;
   }
 
   public TokenFacts tokens() {

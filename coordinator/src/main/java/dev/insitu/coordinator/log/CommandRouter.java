@@ -1,16 +1,19 @@
 package dev.insitu.coordinator.log;
 
+import dev.insitu.coordinator.change.ChangeGuard;
 import dev.insitu.coordinator.log.KeyValueStore.Batch;
 import dev.insitu.protocol.codec.UnknownFormatException;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.proto.CommandBody;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 
 /** Takes each command to the one {@link StateHandler} that applies its kind. */
 public final class CommandRouter {
   private final Map<Object, BiConsumer<Batch, Command>> actions = new HashMap<>();
+  private final Map<Object, ChangeGuard> guards = new HashMap<>();
 
   /** A value that all commands of one kind share. */
   public static Object kindOf(Command command) {
@@ -25,6 +28,21 @@ public final class CommandRouter {
 
   public void on(CommandBody.KindCase kind, BiConsumer<Batch, CommandBody> action) {
     add(kind, (batch, command) -> action.accept(batch, ((Command.Envelope) command).body()));
+  }
+
+  /** Names the guard that decides whether a client's commands of these kinds take effect. */
+  public void guard(ChangeGuard guard, CommandBody.KindCase... kinds) {
+    for (CommandBody.KindCase kind : kinds) {
+      guards.put(kind, guard);
+    }
+  }
+
+  public void guard(ChangeGuard guard, Class<? extends Command> kind) {
+    guards.put(kind, guard);
+  }
+
+  public Optional<ChangeGuard> guardOf(Command command) {
+    return Optional.ofNullable(guards.get(kindOf(command)));
   }
 
   private void add(Object kind, BiConsumer<Batch, Command> action) {

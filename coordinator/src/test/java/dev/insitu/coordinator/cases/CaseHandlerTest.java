@@ -17,6 +17,7 @@ import dev.insitu.protocol.proto.Case;
 import dev.insitu.protocol.proto.CaseAlert;
 import dev.insitu.protocol.proto.CaseEdit;
 import dev.insitu.protocol.proto.CaseStatus;
+import dev.insitu.protocol.proto.ChangeOutcome;
 import dev.insitu.protocol.proto.CommandBody;
 import dev.insitu.protocol.proto.EditCase;
 import dev.insitu.protocol.proto.OpenCase;
@@ -129,7 +130,7 @@ class CaseHandlerTest {
     log.apply(alert("each", "+1", 20));
 
     assertThat(rows().refusalOf(edit(1, by("ana").setStatus(CASE_OPEN)).build()))
-        .contains(CaseRows.Refusal.OTHER_OPEN_CASE);
+        .contains(ChangeOutcome.CHANGE_OTHER_OPEN_CASE);
   }
 
   @Test

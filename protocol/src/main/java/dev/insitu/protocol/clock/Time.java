@@ -40,6 +40,9 @@ public final class Time {
   /** How far a corrected time may be from the truth. This is what senders are promised. */
   public static final long CLOCK_TOLERANCE_MS = 250;
 
+  /** How far apart two nodes' readings of cluster time may be. */
+  public static final long CLOCKS_DIFFER_MS = 2 * CLOCK_TOLERANCE_MS;
+
   /** A clock is not corrected by less, since each correction can reorder neighbouring events. */
   public static final long CLOCK_NOISE_MS = 15;
 

@@ -25,7 +25,7 @@ public final class CommandCodec {
           80,
           Command.Envelope.class,
           (out, envelope) -> {
-            out.needs(FeatureLevel.V9);
+            out.needs(envelope.body().hasClientChange() ? FeatureLevel.V12 : FeatureLevel.V9);
             out.writeBytes(envelope.body().toByteArray());
           },
           CommandCodec::readEnvelope);

@@ -21,9 +21,11 @@ public final class ListCommands {
 
   /** The upload's number is even, above 0, and new to the list. */
   public static Command begin(String list, long upload) {
-    return of(
-        CommandBody.newBuilder()
-            .setBeginListUpload(BeginListUpload.newBuilder().setList(list).setUpload(upload)));
+    return begin(BeginListUpload.newBuilder().setList(list).setUpload(upload));
+  }
+
+  public static Command begin(BeginListUpload.Builder begin) {
+    return of(CommandBody.newBuilder().setBeginListUpload(begin));
   }
 
   public static Command stage(String list, long run, int number, ByteString changes) {
@@ -48,9 +50,11 @@ public final class ListCommands {
   }
 
   public static Command edit(String list, ListEntry entry, long nowMs) {
-    return of(
-        CommandBody.newBuilder()
-            .setEditList(EditList.newBuilder().setList(list).setEntry(entry).setAtMs(nowMs)));
+    return edit(EditList.newBuilder().setList(list).setEntry(entry).setAtMs(nowMs));
+  }
+
+  public static Command edit(EditList.Builder edit) {
+    return of(CommandBody.newBuilder().setEditList(edit));
   }
 
   private static Command of(CommandBody.Builder body) {

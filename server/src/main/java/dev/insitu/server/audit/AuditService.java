@@ -21,7 +21,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** The way by which a client's change enters the coordinators' log. Safe for concurrent use. */
+/** Makes and searches the audit trail's records. Safe for concurrent use. */
 public final class AuditService implements AuditApi {
   private final NodeRuntime runtime;
   private final AlertLogStateMachine state;
@@ -36,14 +36,9 @@ public final class AuditService implements AuditApi {
     this.state = state;
   }
 
-  /** Logs a change and its record in one entry, so the log has both or neither. */
-  public CompletableFuture<byte[]> append(List<Command> change, Act act) {
-    return runtime.log().append(CommandCodec.encode(recorded(change, act)));
-  }
-
   /**
-   * The commands of that entry. Logging them again leaves no second record. Below level 10 there is
-   * none.
+   * Commands with their record, for one entry. Logging it again leaves no second record. Below
+   * level 10 there is none.
    */
   public List<Command> recorded(List<Command> change, Act act) {
     if (!state.catalog().level().allows(FeatureLevel.V10)) {
@@ -71,7 +66,8 @@ public final class AuditService implements AuditApi {
   public CompletableFuture<?> note(Act act) {
     return state.catalog().level().allows(FeatureLevel.V10)
         ? runtime.forClient(
-            append(List.of(), act), "the coordinators did not confirm the audit record in time")
+            runtime.log().append(CommandCodec.encode(recorded(List.of(), act))),
+            "the coordinators did not confirm the audit record in time")
         : completedFuture(true);
   }
 

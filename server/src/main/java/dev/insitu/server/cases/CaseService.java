@@ -5,24 +5,31 @@ import dev.insitu.api.http.Problem;
 import dev.insitu.api.routes.Act;
 import dev.insitu.api.routes.CaseJson;
 import dev.insitu.api.routes.CasesApi;
+import dev.insitu.api.routes.ChangeRequest;
 import dev.insitu.api.routes.SideThreads;
 import dev.insitu.coordinator.cases.CaseRows;
 import dev.insitu.coordinator.cases.CaseSearch;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.host.config.Caller;
 import dev.insitu.protocol.cluster.FeatureLevel;
-import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.proto.Case;
 import dev.insitu.protocol.proto.CaseEdit;
 import dev.insitu.protocol.proto.CaseStatus;
 import dev.insitu.protocol.proto.CaseTally;
+import dev.insitu.protocol.proto.ChangeOutcome;
 import dev.insitu.protocol.proto.CommandBody;
 import dev.insitu.protocol.proto.EditCase;
+import dev.insitu.protocol.proto.ListEntry;
 import dev.insitu.protocol.proto.OpenCase;
+import dev.insitu.rules.ListEntries;
 import dev.insitu.server.audit.AuditService;
+import dev.insitu.server.change.Change;
+import dev.insitu.server.change.ChangeService;
+import dev.insitu.server.list.ListService;
 import dev.insitu.server.runtime.NodeRuntime;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,21 +37,28 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Reads and changes the cases in the coordinators' log, on threads of its own. */
 public final class CaseService implements CasesApi {
-  private static final String UNCONFIRMED =
-      "the coordinators' log did not confirm the change, which may yet take effect; repeat it with the same Idempotency-Key";
-
   private final NodeRuntime runtime;
   private final AlertLogStateMachine state;
   private final AuditService audit;
+  private final ChangeService changes;
+  private final ListService lists;
   private final CaseRows rows;
   private final Executor readers =
       SideThreads.of("case-read", 2, 256, "too many calls for cases are waiting");
 
-  public CaseService(NodeRuntime runtime, AlertLogStateMachine state, AuditService audit) {
+  public CaseService(
+      NodeRuntime runtime,
+      AlertLogStateMachine state,
+      AuditService audit,
+      ChangeService changes,
+      ListService lists) {
+    this.changes = changes;
+    this.lists = lists;
     this.audit = audit;
     this.runtime = runtime;
     this.state = state;
@@ -96,15 +110,23 @@ public final class CaseService implements CasesApi {
   }
 
   @Override
-  public CompletableFuture<Case> open(OpenCase open, Caller by) {
+  public CompletableFuture<Case> open(OpenCase open, ChangeRequest request) {
+    Act act = new Act(request.by(), Act.Kind.CASE, "", "open", open.getKey());
     return change(
-        () ->
-            CommandBody.newBuilder()
-                .setOpenCase(
-                    open.toBuilder()
-                        .setEdit(dated(open.getEdit()))
-                        .setAudit(
-                            audit.recordOf(new Act(by, Act.Kind.CASE, "", "open", open.getKey())))),
+        request,
+        "cases of " + open.getKey(),
+        () -> {
+          // The command carries its audit record, since only the log knows the case's id.
+          OpenCase.Builder dated =
+              open.toBuilder().setEdit(dated(open.getEdit())).setAudit(audit.recordOf(act));
+          return new Change(
+              Change.contentOf(open.getEdit()),
+              List.of(new Command.Envelope(CommandBody.newBuilder().setOpenCase(dated).build())),
+              List.of(),
+              refusal -> {
+                throw new IllegalArgumentException("no opening is refused with " + refusal);
+              });
+        },
         () ->
             rows.casesOf(open.getKey()).stream()
                 .filter(one -> hasMade(one.getId(), open.getEdit()))
@@ -113,20 +135,70 @@ public final class CaseService implements CasesApi {
   }
 
   @Override
-  public CompletableFuture<Case> edit(EditCase edit, Caller by) {
-    return change(
+  public CompletableFuture<Case> edit(EditCase edit, ChangeRequest request) {
+    return edit(
+        edit,
+        request,
         () ->
-            CommandBody.newBuilder()
-                .setEditCase(
-                    edit.toBuilder()
-                        .setEdit(dated(edit.getEdit()))
-                        .setAudit(audit.recordOf(actOf(edit, by)))),
+            new Change(
+                Change.contentOf(edit.getEdit()),
+                List.of(commandOf(edit, request.by())),
+                List.of(),
+                refusal -> explain(edit, refusal)));
+  }
+
+  private CompletableFuture<Case> edit(
+      EditCase edit, ChangeRequest request, Supplier<Change> change) {
+    return change(
+        request,
+        "case " + edit.getId(),
+        change,
         () -> {
           if (!hasMade(edit.getId(), edit.getEdit())) {
-            throw refusalOf(edit);
+            // Below level 12 the log keeps no reason, so this gives the one that holds now.
+            throw explain(edit, rows.refusalOf(edit).orElse(ChangeOutcome.CHANGE_WOULD_OVERRULE));
           }
           return require(edit.getId());
         });
+  }
+
+  @Override
+  public CompletableFuture<Case> putOnList(EditCase note, ChangeRequest request) {
+    return edit(
+        note,
+        request,
+        () -> {
+          Change listing =
+              lists.editOf(
+                  note.getEdit().getList(),
+                  entryFor(require(note.getId())),
+                  OptionalLong.empty(),
+                  request.by());
+          // The case comes first, so that a repeat is known as one whatever has become of the list.
+          List<Command> both = new ArrayList<>(List.of(commandOf(note, request.by())));
+          both.addAll(listing.commands());
+          return new Change(
+              Change.contentOf(note.getEdit()), both, listing.acts(), listing.explain());
+        });
+  }
+
+  private static ListEntry entryFor(Case one) {
+    ListEntries.refusal(one.getKey())
+        .ifPresent(
+            reason -> {
+              throw Problem.conflict("this key can't be on a list: " + reason);
+            });
+    return ListEntry.newBuilder()
+        .setText(one.getKey())
+        .setPresent(true)
+        .setReason("case " + one.getId())
+        .build();
+  }
+
+  private Command commandOf(EditCase edit, Caller by) {
+    EditCase.Builder dated =
+        edit.toBuilder().setEdit(dated(edit.getEdit())).setAudit(audit.recordOf(actOf(edit, by)));
+    return new Command.Envelope(CommandBody.newBuilder().setEditCase(dated).build());
   }
 
   private static Act actOf(EditCase command, Caller by) {
@@ -167,8 +239,7 @@ public final class CaseService implements CasesApi {
     return made.isPresent();
   }
 
-  /** The log keeps no reason for a refusal, so this gives the one that holds now. */
-  private Problem refusalOf(EditCase edit) {
+  private Problem explain(EditCase edit, ChangeOutcome refusal) {
     Case now = require(edit.getId());
     String standing =
         "case %d is %s and assigned to %s"
@@ -178,16 +249,18 @@ public final class CaseService implements CasesApi {
                     ? "open"
                     : "closed as " + CaseJson.word(now.getStatus()),
                 now.getAssignee().isEmpty() ? "nobody" : now.getAssignee());
-    return switch (rows.refusalOf(edit).orElse(CaseRows.Refusal.OVERRULES)) {
-      case NO_SUCH_CASE -> unknown(edit.getId());
-      case OTHER_VERSION -> new Problem(412, "somebody has changed it meanwhile: " + standing);
-      case OVERRULES -> Problem.conflict(standing + "; to overrule that, use --force or If-Match");
-      case OTHER_OPEN_CASE ->
+    return switch (refusal) {
+      case CHANGE_OTHER_CASE_VERSION ->
+          new Problem(412, "somebody has changed it meanwhile: " + standing);
+      case CHANGE_WOULD_OVERRULE ->
+          Problem.conflict(standing + "; to overrule that, use --force or If-Match");
+      case CHANGE_OTHER_OPEN_CASE ->
           Problem.conflict(
               "a key has only one open case, so first close "
                   + rows.openCaseOf(now.getKey())
                       .map(other -> "case " + other.getId())
                       .orElse("the other"));
+      default -> unknown(edit.getId());
     };
   }
 
@@ -199,11 +272,17 @@ public final class CaseService implements CasesApi {
     return Problem.notFound("there is no case " + id);
   }
 
-  private <T> CompletableFuture<T> change(
-      Supplier<CommandBody.Builder> command, Supplier<T> outcome) {
-    return read(() -> CommandCodec.encode(List.of(new Command.Envelope(command.get().build()))))
-        .thenCompose(entry -> runtime.forClient(runtime.log().append(entry), UNCONFIRMED))
-        .thenCompose(appended -> read(outcome));
+  private CompletableFuture<Case> change(
+      ChangeRequest request, String scope, Supplier<Change> change, Supplier<Case> answer) {
+    return read(() -> changes.submit(request, scope, change.get()))
+        .thenCompose(Function.identity())
+        .thenCompose(
+            logged ->
+                read(
+                    () -> {
+                      logged.throwIfRefused();
+                      return answer.get();
+                    }));
   }
 
   private <T> CompletableFuture<T> read(Supplier<T> question) {

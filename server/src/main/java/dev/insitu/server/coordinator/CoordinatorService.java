@@ -11,6 +11,7 @@ import dev.insitu.api.routes.AuditApi;
 import dev.insitu.api.routes.BacktestsApi;
 import dev.insitu.api.routes.BackupsApi;
 import dev.insitu.api.routes.CasesApi;
+import dev.insitu.api.routes.ChangeRequest;
 import dev.insitu.api.routes.CoordinatorApi;
 import dev.insitu.api.routes.CoordinatorApi.Asked;
 import dev.insitu.api.routes.CoordinatorApi.Deletion;
@@ -35,7 +36,6 @@ import dev.insitu.coordinator.investigation.Findings;
 import dev.insitu.coordinator.investigation.Investigator;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.coordinator.memory.TableMemory;
-import dev.insitu.host.config.Caller;
 import dev.insitu.host.config.Connections;
 import dev.insitu.host.config.KafkaSettings;
 import dev.insitu.host.config.NodeConfig;
@@ -54,6 +54,7 @@ import dev.insitu.server.alertlog.AlertLogService;
 import dev.insitu.server.audit.AuditService;
 import dev.insitu.server.backup.BackupService;
 import dev.insitu.server.cases.CaseService;
+import dev.insitu.server.change.ChangeService;
 import dev.insitu.server.identity.TokenService;
 import dev.insitu.server.list.ListService;
 import dev.insitu.server.runtime.NodeRuntime;
@@ -111,11 +112,12 @@ final class CoordinatorService implements CoordinatorApi {
             runtime, tables, () -> Set.copyOf(coordinator.liveness().view().unheard()));
 
     audit = new AuditService(runtime, logService.state());
-    tokens = new TokenService(runtime, logService.state(), audit);
-    ruleChanges = new RuleChanges(runtime, this::alertLog, audit);
-    lists = new ListService(runtime, this::alertLog, audit);
+    ChangeService changes = new ChangeService(runtime, logService.state(), audit);
+    tokens = new TokenService(runtime, logService.state(), changes);
+    ruleChanges = new RuleChanges(runtime, this::alertLog, changes);
+    lists = new ListService(runtime, this::alertLog, changes);
     backups = new BackupService(runtime, logService, audit);
-    cases = new CaseService(runtime, logService.state(), audit);
+    cases = new CaseService(runtime, logService.state(), audit, changes, lists);
     CostMonitor costs =
         new CostMonitor(runtime.config().name(), runtime.metrics().registry(), LOG::warn);
     runtime
@@ -348,8 +350,8 @@ final class CoordinatorService implements CoordinatorApi {
   }
 
   @Override
-  public CompletableFuture<Schema> putStream(Schema stream, Caller by) {
-    return ruleChanges.put(stream, by);
+  public CompletableFuture<Schema> putStream(Schema stream, ChangeRequest request) {
+    return ruleChanges.put(stream, request);
   }
 
   @Override
@@ -364,8 +366,8 @@ final class CoordinatorService implements CoordinatorApi {
   }
 
   @Override
-  public CompletableFuture<?> raiseFeatureLevel(FeatureLevel level, Caller by) {
-    return ruleChanges.raise(level, by);
+  public CompletableFuture<?> raiseFeatureLevel(FeatureLevel level, ChangeRequest request) {
+    return ruleChanges.raise(level, request);
   }
 
   @Override

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.insitu.api.http.Precondition;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.routes.Act;
+import dev.insitu.api.routes.ChangeRequest;
 import dev.insitu.api.routes.CoordinatorApi.Asked;
 import dev.insitu.api.routes.CoordinatorApi.Deletion;
 import dev.insitu.coordinator.catalog.NamedRule;
@@ -13,10 +14,11 @@ import dev.insitu.coordinator.catalog.RuleSet;
 import dev.insitu.coordinator.catalog.RuleVersion;
 import dev.insitu.coordinator.catalog.StreamLimit;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
-import dev.insitu.host.config.Caller;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.proto.ChangeOutcome;
+import dev.insitu.protocol.proto.ChangeReceipt;
 import dev.insitu.protocol.proto.ChangeRule;
 import dev.insitu.protocol.proto.CommandBody;
 import dev.insitu.protocol.proto.RaiseLevel;
@@ -24,7 +26,9 @@ import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.SchemaEvolution;
 import dev.insitu.rules.Shadow;
-import dev.insitu.server.audit.AuditService;
+import dev.insitu.server.change.Change;
+import dev.insitu.server.change.ChangeService;
+import dev.insitu.server.change.ChangeTry;
 import dev.insitu.server.runtime.NodeRuntime;
 import java.util.List;
 import java.util.Objects;
@@ -49,9 +53,6 @@ final class RuleChanges {
   private static final String TOO_MANY_PREPARING =
       "the sites are still preparing many other rules, which takes at most a minute; send it again";
 
-  private static final String UNCONFIRMED =
-      "the coordinators did not confirm the change in time; it is safe to send it again";
-
   private static final String CROSSED =
       "another change of this rule crossed this one, which has no effect; send it again";
 
@@ -60,12 +61,12 @@ final class RuleChanges {
 
   private final NodeRuntime runtime;
   private final Supplier<AlertLogStateMachine> alertLog;
-  private final AuditService audit;
+  private final ChangeService changes;
   private final PutPacer pacer = new PutPacer();
 
   /** The alert log is fetched on the core thread, and may be refused with a {@link Problem}. */
-  RuleChanges(NodeRuntime runtime, Supplier<AlertLogStateMachine> alertLog, AuditService audit) {
-    this.audit = audit;
+  RuleChanges(NodeRuntime runtime, Supplier<AlertLogStateMachine> alertLog, ChangeService changes) {
+    this.changes = changes;
     this.runtime = runtime;
     this.alertLog = alertLog;
   }
@@ -112,7 +113,8 @@ final class RuleChanges {
             failure ->
                 Objects.requireNonNullElse(failure.getCause(), failure) instanceof Problem problem
                         && problem.status() == 429
-                        && runtime.monotonicMs() - asked.arrival().monotonicMs() < LONGEST_WAIT_MS
+                        && runtime.monotonicMs() - asked.request().arrival().monotonicMs()
+                            < LONGEST_WAIT_MS
                     ? new CompletableFuture<Rule>()
                         .completeOnTimeout(rule, RETRY_MS, MILLISECONDS)
                         .thenCompose(again -> putWhenThereIsRoom(again, asked))
@@ -127,6 +129,11 @@ final class RuleChanges {
   private CompletableFuture<Integer> putNow(Rule rule, Asked asked) {
     return readLatest(
             before -> {
+              Optional<ChangeReceipt> made =
+                  changes.madeBefore(asked.request(), scopeOf(rule.name()), rule.text());
+              if (made.isPresent()) {
+                return CompletableFuture.completedFuture(made.get().getRuleVersion());
+              }
               requirePrecondition(before.ruleSet(), rule.name(), rule.text(), asked);
               if (runningVersion(rule, before.ruleSet()).isEmpty()) {
                 requireRoom(before.ruleSet(), rule, runtime.nowMs());
@@ -150,10 +157,14 @@ final class RuleChanges {
                       .setAskedMs(askedMs)
                       .setSeenMs(put.seenMs());
               return append(
+                      asked.request(),
+                      scopeOf(rule.name()),
+                      rule.text(),
                       withTerms(put, change, before.ruleSet(), asked),
                       actOn(rule.name(), "put", rule.text(), asked))
                   .thenCompose(
-                      appended -> readLatest(after -> outcome(rule, put, after.ruleSet(), asked)));
+                      logged ->
+                          readAfter(logged, after -> outcome(rule, put, after.ruleSet(), asked)));
             })
         .thenCompose(Function.identity());
   }
@@ -240,7 +251,7 @@ final class RuleChanges {
    * Answers once reachable sites have had time to hear, so that a sender can use the change at
    * once.
    */
-  CompletableFuture<Schema> put(Schema wanted, Caller by) {
+  CompletableFuture<Schema> put(Schema wanted, ChangeRequest request) {
     return readLatest(
             before -> {
               Optional<Schema> old = Schema.named(wanted.name(), before.catalog().streams());
@@ -249,10 +260,17 @@ final class RuleChanges {
               return new Command.PutStream(wanted, runtime.nowMs());
             })
         .thenCompose(
-            put -> append(put, new Act(by, Act.Kind.STREAM, wanted.name(), "put", wanted.text())))
+            put ->
+                append(
+                    request,
+                    "stream " + wanted.name(),
+                    wanted.text(),
+                    put,
+                    new Act(request.by(), Act.Kind.STREAM, wanted.name(), "put", wanted.text())))
         .thenCompose(
-            appended ->
-                readLatest(
+            logged ->
+                readAfter(
+                    logged,
                     after -> {
                       requireRoom(after.catalog().streams(), wanted);
                       Schema stream =
@@ -289,18 +307,24 @@ final class RuleChanges {
             });
   }
 
-  CompletableFuture<?> raise(FeatureLevel level, Caller by) {
+  CompletableFuture<?> raise(FeatureLevel level, ChangeRequest request) {
     RaiseLevel raise = RaiseLevel.newBuilder().setLevel(level.number()).build();
     return append(
+            request,
+            "level",
+            level.name(),
             new Command.Envelope(CommandBody.newBuilder().setRaiseLevel(raise).build()),
-            new Act(by, Act.Kind.CLUSTER, "level", "raise", "to " + level.number()))
-        .thenCompose(appended -> readLatest(AlertLogStateMachine::catalog));
+            new Act(request.by(), Act.Kind.CLUSTER, "level", "raise", "to " + level.number()))
+        .thenCompose(logged -> readAfter(logged, AlertLogStateMachine::catalog));
   }
 
   CompletableFuture<Deletion> delete(String name, Asked asked) {
     return readLatest(
             before ->
-                earlierTry(before.ruleSet(), name, asked)
+                changes
+                    .madeBefore(asked.request(), scopeOf(name), "")
+                    .map(made -> new Deletion(made.getRuleVersion(), made.getDeletedMs()))
+                    .or(() -> earlierTry(before.ruleSet(), name, asked))
                     .map(CompletableFuture::completedFuture)
                     .orElseGet(() -> delete(before, name, asked)))
         .thenCompose(Function.identity());
@@ -320,10 +344,15 @@ final class RuleChanges {
             .setAskedMs(askedMs)
             .setSeenMs(delete.seenMs());
     return append(
-            withTerms(delete, change, before.ruleSet(), asked), actOn(name, "delete", "", asked))
+            asked.request(),
+            scopeOf(name),
+            "",
+            withTerms(delete, change, before.ruleSet(), asked),
+            actOn(name, "delete", "", asked))
         .thenCompose(
-            appended ->
-                readLatest(
+            logged ->
+                readAfter(
+                    logged,
                     after -> {
                       if (after.ruleSet().named().containsKey(name)) {
                         requirePrecondition(after.ruleSet(), name, "", asked);
@@ -334,7 +363,7 @@ final class RuleChanges {
 
   /** The deletion that has happened since the client first asked, whose answer it may have lost. */
   private static Optional<Deletion> earlierTry(RuleSet rules, String name, Asked asked) {
-    long firstTryMs = Math.max(1, asked.firstTryMs().orElse(Long.MAX_VALUE));
+    long firstTryMs = Math.max(1, asked.request().firstTryMs().orElse(Long.MAX_VALUE));
     if (rules.named().containsKey(name) || rules.lastAskedMs(name) < firstTryMs) {
       return Optional.empty();
     }
@@ -361,18 +390,23 @@ final class RuleChanges {
 
   /** A request that is read after a pause may also have come only just then. */
   private long seenMs(long askedMs, Asked asked) {
-    long readMs = runtime.nowMs() - (runtime.monotonicMs() - asked.arrival().monotonicMs());
-    return asked.firstTryMs().isPresent() ? askedMs : Math.max(askedMs, readMs);
+    long readMs =
+        runtime.nowMs() - (runtime.monotonicMs() - asked.request().arrival().monotonicMs());
+    return asked.request().firstTryMs().isPresent() ? askedMs : Math.max(askedMs, readMs);
   }
 
   private long askedMs(AlertLogStateMachine before, String name, Asked asked) {
     long nowMs = runtime.nowMs();
-    if (asked.firstTryMs().isEmpty()) {
+    if (asked.request().firstTryMs().isEmpty()) {
       return askedMs(
-          before.ruleSet(), name, nowMs, runtime.monotonicMs() - asked.arrival().earliestMs());
+          before.ruleSet(),
+          name,
+          nowMs,
+          runtime.monotonicMs() - asked.request().arrival().earliestMs());
     }
     // Another coordinator has told the client the time, and its clock may be a little ahead.
-    long firstTryMs = Math.min(asked.firstTryMs().getAsLong(), nowMs + Time.CLOCK_TOLERANCE_MS);
+    long firstTryMs =
+        Math.min(asked.request().firstTryMs().getAsLong(), nowMs + Time.CLOCK_TOLERANCE_MS);
     return askedMs(
         before.ruleSet(), name, nowMs, nowMs - firstTryMs, () -> Problem.conflict(CROSSED));
   }
@@ -401,15 +435,35 @@ final class RuleChanges {
 
   private static Act actOn(String rule, String action, String text, Asked asked) {
     return new Act(
-        asked.by(),
+        asked.request().by(),
         Act.Kind.RULE,
         Shadow.plainName(rule),
         Shadow.isShadow(rule) ? action + "-shadow" : action,
         Shadow.plainText(text));
   }
 
-  private CompletableFuture<byte[]> append(Command command, Act act) {
-    return runtime.forClient(audit.append(List.of(command), act), UNCONFIRMED);
+  private static String scopeOf(String rule) {
+    return "rule " + rule;
+  }
+
+  private CompletableFuture<ChangeTry> append(
+      ChangeRequest request, String scope, String content, Command command, Act act) {
+    return changes.submit(
+        request,
+        scope,
+        new Change(content, List.of(command), List.of(act), refusal -> Problem.conflict(CROSSED)));
+  }
+
+  /** The answer comes from the catalog, which tells more of a conflict than the log's receipt. */
+  private <T> CompletableFuture<T> readAfter(
+      ChangeTry logged, Function<AlertLogStateMachine, T> answer) {
+    return readLatest(
+        after -> {
+          if (logged.outcome().equals(Optional.of(ChangeOutcome.CHANGE_KEY_REUSED))) {
+            logged.throwIfRefused();
+          }
+          return answer.apply(after);
+        });
   }
 
   private <T> CompletableFuture<T> readLatest(Function<AlertLogStateMachine, T> question) {

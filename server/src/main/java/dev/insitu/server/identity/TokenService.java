@@ -5,17 +5,21 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.insitu.api.http.FeatureGate;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.routes.Act;
+import dev.insitu.api.routes.ChangeRequest;
 import dev.insitu.api.routes.TokensApi;
+import dev.insitu.coordinator.audit.TokenFacts;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
-import dev.insitu.host.config.Caller;
 import dev.insitu.host.config.Right;
 import dev.insitu.host.config.Tokens;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.proto.ChangeOutcome;
+import dev.insitu.protocol.proto.ChangeTokens;
 import dev.insitu.protocol.proto.CommandBody;
 import dev.insitu.protocol.proto.SignedTokenFact;
 import dev.insitu.protocol.proto.TokenFact;
-import dev.insitu.server.audit.AuditService;
+import dev.insitu.server.change.Change;
+import dev.insitu.server.change.ChangeService;
 import dev.insitu.server.runtime.NodeRuntime;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -24,25 +28,23 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Adds and revokes tokens through the coordinators' log. Safe for concurrent use. */
 public final class TokenService implements TokensApi {
-  /** Every node keeps each token for good, so that a revoked one can't return. */
-  private static final int MOST_TOKENS = 10_000;
-
   /** Lets reachable nodes hear of a change before it is answered. */
   private static final long NOTICE_MS = 1_000;
 
   private final NodeRuntime runtime;
   private final Identities identities;
   private final AlertLogStateMachine state;
-  private final AuditService audit;
+  private final ChangeService changes;
 
-  public TokenService(NodeRuntime runtime, AlertLogStateMachine state, AuditService audit) {
+  public TokenService(NodeRuntime runtime, AlertLogStateMachine state, ChangeService changes) {
     this.runtime = runtime;
     this.state = state;
-    this.audit = audit;
+    this.changes = changes;
     identities = runtime.identities();
     identities.follow(state.tokens()::all);
   }
@@ -93,7 +95,7 @@ public final class TokenService implements TokensApi {
 
   @Override
   public CompletableFuture<Listed> add(
-      String digest, String user, Right role, String site, Caller by) {
+      String digest, String user, Right role, String site, ChangeRequest request) {
     if (!site.isEmpty() && !runtime.topology().siteList().names().contains(site)) {
       throw Problem.badRequest("the cluster has no site '" + site + "'");
     }
@@ -106,7 +108,7 @@ public final class TokenService implements TokensApi {
             .build();
     Act act =
         new Act(
-            by,
+            request.by(),
             Act.Kind.TOKEN,
             user,
             "add",
@@ -114,63 +116,68 @@ public final class TokenService implements TokensApi {
     return all()
         .thenCompose(
             before -> {
-              if (find(fact, before).isPresent()) {
+              Optional<Listed> known = find(digest, before);
+              if (known.isPresent() && !state.tokens().hasAdded(digest)) {
+                // The log can't judge a token of the deployment file, or one that it has lost.
+                requireSame(fact, known.get());
                 return completedFuture(before);
-              } else if (identities.book().added().size() >= MOST_TOKENS) {
-                throw Problem.conflict(
-                    "a cluster has at most "
-                        + MOST_TOKENS
-                        + " named tokens, with those that were revoked");
               }
-              return change(List.of(fact), act);
+              int unlogged = identities.book().added().size() - state.tokens().added();
+              ChangeTokens.Builder change =
+                  ChangeTokens.newBuilder()
+                      .setName(user)
+                      .addFacts(signed(fact.toBuilder()))
+                      .setUnlogged(Math.max(0, unlogged));
+              return change(request, "add " + Change.contentOf(fact), change, List.of(act));
             })
-        .thenApply(after -> find(fact, after).orElseThrow());
+        .thenApply(after -> find(digest, after).orElseThrow());
   }
 
-  private static Optional<Listed> find(TokenFact wanted, List<Listed> all) {
-    Optional<Listed> found =
-        all.stream().filter(it -> it.digest().equals(wanted.getDigest())).findFirst();
-    found.ifPresent(
-        it -> {
-          if (it.revokedMs().isPresent()
-              || !it.user().equals(wanted.getUser())
-              || !it.role().equals(wanted.getRole())
-              || !it.site().equals(wanted.getSite())) {
-            throw Problem.conflict("this digest is that of another token, or of a revoked one");
-          }
-        });
-    return found;
+  private static Optional<Listed> find(String digest, List<Listed> all) {
+    return all.stream().filter(it -> it.digest().equals(digest)).findFirst();
+  }
+
+  private static void requireSame(TokenFact wanted, Listed known) {
+    if (known.revokedMs().isPresent()
+        || !known.user().equals(wanted.getUser())
+        || !known.role().equals(wanted.getRole())
+        || !known.site().equals(wanted.getSite())) {
+      throw explain(ChangeOutcome.CHANGE_DIGEST_TAKEN);
+    }
   }
 
   @Override
-  public CompletableFuture<List<Listed>> revoke(String name, Caller by) {
+  public CompletableFuture<List<Listed>> revoke(String name, ChangeRequest request) {
     return all()
         .thenCompose(
             before -> {
-              List<Listed> ending =
-                  named(name, before).stream().filter(it -> it.revokedMs().isEmpty()).toList();
-              List<String> digests = ending.stream().map(Listed::digest).distinct().toList();
-              if (ending.isEmpty()) {
-                return completedFuture(before);
-              } else if (before.stream()
-                  .noneMatch(it -> administers(it) && !digests.contains(it.digest()))) {
-                throw Problem.conflict(
-                    "no token would be left to administer the cluster; first add another");
-              }
-              return change(
-                  digests.stream()
-                      .map(
-                          digest ->
-                              TokenFact.newBuilder().setDigest(digest).setRevoked(true).build())
-                      .toList(),
+              List<Listed> named = named(name, before);
+              List<String> ending = digestsOf(named, it -> it.revokedMs().isEmpty());
+              ChangeTokens.Builder change =
+                  ChangeTokens.newBuilder()
+                      .setName(name)
+                      .setRevokes(true)
+                      .addAllAdministrators(digestsOf(before, TokenService::administers));
+              ending.forEach(
+                  digest ->
+                      change.addFacts(
+                          signed(TokenFact.newBuilder().setDigest(digest).setRevoked(true))));
+              Act act =
                   new Act(
-                      by,
+                      request.by(),
                       Act.Kind.TOKEN,
-                      ending.get(0).user(),
+                      named.get(0).user(),
                       "revoke",
-                      digests.stream().map(Tokens::idOf).collect(Collectors.joining(" "))));
+                      ending.stream().map(Tokens::idOf).collect(Collectors.joining(" ")));
+              return change(request, "revoke", change, ending.isEmpty() ? List.of() : List.of(act));
             })
-        .thenApply(after -> named(name, after));
+        // By the time of a repeat, the user may have a new token.
+        .thenApply(
+            after -> named(name, after).stream().filter(it -> it.revokedMs().isPresent()).toList());
+  }
+
+  private static List<String> digestsOf(List<Listed> tokens, Predicate<Listed> wanted) {
+    return tokens.stream().filter(wanted).map(Listed::digest).distinct().toList();
   }
 
   private static boolean administers(Listed token) {
@@ -190,18 +197,42 @@ public final class TokenService implements TokensApi {
     return found;
   }
 
-  private CompletableFuture<List<Listed>> change(List<TokenFact> facts, Act act) {
-    List<Command> commands = new ArrayList<>();
-    for (TokenFact fact : facts) {
-      SignedTokenFact signed = identities.sign(fact.toBuilder().setAtMs(runtime.nowMs()).build());
-      commands.add(new Command.Envelope(CommandBody.newBuilder().setTokenFact(signed).build()));
-    }
-    return runtime
-        .forClient(
-            audit.append(commands, act),
-            "the coordinators did not confirm the change, which may yet take effect")
+  private SignedTokenFact signed(TokenFact.Builder fact) {
+    return identities.sign(fact.setAtMs(runtime.nowMs()).build());
+  }
+
+  private CompletableFuture<List<Listed>> change(
+      ChangeRequest request, String content, ChangeTokens.Builder change, List<Act> acts) {
+    Command command =
+        new Command.Envelope(CommandBody.newBuilder().setChangeTokens(change).build());
+    return changes
+        .submit(
+            request,
+            "tokens of " + change.getName(),
+            new Change(content, List.of(command), acts, TokenService::explain))
         .thenComposeAsync(
-            appended -> all(), CompletableFuture.delayedExecutor(NOTICE_MS, TimeUnit.MILLISECONDS));
+            logged ->
+                all()
+                    .thenApply(
+                        after -> {
+                          logged.throwIfRefused();
+                          return after;
+                        }),
+            CompletableFuture.delayedExecutor(NOTICE_MS, TimeUnit.MILLISECONDS));
+  }
+
+  private static Problem explain(ChangeOutcome refusal) {
+    return Problem.conflict(
+        switch (refusal) {
+          case CHANGE_TOO_MANY_TOKENS ->
+              "a cluster has at most "
+                  + TokenFacts.MOST_TOKENS
+                  + " named tokens, with those that were revoked";
+          case CHANGE_DIGEST_TAKEN -> "this digest is that of another token, or of a revoked one";
+          case CHANGE_LAST_ADMINISTRATOR ->
+              "no token would be left to administer the cluster; first add another";
+          default -> throw new IllegalArgumentException("no token is refused with " + refusal);
+        });
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.insitu.server.list;
 import dev.insitu.api.http.FeatureGate;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.routes.Act;
+import dev.insitu.api.routes.ChangeRequest;
 import dev.insitu.api.routes.ListsApi;
 import dev.insitu.coordinator.catalog.RuleVersion;
 import dev.insitu.coordinator.list.ListHandler;
@@ -14,13 +15,14 @@ import dev.insitu.ingest.ListFile;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.list.ListCommands;
-import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.proto.ChangeOutcome;
+import dev.insitu.protocol.proto.EditList;
 import dev.insitu.protocol.proto.ListEntry;
 import dev.insitu.protocol.proto.ListHead;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
-import dev.insitu.server.alertlog.BulkAppender;
-import dev.insitu.server.audit.AuditService;
+import dev.insitu.server.change.Change;
+import dev.insitu.server.change.ChangeService;
 import dev.insitu.server.runtime.NodeRuntime;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
@@ -37,6 +39,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -50,7 +53,7 @@ public final class ListService implements ListsApi, AutoCloseable {
   private final NodeRuntime runtime;
   private final Supplier<AlertLogStateMachine> log;
   private final Path folder;
-  private final AuditService audit;
+  private final ChangeService changes;
   private final ExecutorService reader =
       Executors.newSingleThreadExecutor(new DefaultThreadFactory("list-read", true));
   private final ExecutorService uploads =
@@ -62,9 +65,9 @@ public final class ListService implements ListsApi, AutoCloseable {
   /**
    * The supplier of the log throws a {@link Problem} while this coordinator has yet to learn it.
    */
-  public ListService(NodeRuntime runtime, Supplier<AlertLogStateMachine> log, AuditService audit)
+  public ListService(NodeRuntime runtime, Supplier<AlertLogStateMachine> log, ChangeService changes)
       throws IOException {
-    this.audit = audit;
+    this.changes = changes;
     this.runtime = runtime;
     this.log = log;
     this.folder = runtime.config().data().resolve("uploads");
@@ -107,54 +110,55 @@ public final class ListService implements ListsApi, AutoCloseable {
 
   private ListEntry find(String list, String text) {
     ListRows rows = rowsOf(list);
-    return rows.find(rows.head(), text)
-        .orElseThrow(() -> Problem.notFound("the list " + list + " has no such entry"));
+    return rows.find(rows.head(), text).orElseThrow(() -> noSuchEntry(list));
   }
 
   @Override
   public CompletableFuture<Status> edit(
-      String list, ListEntry entry, OptionalLong lifeMs, Caller by) {
-    Act act =
-        new Act(by, Act.Kind.LIST, list, entry.getPresent() ? "add" : "remove", entry.getText());
-    return read(() -> {
-          requireChangeable(list);
-          requireWhole(status(rowsOf(list).head()));
-          long nowMs = runtime.nowMs();
-          if (!entry.getPresent()) {
-            find(list, entry.getText());
-          } else if (rowsOf(list).head().getSize() >= ListHandler.MOST_ENTRIES) {
-            throw Problem.conflict(
-                String.format(
-                    Locale.ROOT, "a list has at most %,d entries", ListHandler.MOST_ENTRIES));
-          } else if (entry.hasExpiresMs() && entry.getExpiresMs() <= nowMs) {
-            throw Problem.badRequest(
-                "expires_at is in the past; it is in epoch milliseconds, and the cluster's time is "
-                    + nowMs);
-          }
-          return ListCommands.edit(
-              list,
-              lifeMs.isEmpty()
-                  ? entry
-                  : entry.toBuilder().setExpiresMs(nowMs + lifeMs.getAsLong()).build(),
-              nowMs);
-        })
-        .thenCompose(command -> change(list, command, act));
+      String list, ListEntry entry, OptionalLong lifeMs, ChangeRequest request) {
+    return change(list, request, () -> editOf(list, entry, lifeMs, request.by()));
+  }
+
+  /** The change that adds or removes an entry. Call it once this node is up to date. */
+  public Change editOf(String list, ListEntry entry, OptionalLong lifeMs, Caller by) {
+    requireLevel();
+    requireKnown(list);
+    long nowMs = runtime.nowMs();
+    ListEntry.Builder dated = entry.toBuilder();
+    lifeMs.ifPresent(ms -> dated.setExpiresMs(nowMs + ms));
+    return new Change(
+        "edit " + Change.contentOf(entry) + " " + lifeMs.orElse(0),
+        List.of(
+            ListCommands.edit(
+                EditList.newBuilder()
+                    .setList(list)
+                    .setEntry(dated)
+                    .setAtMs(nowMs)
+                    .setRenews(entry.getPresent()))),
+        List.of(
+            new Act(
+                by, Act.Kind.LIST, list, entry.getPresent() ? "add" : "remove", entry.getText())),
+        refusal -> explain(list, refusal));
   }
 
   @Override
-  public CompletableFuture<Status> create(String list, Caller by) {
-    return read(() -> requireChangeable(list))
-        .thenCompose(
-            lists ->
-                change(
-                    list,
-                    ListCommands.create(list),
-                    new Act(by, Act.Kind.LIST, list, "create", "")));
+  public CompletableFuture<Status> create(String list, ChangeRequest request) {
+    return change(
+        list,
+        request,
+        () -> {
+          requireLevel();
+          return new Change(
+              "create",
+              List.of(ListCommands.create(list)),
+              List.of(new Act(request.by(), Act.Kind.LIST, list, "create", "")),
+              refusal -> explain(list, refusal));
+        });
   }
 
   @Override
   public Path newUploadFile() {
-    FeatureGate.require(log.get().catalog(), FeatureLevel.V9, "lists");
+    requireLevel();
     bodies.removeIf(Files::notExists);
     if (bodies.size() >= MOST_UPLOADS) {
       throw Problem.overloaded("this coordinator is taking " + MOST_UPLOADS + " lists already");
@@ -169,12 +173,17 @@ public final class ListService implements ListsApi, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<Status> replace(String list, Path file, long changedMs, Caller by) {
-    return read(() -> requireChangeable(list))
+  public CompletableFuture<Status> replace(
+      String list, Path file, long changedMs, boolean mayEmpty, ChangeRequest request) {
+    return read(() -> {
+          requireLevel();
+          return new ListUpload(
+              runtime, log.get(), changes, list, request, refusal -> explain(list, refusal));
+        })
         .thenApplyAsync(
-            lists -> {
+            upload -> {
               try {
-                new ListUpload(runtime, lists, folder, list, audit).run(file, changedMs, by);
+                upload.run(file, folder, changedMs, mayEmpty);
                 return status(rowsOf(list).head());
               } catch (ListFile.BadLine bad) {
                 throw Problem.badRequest("line " + bad.line() + ": " + bad.reason())
@@ -195,10 +204,21 @@ public final class ListService implements ListsApi, AutoCloseable {
     reader.shutdownNow();
   }
 
-  private CompletableFuture<Status> change(String list, Command command, Act act) {
-    return runtime
-        .forClient(audit.append(List.of(command), act), BulkAppender.UNCONFIRMED)
-        .thenCompose(appended -> read(() -> status(rowsOf(list).head())));
+  private CompletableFuture<Status> change(
+      String list, ChangeRequest request, Supplier<Change> change) {
+    return read(() -> changes.submit(request, scopeOf(list), change.get()))
+        .thenCompose(Function.identity())
+        .thenCompose(
+            logged ->
+                read(
+                    () -> {
+                      logged.throwIfRefused();
+                      return status(rowsOf(list).head());
+                    }));
+  }
+
+  static String scopeOf(String list) {
+    return "list " + list;
   }
 
   private <T> CompletableFuture<T> read(Supplier<T> question) {
@@ -215,30 +235,57 @@ public final class ListService implements ListsApi, AutoCloseable {
             reader);
   }
 
-  private ListHandler requireChangeable(String list) {
-    AlertLogStateMachine state = log.get();
-    FeatureGate.require(state.catalog(), FeatureLevel.V9, "lists");
-    if (!state.lists().hasRoomFor(list)) {
-      throw Problem.conflict(
-          "a cluster has at most "
-              + ListHandler.MOST_LISTS
-              + " lists: fill one that is no longer used");
-    }
-    return state.lists();
+  private void requireLevel() {
+    FeatureGate.require(log.get().catalog(), FeatureLevel.V9, "lists");
   }
 
-  /** An edit would never reach the sites that hold more than the log does. */
-  private static void requireWhole(Status status) {
-    if (!status.lost().isEmpty()) {
-      throw Problem.conflict(
-          ("the coordinators' log was restored, and has lost changes of this list that %s still use. Save a site's copy with 'insitu lists show"
-                  + " %s --site %s --entries', and put that or another whole list")
-              .formatted(
-                  String.join(", ", status.lost()), status.head().getName(), status.lost().get(0)));
-    }
+  private Problem explain(String list, ChangeOutcome refusal) {
+    return switch (refusal) {
+      case CHANGE_TOO_MANY_LISTS ->
+          Problem.conflict(
+              "a cluster has at most "
+                  + ListHandler.MOST_LISTS
+                  + " lists: fill one that is no longer used");
+      case CHANGE_LIST_FULL ->
+          Problem.conflict(
+              String.format(
+                  Locale.ROOT, "a list has at most %,d entries", ListHandler.MOST_ENTRIES));
+      case CHANGE_NO_SUCH_ENTRY -> noSuchEntry(list);
+      case CHANGE_EXPIRY_PASSED ->
+          Problem.badRequest(
+              "expires_at is in the past; it is in epoch milliseconds, and the cluster's time is "
+                  + runtime.nowMs());
+      case CHANGE_LIST_INCOMPLETE -> incomplete(list);
+      case CHANGE_WOULD_EMPTY_LIST ->
+          Problem.badRequest(
+              "the file has no entries; if the list is to be empty, use 'insitu lists put --empty', or ?empty=true");
+      case CHANGE_UPLOAD_REPLACED ->
+          Problem.conflict("a later upload of this list has taken this one's place");
+      default -> throw new IllegalArgumentException("no list is refused with " + refusal);
+    };
+  }
+
+  private static Problem noSuchEntry(String list) {
+    return Problem.notFound("the list " + list + " has no such entry");
+  }
+
+  private Problem incomplete(String list) {
+    List<String> sites = status(rowsOf(list).head()).lost();
+    return Problem.conflict(
+        ("the coordinators' log was restored, and has lost changes of this list that %s still use. Save a site's copy with 'insitu lists show"
+                + " %s --site %s --entries', and put that or another whole list")
+            .formatted(
+                sites.isEmpty() ? "sites" : String.join(", ", sites),
+                list,
+                sites.stream().findFirst().orElse("SITE")));
   }
 
   private ListRows rowsOf(String list) {
+    requireKnown(list);
+    return log.get().lists().rows(list);
+  }
+
+  private void requireKnown(String list) {
     SortedSet<String> names = names();
     if (!names.contains(list)) {
       throw Problem.notFound(
@@ -247,7 +294,6 @@ public final class ListService implements ListsApi, AutoCloseable {
               + (names.isEmpty() ? "" : ", only " + String.join(", ", names))
               + "; 'insitu lists put' creates one");
     }
-    return log.get().lists().rows(list);
   }
 
   private Status status(ListHead head) {
@@ -264,13 +310,7 @@ public final class ListService implements ListsApi, AutoCloseable {
             .filter(rule -> rule.lists().contains(head.getName()))
             .map(Rule::name)
             .toList();
-    return new Status(
-        head,
-        rules,
-        lacking,
-        lacking.stream()
-            .filter(site -> lists.isLost(head, lists.heldBy(site, head.getName())))
-            .toList());
+    return new Status(head, rules, lacking, lists.holdersOfLostChanges(head));
   }
 
   private static Problem diskProblem(Exception failure) {

@@ -3,86 +3,185 @@ package dev.insitu.server.list;
 import com.google.protobuf.ByteString;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.routes.Act;
-import dev.insitu.coordinator.list.ListHandler;
+import dev.insitu.api.routes.ChangeRequest;
 import dev.insitu.coordinator.list.ListRows;
+import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.host.config.Caller;
 import dev.insitu.ingest.ListFile;
-import dev.insitu.protocol.list.Change;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.list.Changes;
 import dev.insitu.protocol.list.ListCommands;
 import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.proto.BeginListUpload;
+import dev.insitu.protocol.proto.ChangeOutcome;
 import dev.insitu.protocol.proto.ListHead;
+import dev.insitu.protocol.proto.ListVersion;
+import dev.insitu.protocol.proto.RequestStamp;
+import dev.insitu.rules.KeyedHash;
 import dev.insitu.server.alertlog.BulkAppender;
-import dev.insitu.server.audit.AuditService;
+import dev.insitu.server.change.Change;
+import dev.insitu.server.change.ChangeService;
+import dev.insitu.server.change.ChangeTry;
 import dev.insitu.server.runtime.NodeRuntime;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces one list by a file. It blocks its thread. The pieces go into the log only as fast as
  * they cause no queue there, and change nothing until the last command commits them.
+ *
+ * <p>An upload takes its place among the list's changes when it is asked for, however long the file
+ * then takes to arrive and to be sorted. Later edits stay on top of it, and a later upload wins.
  */
 final class ListUpload {
   private static final int PIECES_AN_ENTRY = 4;
 
+  /** So long it waits for another try of the same request that has taken its place. */
+  private static final long OTHER_TRY_WAIT_MS = 20_000;
+
+  private static final long POLL_MS = 100;
+
   private final NodeRuntime runtime;
-  private final ListHandler lists;
-  private final Path folder;
+  private final AlertLogStateMachine state;
+  private final ChangeService changes;
   private final String list;
-  private final AuditService audit;
+  private final Caller by;
+  private final Function<ChangeOutcome, Problem> explain;
   private final long id = ThreadLocalRandom.current().nextLong(1, 1L << 61) * 2;
   private final BulkAppender appender;
+  private final ListRows rows;
+  private final RequestStamp stamp;
+  private final ListVersion floor;
 
-  ListUpload(NodeRuntime runtime, ListHandler lists, Path folder, String list, AuditService audit) {
-    this.audit = audit;
+  /** Call it once this node is up to date. */
+  ListUpload(
+      NodeRuntime runtime,
+      AlertLogStateMachine state,
+      ChangeService changes,
+      String list,
+      ChangeRequest request,
+      Function<ChangeOutcome, Problem> explain) {
     this.runtime = runtime;
-    appender = new BulkAppender(runtime);
-    this.lists = lists;
-    this.folder = folder;
+    this.state = state;
+    this.changes = changes;
     this.list = list;
+    this.explain = explain;
+    by = request.by();
+    appender = new BulkAppender(runtime);
+    rows = state.lists().rows(list);
+    RequestStamp dated =
+        changes.stamp(request, ListService.scopeOf(list), List.of(ListCommands.begin(list, id)));
+    // An upload that the log gets from now on was not confirmed before this one was asked for. So
+    // their dates decide between them, with no allowance for clocks that differ.
+    long knownMs = Math.max(dated.getEarliestMs(), lastUploadAskedMs(dated));
+    stamp = dated.toBuilder().setYieldsAfterMs(Math.min(dated.getYieldsAfterMs(), knownMs)).build();
+    floor = versionWhenAsked(rows, stamp, runtime::nowMs);
   }
 
-  void run(Path file, long changedMs, Caller by) throws IOException, InterruptedException {
+  /** The last version that may have been confirmed before the client asked. */
+  static ListVersion versionWhenAsked(ListRows rows, RequestStamp stamp, LongSupplier nowMs) {
+    ListHead head = rows.head();
+    if (head.getVersion().getChangedMs() > nowMs.getAsLong() + Time.CLOCKS_DIFFER_MS) {
+      // Cluster time was set back, so the versions' dates say nothing.
+      return head.getVersion();
+    }
+    ListVersion version = rows.versionAt(head, stamp.getEarliestMs() + Time.CLOCKS_DIFFER_MS);
+    if (!version.equals(rows.versionAt(head, stamp.getLatestMs() + Time.CLOCKS_DIFFER_MS))) {
+      throw Problem.unavailable(
+          "the list was changed while this upload may have been held up, so it has no effect; it is safe to send it again");
+    }
+    return version;
+  }
+
+  void run(Path file, Path folder, long changedMs, boolean mayEmpty)
+      throws IOException, InterruptedException {
     try (PieceFile base = new PieceFile(folder);
         PieceFile difference = new PieceFile(folder)) {
-      try (ListSorter sorter = new ListSorter(folder)) {
-        ListFile.read(file, sorter::add);
-        base.write(sorter.sorted(), Long.MAX_VALUE);
+      String content = "put " + sort(file, folder, base) + " " + mayEmpty;
+      Command begin =
+          ListCommands.begin(
+              BeginListUpload.newBuilder()
+                  .setList(list)
+                  .setUpload(id)
+                  .setFloor(floor)
+                  .setOnlyIfUnfilled(base.changes() == 0 && !mayEmpty));
+      ChangeTry start =
+          changes.tryOf(stamp, new Change(content, List.of(begin), List.of(), explain));
+      ListHead head = confirm(start.preparingEntry());
+      start.throwIfRefused();
+      if (start.isMade()) {
+        return;
       }
-      ListHead head = confirm(List.of(ListCommands.begin(list, id)));
-      requireOwn(head);
-      Iterator<Change> old = lists.rows(list).entriesAfter(head, new byte[0]);
-      boolean differs =
-          head.getSize() > 0
-              && difference.write(Changes.difference(old, base.read()), base.bytes() / 2);
-      stage(id, base);
-      if (differs) {
-        stage(id + 1, difference);
-      }
-      Command commit =
-          ListCommands.commit(
-              list,
-              base.asRun(id),
-              differs ? difference.asRun(id + 1) : null,
-              Math.min(changedMs, runtime.nowMs()));
+      Command commit = stageAll(head, base, difference, changedMs);
       Act act = new Act(by, Act.Kind.LIST, list, "put", "entries: " + base.changes());
-      head = confirm(audit.recorded(List.of(commit), act));
+      ChangeTry end =
+          changes.tryOf(stamp, new Change(content, List.of(commit), List.of(act), explain));
+      head = confirm(end.entry());
+      end.throwIfRefused();
       boolean staysEmpty = base.changes() == 0 && head.getVersion().getNumber() == 0;
-      if (head.getBase().getId() != id && !staysEmpty) {
-        throw overtaken();
+      if (!end.isMade() && head.getBase().getId() != id && !staysEmpty) {
+        throw explain.apply(ChangeOutcome.CHANGE_UPLOAD_REPLACED);
       }
-    } catch (ListRows.Replaced meanwhile) {
-      throw overtaken();
     }
   }
 
-  private void stage(long run, PieceFile file) throws IOException, InterruptedException {
+  /** Returns a hash of the entries. */
+  private static long sort(Path file, Path folder, PieceFile sorted) throws IOException {
+    long[] hash = {0};
+    try (ListSorter sorter = new ListSorter(folder)) {
+      ListFile.read(
+          file,
+          entry -> {
+            sorter.add(entry);
+            hash[0] += KeyedHash.shared(entry);
+          });
+      sorted.write(sorter.sorted(), Long.MAX_VALUE);
+    }
+    return hash[0];
+  }
+
+  /** Logs the pieces, and returns the command that ends the upload. */
+  private Command stageAll(ListHead head, PieceFile base, PieceFile difference, long changedMs)
+      throws IOException, InterruptedException {
+    boolean differs = head.getUpload() == id && writeDifference(head, base, difference);
+    if (stage(id, base) && (!differs || stage(id + 1, difference))) {
+      return ListCommands.commit(
+          list,
+          base.asRun(id),
+          differs ? difference.asRun(id + 1) : null,
+          Math.min(changedMs, runtime.nowMs()));
+    }
+    awaitOtherTry();
+    // No upload has an odd id, so the log refuses this, and with it every other try of the request.
+    return ListCommands.commit(list, base.asRun(id + 1), null, runtime.nowMs());
+  }
+
+  /**
+   * A difference must hold for every version from the floor on, so no upload may lie after that.
+   */
+  private boolean writeDifference(ListHead head, PieceFile base, PieceFile difference)
+      throws IOException {
+    try {
+      return head.getSize() > 0
+          && head.getUploadFloor().getNumber() >= head.getBaseVersion().getNumber()
+          && difference.write(
+              Changes.difference(rows.entriesAfter(head, new byte[0]), base.read()),
+              base.bytes() / 2);
+    } catch (ListRows.Replaced meanwhile) {
+      return false;
+    }
+  }
+
+  /** Returns false as soon as another upload has taken this one's place. */
+  private boolean stage(long run, PieceFile file) throws IOException, InterruptedException {
     Supplier<byte @Nullable []> pieces = file.pieces();
     List<Command> entry = new ArrayList<>();
     int number = 0;
@@ -90,28 +189,35 @@ final class ListUpload {
       entry.add(ListCommands.stage(list, run, number++, ByteString.copyFrom(piece)));
       piece = pieces.get();
       if (entry.size() == PIECES_AN_ENTRY || piece == null) {
-
-        requireOwn(lists.head(list));
+        if (state.lists().head(list).getUpload() != id) {
+          return false;
+        }
         appender.add(entry);
         entry.clear();
       }
     }
+    return true;
+  }
+
+  /** The unfinished upload is another try of this request, unless a later request has begun one. */
+  private void awaitOtherTry() throws InterruptedException {
+    long untilMs = runtime.monotonicMs() + OTHER_TRY_WAIT_MS;
+    while (state.catalog().level().allows(FeatureLevel.V12)
+        && rows.head().getUpload() != 0
+        && lastUploadAskedMs(stamp) <= stamp.getYieldsAfterMs()
+        && runtime.monotonicMs() < untilMs) {
+      Thread.sleep(POLL_MS);
+    }
+  }
+
+  private long lastUploadAskedMs(RequestStamp except) {
+    return state.changes().lastAskedMs(List.of(ListCommands.begin(list, id)), except.getId());
   }
 
   /** Logs an entry after all earlier ones, and gives the list as it then is. */
   private ListHead confirm(List<Command> entry) throws InterruptedException {
     appender.drain();
     appender.add(entry);
-    return appender.askAfterwards(() -> lists.rows(list).head());
-  }
-
-  private void requireOwn(ListHead head) {
-    if (head.getUpload() != id) {
-      throw overtaken();
-    }
-  }
-
-  private static Problem overtaken() {
-    return Problem.conflict("a later upload of this list has taken this one's place");
+    return appender.askAfterwards(rows::head);
   }
 }
