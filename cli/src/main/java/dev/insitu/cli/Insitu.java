@@ -154,6 +154,8 @@ public final class Insitu {
 
   private static CommandLine configure(CommandLine commands) {
     return commands
+        // A key or an entry may begin with @.
+        .setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setParameterExceptionHandler(Failures::reportMisuse)
         .setExecutionExceptionHandler(Failures::report);

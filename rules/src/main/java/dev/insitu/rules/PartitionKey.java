@@ -7,6 +7,7 @@ import dev.insitu.rules.Predicate.Operand;
 import java.math.BigDecimal;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -129,8 +130,22 @@ public record PartitionKey(List<Part> parts) {
 
   /** What the key is, for people. */
   public String describe(Schema stream) {
-    String text =
-        parts.stream().map(part -> Expressions.text(part.value, stream)).collect(joining(", "));
+    return joined(
+        part ->
+            part.value instanceof Predicate.ColumnRef own && part.scale > 0
+                ? stream.columns().get(own.column()).name()
+                : Expressions.text(part.value, stream));
+  }
+
+  /**
+   * What nodes call the key among themselves. It shows a DECIMAL as it is held, without its point.
+   */
+  public String heldAs(Schema stream) {
+    return joined(part -> Expressions.text(part.value, stream));
+  }
+
+  private String joined(Function<Part, String> name) {
+    String text = parts.stream().map(name).collect(joining(", "));
     return parts.isEmpty() ? "stream" : parts.size() == 1 ? text : "(" + text + ")";
   }
 

@@ -69,7 +69,8 @@ public record Route(
                     .formatted(name, query.isEmpty() ? "none" : String.join(", ", query)));
           } else if (values.size() > 1) {
             throw Problem.badRequest("the query parameter " + name + " is given twice");
-          } else if (values.get(0).isEmpty()) {
+          } else if (values.get(0).isEmpty() && !name.equals("key") && !name.equals("value")) {
+            // Those two name a key, which may be the empty text.
             throw Problem.badRequest("the query parameter " + name + " has no value");
           }
         });

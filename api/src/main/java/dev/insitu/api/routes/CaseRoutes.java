@@ -7,6 +7,7 @@ import dev.insitu.api.http.Problem;
 import dev.insitu.api.http.Reply;
 import dev.insitu.api.http.Request;
 import dev.insitu.api.http.Route;
+import dev.insitu.coordinator.alerts.Spellings;
 import dev.insitu.coordinator.cases.CaseSearch;
 import dev.insitu.ingest.Json;
 import dev.insitu.protocol.proto.Case;
@@ -18,6 +19,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -108,15 +110,17 @@ final class CaseRoutes {
       throw Problem.badRequest("give assignee or unassigned, but not both");
     }
     String rule = request.parameter("rule").orElse(null);
+    Optional<String> key = request.parameter("key");
+    Spellings spellings =
+        key.map(written -> KeySpelling.all(coordinator.heldRules(), rule, written))
+            .orElse(Spellings.NONE);
     return new CaseSearch(
         request.parameter("status").map(CaseRoutes::statusesOf).orElse(CaseSearch.ANY_STATUS),
-        request
-            .parameter("key")
-            .map(key -> KeySpelling.all(coordinator.heldRules(), rule, key))
-            .orElse(Set.of()),
+        key.map(spellings::with).orElse(Set.of()),
         rule,
         request.flag("unassigned") ? "" : request.parameter("assignee").orElse(null),
-        request.parameter("min_severity").map(CaseRoutes::severityOf).orElse(0));
+        request.parameter("min_severity").map(CaseRoutes::severityOf).orElse(0),
+        spellings);
   }
 
   private static Set<CaseStatus> statusesOf(String words) {

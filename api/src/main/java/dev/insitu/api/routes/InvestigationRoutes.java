@@ -126,7 +126,7 @@ final class InvestigationRoutes {
             Act.Kind.KEY,
             search.key(),
             "investigate",
-            stream + "." + search.column());
+            stream + "." + lanes.get(0).keyName());
     long nowMs = nowMs();
     return coordinator
         .investigate(search)
@@ -165,7 +165,7 @@ final class InvestigationRoutes {
     }
     return new EventSearch(
         stream,
-        lane.keyName(),
+        lane.key().heldAs(lane.stream()),
         KeySpelling.of(lane.key(), request.parameter("value").orElseThrow()),
         sinceMs,
         untilMs,

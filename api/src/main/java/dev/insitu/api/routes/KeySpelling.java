@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import dev.insitu.api.http.Problem;
+import dev.insitu.coordinator.alerts.Spellings;
 import dev.insitu.rules.Expressions;
 import dev.insitu.rules.Numbers;
 import dev.insitu.rules.PartitionKey;
@@ -15,11 +16,11 @@ import dev.insitu.rules.Value;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -44,18 +45,22 @@ public final class KeySpelling {
   }
 
   /**
-   * What a filter for this key selects: the text itself, and the key that it means to each of these
-   * rules. Unless the filter names the rule, a plain text is not cut down to what a rule keeps of
-   * it.
+   * What a filter for this key selects besides the text itself: the key that it means to each of
+   * these rules. Unless the filter names the rule, a plain text is not cut down to what a rule
+   * keeps of it.
    */
-  static Set<String> all(List<Rule> rules, @Nullable String name, String written) {
-    Set<String> spellings = new TreeSet<>(Set.of(written));
-    rules.stream()
-        .filter(rule -> name == null ? !isPlainText(rule.key()) : rule.name().equals(name))
-        .map(Rule::key)
-        .distinct()
-        .forEach(key -> ifItFits(key, written).ifPresent(spellings::add));
-    return spellings;
+  static Spellings all(List<Rule> rules, @Nullable String name, String written) {
+    Map<PartitionKey, Optional<String>> byKey = new HashMap<>();
+    Map<String, String> byRule = new HashMap<>();
+    for (Rule rule : rules) {
+      if (name == null ? !isPlainText(rule.key()) : rule.name().equals(name)) {
+        byKey
+            .computeIfAbsent(rule.key(), key -> ifItFits(key, written))
+            .filter(spelled -> !spelled.equals(written))
+            .ifPresent(spelled -> byRule.put(rule.name(), spelled));
+      }
+    }
+    return new Spellings(byRule);
   }
 
   private static boolean isPlainText(PartitionKey key) {

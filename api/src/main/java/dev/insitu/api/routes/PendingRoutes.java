@@ -6,6 +6,7 @@ import dev.insitu.api.http.Problem;
 import dev.insitu.api.http.Reply;
 import dev.insitu.api.http.Request;
 import dev.insitu.api.http.Route;
+import dev.insitu.coordinator.alerts.Spellings;
 import dev.insitu.ingest.Json;
 import dev.insitu.protocol.message.PendingPage;
 import dev.insitu.protocol.message.PendingWindow;
@@ -20,6 +21,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.zip.DeflaterInputStream;
 import java.util.zip.InflaterInputStream;
@@ -49,14 +51,22 @@ final class PendingRoutes {
     int limit = request.limit(MAX_PAGE, MAX_PAGE);
     Cursor after = request.parameter("after").map(PendingRoutes::decode).orElse(Cursor.START);
     boolean shadow = request.flag("shadow");
-    String key = request.parameter("key").orElse("");
-    Set<String> keys =
-        key.isEmpty() ? Set.of(key) : KeySpelling.all(coordinator.heldRules(), null, key);
+    String key = request.parameter("key").orElse(null);
+    Spellings spellings =
+        key == null ? Spellings.NONE : KeySpelling.all(coordinator.heldRules(), null, key);
+    // Coordinators give every key's windows for the empty key.
+    Set<String> keys = spellings.with(key == null ? "" : key);
+    Predicate<PendingWindow> isShown =
+        window ->
+            Shadow.isShadow(window.rule()) == shadow
+                && (key == null
+                    || key.equals(window.key())
+                    || spellings.includes(window.rule(), window.key()));
     String carried = String.join("", keys) + after.rule() + after.key();
     // One more than is shown tells whether another page follows.
     Supplier<CompletableFuture<PendingPage>> question = () -> windowsOf(keys, after, limit + 1);
     return (carried.isEmpty() ? question.get() : pacer.ask(request, carried, question))
-        .thenApplyAsync(page -> reply(page, limit, shadow), request.thread());
+        .thenApplyAsync(page -> reply(page, limit, isShown), request.thread());
   }
 
   /** The first windows of each of these keys, in the order of the list. */
@@ -68,13 +78,13 @@ final class PendingRoutes {
         .orElseThrow();
   }
 
-  private static Reply reply(PendingPage page, int limit, boolean shadow) {
+  private static Reply reply(PendingPage page, int limit, Predicate<PendingWindow> isShown) {
     List<PendingWindow> windows = page.windows();
     return Reply.json(
         json -> {
           json.writeArrayFieldStart("windows");
           for (PendingWindow window : windows.subList(0, Math.min(limit, windows.size()))) {
-            if (Shadow.isShadow(window.rule()) != shadow) {
+            if (!isShown.test(window)) {
               continue;
             }
             json.writeStartObject();

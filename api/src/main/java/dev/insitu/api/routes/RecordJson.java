@@ -3,8 +3,10 @@ package dev.insitu.api.routes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import dev.insitu.ingest.Json;
 import dev.insitu.protocol.message.AlertSummary;
 import dev.insitu.protocol.message.Command;
@@ -26,7 +28,10 @@ import java.util.function.Supplier;
 /** Renders the records of the alert log as users see them. Safe for concurrent use. */
 public final class RecordJson {
   private static final int ABRIDGED_KEY = 1024;
-  private static final ObjectMapper TREES = new ObjectMapper();
+  private static final ObjectMapper TREES =
+      new ObjectMapper()
+          .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+          .configure(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES, false);
 
   private final Supplier<List<Schema>> streams;
   private final Function<Command.Alert, Optional<Severity>> severities;

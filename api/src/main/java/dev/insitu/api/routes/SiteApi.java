@@ -74,14 +74,10 @@ public interface SiteApi extends NodeApi {
   CompletableFuture<EventPage> read(String stream, long fromSeq, int limit);
 
   /** A list, and the versions that the site's events are tested against. */
-  record ListCopy(String name, List<SiteLists.Version> versions) {}
+  record ListCopy(String name, List<SiteLists.Version> versions, List<String> entries) {}
 
-  default CompletableFuture<List<ListCopy>> lists() {
-    return CompletableFuture.completedFuture(List.of());
-  }
-
-  /** The first entries after this one, in the site's latest version. */
-  default CompletableFuture<List<String>> listEntries(String list, String after, int limit) {
+  /** All lists as of one moment. The one that is named has its first entries after a given one. */
+  default CompletableFuture<List<ListCopy>> lists(String list, String after, int limit) {
     return CompletableFuture.completedFuture(List.of());
   }
 }

@@ -1,7 +1,5 @@
 package dev.insitu.api.routes;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.http.Reply;
@@ -26,7 +24,7 @@ final class SiteListRoutes {
 
   private static CompletableFuture<Reply> all(SiteApi site) {
     HealthRoutes.requireServing(site);
-    return site.lists()
+    return site.lists("", "", 0)
         .thenApply(
             lists ->
                 Reply.json(
@@ -45,14 +43,9 @@ final class SiteListRoutes {
     HealthRoutes.requireServing(site);
     String name = request.arguments().get(0);
     int limit = ListRoutes.pageSize(request);
-    CompletableFuture<List<String>> page =
-        limit == 0
-            ? completedFuture(List.of())
-            : site.listEntries(name, request.parameter("after").orElse(""), limit);
-    return site.lists()
-        .thenCombine(
-            page,
-            (lists, entries) -> {
+    return site.lists(name, request.parameter("after").orElse(""), limit)
+        .thenApply(
+            lists -> {
               SiteApi.ListCopy list =
                   lists.stream()
                       .filter(it -> it.name().equals(name))
@@ -64,7 +57,7 @@ final class SiteListRoutes {
                     writeLatest(json, list);
                     writeVersions(json, list);
                     if (limit > 0) {
-                      writeEntries(json, entries, limit);
+                      writeEntries(json, list.entries(), limit);
                     }
                   });
             });

@@ -17,7 +17,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** A site that saves in memory, and answers once {@link #disk} is complete. */
-final class FakeSite extends FakeNode implements SiteApi {
+class FakeSite extends FakeNode implements SiteApi {
   static final long START_MS = 10_000_000;
 
   final List<SavedEvent> events = new CopyOnWriteArrayList<>();

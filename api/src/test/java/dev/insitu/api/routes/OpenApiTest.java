@@ -96,6 +96,8 @@ class OpenApiTest {
             .containsExactlyInAnyOrderElementsOf(route.query());
         List<String> mistakes = new ArrayList<>(List.of("form=1"));
         route.query().forEach(it -> mistakes.addAll(List.of(it + "=", it + "=1&" + it + "=2")));
+        // These name the empty key.
+        mistakes.removeAll(List.of("key=", "value="));
         for (String query : mistakes) {
           String path = route.pattern().replaceAll("[{}]", "") + "?" + query;
           TestClient.Answer answer = client.call(route.method(), path, "");

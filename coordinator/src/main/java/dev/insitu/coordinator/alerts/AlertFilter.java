@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param withGaps whether to select the gaps whose spans overlap the bounds. A gap may hide a match
  *     of any key, and of any rule unless it names one.
- * @param spellings other ways in which rules write the key, whose records are selected too
+ * @param spellings other ways in which rules write the key. Each selects only its rule's records.
  * @param shadow whether it is meant for the {@link ShadowLog}
  */
 public record AlertFilter(
@@ -21,7 +21,7 @@ public record AlertFilter(
     long sinceMs,
     long untilMs,
     boolean withGaps,
-    Set<String> spellings,
+    Spellings spellings,
     double leastProbability,
     double mostProbability,
     boolean shadow) {
@@ -30,7 +30,7 @@ public record AlertFilter(
 
   public AlertFilter(
       @Nullable String rule, @Nullable String key, long sinceMs, long untilMs, boolean withGaps) {
-    this(rule, key, sinceMs, untilMs, withGaps, Set.of(), 0, 1, false);
+    this(rule, key, sinceMs, untilMs, withGaps, Spellings.NONE, 0, 1, false);
   }
 
   /** Selects only alerts and revisions. */
@@ -38,7 +38,7 @@ public record AlertFilter(
     this(rule, key, sinceMs, untilMs, false);
   }
 
-  public AlertFilter withSpellings(Set<String> others) {
+  public AlertFilter withSpellings(Spellings others) {
     return new AlertFilter(
         rule, key, sinceMs, untilMs, withGaps, others, leastProbability, mostProbability, shadow);
   }
@@ -64,7 +64,9 @@ public record AlertFilter(
   public boolean matches(Command.Published record) {
     if (record instanceof Command.Alert alert) {
       return (rule == null || rule.equals(alert.rule()))
-          && (key == null || key.equals(alert.key()) || spellings.contains(alert.key()))
+          && (key == null
+              || key.equals(alert.key())
+              || spellings.includes(alert.rule(), alert.key()))
           && overlaps(alert.endMs(), alert.endMs())
           && admits(alert.probability());
     }
@@ -72,6 +74,11 @@ public record AlertFilter(
     return withGaps
         && (rule == null || gap.concerns(rule))
         && overlaps(gap.fromMs(), gap.untilMs());
+  }
+
+  /** The keys that it may select, or none if it selects any. */
+  Set<String> keys() {
+    return key == null ? Set.of() : spellings.with(key);
   }
 
   boolean isByProbability() {

@@ -15,7 +15,7 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,12 +76,13 @@ final class RecordColumns {
   /** The places of the records that may match. Only a gap, or a key of the same hash, may not. */
   BitSet select(AlertFilter filter) {
     int rule = filter.rule() == null ? -1 : rules.indexOf(filter.rule());
-    long[] keys =
-        filter.key() == null
-            ? null
-            : Stream.concat(Stream.of(filter.key()), filter.spellings().stream())
-                .mapToLong(TermIndex::keyTerm)
-                .toArray();
+    String written = Objects.requireNonNullElse(filter.key(), "");
+    long key = TermIndex.keyTerm(written);
+    long[] keyByRule =
+        rules.stream()
+            .mapToLong(
+                name -> TermIndex.keyTerm(filter.spellings().byRule().getOrDefault(name, written)))
+            .toArray();
     BitSet places = new BitSet(BLOCK_RECORDS);
     for (int place = 0; place < BLOCK_RECORDS; place++) {
       byte kind = columns.get(KINDS + place);
@@ -90,7 +91,9 @@ final class RecordColumns {
               ? filter.withGaps()
               : kind != 0
                   && (filter.rule() == null || ruleAt(place) == rule)
-                  && (keys == null || contains(keys, columns.getLong(KEYS + Long.BYTES * place)))
+                  && (filter.key() == null
+                      || keyAt(place) == key
+                      || keyAt(place) == keyByRule[ruleAt(place)])
                   && filter.overlaps(endAt(place), endAt(place))
                   && filter.admits(columns.getDouble(PROBABILITIES + Double.BYTES * place));
       if (selected) {
@@ -118,13 +121,8 @@ final class RecordColumns {
     return columns.getLong(ENDS + Long.BYTES * place);
   }
 
-  private static boolean contains(long[] terms, long term) {
-    for (long one : terms) {
-      if (one == term) {
-        return true;
-      }
-    }
-    return false;
+  private long keyAt(int place) {
+    return columns.getLong(KEYS + Long.BYTES * place);
   }
 
   private static byte[] encode(KeyValueStore store, long block) {

@@ -78,7 +78,7 @@ final class RecordSearch {
   private void scanTerm(long term, long until) {
     long segmentEnd = Math.min(until, (next / SEGMENT_RECORDS + 1) * SEGMENT_RECORDS);
     long stop = filter.withGaps() ? nextUnder(TermIndex.GAP_TERM, segmentEnd) : segmentEnd;
-    for (String spelling : filter.spellings()) {
+    for (String spelling : filter.keys()) {
       stop = spelling.equals(filter.key()) ? stop : nextUnder(TermIndex.keyTerm(spelling), stop);
     }
     store.scan(

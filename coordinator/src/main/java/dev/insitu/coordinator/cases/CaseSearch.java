@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.cases;
 
+import dev.insitu.coordinator.alerts.Spellings;
 import dev.insitu.protocol.proto.Case;
 import dev.insitu.protocol.proto.CaseStatus;
 import dev.insitu.rules.Severity;
@@ -19,13 +20,24 @@ import org.jspecify.annotations.Nullable;
  * @param keys the spellings of one key, or none for any key
  * @param assignee empty for nobody
  * @param leastSeverity as in {@link Case}
+ * @param spellings those of the keys that select only the cases with an alert of their rule
  */
 public record CaseSearch(
     Set<CaseStatus> statuses,
     Set<String> keys,
     @Nullable String rule,
     @Nullable String assignee,
-    int leastSeverity) {
+    int leastSeverity,
+    Spellings spellings) {
+  public CaseSearch(
+      Set<CaseStatus> statuses,
+      Set<String> keys,
+      @Nullable String rule,
+      @Nullable String assignee,
+      int leastSeverity) {
+    this(statuses, keys, rule, assignee, leastSeverity, Spellings.NONE);
+  }
+
   public static final Set<CaseStatus> ANY_STATUS =
       Set.of(CaseStatus.CASE_OPEN, CaseStatus.CASE_FRAUD, CaseStatus.CASE_FALSE_ALARM);
 
@@ -81,9 +93,15 @@ public record CaseSearch(
         .mapToObj(severity -> CaseTerms.ofRule(status, severity, rule == null ? "" : rule));
   }
 
+  private boolean hasKey(Case one) {
+    return spellings.byRule().containsValue(one.getKey())
+        ? one.getRulesList().stream().anyMatch(it -> spellings.includes(it.getName(), one.getKey()))
+        : keys.contains(one.getKey());
+  }
+
   private boolean matches(Case one) {
     return statuses.contains(one.getStatus())
-        && (keys.isEmpty() || keys.contains(one.getKey()))
+        && (keys.isEmpty() || hasKey(one))
         && (assignee == null || assignee.equals(one.getAssignee()))
         && (rule == null || one.getRulesList().stream().anyMatch(it -> it.getName().equals(rule)))
         && one.getSeverity() >= leastSeverity;

@@ -15,7 +15,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
@@ -63,7 +62,7 @@ class ColumnSearchTest {
                   sinceMs,
                   trial % 3 == 1 ? sinceMs + random.nextInt(900_000) : Time.MAX_TIME,
                   trial % 5 != 0)
-              .withSpellings(trial % 8 == 1 ? Set.of("k4") : Set.of())
+              .withSpellings(trial % 8 == 1 ? new Spellings(Map.of("rare", "k4")) : Spellings.NONE)
               .withProbabilities(random.nextInt(10) / 10.0, trial % 2 == 0 ? 1 : 0.95);
       List<AlertPage.Item> expected =
           new ArrayList<>(all.stream().filter(item -> filter.matches(item.record())).toList());

@@ -225,7 +225,8 @@ public final class Lane {
 
   /** The streams are one of the lane's, or else the {@link Schema#label} of them all. */
   public boolean hasKeyNamed(String streams, String name) {
-    return (stream().reads(streams) || stream().label().equals(streams)) && keyName().equals(name);
+    return (stream().reads(streams) || stream().label().equals(streams))
+        && (keyName().equals(name) || key().heldAs(stream()).equals(name));
   }
 
   public boolean hasKey(Event event) {

@@ -545,21 +545,23 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   }
 
   @Override
-  public CompletableFuture<List<SiteApi.ListCopy>> lists() {
+  public CompletableFuture<List<SiteApi.ListCopy>> lists(String list, String after, int limit) {
     return runtime.askUpToDate(
         () -> {
           SortedSet<String> names = site.lists().names();
           names.addAll(runtime.script().lists());
           site.rules().inForce().forEach(rule -> names.addAll(rule.lists()));
           return names.stream()
-              .map(name -> new SiteApi.ListCopy(name, site.lists().versions(name)))
+              .map(
+                  name ->
+                      new SiteApi.ListCopy(
+                          name,
+                          site.lists().versions(name),
+                          name.equals(list) && limit > 0
+                              ? site.lists().entries(list, after, limit)
+                              : List.of()))
               .toList();
         });
-  }
-
-  @Override
-  public CompletableFuture<List<String>> listEntries(String list, String after, int limit) {
-    return runtime.askUpToDate(() -> site.lists().entries(list, after, limit));
   }
 
   @Override
