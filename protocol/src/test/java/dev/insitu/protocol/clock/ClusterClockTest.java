@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.insitu.protocol.clock.ClockRoom.Host;
 import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
+import dev.insitu.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -340,11 +341,15 @@ class ClusterClockTest {
 
   /** No node can tell this from wall clocks that were all set, which must not move the time. */
   @Test
-  @ExpectedToFail("Cluster time stays behind after all machines were frozen at once")
+  @ExpectedToFail(value = "Cluster time stays behind after all machines were frozen at once", withExceptions = KnownBug.class)
   void theTimeCatchesUpAfterAllMachinesWereFrozen() {
     room.freeze(ALL, 20_000);
     room.run(SETTLE_MS);
-    assertTime(ALL, 0);
+
+    long errorMs = room.hosts(ALL).get(0).errorMs();
+    assertTime(ALL, errorMs);
+    assertThat(errorMs).isBetween(-20_000L, 0L);
+    KnownBug.breaks(() -> assertThat(errorMs).isZero());
   }
 
   private void start(String names) {

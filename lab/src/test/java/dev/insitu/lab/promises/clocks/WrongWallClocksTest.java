@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
+import dev.insitu.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -129,7 +130,7 @@ class WrongWallClocksTest {
 
   /** No node can tell this from an outage of two hours, and the logs can't go back afterwards. */
   @Test
-  @ExpectedToFail("Cluster time stays ahead once most machines have booted with fast wall clocks")
+  @ExpectedToFail(value = "Cluster time stays ahead once most machines have booted with fast wall clocks", withExceptions = KnownBug.class)
   void aWholeClusterThatBootedAheadReturnsToTrueTimeWhenItsWallClocksAreSetRight() {
     cutPower(stage.world.machines(), 20_000);
     stage.world.machines().forEach(machine -> boot(machine, 2 * HOUR_MS));
@@ -137,7 +138,10 @@ class WrongWallClocksTest {
     stage.world.machines().forEach(machine -> machine.skew(0));
     stage.pass(MINUTE_MS);
 
-    assertThat(site.get(0).nowMs() - trueMs()).isLessThan(Time.EARLIEST_MS);
+    long aheadMs = site.get(0).nowMs() - trueMs();
+    assertTimeIsAheadBy(aheadMs);
+    assertThat(aheadMs).isBetween(-Time.CLOCK_TOLERANCE_MS, 2 * HOUR_MS + Time.CLOCK_TOLERANCE_MS);
+    KnownBug.breaks(() -> assertThat(aheadMs).isLessThan(Time.EARLIEST_MS));
   }
 
   @Test
@@ -218,7 +222,7 @@ class WrongWallClocksTest {
 
   /** One site could be in a thief's hands, so its word does not move running coordinators. */
   @Test
-  @ExpectedToFail("Cluster time stays behind if only one of several sites was not frozen")
+  @ExpectedToFail(value = "Cluster time stays behind if only one of several sites was not frozen", withExceptions = KnownBug.class)
   void oneSiteThatRanOnBringsBackTheTimeThatAllOthersLostInAFreeze() {
     List<Machine> others = new ArrayList<>(stage.world.machines());
     others.removeAll(site);
@@ -227,7 +231,10 @@ class WrongWallClocksTest {
     others.forEach(machine -> machine.thaw(20_000));
     passComparingClocks(10_000);
 
-    assertTrueTime();
+    for (Machine machine : stage.world.machines()) {
+      assertThat(machine.nowMs() - trueMs()).as(machine.name).isBetween(-20_000 - Time.CLOCK_TOLERANCE_MS, Time.CLOCK_TOLERANCE_MS);
+    }
+    KnownBug.breaks(this::assertTrueTime);
   }
 
   @ParameterizedTest
@@ -264,10 +271,14 @@ class WrongWallClocksTest {
   }
 
   private void assertTrueTime() {
+    assertTimeIsAheadBy(0);
+  }
+
+  private void assertTimeIsAheadBy(long aheadMs) {
     for (Machine machine : stage.world.machines()) {
       assertThat(machine.nowMs())
           .as(machine.name)
-          .isCloseTo(trueMs(), within(Time.CLOCK_TOLERANCE_MS));
+          .isCloseTo(trueMs() + aheadMs, within(Time.CLOCK_TOLERANCE_MS));
     }
   }
 
@@ -380,13 +391,14 @@ class WrongWallClocksTest {
   @Test
   @ExpectedToFail(
       value = "Without the true time, its start would lie in the past or in the future.",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void anOverdueVersionThatReplacesAnotherBecomesLiveWithoutASite() {
     String name = bootWithAnOverdueReplacement();
     stage.pass(2 * MINUTE_MS);
 
-    assertThat(stage.active().coordinator().alertLog().ruleSet().named().get(name).preparing())
-        .isNull();
+    NamedRule rule = stage.active().coordinator().alertLog().ruleSet().named().get(name);
+    assertThat(rule.current()).isNotNull();
+    KnownBug.breaks(() -> assertThat(rule.preparing()).isNull());
   }
 
   /** Returns the rule's name. Its new version alerts on nothing that these tests save. */

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
+import dev.insitu.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -104,13 +105,16 @@ class FullQuotaTest {
   @Test
   @ExpectedToFail(
       value = "The workers are busy with the backlog's statements, which no site holds back.",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void aBacklogOnSlowProcessorsHoldsUpNoMatchAtAnotherSite() {
     saveBacklogForSlowProcessors();
     stage.heal("s0");
     matchAtS1ForSeconds(4);
+    stage.pass(60_000);
 
-    assertOthersWereOnTime();
+    assertThat(alerts("other")).map(Command.Alert::key).containsExactlyInAnyOrderElementsOf(others);
+    assertAlerted(KEYS);
+    KnownBug.breaks(this::assertOthersWereOnTime);
   }
 
   @Test
