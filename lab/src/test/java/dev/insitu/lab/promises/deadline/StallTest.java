@@ -10,7 +10,12 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import dev.insitu.testing.KnownBug;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import java.util.Random;
+import dev.insitu.protocol.message.Command;
+import dev.insitu.coordinator.liveness.Timeouts;
 
 /** Coordinators that are short of processor time must not take each other for dead. */
 class StallTest {
@@ -31,6 +36,26 @@ class StallTest {
     stage.call("s0", 2, 0.9);
     stallWhoeverJudges(2);
     assertThat(stage.alerts()).singleElement().matches(alert -> alert.unheard().isEmpty());
+  }
+
+  @Test
+  void shortWaitsForACoreMoveNoRoleAndDelayNoAlert() {
+    matchOnABusyMachine(200);
+
+    assertThat(judges).hasSize(1);
+    assertThat(stage.alerts())
+        .allMatch(alert -> stage.servedMs(alert) - alert.endMs() <= Timeouts.ALERT_DEADLINE_MS)
+        .allMatch(alert -> alert.unheard().isEmpty());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only repeated stalls lengthen the timeouts, so the first of a burst looks like a death.",
+      withExceptions = KnownBug.class)
+  void aCoordinatorThatIsOnlyBusyKeepsItsRoleFromTheFirstStall() {
+    matchOnABusyMachine(600);
+
+    KnownBug.breaks(() -> assertThat(judges).hasSize(1));
   }
 
   @Test
@@ -105,6 +130,43 @@ class StallTest {
     stage.call("s0", 2, 0.9);
     stage.pass(2_000);
     assertThat(stage.alerts()).hasSize(1);
+  }
+
+  /**
+   * Plants a match a second while each coordinator in turn is busy for 3 s. It then runs for only 100 ms at a
+   * time, and in between all its threads wait for a core. However the roles move, each match must be alerted once.
+   */
+  private void matchOnABusyMachine(int longestWaitMs) {
+    stage.pass(10_000);
+    judges.add(stage.active().name);
+    Random random = new Random(1);
+    List<String> phones = new ArrayList<>();
+    for (int second = 0; second < 21; second++) {
+      if (second % 7 == 0) {
+        starve(stage.world.coordinators.get(second / 7), longestWaitMs, random);
+      }
+      String phone = "+" + second;
+      phones.add(phone);
+      for (String site : List.of("s0", "s1")) {
+        stage.save(site, List.of(phone), 0.9, stage.world.sites.get(site).get(0).nowMs());
+      }
+      watch(1_000);
+    }
+    watch(10_000);
+
+    assertThat(stage.alerts())
+        .filteredOn(alert -> !alert.revision())
+        .map(Command.Alert::key)
+        .containsExactlyInAnyOrderElementsOf(phones);
+    assertThat(stage.gaps()).isEmpty();
+  }
+
+  private void starve(Machine machine, int longestWaitMs, Random random) {
+    for (long atMs = random.nextInt(100); atMs < 3_000; atMs += 100) {
+      stage.world.timeline.after(atMs, machine::pause);
+      atMs += 1 + random.nextInt(longestWaitMs);
+      stage.world.timeline.after(atMs, machine::resume);
+    }
   }
 
   private void stallWhoeverJudges(int times) {
