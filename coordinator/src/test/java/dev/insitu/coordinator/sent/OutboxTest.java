@@ -76,7 +76,7 @@ class OutboxTest {
     }
     proposer.flush();
     assertThat(appends.stream().mapToInt(append -> append.entry().length).sum())
-        .isLessThan(AlertProposer.WINDOW_BYTES / 2);
+        .isLessThan(AlertProposer.WINDOW_BYTES / 4);
     assertThat(outbox.isBehind()).isTrue();
 
     Command.Alert alert = alert("each", "+99999", 5);

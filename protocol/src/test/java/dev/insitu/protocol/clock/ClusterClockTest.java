@@ -6,9 +6,9 @@ import static dev.insitu.protocol.clock.ClockRoom.SITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.protocol.clock.ClockRoom.Host;
+import dev.insitu.testing.KnownBug;
 import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
-import dev.insitu.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -341,7 +341,9 @@ class ClusterClockTest {
 
   /** No node can tell this from wall clocks that were all set, which must not move the time. */
   @Test
-  @ExpectedToFail(value = "Cluster time stays behind after all machines were frozen at once", withExceptions = KnownBug.class)
+  @ExpectedToFail(
+      value = "Cluster time stays behind after all machines were frozen at once",
+      withExceptions = KnownBug.class)
   void theTimeCatchesUpAfterAllMachinesWereFrozen() {
     room.freeze(ALL, 20_000);
     room.run(SETTLE_MS);

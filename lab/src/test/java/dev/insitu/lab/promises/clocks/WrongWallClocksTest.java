@@ -10,11 +10,11 @@ import dev.insitu.lab.simulator.SiteMachine;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
+import dev.insitu.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
-import dev.insitu.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -130,7 +130,9 @@ class WrongWallClocksTest {
 
   /** No node can tell this from an outage of two hours, and the logs can't go back afterwards. */
   @Test
-  @ExpectedToFail(value = "Cluster time stays ahead once most machines have booted with fast wall clocks", withExceptions = KnownBug.class)
+  @ExpectedToFail(
+      value = "Cluster time stays ahead once most machines have booted with fast wall clocks",
+      withExceptions = KnownBug.class)
   void aWholeClusterThatBootedAheadReturnsToTrueTimeWhenItsWallClocksAreSetRight() {
     cutPower(stage.world.machines(), 20_000);
     stage.world.machines().forEach(machine -> boot(machine, 2 * HOUR_MS));
@@ -222,7 +224,9 @@ class WrongWallClocksTest {
 
   /** One site could be in a thief's hands, so its word does not move running coordinators. */
   @Test
-  @ExpectedToFail(value = "Cluster time stays behind if only one of several sites was not frozen", withExceptions = KnownBug.class)
+  @ExpectedToFail(
+      value = "Cluster time stays behind if only one of several sites was not frozen",
+      withExceptions = KnownBug.class)
   void oneSiteThatRanOnBringsBackTheTimeThatAllOthersLostInAFreeze() {
     List<Machine> others = new ArrayList<>(stage.world.machines());
     others.removeAll(site);
@@ -232,7 +236,9 @@ class WrongWallClocksTest {
     passComparingClocks(10_000);
 
     for (Machine machine : stage.world.machines()) {
-      assertThat(machine.nowMs() - trueMs()).as(machine.name).isBetween(-20_000 - Time.CLOCK_TOLERANCE_MS, Time.CLOCK_TOLERANCE_MS);
+      assertThat(machine.nowMs() - trueMs())
+          .as(machine.name)
+          .isBetween(-20_000 - Time.CLOCK_TOLERANCE_MS, Time.CLOCK_TOLERANCE_MS);
     }
     KnownBug.breaks(this::assertTrueTime);
   }

@@ -2,20 +2,20 @@ package dev.insitu.lab.promises.deadline;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.lab.promises.Stage;
 import dev.insitu.lab.simulator.CoordinatorMachine;
 import dev.insitu.lab.simulator.Machine;
+import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Message;
+import dev.insitu.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
-import dev.insitu.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import java.util.Random;
-import dev.insitu.protocol.message.Command;
-import dev.insitu.coordinator.liveness.Timeouts;
 
 /** Coordinators that are short of processor time must not take each other for dead. */
 class StallTest {
@@ -50,7 +50,8 @@ class StallTest {
 
   @Test
   @ExpectedToFail(
-      value = "Only repeated stalls lengthen the timeouts, so the first of a burst looks like a death.",
+      value =
+          "Only repeated stalls lengthen the timeouts, so the first of a burst looks like a death.",
       withExceptions = KnownBug.class)
   void aCoordinatorThatIsOnlyBusyKeepsItsRoleFromTheFirstStall() {
     matchOnABusyMachine(600);
@@ -133,8 +134,9 @@ class StallTest {
   }
 
   /**
-   * Plants a match a second while each coordinator in turn is busy for 3 s. It then runs for only 100 ms at a
-   * time, and in between all its threads wait for a core. However the roles move, each match must be alerted once.
+   * Plants a match a second while each coordinator in turn is busy for 3 s. It then runs for only
+   * 100 ms at a time, and in between all its threads wait for a core. However the roles move, each
+   * match must be alerted once.
    */
   private void matchOnABusyMachine(int longestWaitMs) {
     stage.pass(10_000);

@@ -9,12 +9,12 @@ import dev.insitu.lab.simulator.World;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.PendingWindow;
+import dev.insitu.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
-import dev.insitu.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 

@@ -73,6 +73,13 @@ class ListedBacklogTest {
     assertThat(page)
         .as("the other keys do not drown them")
         .isCompletedWithValueMatching(windows -> windows.size() < 5_000);
+
+    stage.pass(500);
+    page = owner.pending("", PendingWindow.Cursor.START, 20_000, now(stage));
+    stage.pass(2_500);
+    assertThat(page)
+        .as("nor do they near the backlog's end")
+        .isCompletedWithValueMatching(windows -> windows.size() < 5_000);
   }
 
   @Test

@@ -184,10 +184,32 @@ class LongerWindowTest {
         .anyMatch(gap -> gap.concerns("long") && gap.fromMs() <= endMs && endMs < gap.untilMs());
   }
 
-  /** After a restore, s0 brings back a rule whose events the others had kept only for another. */
   @Test
   @Tag("slow")
   void aKeyIsNotCalledClearOnAWindowThatLacksEvents() {
+    loseARuleThatOnlyS0Knows();
+    // The archive goes once an event has expired that was saved after its last lane had gone.
+    stage.pass(80 * MINUTE_MS);
+    stage.save("s1", List.of("+2"), 0.9, nowMs());
+    stage.pass(81 * MINUTE_MS);
+
+    assertThat(completeTheMatchAsS0Returns().verdict()).isEqualTo(KeyStatus.Verdict.PENDING);
+  }
+
+  @Test
+  @Tag("slow")
+  void itIsAMatchWhileTheDeletedRulesArchiveStillHasThem() {
+    loseARuleThatOnlyS0Knows();
+    stage.pass(85 * MINUTE_MS);
+
+    KeyStatus status = completeTheMatchAsS0Returns();
+    assertThat(status.verdict()).isEqualTo(KeyStatus.Verdict.MATCH);
+    assertThat(status.probability()).isCloseTo(0.81, within(1e-9));
+    assertThat(stage.alerts()).extracting(Command.Alert::key).containsExactly("+1");
+  }
+
+  /** The other sites had kept that rule's events only for another rule, which is deleted. */
+  private void loseARuleThatOnlyS0Knows() {
     stage.call("s1", 1, 0.9);
     submit(new Command.PutRule(RULE.formatted(180).replace("long", "other"), nowMs()));
     int copy = stage.world.alertLog.length();
@@ -200,10 +222,9 @@ class LongerWindowTest {
     stage.heal("s2");
     stage.pass(10_000);
     submit(new Command.DeleteRule("other", nowMs()));
-    // The archive goes once an event has expired that was saved after its last lane had gone.
-    stage.pass(80 * MINUTE_MS);
-    stage.save("s1", List.of("+2"), 0.9, nowMs());
-    stage.pass(81 * MINUTE_MS);
+  }
+
+  private KeyStatus completeTheMatchAsS0Returns() {
     stage.heal("s0");
     stage.call("s1", 1, 0.9);
     stage.pass(MINUTE_MS);
@@ -211,8 +232,8 @@ class LongerWindowTest {
     stage.pass(2_000);
 
     assertThat(answer).isCompleted();
-    assertThat(answer.join().verdict()).isEqualTo(KeyStatus.Verdict.PENDING);
     assertThat(answer.join().unheard()).isEmpty();
+    return answer.join();
   }
 
   private void assertOneExactAlert(double probability) {
