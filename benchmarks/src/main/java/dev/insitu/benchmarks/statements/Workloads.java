@@ -159,7 +159,7 @@ final class Workloads {
           it.seq(),
           values,
           it.columns(),
-          it.replaces());
+          it.replaces()).withExhibit(it.isExhibit());
     } else if (statement instanceof Statement.Claim it) {
       return new Statement.Claim(
           it.lane(), key, it.rule(), it.fromMs(), it.level(), it.violationMs());

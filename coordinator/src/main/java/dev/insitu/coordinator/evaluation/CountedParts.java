@@ -2,6 +2,7 @@ package dev.insitu.coordinator.evaluation;
 
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.message.Statement;
 import dev.insitu.rules.PagedList;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,9 +40,10 @@ public final class CountedParts {
         parts.add(new ArrayList<>());
         units = 0;
       }
+      long exhibitSeq = pushed.isExhibit() ? pushed.seq() : Statement.Push.NO_SEQ;
       parts
           .get(parts.size() - 1)
-          .add(new Command.CountedEvent(pushed.seq(), pushed.savedBeat(), pushed.event()));
+          .add(new Command.CountedEvent(exhibitSeq, pushed.savedBeat(), pushed.event()));
       units += pushed.units();
     }
     Command.Alert bare = window.withoutEvidence();

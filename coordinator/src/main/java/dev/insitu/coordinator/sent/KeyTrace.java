@@ -34,7 +34,7 @@ final class KeyTrace {
 
   final String key;
 
-  /** Each single, with the most copies of it that came together. */
+  /** The first event of each run of equal ones, with the most copies that came together. */
   final Map<SentEvent, Integer> events = new LinkedHashMap<>();
 
   /** Those that the log has as such, without their events. */

@@ -66,7 +66,11 @@ final class Keying {
       known.set(join.position(sent.stream(), column), sent.columns().columns().get(column));
     }
     return new SentEvent(
-        rows.name(), rows.rowOf(sent.stream(), sent.event()), new Projection(known), sent.copies());
+        rows.name(),
+        rows.rowOf(sent.stream(), sent.event()),
+        new Projection(known),
+        sent.seq(),
+        sent.copies());
   }
 
   /** Null if it has no such key, or has come without the columns that would tell. */

@@ -11,12 +11,14 @@ import dev.insitu.coordinator.log.KeyValueStore.Batch;
 import dev.insitu.coordinator.log.Rows;
 import dev.insitu.coordinator.log.StateHandler;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.codec.ByteWriter;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.SentCommands.Block;
 import dev.insitu.protocol.message.SentCommands.Mark;
 import dev.insitu.protocol.message.SentCommands.SentEvent;
+import dev.insitu.protocol.message.Statement;
 import dev.insitu.rules.Rule;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -113,6 +115,13 @@ public final class SentLog implements StateHandler {
 
   public PushedSlots pushedSlots() {
     return pushedSlots;
+  }
+
+  /** The number under which an event is logged. Blocks have none before feature level 12. */
+  long loggedSeq(long seq) {
+    return seq >= 0 && catalog.ruleSet().catalog().level().allows(FeatureLevel.V12)
+        ? seq
+        : Statement.Push.NO_SEQ;
   }
 
   public Format8Rows format8() {

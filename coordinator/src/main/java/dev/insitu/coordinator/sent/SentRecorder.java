@@ -117,8 +117,7 @@ public final class SentRecorder {
               isRestated ? Math.min(changedFromMs, lane.undecidedFromMs(key)) : Time.MIN_TIME;
         }
         if (!isRestated || push.timeMs() >= changedFromMs) {
-          Event event = lane.lane().restore(from.site().name(), key, push);
-          add(lane, event, push.columns(), part);
+          add(lane, PushedEvent.of(lane.lane(), from.site(), key, push), part);
         }
       } else if (statement instanceof Statement.Raise raise
           && mayCount(raise.violationMs(), lane)) {
@@ -128,7 +127,7 @@ public final class SentRecorder {
         part = part == null ? newPart(lane) : part;
         Span span = Span.from(statement.raisesFromMs());
         for (PushedEvent held : lane.peek(key).eventsOf(Set.of(from.site()), span)) {
-          add(lane, held.event(), held.columns(), part);
+          add(lane, held, part);
         }
       }
     }
@@ -176,11 +175,11 @@ public final class SentRecorder {
     parts.forEach((site, part) -> handOn(lane, key, site, part, replayBeat()));
   }
 
-  private static Map<SiteId, Block> partsOf(LaneState lane, List<PushedEvent> held) {
+  private Map<SiteId, Block> partsOf(LaneState lane, List<PushedEvent> held) {
     Map<SiteId, Block> parts = new LinkedHashMap<>();
     for (PushedEvent one : held.subList(Math.max(0, held.size() - MOST_SHOWN), held.size())) {
       Block part = parts.computeIfAbsent(one.site(), unused -> newPart(lane));
-      add(lane, one.event(), one.columns(), part);
+      add(lane, one, part);
     }
     return parts;
   }
@@ -201,14 +200,17 @@ public final class SentRecorder {
     return isReplaying ? environment.alertLog().checkpointOf(shard).beat() : OpenKey.NO_BEAT;
   }
 
-  private static void add(LaneState lane, Event event, Projection columns, Block part) {
+  private void add(LaneState lane, PushedEvent pushed, Block part) {
+    Event event = pushed.event();
     if (mayCount(event.time(), lane)) {
-      Projection known = lane.lane().trusted(event, columns, lane.context().nowMs());
-      SentEvent sent = lane.unheardEvents().keying.sent(event, known);
+      Projection known = lane.lane().trusted(event, pushed.columns(), lane.context().nowMs());
+      long seq = environment.alertLog().sent().loggedSeq(pushed.seq());
+      SentEvent sent = lane.unheardEvents().keying.sent(event, known).withSeq(seq);
       List<SentEvent> events = part.events();
       int last = events.size() - 1;
-      if (last >= 0 && events.get(last).times(1).equals(sent)) {
-        events.set(last, sent.times(events.get(last).copies() + 1));
+      SentEvent run = last < 0 ? null : events.get(last);
+      if (run != null && run.copy(run.copies()).equals(sent)) {
+        events.set(last, run.times(run.copies() + 1));
       } else {
         events.add(sent);
       }
@@ -220,7 +222,7 @@ public final class SentRecorder {
     Event event = sent.event();
     long place = KeyedHash.of(KeyedHash.of(key) + event.time()) + KeyedHash.of(event.site());
     return remembered.add(
-        place
+        KeyedHash.of(place + sent.seq())
             + Objects.hash(
                 sent.stream(), List.copyOf(event.values()), sent.columns(), sent.copies()));
   }

@@ -18,20 +18,16 @@ import dev.insitu.protocol.catalog.Overlap;
 import dev.insitu.protocol.catalog.Relevance;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Shards;
-import dev.insitu.protocol.message.Projection;
 import dev.insitu.protocol.message.SentCommands.Mark;
+import dev.insitu.protocol.message.SentCommands.SentEvent;
 import dev.insitu.protocol.message.SiteCommands.Checkpoint;
-import dev.insitu.protocol.message.Statement;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -249,40 +245,40 @@ public final class UnheardEvents {
   /** The rule's events at unheard sites that the log has, and the state lacks. */
   private List<PushedEvent> lacking(
       KeyTrace trace, KeyState state, LaneRule rule, Span span, EvaluationContext context) {
-    record Sending(SiteId site, long timeMs, Projection columns, int width) {}
-    Map<Sending, List<PushedEvent>> sendings = new LinkedHashMap<>();
+    record Place(SiteId site, long timeMs) {}
+    Map<Place, List<SentEvent>> logged = new LinkedHashMap<>();
     trace.events.forEach(
         (sent, copies) -> {
           long timeMs = sent.event().time();
           SiteId site = unheardSite(sent.event().site(), context);
           if (site != null
               && span.contains(new Span(timeMs, timeMs))
-              && sent.columns().covers(rule.columns())
-              && PushedEvent.between(state.events(), timeMs, timeMs).stream()
-                  .noneMatch(
-                      held -> held.site().equals(site) && held.columns().covers(rule.columns()))) {
-            PushedEvent event =
-                new PushedEvent(
-                    sent.event(), site, PushedEvent.NEVER, Statement.Push.NO_SEQ, sent.columns());
-            sendings
-                .computeIfAbsent(
-                    new Sending(site, timeMs, sent.columns(), sent.event().values().size()),
-                    unused -> new ArrayList<>())
-                .addAll(Collections.nCopies(copies, event));
+              && sent.columns().covers(rule.columns())) {
+            logged
+                .computeIfAbsent(new Place(site, timeMs), unused -> new ArrayList<>(1))
+                .add(sent.times(copies));
           }
         });
-    // An event may have been sent again with other columns, or once its stream had more. So only
-    // one
-    // sending of an instant counts. To miss an event understates a window, which its mark still
-    // holds.
-    Map<Map.Entry<SiteId, Long>, List<PushedEvent>> largest = new LinkedHashMap<>();
-    sendings.forEach(
-        (sending, events) ->
-            largest.merge(
-                Map.entry(sending.site(), sending.timeMs()),
-                events,
-                BinaryOperator.maxBy(Comparator.comparingInt(List::size))));
-    return largest.values().stream().flatMap(List::stream).toList();
+    List<PushedEvent> lacking = new ArrayList<>();
+    logged.forEach(
+        (place, runs) -> {
+          List<PushedEvent> held =
+              PushedEvent.between(state.events(), place.timeMs(), place.timeMs()).stream()
+                  .filter(
+                      it -> it.site().equals(place.site()) && it.columns().covers(rule.columns()))
+                  .toList();
+          for (SentEvent sent : LoggedInstant.notAmong(runs, held)) {
+            lacking.add(
+                new PushedEvent(
+                    sent.event(),
+                    place.site(),
+                    PushedEvent.NEVER,
+                    sent.seq(),
+                    false,
+                    sent.columns()));
+          }
+        });
+    return lacking;
   }
 
   private @Nullable SiteId unheardSite(String name, EvaluationContext context) {

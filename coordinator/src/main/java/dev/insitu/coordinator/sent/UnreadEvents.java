@@ -140,7 +140,8 @@ public final class UnreadEvents {
         block.marks().add(new Mark(tests.fine(), statement.key(), site.name(), timeMs, timeMs));
       } else if (known != null) {
         Event event = lane.restore(site.name(), push.key(), push);
-        block.events().add(keying.sent(event, lane.trusted(event, push.columns(), nowMs)));
+        SentEvent sent = keying.sent(event, lane.trusted(event, push.columns(), nowMs));
+        block.events().add(sent.withSeq(environment.alertLog().sent().loggedSeq(push.seq())));
       } else {
         addMarks(site, push, lane, keying, work, block.marks());
       }

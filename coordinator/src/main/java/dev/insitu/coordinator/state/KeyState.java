@@ -403,13 +403,7 @@ public final class KeyState {
     onChange.run();
     Party party = partyOf(site);
     if (statement instanceof Statement.Push push) {
-      PushedEvent pushed =
-          new PushedEvent(
-              lane.restore(site.name(), key, push),
-              site,
-              push.savedBeat(),
-              push.seq(),
-              push.columns());
+      PushedEvent pushed = PushedEvent.of(lane, site, key, push);
       unpackFrom(push.timeMs());
       lastBeat = Math.max(lastBeat, push.savedBeat());
       if (!distances.isEmpty()) {
@@ -461,18 +455,29 @@ public final class KeyState {
   }
 
   /**
-   * Puts an event in the place of its earlier push, which had fewer columns. Two pushes that are
-   * the same in all that the lane's rules read of them can't be told apart, and needn't be.
+   * Puts an event in the place of its earlier push, which had these columns, and returns whether
+   * that was here. The number identifies it. A push from before feature level 12 may lack one, and
+   * is then found by its values: two such that agree in all that the rules read are
+   * interchangeable.
    */
   private boolean replace(Lane lane, PushedEvent later, Projection columns) {
+    if (later.hasSeq() && replace(later, earlier -> earlier.seq() == later.seq())) {
+      return true;
+    }
     Projection lasting = lane.lasting(columns);
-    Predicate<PushedEvent> isEarlier =
+    return replace(
+        later,
         earlier ->
-            earlier.site().equals(later.site())
+            !earlier.hasSeq()
                 && earlier.savedBeat() == later.savedBeat()
                 && earlier.columns().equals(columns)
-                && lasting.matches(earlier.event(), later.event())
-                && (earlier.seq() < 0 || earlier.seq() == later.seq());
+                && lasting.matches(earlier.event(), later.event()));
+  }
+
+  /** Replaces the first event of the same site and instant that passes the test. */
+  private boolean replace(PushedEvent later, Predicate<PushedEvent> test) {
+    Predicate<PushedEvent> isEarlier =
+        earlier -> earlier.site().equals(later.site()) && test.test(earlier);
     if (pages != null) {
       settle();
       return pages.replace(later, isEarlier);

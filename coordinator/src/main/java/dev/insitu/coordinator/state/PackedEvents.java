@@ -19,6 +19,11 @@ import org.jspecify.annotations.Nullable;
 final class PackedEvents {
   private static final Projection NO_COLUMNS = Projection.of(List.of());
 
+  // The flags that share a number with an event's units.
+  private static final int OTHER_COLUMNS = 1;
+  private static final int EXHIBIT = 2;
+  private static final int FLAG_BITS = 2;
+
   private final Value key;
   private final byte[] bytes;
   private final ByteReader in;
@@ -28,6 +33,7 @@ final class PackedEvents {
   // Those of the last event that was read.
   private long timeMs;
   private long beat;
+  private long seq;
   private Projection columns = NO_COLUMNS;
 
   /** The events take the rest of the bytes. Those at a seat without a site are left out. */
@@ -51,13 +57,15 @@ final class PackedEvents {
       SiteId site = sites.apply(in.readVarInt());
       timeMs += in.readSignedLong();
       beat += in.readSignedLong();
-      long seq = in.readSignedLong();
-      int unitsAndFlag = in.readVarInt();
-      columns = unitsAndFlag % 2 == 1 ? Plain.readProjection(in) : columns;
-      List<Value> values = new PackedValues(key, in.readBytes(), unitsAndFlag / 2);
+      seq += in.readSignedLong();
+      int unitsAndFlags = in.readVarInt();
+      boolean isExhibit = (unitsAndFlags & EXHIBIT) != 0;
+      columns = (unitsAndFlags & OTHER_COLUMNS) != 0 ? Plain.readProjection(in) : columns;
+      List<Value> values = new PackedValues(key, in.readBytes(), unitsAndFlags >> FLAG_BITS);
       if (site != null) {
         events.add(
-            new PushedEvent(new Event(timeMs, site.name(), values), site, beat, seq, columns));
+            new PushedEvent(
+                new Event(timeMs, site.name(), values), site, beat, seq, isExhibit, columns));
       }
     }
     Collections.reverse(events);
@@ -74,6 +82,7 @@ final class PackedEvents {
     out.writeVarLong(events.size() + (older == null ? 0L : older.unread));
     long beat = 0;
     long timeMs = 0;
+    long seq = 0;
     Projection columns = NO_COLUMNS;
     Value key = new Value.Text(name);
     for (int i = events.size() - 1; i >= 0; i--) {
@@ -81,9 +90,12 @@ final class PackedEvents {
       out.writeVarLong(pushed.site().seat());
       out.writeSignedLong(pushed.timeMs() - timeMs);
       out.writeSignedLong(pushed.savedBeat() - beat);
-      out.writeSignedLong(pushed.seq());
+      out.writeSignedLong(pushed.seq() - seq);
       boolean differs = !pushed.columns().equals(columns);
-      out.writeVarLong(2L * pushed.units() + (differs ? 1 : 0));
+      out.writeVarLong(
+          ((long) pushed.units() << FLAG_BITS)
+              | (differs ? OTHER_COLUMNS : 0)
+              | (pushed.isExhibit() ? EXHIBIT : 0));
       if (differs) {
         Plain.writeProjection(out, pushed.columns());
       }
@@ -91,6 +103,7 @@ final class PackedEvents {
       columns = pushed.columns();
       timeMs = pushed.timeMs();
       beat = pushed.savedBeat();
+      seq = pushed.seq();
     }
     if (older != null) {
       out.writeRaw(older.bytes, older.in.position(), older.bytes.length);

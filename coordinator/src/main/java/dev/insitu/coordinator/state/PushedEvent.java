@@ -15,19 +15,32 @@ import java.util.List;
 /**
  * An event that a site has pushed.
  *
- * @param seq its number at the site if it is an exhibit, and otherwise negative
+ * @param seq its number at the site, as in {@link Statement.Push}
+ * @param isExhibit whether it came with all that an alert shows of it
  */
-public record PushedEvent(Event event, SiteId site, long savedBeat, long seq, Projection columns) {
-
+public record PushedEvent(
+    Event event, SiteId site, long savedBeat, long seq, boolean isExhibit, Projection columns) {
   /** The beat of an event that is known only from the alert log, and so counts in no verdict. */
   public static final long NEVER = Long.MAX_VALUE;
 
   /** An alert that has this many exhibits needs no more. */
   private static final int ENOUGH_EXHIBITS = 4;
 
-  public static PushedEvent of(Lane lane, SiteId site, Statement.Push push) {
-    Event event = lane.restore(site.name(), push.key(), push);
-    return new PushedEvent(event, site, push.savedBeat(), push.seq(), push.columns());
+  /** An event from a source in which only exhibits have numbers. */
+  public PushedEvent(
+      Event event, SiteId site, long savedBeat, long exhibitSeq, Projection columns) {
+    this(event, site, savedBeat, exhibitSeq, exhibitSeq >= 0, columns);
+  }
+
+  public static PushedEvent of(Lane lane, SiteId site, String key, Statement.Push push) {
+    Event event = lane.restore(site.name(), key, push);
+    return new PushedEvent(
+        event,
+        site,
+        push.savedBeat(),
+        push.seq(),
+        push.isExhibit() && push.seq() >= 0,
+        push.columns());
   }
 
   /** Whether it carries the columns that the rule reads, and is relevant to it. */
@@ -45,8 +58,7 @@ public record PushedEvent(Event event, SiteId site, long savedBeat, long seq, Pr
     return rule.weight(event);
   }
 
-  /** Whether it came with all that an alert shows of it. */
-  public boolean isExhibit() {
+  public boolean hasSeq() {
     return seq >= 0;
   }
 

@@ -35,6 +35,9 @@ public final class Plain {
   /** Since level 10. */
   private static final int SURVEY_WITH_RANGES = 20;
 
+  /** Since level 12: a push that has its number, but is no exhibit. */
+  private static final int NUMBERED_PUSH = 21;
+
   /** Added to a kind, it says that the key is that of the statement before. */
   private static final int SAME_KEY = 64;
 
@@ -54,7 +57,7 @@ public final class Plain {
   public static void writeStatement(
       ByteWriter out, Statement statement, @Nullable Statement before) {
     if (statement instanceof Statement.Push push) {
-      writeHead(out, PUSH, push, before);
+      writeHead(out, push.needsLevel12() ? NUMBERED_PUSH : PUSH, push, before);
       out.writeSignedLong(push.timeMs());
       out.writeSignedLong(push.savedBeat());
       out.writeSignedLong(push.seq());
@@ -117,6 +120,18 @@ public final class Plain {
     }
   }
 
+  private static Statement.Push readPush(ByteReader in, int lane, String key) {
+    return new Statement.Push(
+        lane,
+        key,
+        in.readSignedLong(),
+        in.readSignedLong(),
+        in.readSignedLong(),
+        in.readList(in::readValue),
+        readProjection(in),
+        readReplaced(in));
+  }
+
   private static void writeViolation(ByteWriter out, Statement.Raise raise) {
     out.writeBoolean(raise.violationMs() != Statement.Raise.NO_VIOLATION);
     if (raise.violationMs() != Statement.Raise.NO_VIOLATION) {
@@ -141,16 +156,8 @@ public final class Plain {
             ? ""
             : readKey(in, head != kind, before);
     return switch (kind) {
-      case PUSH ->
-          new Statement.Push(
-              lane,
-              key,
-              in.readSignedLong(),
-              in.readSignedLong(),
-              in.readSignedLong(),
-              in.readList(in::readValue),
-              readProjection(in),
-              readReplaced(in));
+      case PUSH -> readPush(in, lane, key);
+      case NUMBERED_PUSH -> readPush(in, lane, key).withExhibit(false);
       case CLAIM ->
           new Statement.Claim(
               lane,

@@ -21,21 +21,16 @@ final class SentKinds {
   static final List<CommandKind<?>> ALL =
       List.of(
           CommandKind.of(
+              53,
+              Command.Block.class,
+              block -> block.events().stream().anyMatch(Command.SentEvent::hasSeq),
+              (out, block) -> writeBlock(out, block, true),
+              in -> readBlock(in, true)),
+          CommandKind.of(
               51,
               Command.Block.class,
-              (out, block) -> {
-                out.needs(FeatureLevel.V9);
-                out.writeSignedLong(block.beat());
-                out.writeBoolean(block.keptLong());
-                out.writeList(block.events(), one -> writeSentEvent(out, one));
-                out.writeList(block.marks(), one -> writeMark(out, one));
-              },
-              in ->
-                  new Command.Block(
-                      in.readSignedLong(),
-                      in.readBoolean(),
-                      in.readList(() -> readSentEvent(in)),
-                      in.readList(() -> readMark(in)))),
+              (out, block) -> writeBlock(out, block, false),
+              in -> readBlock(in, false)),
           CommandKind.of(
               52,
               Command.Fence.class,
@@ -69,6 +64,30 @@ final class SentKinds {
               SentKinds::readKnown));
 
   private SentKinds() {}
+
+  private static void writeBlock(EntryWriter out, Command.Block block, boolean withSeqs) {
+    out.needs(withSeqs ? FeatureLevel.V12 : FeatureLevel.V9);
+    out.writeSignedLong(block.beat());
+    out.writeBoolean(block.keptLong());
+    out.writeList(
+        block.events(),
+        one -> {
+          writeSentEvent(out, one);
+          if (withSeqs) {
+            out.writeSignedLong(one.seq());
+          }
+        });
+    out.writeList(block.marks(), one -> writeMark(out, one));
+  }
+
+  private static Command.Block readBlock(EntryReader in, boolean withSeqs) {
+    return new Command.Block(
+        in.readSignedLong(),
+        in.readBoolean(),
+        in.readList(
+            () -> withSeqs ? readSentEvent(in).withSeq(in.readSignedLong()) : readSentEvent(in)),
+        in.readList(() -> readMark(in)));
+  }
 
   private static void writeSentEvent(EntryWriter out, Command.SentEvent sent) {
     List<Value> values = sent.event().values();
@@ -109,7 +128,8 @@ final class SentKinds {
       values[column] = form.columns().columns().get(column) ? in.readValue() : Value.ABSENT;
     }
     return new Command.SentEvent(
-        form.stream(), new Event(timeMs, site, List.of(values)), form.columns(), form.copies());
+            form.stream(), new Event(timeMs, site, List.of(values)), form.columns())
+        .times(form.copies());
   }
 
   /** A relevance is spelled once, as a name is, and a key once for each run of its marks. */

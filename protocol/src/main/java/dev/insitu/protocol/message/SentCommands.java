@@ -37,16 +37,31 @@ public interface SentCommands {
   /**
    * An event of a stream, of which only these columns are known. The others have no values.
    *
+   * @param seq the number of the first of the copies, which the others follow without a gap. It is
+   *     {@link Statement.Push#NO_SEQ} before feature level 12.
    * @param copies how many such events came together. One event may be logged twice, so the copies
    *     in different places must not be added up.
    */
-  record SentEvent(String stream, Event event, Projection columns, int copies) {
+  record SentEvent(String stream, Event event, Projection columns, long seq, int copies) {
     public SentEvent(String stream, Event event, Projection columns) {
-      this(stream, event, columns, 1);
+      this(stream, event, columns, Statement.Push.NO_SEQ, 1);
     }
 
     public SentEvent times(int count) {
-      return new SentEvent(stream, event, columns, count);
+      return new SentEvent(stream, event, columns, seq, count);
+    }
+
+    public SentEvent withSeq(long number) {
+      return new SentEvent(stream, event, columns, number, copies);
+    }
+
+    public boolean hasSeq() {
+      return seq != Statement.Push.NO_SEQ;
+    }
+
+    /** One of the copies, counted from 0. */
+    public SentEvent copy(int index) {
+      return new SentEvent(stream, event, columns, hasSeq() ? seq + index : seq, 1);
     }
   }
 

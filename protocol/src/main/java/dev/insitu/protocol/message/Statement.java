@@ -53,11 +53,12 @@ public sealed interface Statement {
   }
 
   /**
-   * An event, with only the columns that the rules in doubt read. An exhibit has its number and
-   * every column but the key, for people to read in an alert.
+   * An event, with only the columns that the rules in doubt read.
    *
    * @param savedBeat the first beat that closes its {@code saved_at}
-   * @param seq its number at the site, or {@link #NO_SEQ} if it is no exhibit
+   * @param seq its number at the site, which identifies it. Before feature level 12 only exhibits
+   *     have one, and the others have {@link #NO_SEQ}.
+   * @param isExhibit whether it has every column but the key, for people to read in an alert
    * @param replaces what the same event carried, if it was pushed before with fewer columns
    * @param cause the rule that first needed it, or {@link #ALL_RULES}. It only says whose bytes
    *     these are, and does not cross the link.
@@ -68,6 +69,7 @@ public sealed interface Statement {
       long timeMs,
       long savedBeat,
       long seq,
+      boolean isExhibit,
       List<Value> values,
       Projection columns,
       @Nullable Projection replaces,
@@ -75,6 +77,7 @@ public sealed interface Statement {
       implements OfKey {
     public static final long NO_SEQ = -1;
 
+    /** A push as it is before feature level 12, where a number makes it an exhibit. */
     public Push(
         int lane,
         String key,
@@ -84,12 +87,22 @@ public sealed interface Statement {
         List<Value> values,
         Projection columns,
         @Nullable Projection replaces) {
-      this(lane, key, timeMs, savedBeat, seq, values, columns, replaces, ALL_RULES);
+      this(lane, key, timeMs, savedBeat, seq, seq != NO_SEQ, values, columns, replaces, ALL_RULES);
     }
 
     /** The push as the other end of a link gets it. */
     public Push withoutCause() {
-      return new Push(lane, key, timeMs, savedBeat, seq, values, columns, replaces);
+      return new Push(
+          lane, key, timeMs, savedBeat, seq, isExhibit, values, columns, replaces, ALL_RULES);
+    }
+
+    public Push withExhibit(boolean exhibit) {
+      return new Push(lane, key, timeMs, savedBeat, seq, exhibit, values, columns, replaces, cause);
+    }
+
+    /** Whether it has a number although it is no exhibit, which older formats can't express. */
+    public boolean needsLevel12() {
+      return seq != NO_SEQ && !isExhibit;
     }
 
     /** An event's first push, with the columns that have values. */

@@ -69,6 +69,29 @@ class EntryModelTest {
 
   private final Pipe pipe = new Pipe();
 
+  @Test
+  void theNumbersOfABlocksEventsAreKeptAtAboutAByteEach() {
+    Random random = new Random(1);
+    List<Command.SentEvent> bare = new ArrayList<>();
+    List<Command.SentEvent> numbered = new ArrayList<>();
+    for (long i = 0; i < 1_000; i++) {
+      List<Value> values = List.of(new Value.Text("+385" + random.nextInt(1_000_000)));
+      Command.SentEvent sent =
+          new Command.SentEvent(
+              "calls", new Event(10 * i, "s" + i % 4, values), Projection.of(values));
+      bare.add(sent);
+      numbered.add(sent.withSeq((i % 4 << 40) + 50 * i + random.nextInt(20)));
+    }
+    List<Command> block = List.of(new Command.Block(20, false, numbered, List.of()));
+    int bareBytes =
+        new Pipe()
+            .assertCarries(
+                CommandCodec.encode(List.of(new Command.Block(20, false, bare, List.of()))));
+
+    assertThat(CommandCodec.decode(CommandCodec.encode(block))).isEqualTo(block);
+    assertThat(pipe.assertCarries(CommandCodec.encode(block))).isLessThan(bareBytes + 1_000);
+  }
+
   /** Each file has what its format's build made of entries from {@link Samples}. */
   @ParameterizedTest
   @ValueSource(ints = {18, 19})

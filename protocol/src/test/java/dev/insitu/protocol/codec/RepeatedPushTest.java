@@ -32,14 +32,16 @@ class RepeatedPushTest {
     for (int i = 0, beat = 0; i < 20; i++, beat += random.nextInt(2)) {
       List<Statement> pushes = new ArrayList<>();
       for (int count = random.nextInt(30); count > 0; count--) {
+        long seq = random.nextInt(3) - 1;
         pushes.add(
             new Push(
-                random.nextInt(3),
-                Integer.toString(random.nextInt(4)),
-                random.nextInt(3),
-                random.nextInt(2),
-                random.nextInt(3) - 1,
-                random.ints(random.nextInt(2, 4), 0, pool.size()).mapToObj(pool::get).toList()));
+                    random.nextInt(3),
+                    Integer.toString(random.nextInt(4)),
+                    random.nextInt(3),
+                    random.nextInt(2),
+                    seq,
+                    random.ints(random.nextInt(2, 4), 0, pool.size()).mapToObj(pool::get).toList())
+                .withExhibit(seq != Push.NO_SEQ && random.nextBoolean()));
       }
       Message.Reports received =
           (Message.Reports) decoder.decode(encoder.encode(reports(beat, pushes)));

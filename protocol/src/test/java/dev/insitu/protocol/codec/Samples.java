@@ -243,14 +243,15 @@ final class Samples {
         BitSet all = new BitSet();
         all.set(0, values.size());
         yield new Statement.Push(
-            lane(),
-            text(),
-            time(),
-            number(),
-            number(),
-            values,
-            new Projection(all),
-            Projection.of(values));
+                lane(),
+                text(),
+                time(),
+                number(),
+                number(),
+                values,
+                new Projection(all),
+                Projection.of(values))
+            .withExhibit(false);
       }
       default -> new Statement.Push(lane(), text(), time(), number(), number(), values());
     };

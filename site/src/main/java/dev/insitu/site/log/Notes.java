@@ -1,5 +1,6 @@
 package dev.insitu.site.log;
 
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.codec.ByteWriter;
 import dev.insitu.protocol.codec.Plain;
 import dev.insitu.protocol.message.LineBytes;
@@ -44,12 +45,14 @@ public final class Notes {
     // missing.
     int width = Math.max(pushed.columns().columns().length(), cache.lane().keyColumn() + 1);
     List<Value> values = pushed.exhibit() ? event.values().subList(0, width) : event.values();
+    boolean hasSeq = pushed.exhibit() || state.catalog().level().allows(FeatureLevel.V12);
     return new Statement.Push(
         pushed.lane(),
         cache.lane().keyOf(event),
         event.time(),
         state.topology().beatOf(saved.savedAtMs()),
-        pushed.exhibit() ? cache.store().publicSeq(saved.seq()) : Statement.Push.NO_SEQ,
+        hasSeq ? cache.store().publicSeq(saved.seq()) : Statement.Push.NO_SEQ,
+        pushed.exhibit(),
         pushed.columns().apply(values),
         pushed.columns(),
         pushed.replaces(),

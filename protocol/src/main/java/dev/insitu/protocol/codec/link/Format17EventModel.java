@@ -7,6 +7,7 @@ import dev.insitu.protocol.codec.coding.SteadyModel;
 import dev.insitu.protocol.codec.coding.TextModel;
 import dev.insitu.protocol.message.Projection;
 import dev.insitu.protocol.message.SentCommands.SentEvent;
+import dev.insitu.protocol.message.Statement;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Value;
 import java.util.ArrayList;
@@ -78,6 +79,7 @@ final class Format17EventModel {
             stream,
             new Event(timeMs, site, values),
             new Projection(known),
+            Statement.Push.NO_SEQ,
             (int) steady.code(COPIES, given.copies()));
     return before;
   }

@@ -9,6 +9,7 @@ import dev.insitu.protocol.codec.coding.FlagModel;
 import dev.insitu.protocol.codec.coding.NumberModel;
 import dev.insitu.protocol.codec.coding.SteadyModel;
 import dev.insitu.protocol.message.Projection;
+import dev.insitu.protocol.message.Statement;
 import dev.insitu.protocol.message.Statement.Push;
 import dev.insitu.rules.Value;
 import java.util.ArrayList;
@@ -54,6 +55,7 @@ final class PushModel {
   private final NumberModel times;
   private final FlagModel isExhibit;
   private final NumberModel seqs;
+  private final SeqModel allSeqs;
   private final SteadyModel widths;
   private final List<ColumnModel> columns = new ArrayList<>();
   private final boolean isFormat18;
@@ -76,6 +78,7 @@ final class PushModel {
     this.times = new NumberModel(coder, 2);
     this.isExhibit = new FlagModel(coder, 3);
     this.seqs = new NumberModel(coder, 2);
+    this.allSeqs = new SeqModel(coder);
     this.widths = new SteadyModel(coder, BatchModel.LANE_CONTEXTS);
   }
 
@@ -88,23 +91,15 @@ final class PushModel {
         before != null && before.savedBeat() == savedBeat
             ? times.near(FOLLOWING, before.timeMs(), given.timeMs())
             : times.near(FIRST, savedBeat * beatMs, given.timeMs());
-    int exhibitContext = before == null ? 0 : before.seq() == Push.NO_SEQ ? 1 : 2;
-    boolean exhibit = isExhibit.code(exhibitContext, given.seq() != Push.NO_SEQ);
-    if (exhibit) {
-      long savedMs = Math.max(timeMs, (savedBeat - 1) * beatMs);
-      lastSeq =
-          numbering == null
-              ? seqs.near(before == null ? FIRST : FOLLOWING, lastSeq, given.seq())
-              : seqs.near(
-                  savedBeat == closedBeat ? FIRST : FOLLOWING,
-                  numbering.guessSeq(savedMs),
-                  given.seq());
-      if (isFormat18) {
-        numbering =
-            numbering == null
-                ? new Numbering(savedMs, lastSeq, savedMs, lastSeq)
-                : numbering.with(savedMs, lastSeq);
-      }
+    int exhibitContext = before == null ? 0 : before.isExhibit() ? 2 : 1;
+    boolean exhibit = isExhibit.code(exhibitContext, given.isExhibit());
+    long savedMs = Math.max(timeMs, (savedBeat - 1) * beatMs);
+    long seq = Push.NO_SEQ;
+    if (coder.format() >= FeatureLevel.V12.linkFormat()) {
+      seq = allSeqs.code("", savedMs, given.seq());
+      require(!exhibit || seq != Push.NO_SEQ, "an exhibit has no number");
+    } else if (exhibit) {
+      seq = exhibitSeq(savedMs, savedBeat == closedBeat, before == null, given.seq());
     }
     int laneContext = BatchModel.contextOf(lane);
     int width = coder.allocate(widths.code(laneContext, given.values().size()), VALUE_BYTES);
@@ -136,10 +131,27 @@ final class PushModel {
         key,
         timeMs,
         savedBeat,
-        exhibit ? lastSeq : Push.NO_SEQ,
+        seq,
+        exhibit,
         Collections.unmodifiableList(values),
         carried,
-        replaces);
+        replaces,
+        Statement.ALL_RULES);
+  }
+
+  /** Before link format 20, only exhibits have numbers. */
+  private long exhibitSeq(long savedMs, boolean isNew, boolean isFirst, long given) {
+    lastSeq =
+        numbering == null
+            ? seqs.near(isFirst ? FIRST : FOLLOWING, lastSeq, given)
+            : seqs.near(isNew ? FIRST : FOLLOWING, numbering.guessSeq(savedMs), given);
+    if (isFormat18) {
+      numbering =
+          numbering == null
+              ? new Numbering(savedMs, lastSeq, savedMs, lastSeq)
+              : numbering.with(savedMs, lastSeq);
+    }
+    return lastSeq;
   }
 
   /**

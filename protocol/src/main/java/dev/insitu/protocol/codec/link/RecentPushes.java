@@ -17,9 +17,9 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds, at the sending end of a link, the pushes that repeat an event of another lane. Pushes have
- * no identity, so it goes by their times and values. A wrong guess loses nothing, as a repeat says
- * all in which it differs from its original.
+ * Finds, at the sending end of a link, the pushes that repeat an event of another lane. Not every
+ * push has a number, so it also goes by their times and values. A wrong guess loses nothing, as a
+ * repeat says all in which it differs from its original.
  */
 final class RecentPushes {
   /** Among the events of one millisecond, the search for an original gives up after so many. */
@@ -101,6 +101,9 @@ final class RecentPushes {
   }
 
   private static boolean agree(Push one, Push other) {
+    if ((one.needsLevel12() || other.needsLevel12()) && one.seq() != other.seq()) {
+      return false;
+    }
     if (one.savedBeat() != other.savedBeat() || one.values().size() != other.values().size()) {
       return false;
     }

@@ -2,6 +2,7 @@ package dev.insitu.protocol.codec.link;
 
 import static dev.insitu.protocol.codec.WireException.require;
 
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.codec.coding.Coder;
 import dev.insitu.protocol.codec.coding.FlagModel;
 import dev.insitu.protocol.codec.coding.NumberModel;
@@ -61,6 +62,7 @@ final class RepeatModel {
   private final NumberModel keySources;
   private final NumberModel valueSources;
   private final FlagModel hasSameSeq;
+  private final FlagModel isExhibit;
   private final NumberModel seqs;
   private final Lazy<TextModel> keys;
   private final List<ColumnModel> columns = new ArrayList<>();
@@ -79,6 +81,7 @@ final class RepeatModel {
     this.keySources = new NumberModel(coder, 2 * BatchModel.LANE_CONTEXTS);
     this.valueSources = new NumberModel(coder, 4 * MAX_COLUMNS);
     this.hasSameSeq = new FlagModel(coder, 4);
+    this.isExhibit = new FlagModel(coder, 2);
     this.seqs = new NumberModel(coder, 1);
     this.keys = new Lazy<>(() -> new TextModel(coder, BatchModel.LANE_CONTEXTS));
   }
@@ -168,11 +171,16 @@ final class RepeatModel {
     String key = key(lane, event, given.push().key());
     coder.share(key);
     long seq = seq(first.seq(), given.push().seq());
+    boolean exhibit =
+        seq != Push.NO_SEQ
+            && (coder.format() < FeatureLevel.V12.linkFormat()
+                || isExhibit.code(first.isExhibit() ? 1 : 0, given.push().isExhibit()));
     int width = coder.allocate(first.values().size(), VALUE_BYTES);
     List<Value> values = new ArrayList<>(width);
     for (int column = 0; column < width; column++) {
       List<Value> its = given.push().values();
-      values.add(value(event, column, seq, column < its.size() ? its.get(column) : Value.ABSENT));
+      values.add(
+          value(event, column, exhibit, column < its.size() ? its.get(column) : Value.ABSENT));
       share(values.get(column));
     }
     if (event.known().size() < width + MAX_COLUMNS) {
@@ -180,12 +188,13 @@ final class RepeatModel {
     }
     Push push =
         new Push(
-            lane,
-            key,
-            first.timeMs(),
-            first.savedBeat(),
-            seq,
-            Collections.unmodifiableList(values));
+                lane,
+                key,
+                first.timeMs(),
+                first.savedBeat(),
+                seq,
+                Collections.unmodifiableList(values))
+            .withExhibit(exhibit);
     meter.itemize(new Repeat(first, given.push()), lane, coder.positionBits() - startBits);
     return push;
   }
@@ -206,8 +215,7 @@ final class RepeatModel {
       found--;
     }
     int context = BatchModel.contextOf(lane);
-    long source =
-        keySources.code(2 * context + (event.first().seq() == Push.NO_SEQ ? 0 : 1), found + 1);
+    long source = keySources.code(2 * context + (event.first().isExhibit() ? 1 : 0), found + 1);
     if (source == 0) {
       return keys.get().code(context, given);
     }
@@ -228,7 +236,7 @@ final class RepeatModel {
     return lastSeq;
   }
 
-  private Value value(Sent event, int column, long seq, Value given) {
+  private Value value(Sent event, int column, boolean exhibit, Value given) {
     List<Value> known = event.known();
     List<Value> keysSent = known.subList(event.first().values().size(), known.size());
     int keyPosition = keysSent.indexOf(given);
@@ -240,9 +248,7 @@ final class RepeatModel {
                 : keyPosition < 0 ? CODED : FIRST_KEY + keyPosition;
     int index = Math.min(column, MAX_COLUMNS - 1);
     int context =
-        4 * index
-            + (known.get(column) instanceof Value.Absent ? 0 : 2)
-            + (seq == Push.NO_SEQ ? 0 : 1);
+        4 * index + (known.get(column) instanceof Value.Absent ? 0 : 2) + (exhibit ? 1 : 0);
     long source = valueSources.code(context, givenSource);
     require(
         source >= ABSENT && source < FIRST_KEY + keysSent.size(), "a repeat's value is not known");
