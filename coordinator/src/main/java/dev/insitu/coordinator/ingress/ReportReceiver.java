@@ -285,8 +285,12 @@ public final class ReportReceiver implements SiteGateway.Owner {
             : ShardBatch.Kind.NEWS);
     recovery.onReports(news.size());
     overload.onReports(stream.site, reports.statements().size(), stream.closedBeat, nowMs);
+    // A closed beat stays closed. A site that took one back would pass for slow, and be waited for.
+    stream.closedBeat =
+        reports.first() == stream.cursor
+            ? Math.max(stream.closedBeat, reports.closedBeat())
+            : reports.closedBeat();
     stream.cursor = reports.next();
-    stream.closedBeat = reports.closedBeat();
     dispatcher.onReports();
     // After a long pause, old reports are still queued, and the log has yet to show them settled.
     // Only an owner judges their age. A new one is told by its first scan what is unsettled.
