@@ -15,7 +15,7 @@ Another long rule would also have read the lost columns as `NULL`.
 
 ## Options
 
-Only the last was built.
+The last serves below feature level 12. From that level on, [each push has its number](events-known-by-their-numbers.md).
 
 | option | why not |
 | --- | --- |

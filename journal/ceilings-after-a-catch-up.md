@@ -1,4 +1,4 @@
-# Two ways in which a catch-up hid a match
+# A catch-up hid a weightless step
 
 ## A step that weighs nothing
 
@@ -23,18 +23,12 @@ The ordeal showed that bug in about one seed of a thousand, at 14 s a seed. `Sit
 filters, joins, ends, pulls and pauses. Leaders change between any two entries, and members replay trimmed logs. `InvariantAudit` judges each report.
 A seed takes about 0.4 s, and the old code failed 89 of 468. It has no lists, no second stream, no ranges and no pushes that are taken back.
 
-## Claims from a rule that had ended
-
-With the first bug mended, 3 of 665 seeds still failed. A long rule [copies the claims](inherited-claims.md) of one that is no stricter, and that giver only had to *read* the newest event's time.
-A retired rule reads two minutes past its end, but keeps no ceiling for what was saved after it. So a rule that was deleted and put again within two minutes lost the events in between.
-No release had this. The giver must now end after the newest event. Otherwise the usual rescan runs. With both fixes, 3,667 new seeds passed.
-
 ## Tests
 
-`JoiningRuleTest` loses an alert to each bug without its fix. `WeightlessEventsTest` and `LongLaneWorkTest` show them at one site.
+`JoiningRuleTest.aStepThatANewFilterLeavesOutCountsAfterALag` loses its alert without the fix. `WeightlessEventsTest` shows it at one site.
 
 ## What is left
 
-Of 152 new seeds of the whole ordeal, run with only the first fix, none broke a ceiling, and two broke another promise than time.
+Of 152 new seeds of the whole ordeal, run before [a second fix](ceilings-from-an-ended-rule.md), none broke a ceiling, and two broke another promise than time.
 970730000006 has scans in parts of 16 bytes, and ends during a load, with matches that lack alerts. Given 500 s of calm, they are only late.
 In 900730000018, a pending list that is read during a takeover has one window of a key that waits for a cut-off site, but lacks a later one. We did not find why.
