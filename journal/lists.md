@@ -91,7 +91,7 @@ It is capped, since a fast line would otherwise count as busy for seconds, and a
 
 ## Still open
 
-- After a restore, an operator must take a list back from a site. Doing that unasked would let one site write a list for all, and would turn expiring entries into lasting ones.
+- After a restore, a list [comes back by itself](lost-list-never-returns.md) only if two sites agree on it, or only one holds it.
 - The rows of removed entries stay until the list's next upload.
 
 ## A window that stayed shut

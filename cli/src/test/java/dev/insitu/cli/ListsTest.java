@@ -1,5 +1,6 @@
 package dev.insitu.cli;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -242,7 +243,10 @@ class ListsTest {
 
   @Test
   @Order(7)
-  void sitesKeepAListThatAllCoordinatorsHaveLostUntilItIsPutAgain() throws Exception {
+  void aListThatAllCoordinatorsHaveLostComesBackFromTheSitesWithItsExpiries() throws Exception {
+    cluster.run("lists", "add", "trusted", "guest", "--for", "1h");
+    awaitSites("trusted");
+    long expiresAt = expiryOf("guest");
     List<LocalNode> coordinators = nodes(null);
     for (LocalNode node : coordinators) {
       cluster.processes().kill(node.name());
@@ -251,29 +255,22 @@ class ListsTest {
     for (LocalNode node : coordinators) {
       cluster.processes().start(node.name());
     }
-    TestCluster.await(
-        () ->
-            cluster
-                .attempt("lists", "show", "trusted", "--json")
-                .out()
-                .contains("\"holding_lost_changes\":[\"s0\",\"s1\"]"));
-    assertThat(cluster.attempt("lists", "add", "trusted", "friend").err())
-        .contains("has lost changes", "--site s0 --entries");
+    // It is asked for at once, and must wait until the list is back.
+    cluster.run("lists", "add", "trusted", "friend");
     call("s0", "restored", "+8");
     call("s1", "restored", "+8");
     TestCluster.await(() -> alertedKeys().contains("restored"));
     assertThat(alertedKeys()).contains("restored").doesNotContain("away", "missed");
 
-    cluster.run(
-        "lists",
-        "put",
-        "trusted",
-        cluster.file(
-            "saved.txt",
-            cluster.run("lists", "show", "trusted", "--site", "s0", "--entries").out()));
-    cluster.run("lists", "add", "trusted", "friend");
     awaitSites("trusted");
-    assertThat(entries("trusted", "--site", "s1")).containsExactly("friend", "missed");
+    assertThat(entries("trusted")).containsExactly("friend", "guest", "missed");
+    assertThat(entries("trusted", "--site", "s1")).containsExactly("friend", "guest", "missed");
+    assertThat(expiryOf("guest")).isEqualTo(expiresAt);
+  }
+
+  private static long expiryOf(String entry) throws Exception {
+    String shown = cluster.run("lists", "show", "trusted", entry, "--json").out();
+    return new ObjectMapper().readTree(shown).required("expires_at").asLong();
   }
 
   private static void call(String site, String caller, String callee) throws Exception {

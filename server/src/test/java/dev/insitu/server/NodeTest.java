@@ -531,6 +531,24 @@ class NodeTest {
     return files;
   }
 
+  @Test
+  void emptiedCoordinatorsThatReachNoSiteUseNoCaseIdAgain() throws Exception {
+    long lostId = openCase("+1");
+    NAMES.forEach(name -> nodes.remove(name).close());
+    for (String name : NAMES.subList(3, 6)) {
+      Folders.delete(folder.data(name));
+    }
+    startAll(NAMES.subList(3, 6));
+
+    assertThat(openCase("+2")).isGreaterThan(lostId);
+  }
+
+  private long openCase(String key) throws Exception {
+    JsonNode opened = call("x", "POST", "/v1/cases", "{\"key\": \"%s\"}".formatted(key));
+    assertThat(opened.has("id")).as("%s", opened).isTrue();
+    return opened.get("id").asLong();
+  }
+
   /** All that is left of the vote is the term that the others learned from the forced voter. */
   @Test
   void aForcedVoteLeavesAGapThatNeedsNothingOfTheForcedVoter() throws Exception {
@@ -809,7 +827,7 @@ class NodeTest {
         HttpRequest.newBuilder(
                 URI.create("http://" + deployment.addresses().get(node).http() + path))
             .header("Authorization", "Bearer " + deployment.tokens().main())
-            .header("Content-Type", "text/csv")
+            .header("Content-Type", body.startsWith("{") ? "application/json" : "text/csv")
             .header("Idempotency-Key", Integer.toString(body.hashCode()))
             .method(method, HttpRequest.BodyPublishers.ofString(body));
     return http.send(

@@ -60,6 +60,8 @@ public final class Datagrams extends SimpleChannelInboundHandler<DatagramPacket>
 
   private static final Set<KindCase> OF_ANALYSTS =
       Set.of(
+          KindCase.LIST_PAGE_QUESTION,
+          KindCase.LIST_PAGE,
           KindCase.EVENT_QUESTIONS,
           KindCase.EVENT_ANSWERS,
           KindCase.BACKTEST_QUESTION,

@@ -1,5 +1,6 @@
 package dev.insitu.cli.backup;
 
+import static dev.insitu.protocol.list.ListVersions.editedMs;
 import dev.insitu.api.backup.BackupReader;
 import dev.insitu.cli.client.Nodes;
 import dev.insitu.coordinator.backup.ListDigest;
@@ -95,12 +96,13 @@ record ListRestore(RestoreSteps steps, Path entries, Path annotations) {
       throws IOException, InterruptedException {
     String standing = standingOf(list);
     if (List.of("changed", "unknown").contains(standing) && !overwrite) {
+      sendAnnotations(true);
       return "kept";
     } else if (!standing.equals("same")) {
       // Under its old date, it is no change that a newer backup would have to keep.
       List<String> query = new ArrayList<>();
       if (standing.equals("older")) {
-        query.add("changed_at=" + (list.getVersion().getChangedMs() + 1));
+        query.add("changed_at=" + editedMs(list.getVersion()));
       }
       if (list.getSize() == 0) {
         query.add("empty=true");
@@ -110,13 +112,18 @@ record ListRestore(RestoreSteps steps, Path entries, Path annotations) {
           .coordinators()
           .upload(query.isEmpty() ? path : path + "?" + String.join("&", query), entries);
     }
+    sendAnnotations(false);
+    return standing.equals("same") ? "present" : "restored";
+  }
+
+  private void sendAnnotations(boolean onlyLostReasons) throws IOException, InterruptedException {
     try (InputStream notes = new BufferedInputStream(Files.newInputStream(annotations))) {
       for (BackupPiece piece = BackupPiece.parseDelimitedFrom(notes);
           piece != null;
           piece = BackupPiece.parseDelimitedFrom(notes)) {
-        steps.send(piece);
+        SavedList.Builder part = piece.getList().toBuilder().setOnlyLostReasons(onlyLostReasons);
+        steps.send(BackupPiece.newBuilder().setList(part).build());
       }
     }
-    return standing.equals("same") ? "present" : "restored";
   }
 }

@@ -1,5 +1,8 @@
 package dev.insitu.coordinator.backup;
 
+import static dev.insitu.protocol.list.ListVersions.editedMs;
+import dev.insitu.protocol.list.ListVersions;
+import dev.insitu.protocol.proto.EditList;
 import dev.insitu.coordinator.alerts.AlertPage;
 import dev.insitu.coordinator.alerts.RecordLog;
 import dev.insitu.coordinator.cases.CaseMerge;
@@ -121,14 +124,26 @@ public final class RestorePlanner {
     ListRows rows = state.lists().rows(saved.getName());
     ListHead own = rows.head();
     for (ListEntry entry : saved.getAnnotatedList()) {
-      if (rows.find(own, entry.getText()).filter(it -> !ListRows.isAnnotated(it)).isPresent()) {
+      if (rows.find(own, entry.getText())
+          .filter(it -> saved.getOnlyLostReasons() ? hasLostReason(it, entry) : !ListRows.isAnnotated(it))
+          .isPresent()) {
         commands.add(
             ListCommands.edit(
-                saved.getName(),
-                entry.toBuilder().clearVersion().build(),
-                own.getVersion().getChangedMs()));
+                EditList.newBuilder()
+                    .setList(saved.getName())
+                    .setEntry(entry.toBuilder().clearVersion())
+                    .setAtMs(own.getVersion().getChangedMs())
+                    .setRestores(true)));
       }
     }
+  }
+
+  /** Sites give an entry back with its expiry but no reason, in a version that no user has made. */
+  private static boolean hasLostReason(ListEntry own, ListEntry saved) {
+    return own.getVersion().hasEditedMs()
+        && own.getReason().isEmpty()
+        && !saved.getReason().isEmpty()
+        && own.getExpiresMs() == saved.getExpiresMs();
   }
 
   private void plan(SavedRecords saved) {
@@ -235,7 +250,7 @@ public final class RestorePlanner {
         state.siteList().names().stream()
             .map(site -> lists.heldBy(site, name))
             .filter(held -> lists.isLost(own, held))
-            .mapToLong(ListVersion::getChangedMs)
+            .mapToLong(ListVersions::editedMs)
             .max()
             .orElse(0);
     ListRows rows = lists.rows(name);
@@ -253,11 +268,11 @@ public final class RestorePlanner {
         }
       }
     }
-    long changedMs = Math.max(lostMs, own.getVersion().getChangedMs());
+    long changedMs = Math.max(lostMs, editedMs(own.getVersion()));
     if (changedMs == 0 && state.catalog().extras().getFilledListsList().contains(name)) {
       return ListStanding.UNKNOWN;
     }
-    return changedMs > saved.getVersion().getChangedMs()
+    return changedMs > editedMs(saved.getVersion())
         ? ListStanding.CHANGED
         : ListStanding.OLDER;
   }

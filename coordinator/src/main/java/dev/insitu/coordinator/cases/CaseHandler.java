@@ -159,6 +159,9 @@ public final class CaseHandler implements StateHandler {
         .allMatch(old -> rows.editOf(old.getId(), edit.getCall()).isEmpty())) {
 
       Case old = rows.openCaseOf(open.getKey()).orElse(null);
+      if (open.getLeastId() > 0) {
+        reserveIdsBefore(batch, open.getLeastId());
+      }
       Case opened = old != null ? old : newCase(batch, open.getKey(), edit.getAtMs()).build();
       AuditTrail.add(
           batch, open.getAudit().toBuilder().setName(Long.toString(opened.getId())).build());

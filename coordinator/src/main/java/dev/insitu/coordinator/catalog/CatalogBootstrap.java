@@ -1,5 +1,8 @@
 package dev.insitu.coordinator.catalog;
 
+import dev.insitu.protocol.proto.CommandBody;
+import dev.insitu.protocol.proto.SiteAnswered;
+import java.util.OptionalLong;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.coordinator.log.AlertProposer;
@@ -40,6 +43,7 @@ public final class CatalogBootstrap {
 
   private Message.Catalog signed = Message.Catalog.NONE;
   private AlertProposer.@Nullable Ticket vote;
+  private AlertProposer.@Nullable Ticket answer;
 
   public CatalogBootstrap(
       String node,
@@ -96,6 +100,15 @@ public final class CatalogBootstrap {
     Message.Catalog latest = alertLog.catalog();
     signed = latest.version() == signed.version() ? signed : signer.sign(latest);
     return signed;
+  }
+
+  /** A site has reported under a catalog that the log has, so it brings back no further change. */
+  public void onKnownCatalog() {
+    OptionalLong sinceMs = alertLog.awaitsSiteSinceMs();
+    if (sinceMs.isPresent() && (answer == null || answer.isDone())) {
+      SiteAnswered.Builder answered = SiteAnswered.newBuilder().setSinceMs(sinceMs.getAsLong());
+      answer = proposer.propose(new Command.Envelope(CommandBody.newBuilder().setSiteAnswered(answered).build()));
+    }
   }
 
   /** Takes a site's answer to a {@link Message.CatalogRequest}. */

@@ -1,5 +1,8 @@
 package dev.insitu.coordinator.catalog;
 
+import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.proto.SiteAnswered;
+import java.util.OptionalLong;
 import dev.insitu.coordinator.change.ChangeGuard;
 import dev.insitu.coordinator.gaps.GapHandler;
 import dev.insitu.coordinator.log.CommandRouter;
@@ -30,6 +33,7 @@ public final class CatalogHandler implements StateHandler {
   private final StateMap<Command.Found> votes;
   private final StateMap<Command.Signer> signers;
   private final StateMap<Command.RuleProgress> ruleProgress;
+  private final StateMap<SiteAnswered> answered;
 
   public CatalogHandler(
       StateMaps maps, CatalogState catalog, SiteTable sites, HeardHandler heard, GapHandler gaps) {
@@ -40,6 +44,7 @@ public final class CatalogHandler implements StateHandler {
     votes = maps.ofCommands("votes", Command.Found.class);
     signers = maps.ofCommands("signers", Command.Signer.class);
     ruleProgress = maps.ofCommands("rule progress", Command.RuleProgress.class);
+    answered = maps.ofRows("site answered", SiteAnswered.parser());
   }
 
   @Override
@@ -68,6 +73,7 @@ public final class CatalogHandler implements StateHandler {
     router.on(Command.RuleProgress.class, this::noteProgress);
     router.on(Command.Signer.class, this::noteSigner);
     router.on(CommandBody.KindCase.RAISE_LEVEL, this::raiseLevel);
+    router.on(CommandBody.KindCase.SITE_ANSWERED, (batch, body) -> answered.put(batch, StateMap.LATEST, body.getSiteAnswered()));
   }
 
   @Override
@@ -109,6 +115,19 @@ public final class CatalogHandler implements StateHandler {
   /** Whether a site that has yet to be heard may bring back a rule that this log has lost. */
   public boolean mayHaveLostRules(long nowMs) {
     return !heard.hasHeardAnySite() || leastVersionAt(nowMs) > 1;
+  }
+
+  /**
+   * When the log was founded or last found a loss, unless a site has answered since. Until one has,
+   * an emptied log looks like a new one, and a restored one does not know what it lacks.
+   */
+  public OptionalLong awaitsSiteSinceMs() {
+    Message.Catalog own = catalog.ruleSet().catalog();
+    long sinceMs = gaps.lossFoundMs().orElse(own.beganMs());
+    SiteAnswered last = answered.get(StateMap.LATEST);
+    return own.level().allows(FeatureLevel.V12) && (last == null || last.getSinceMs() != sinceMs)
+        ? OptionalLong.of(sinceMs)
+        : OptionalLong.empty();
   }
 
   /** Changes the rulebook, and stores whatever has come of that. */

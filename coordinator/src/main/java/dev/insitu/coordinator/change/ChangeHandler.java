@@ -105,6 +105,7 @@ public final class ChangeHandler implements StateHandler {
   private static boolean settles(ChangeReceipt receipt, RequestStamp request) {
     return receipt.getOutcome() == ChangeOutcome.CHANGE_MADE
         || (receipt.getOutcome() != ChangeOutcome.CHANGE_NO_ROOM_YET
+            && receipt.getOutcome() != ChangeOutcome.CHANGE_LIST_INCOMPLETE
             && request.getEarliestMs() <= receipt.getAskedMs());
   }
 

@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.list;
 
+import static dev.insitu.protocol.list.ListVersions.editedMs;
 import static dev.insitu.coordinator.log.KeyValueStore.Table.STATE;
 
 import dev.insitu.coordinator.catalog.CatalogHandler;
@@ -136,7 +137,7 @@ public final class ListHandler implements StateHandler {
    * version.
    */
   public boolean isLost(ListHead head, ListVersion held) {
-    return (!head.hasBaseVersion() || held.getChangedMs() > head.getBaseVersion().getChangedMs())
+    return (!head.hasBaseVersion() || editedMs(held) > editedMs(head.getBaseVersion()))
         && !rows(head.getName()).hasHad(held);
   }
 
@@ -155,7 +156,7 @@ public final class ListHandler implements StateHandler {
 
   private void begin(Batch batch, BeginListUpload begin) {
     ListHead head = head(begin.getList());
-    if (!hasRoomFor(begin.getList())) {
+    if (!hasRoomFor(begin.getList()) || isNeedlessRecovery(begin, head)) {
       return;
     }
     if (begin.getUpload() == 0) {
@@ -171,6 +172,12 @@ public final class ListHandler implements StateHandler {
               .setUploadFloor(floorOf(begin, head))
               .build());
     }
+  }
+
+  /** A client has begun an upload since the recovery looked, or has even finished one. */
+  private boolean isNeedlessRecovery(BeginListUpload begin, ListHead head) {
+    return begin.hasRecoversInPlaceOf()
+        && (begin.getRecoversInPlaceOf() != head.getUpload() || holdersOfLostChanges(head).isEmpty());
   }
 
   /** The edits below the last upload's floor are gone, so no floor lies before that. */
@@ -240,7 +247,7 @@ public final class ListHandler implements StateHandler {
           STATE, rows.expiryKey(Long.MIN_VALUE, NOTHING), rows.expiryKey(Long.MAX_VALUE, NOTHING));
       next.clearNextExpiryMs();
     }
-    ListVersion version = versionAfter(head, commit.getAtMs());
+    ListVersion version = commit.hasEditedMs() ? uneditedAfter(head, commit.getAtMs(), commit.getEditedMs()) : versionAfter(head, commit.getAtMs());
     publish(batch, next.setBaseVersion(version), version);
   }
 
@@ -264,11 +271,12 @@ public final class ListHandler implements StateHandler {
             .orElse(!wanted.getPresent());
     boolean renews = edit.getRenews() && ordersByRequest();
     if ((same && !renews)
+        || (edit.hasOnlyDuring() && edit.getOnlyDuring() != head.getUpload())
         || !hasRoomFor(head.getName())
         || (old.isEmpty() && head.getSize() >= MOST_ENTRIES)) {
       return;
     }
-    ListVersion version = versionAfter(head, edit.getAtMs());
+    ListVersion version = edit.getRestores() ? uneditedAfter(head, edit.getAtMs(), 0) : versionAfter(head, edit.getAtMs());
     write(batch, rows(head.getName()), wanted.toBuilder().setVersion(version).build());
     ListHead.Builder next =
         head.toBuilder()
@@ -284,7 +292,7 @@ public final class ListHandler implements StateHandler {
     ListHead head = head(expire.getList());
     ListRows rows = rows(head.getName());
     ListHead.Builder next = head.toBuilder().clearNextExpiryMs();
-    ListVersion version = versionAfter(head, expire.getAtMs());
+    ListVersion version = uneditedAfter(head, expire.getAtMs(), 0);
     List<ListEntry> expiring = rows.expiring(EXPIRIES_AT_ONCE + 1);
     for (int i = 0; i < expiring.size() && !next.hasNextExpiryMs(); i++) {
       ListEntry entry = expiring.get(i);
@@ -336,6 +344,14 @@ public final class ListHandler implements StateHandler {
         .build();
   }
 
+  /** A version that no user has made. It may bring back changes up to {@code editedMs}. */
+  private ListVersion uneditedAfter(ListHead head, long atMs, long editedMs) {
+    ListVersion next = versionAfter(head, atMs);
+    return level().allows(FeatureLevel.V12)
+        ? next.toBuilder().setEditedMs(Math.max(editedMs, editedMs(head.getVersion()))).build()
+        : next;
+  }
+
   private void publish(Batch batch, ListHead.Builder head, ListVersion version) {
     String list = head.getName();
     heads.put(batch, list, head.setVersion(version).build());
@@ -347,7 +363,11 @@ public final class ListHandler implements StateHandler {
   }
 
   private boolean ordersByRequest() {
-    return catalog.ruleSet().catalog().level().allows(FeatureLevel.V12);
+    return level().allows(FeatureLevel.V12);
+  }
+
+  FeatureLevel level() {
+    return catalog.ruleSet().catalog().level();
   }
 
   boolean isFilled(String list) {

@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.list;
 
+import static dev.insitu.protocol.list.ListVersions.editedMs;
 import static dev.insitu.coordinator.log.KeyValueStore.Table.STATE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -122,11 +123,11 @@ public final class ListRows {
         || Arrays.equals(store.get(STATE, versionKey(version.getNumber())), version.toByteArray());
   }
 
-  /** The last version up to this instant, but none before the floor of the last upload. */
+  /** The last version with no change by a user after this instant, but none before the floor of the last upload. */
   public ListVersion versionAt(ListHead head, long atMs) {
     ListVersion lowest = head.getBase().getFloor();
     ListVersion version = head.getVersion();
-    while (version.getChangedMs() > atMs && version.getNumber() > lowest.getNumber()) {
+    while (editedMs(version) > atMs && version.getNumber() > lowest.getNumber()) {
       byte[] row = store.get(STATE, versionKey(version.getNumber() - 1));
       version = row == null ? lowest : Protos.parse(ListVersion.parser(), row);
     }

@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.list;
 
+import dev.insitu.protocol.cluster.FeatureLevel;
 import com.google.protobuf.ByteString;
 import dev.insitu.protocol.list.Change;
 import dev.insitu.protocol.list.ChangeWriter;
@@ -86,7 +87,7 @@ final class ListTransfer {
     }
     ListRows rows = lists.rows(holding.getList());
     ListHead head = rows.head();
-    if (head.getVersion().equals(held()) || head.getVersion().getNumber() == 0) {
+    if (head.getVersion().equals(held()) || head.getVersion().getNumber() == 0 || isBeingTakenBack(head)) {
       return null;
     }
     try {
@@ -106,6 +107,11 @@ final class ListTransfer {
     } catch (ListRows.Replaced meanwhile) {
       return null;
     }
+  }
+
+  /** The expiries of a lost list are logged before its entries, and make no whole version. */
+  private boolean isBeingTakenBack(ListHead head) {
+    return head.getUpload() != 0 && !lists.holdersOfLostChanges(head).isEmpty();
   }
 
   private void giveUp() {
@@ -174,6 +180,9 @@ final class ListTransfer {
             return false;
           }
           changes.add(new Change(edit.getTextBytes().toByteArray(), edit.getPresent()));
+          if (edit.hasExpiresMs() && lists.level().allows(FeatureLevel.V12)) {
+            edits.putExpiries(edit.getText(), edit.getExpiresMs());
+          }
           edits.setTo(edit.getVersion());
           return true;
         });

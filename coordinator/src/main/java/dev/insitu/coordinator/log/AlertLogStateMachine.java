@@ -281,6 +281,10 @@ public final class AlertLogStateMachine {
     return rules.mayHaveLostRules(nowMs);
   }
 
+  public OptionalLong awaitsSiteSinceMs() {
+    return rules.awaitsSiteSinceMs();
+  }
+
   public long authorityOf(String node) {
     return rules.authorityOf(node);
   }

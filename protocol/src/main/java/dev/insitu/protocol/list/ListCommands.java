@@ -44,9 +44,11 @@ public final class ListCommands {
       String list, ListRun base, @Nullable ListRun difference, long nowMs) {
     CommitListUpload.Builder commit =
         CommitListUpload.newBuilder().setList(list).setBase(base).setAtMs(nowMs);
-    return of(
-        CommandBody.newBuilder()
-            .setCommitListUpload(difference == null ? commit : commit.setDifference(difference)));
+    return commit(difference == null ? commit : commit.setDifference(difference));
+  }
+
+  public static Command commit(CommitListUpload.Builder commit) {
+    return of(CommandBody.newBuilder().setCommitListUpload(commit));
   }
 
   public static Command edit(String list, ListEntry entry, long nowMs) {

@@ -1,5 +1,6 @@
 package dev.insitu.server.cases;
 
+import dev.insitu.coordinator.gaps.GapHandler;
 import dev.insitu.api.http.FeatureGate;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.routes.Act;
@@ -119,6 +120,9 @@ public final class CaseService implements CasesApi {
           // The command carries its audit record, since only the log knows the case's id.
           OpenCase.Builder dated =
               open.toBuilder().setEdit(dated(open.getEdit())).setAudit(audit.recordOf(act));
+          if (state.awaitsSiteSinceMs().isPresent()) {
+            dated.setLeastId(runtime.nowMs() * GapHandler.OFFSETS_PER_MS);
+          }
           return new Change(
               Change.contentOf(open.getEdit()),
               List.of(new Command.Envelope(CommandBody.newBuilder().setOpenCase(dated).build())),

@@ -1,5 +1,6 @@
 package dev.insitu.server.change;
 
+import dev.insitu.coordinator.change.RecoveryGate;
 import com.google.protobuf.ByteString;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.routes.ChangeRequest;
@@ -65,6 +66,9 @@ public final class ChangeService {
   public RequestStamp stamp(ChangeRequest request, String scope, List<Command> commands) {
     if (!runtime.clock().isSet()) {
       throw Problem.unavailable("this node does not know the time yet");
+    }
+    if (RecoveryGate.isClosed(state, runtime.nowMs())) {
+      throw Problem.unavailable("the coordinators' log is new or restored, and they are asking the sites what it lacks");
     }
     ByteString id = idOf(request, scope);
     long lastMs = state.changes().lastAskedMs(commands, id);

@@ -1,5 +1,6 @@
 package dev.insitu.server.coordinator;
 
+import dev.insitu.server.list.ListRecovery;
 import dev.insitu.api.http.HttpServer;
 import dev.insitu.api.routes.Api;
 import dev.insitu.connectors.Connector;
@@ -37,6 +38,7 @@ public final class CoordinatorNode implements Role {
   private final Coordinator coordinator;
   private final CoordinatorMonitor monitor;
   private final CoordinatorService service;
+  private final ListRecovery lostLists;
 
   private boolean tracking;
 
@@ -58,6 +60,7 @@ public final class CoordinatorNode implements Role {
 
     monitor = new CoordinatorMonitor(runtime, logService, coordinator, workers);
     service = new CoordinatorService(runtime, logService, coordinator, monitor, workers);
+    lostLists = new ListRecovery(runtime, logService.state());
   }
 
   private Coordinator newCoordinator() throws IOException {
@@ -94,6 +97,7 @@ public final class CoordinatorNode implements Role {
   @Override
   public void close() {
     service.close();
+    lostLists.close();
     livenessThread.close();
     workers.close();
     scratch.close();
@@ -110,6 +114,8 @@ public final class CoordinatorNode implements Role {
       livenessThread.execute(() -> coordinator.liveness().receive(from, message));
     } else if (message instanceof Message.OfLog ofLog) {
       logService.receive(from, ofLog);
+    } else if (message instanceof Message.Envelope envelope && envelope.body().hasListPage()) {
+      lostLists.receive(from, envelope.body().getListPage());
     } else {
       return service.intercept(from, message);
     }
@@ -162,6 +168,7 @@ public final class CoordinatorNode implements Role {
     runtime.clock().followLead(view().assignment().lead(), runtime.monotonicMs());
     monitor.poll(caughtUp);
     service.poll(caughtUp);
+    lostLists.setCaughtUp(caughtUp);
   }
 
   /** The members of the sites whose gateway this is. Neighbours are of different sites. */
@@ -196,7 +203,7 @@ public final class CoordinatorNode implements Role {
 
   @Override
   public Optional<String> warning() {
-    return monitor.warning();
+    return monitor.warning().or(lostLists::warning);
   }
 
   @Override

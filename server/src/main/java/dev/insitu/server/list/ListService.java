@@ -1,5 +1,6 @@
 package dev.insitu.server.list;
 
+import dev.insitu.coordinator.list.LostList;
 import dev.insitu.api.http.FeatureGate;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.routes.Act;
@@ -270,6 +271,10 @@ public final class ListService implements ListsApi, AutoCloseable {
   }
 
   private Problem incomplete(String list) {
+    if (LostList.find(log.get(), list).isPresent() || status(rowsOf(list).head()).lost().isEmpty()) {
+      return Problem.unavailable(
+          "the coordinators' log has lost changes of this list, and is taking them back from the sites");
+    }
     List<String> sites = status(rowsOf(list).head()).lost();
     return Problem.conflict(
         ("the coordinators' log was restored, and has lost changes of this list that %s still use. Save a site's copy with 'insitu lists show"

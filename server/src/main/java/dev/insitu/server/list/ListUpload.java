@@ -1,5 +1,6 @@
 package dev.insitu.server.list;
 
+import dev.insitu.protocol.proto.CommitListUpload;
 import com.google.protobuf.ByteString;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.routes.Act;
@@ -55,7 +56,7 @@ final class ListUpload {
   private final String list;
   private final Caller by;
   private final Function<ChangeOutcome, Problem> explain;
-  private final long id = ThreadLocalRandom.current().nextLong(1, 1L << 61) * 2;
+  private final long id = newId();
   private final BulkAppender appender;
   private final ListRows rows;
   private final RequestStamp stamp;
@@ -133,6 +134,10 @@ final class ListUpload {
     }
   }
 
+  static long newId() {
+    return ThreadLocalRandom.current().nextLong(1, 1L << 61) * 2;
+  }
+
   /** Returns a hash of the entries. */
   private static long sort(Path file, Path folder, PieceFile sorted) throws IOException {
     long[] hash = {0};
@@ -153,15 +158,27 @@ final class ListUpload {
       throws IOException, InterruptedException {
     boolean differs = head.getUpload() == id && writeDifference(head, base, difference);
     if (stage(id, base) && (!differs || stage(id + 1, difference))) {
-      return ListCommands.commit(
-          list,
-          base.asRun(id),
-          differs ? difference.asRun(id + 1) : null,
-          Math.min(changedMs, runtime.nowMs()));
+      CommitListUpload.Builder commit = dated(changedMs).setList(list).setBase(base.asRun(id));
+      return ListCommands.commit(differs ? commit.setDifference(difference.asRun(id + 1)) : commit);
     }
     awaitOtherTry();
     // No upload has an odd id, so the log refuses this, and with it every other try of the request.
     return ListCommands.commit(list, base.asRun(id + 1), null, runtime.nowMs());
+  }
+
+  /** Sites take only a later version than their own, which limits how far one is dated back. */
+  private CommitListUpload.Builder dated(long editedMs) {
+    long nowMs = runtime.nowMs();
+    CommitListUpload.Builder commit = CommitListUpload.newBuilder();
+    if (editedMs >= nowMs) {
+      return commit.setAtMs(nowMs);
+    }
+    long latestMs =
+        state.siteList().names().stream()
+            .mapToLong(site -> state.lists().heldBy(site, list).getChangedMs())
+            .reduce(editedMs, Math::max);
+    commit.setAtMs(Math.min(nowMs - 1, latestMs) + 1);
+    return state.catalog().level().allows(FeatureLevel.V12) ? commit.setEditedMs(editedMs) : commit;
   }
 
   /**

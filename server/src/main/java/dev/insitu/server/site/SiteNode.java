@@ -1,5 +1,7 @@
 package dev.insitu.server.site;
 
+import dev.insitu.protocol.proto.ListPageQuestion;
+import dev.insitu.protocol.proto.MessageBody;
 import dev.insitu.api.console.SiteStatsReporter;
 import dev.insitu.api.http.HttpServer;
 import dev.insitu.api.http.Problem;
@@ -309,6 +311,8 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
       if (mayShowEventsTo(from)) {
         backtests.receive(from, envelope.body().getBacktestQuestion());
       }
+    } else if (message instanceof Message.Envelope envelope && envelope.body().hasListPageQuestion()) {
+      sendListPage(from, envelope.body().getListPageQuestion());
     } else if (!(message instanceof Message.KeepMark keep)) {
       site.receive(from, message);
       site.takeSuccessor().ifPresent(this::handOver);
@@ -330,6 +334,13 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
               .askUpToDate(() -> site.lookUp(lookups, questions))
               .thenAccept(
                   answers -> answers.ifPresent(it -> runtime.links().send(coordinator, it)));
+    }
+  }
+
+  private void sendListPage(String coordinator, ListPageQuestion question) {
+    if (mayShowEventsTo(coordinator)) {
+      MessageBody page = MessageBody.newBuilder().setListPage(site.lists().answer(question)).build();
+      runtime.links().send(coordinator, new Message.Envelope(page));
     }
   }
 

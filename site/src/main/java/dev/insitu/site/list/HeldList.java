@@ -1,5 +1,6 @@
 package dev.insitu.site.list;
 
+import dev.insitu.protocol.list.Change;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.codec.UnknownFormatException;
 import dev.insitu.protocol.list.ChangeReader;
@@ -50,6 +51,7 @@ final class HeldList {
       new Use(ListVersion.getDefaultInstance(), Contents.EMPTY, 0, 0);
 
   final String name;
+  final Expiries expiries = new Expiries();
   private final PagedLog pages;
 
   /** The oldest first. */
@@ -174,7 +176,13 @@ final class HeldList {
       }
       before = new Transfer(null, latest().contents(), edits.getFrom(), isFilled() ? null : place);
     }
-    Contents contents = before.contents().with(ChangeReader.all(edits.getChanges().toByteArray()));
+    List<Change> changes = ChangeReader.all(edits.getChanges().toByteArray());
+    if (before.run() != null && before.run().floor.equals(edits.getFrom())) {
+      // An upload drops all expiries, and the edits that stay on top of it bring theirs again.
+      expiries.clear();
+    }
+    expiries.edit(changes, edits.getExpiriesMap());
+    Contents contents = before.contents().with(changes);
     receivedMs = place.atMs();
     transfer =
         edits.getComplete()
@@ -196,12 +204,17 @@ final class HeldList {
     transfer = begins ? null : transfer;
     if (begins && isFilled()) {
       SortedRun run = new SortedRun(pages, piece.getRun());
+      expiries.beginCopy();
       copy = new Copy(run, latest.contents().withCopy(run), place);
       uses.set(
           uses.size() - 1,
           new Use(latest.version(), copy.contents(), latest.fromSeq(), latest.fromPublicSeq()));
     }
-    if (copy != null && copy.run().add(piece) && copy.run().isComplete()) {
+    if (copy == null || !copy.run().add(piece)) {
+      return;
+    }
+    expiries.copy(piece.getExpiriesMap(), copy.run().isComplete());
+    if (copy.run().isComplete()) {
       copy.contents().finishCopy();
       anchor = copy.anchor();
       copy = null;

@@ -1,5 +1,9 @@
 package dev.insitu.site.list;
 
+import dev.insitu.protocol.proto.ListPageQuestion;
+import dev.insitu.protocol.proto.ListPage;
+import dev.insitu.protocol.list.ChangeWriter;
+import com.google.protobuf.ByteString;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.insitu.protocol.codec.Protos;
@@ -27,6 +31,8 @@ import java.util.stream.Stream;
 
 /** The lists in a site's log. Every member follows them, even before its first checkpoint. */
 public final class SiteLists {
+  private static final int PAGE_BYTES = 2 * ChangeWriter.PIECE_BYTES;
+
   /** A version, and the public number of the first event that is tested against it. */
   public record Version(ListVersion version, long seq) {}
 
@@ -98,6 +104,19 @@ public final class SiteLists {
       page.add(all.next().text());
     }
     return page;
+  }
+
+  /** Answers a coordinator that has lost a list. */
+  public ListPage answer(ListPageQuestion question) {
+    HeldList list = named(question.getList());
+    Iterator<Change> rest = list.latest().contents().entriesAfter(question.getAfterBytes().toByteArray());
+    ByteString changes = ChangeWriter.piece(rest, PAGE_BYTES);
+    return ListPage.newBuilder()
+        .setId(question.getId())
+        .setVersion(list.latest().version())
+        .setChanges(changes)
+        .putAllExpiries(list.expiries.of(changes))
+        .build();
   }
 
   /** The lists that the catalog calls filled, and those that the site holds. */
@@ -250,6 +269,7 @@ public final class SiteLists {
             .filter(Edits.class::isInstance)
             .mapToLong(Layer::size)
             .sum();
-    heldBytes = runs().mapToLong(SortedRun::heldBytes).sum() + edits * Edits.BYTES_EACH;
+    long expiries = lists.values().stream().mapToLong(list -> list.expiries.size()).sum();
+    heldBytes = runs().mapToLong(SortedRun::heldBytes).sum() + (edits + expiries) * Edits.BYTES_EACH;
   }
 }

@@ -1,5 +1,6 @@
 package dev.insitu.site.list;
 
+import dev.insitu.protocol.proto.ListVersion;
 import dev.insitu.protocol.list.Change;
 import dev.insitu.protocol.list.ChangeReader;
 import dev.insitu.protocol.list.ChangeWriter;
@@ -35,6 +36,7 @@ final class SortedRun implements Layer {
   private final IntArrayList blockBytes = new IntArrayList();
 
   final long id;
+  final ListVersion floor;
 
   /** Nothing of it lies before this position. */
   final long firstPosition;
@@ -47,6 +49,7 @@ final class SortedRun implements Layer {
   SortedRun(PagedLog pages, ListRun run) {
     this.pages = pages;
     this.id = run.getId();
+    this.floor = run.getFloor();
     this.firstPosition = pages.end();
     this.filter = new long[Math.toIntExact(1 + run.getChanges() * FILTER_BITS / Long.SIZE)];
   }

@@ -1,5 +1,6 @@
 package dev.insitu.site.list;
 
+import dev.insitu.protocol.proto.ListPageQuestion;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.protocol.list.Change;
@@ -54,7 +55,13 @@ class SiteListsTest {
       lists.setFilled(List.of(LIST));
     }
 
-    void apply(ListUpdate update) {
+    /** A leader gives each piece of a copy the expiries as they are when it is written. */
+    void apply(ListUpdate given) {
+      ListUpdate.Builder dated = given.toBuilder();
+      if (given.hasCopy()) {
+        dated.getCopyBuilder().clearExpiries().putAllExpiries(lists.named(LIST).expiries.of(given.getCopy().getChanges()));
+      }
+      ListUpdate update = dated.build();
       lists.noteIndex(log.size() + 1);
       lists.apply(log.size() + 1, update, log.size() + 1, log.size() + 1);
       log.add(update);
@@ -125,6 +132,8 @@ class SiteListsTest {
           replayed.apply(at, live.log.get(at - 1), at, at);
         }
         assertThat(replayed.named(LIST).holding()).isEqualTo(live.lists.named(LIST).holding());
+        ListPageQuestion all = ListPageQuestion.newBuilder().setList(LIST).build();
+        assertThat(replayed.answer(all)).isEqualTo(live.lists.answer(all));
         assertAnswers(replayed, live.lists.versions(LIST), index);
       }
     }
@@ -190,6 +199,10 @@ class SiteListsTest {
               .setTo(newVersion(entries))
               .setComplete(left == 0)
               .setChanges(ChangeWriter.piece(edits.iterator(), Integer.MAX_VALUE));
+      edits.stream()
+          .map(Change::text)
+          .filter(text -> entries.contains(text) && text.length() % 2 == versions.size() % 2)
+          .forEach(text -> part.putExpiries(text, versions.size()));
       updates.add(ListUpdate.newBuilder().setList(LIST).setEdits(part).build());
       from = part.getTo();
     }

@@ -1,0 +1,150 @@
+package dev.insitu.coordinator.list;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.insitu.coordinator.backup.RestorePlanner;
+import dev.insitu.coordinator.change.RecoveryGate;
+import dev.insitu.coordinator.log.AlertLogStateMachine;
+import dev.insitu.coordinator.log.InMemoryStore;
+import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.protocol.cluster.Topology;
+import dev.insitu.protocol.codec.CommandCodec;
+import dev.insitu.protocol.list.Change;
+import dev.insitu.protocol.list.ListCommands;
+import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.proto.BackupHead;
+import dev.insitu.protocol.proto.BeginListUpload;
+import dev.insitu.protocol.proto.CommandBody;
+import dev.insitu.protocol.proto.ExpireListEntries;
+import dev.insitu.protocol.proto.ListComparison;
+import dev.insitu.protocol.proto.ListEntry;
+import dev.insitu.protocol.proto.ListHeld;
+import dev.insitu.protocol.proto.ListVersion;
+import dev.insitu.protocol.proto.NoteListsHeld;
+import dev.insitu.protocol.proto.SiteAnswered;
+import dev.insitu.rules.Script;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** A log that has lost changes of a list, which its sites still hold. */
+class LostListTest {
+  private static final Topology TOPOLOGY =
+      new Topology(
+          Stream.of("s0", "s1", "s2").map(site -> new Topology.Group(site, List.of(site + "a"))).toList(),
+          List.of(new Topology.Group("l0", List.of("c0"))),
+          500);
+  private static final ListVersion LOST = ListVersion.newBuilder().setNumber(7).setChangedMs(5_000).build();
+
+  private AlertLogStateMachine log = foundedAt(1_000);
+
+  @Test
+  void changesWaitForASitesCatalogAndItsListsButNotForEver() {
+    edit(entry("a"), 2_000);
+    Message.Catalog lost = log.catalog();
+    log = foundedAt(6_000);
+    assertThat(RecoveryGate.isClosed(log, 6_001)).isTrue();
+    assertThat(RecoveryGate.isClosed(log, 16_000)).isFalse();
+
+    apply(new Command.Recover(lost, 0, 20_000));
+    apply(CommandBody.newBuilder().setSiteAnswered(SiteAnswered.newBuilder().setSinceMs(20_000)));
+    assertThat(RecoveryGate.isClosed(log, 20_001)).isTrue();
+    hold("s0", LOST);
+    assertThat(RecoveryGate.isClosed(log, 20_001)).isFalse();
+
+    apply(new Command.Restored(log.appliedIndex(), 30_000));
+    assertThat(RecoveryGate.isClosed(log, 30_001)).isTrue();
+  }
+
+  @Test
+  void oneSiteIsBelievedOnlyAfterALossAndIfNoOtherHoldsTheList() {
+    edit(entry("a"), 2_000);
+    hold("s0", LOST);
+    assertThat(LostList.find(log, "hot")).isEmpty();
+    apply(new Command.Restored(log.appliedIndex(), 6_000));
+    assertThat(lost().holders()).containsExactly("s0");
+
+    hold("s1", log.lists().head("hot").getVersion());
+    assertThat(LostList.find(log, "hot")).isEmpty();
+    hold("s2", LOST);
+    assertThat(lost().holders()).containsExactly("s0", "s2");
+  }
+
+  @Test
+  void laterEditsStayOnTopAndEarlierReasonsAreKept() {
+    edit(entry("early").setReason("ours").setExpiresMs(9_000), 2_000);
+    ListVersion beforeTheLoss = log.lists().head("hot").getVersion();
+    edit(entry("late"), 6_000);
+    hold("s0", LOST);
+    hold("s1", LOST);
+
+    ListRows rows = log.lists().rows("hot");
+    assertThat(lost().floor()).isEqualTo(beforeTheLoss);
+    assertThat(lost().annotated(rows, Change.of("early", true), null)).contains(entry("early").setReason("ours").build());
+    assertThat(lost().annotated(rows, Change.of("new", true), 8_000L)).contains(entry("new").setExpiresMs(8_000).build());
+    assertThat(lost().annotated(rows, Change.of("late", true), 8_000L)).isEmpty();
+  }
+
+  @Test
+  void aRecoveryNeverTakesThePlaceOfAClientsUpload() {
+    BeginListUpload.Builder recovery = BeginListUpload.newBuilder().setList("hot").setUpload(4);
+    apply(ListCommands.begin(recovery.setRecoversInPlaceOf(0)));
+    assertThat(log.lists().head("hot").getUpload()).as("nothing is lost").isZero();
+
+    hold("s0", LOST);
+    apply(ListCommands.begin("hot", 2));
+    apply(ListCommands.begin(recovery));
+    assertThat(log.lists().head("hot").getUpload()).isEqualTo(2);
+    apply(ListCommands.begin(recovery.setRecoversInPlaceOf(2)));
+    assertThat(log.lists().head("hot").getUpload()).isEqualTo(4);
+  }
+
+  @Test
+  void anExpiryIsNoChangeThatARestoreMustKeep() {
+    edit(entry("brief").setExpiresMs(3_000), 2_000);
+    ListComparison backup = ListComparison.newBuilder().setName("hot").setVersion(LOST).setSize(1).build();
+    RestorePlanner planner = new RestorePlanner(log, BackupHead.getDefaultInstance());
+
+    apply(CommandBody.newBuilder().setExpireListEntries(ExpireListEntries.newBuilder().setList("hot").setAtMs(6_000)));
+    assertThat(planner.standingOf(backup)).isEqualTo(RestorePlanner.ListStanding.OLDER);
+    edit(entry("late"), 7_000);
+    assertThat(planner.standingOf(backup)).isEqualTo(RestorePlanner.ListStanding.CHANGED);
+  }
+
+  private static AlertLogStateMachine foundedAt(long atMs) {
+    AlertLogStateMachine fresh = new AlertLogStateMachine(TOPOLOGY, new InMemoryStore());
+    Script script = Script.parse("CREATE STREAM calls (caller TEXT);");
+    List<Command> founding =
+        List.of(
+            new Command.Found("c0", 1, Plan.ADAPTIVE, script.streams(), List.of(), atMs),
+            new Command.ListSites(TOPOLOGY.siteList(), atMs));
+    assertThat(fresh.apply(0, CommandCodec.encode(founding))).isEmpty();
+    return fresh;
+  }
+
+  private LostList lost() {
+    return LostList.find(log, "hot").orElseThrow();
+  }
+
+  private static ListEntry.Builder entry(String text) {
+    return ListEntry.newBuilder().setText(text).setPresent(true);
+  }
+
+  private void edit(ListEntry.Builder entry, long atMs) {
+    apply(ListCommands.edit("hot", entry.build(), atMs));
+  }
+
+  private void hold(String site, ListVersion version) {
+    ListHeld.Builder held = ListHeld.newBuilder().setList("hot").setSite(site).setVersion(version);
+    apply(CommandBody.newBuilder().setNoteListsHeld(NoteListsHeld.newBuilder().addHeld(held)));
+  }
+
+  private void apply(CommandBody.Builder body) {
+    apply(new Command.Envelope(body.build()));
+  }
+
+  private void apply(Command command) {
+    assertThat(log.apply(log.appliedIndex() + 1, CommandCodec.encode(List.of(command)))).isEmpty();
+  }
+}
