@@ -1,6 +1,7 @@
 package dev.insitu.cli.backup;
 
 import static dev.insitu.protocol.list.ListVersions.editedMs;
+
 import dev.insitu.api.backup.BackupReader;
 import dev.insitu.cli.client.Nodes;
 import dev.insitu.coordinator.backup.ListDigest;

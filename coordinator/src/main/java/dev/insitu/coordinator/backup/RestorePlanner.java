@@ -1,8 +1,7 @@
 package dev.insitu.coordinator.backup;
 
 import static dev.insitu.protocol.list.ListVersions.editedMs;
-import dev.insitu.protocol.list.ListVersions;
-import dev.insitu.protocol.proto.EditList;
+
 import dev.insitu.coordinator.alerts.AlertPage;
 import dev.insitu.coordinator.alerts.RecordLog;
 import dev.insitu.coordinator.cases.CaseMerge;
@@ -12,6 +11,7 @@ import dev.insitu.coordinator.list.ListHandler;
 import dev.insitu.coordinator.list.ListRows;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.protocol.list.ListCommands;
+import dev.insitu.protocol.list.ListVersions;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.proto.AuditRecord;
 import dev.insitu.protocol.proto.BackupHead;
@@ -20,10 +20,10 @@ import dev.insitu.protocol.proto.BeginRestore;
 import dev.insitu.protocol.proto.CaseAlert;
 import dev.insitu.protocol.proto.CaseEdit;
 import dev.insitu.protocol.proto.CommandBody;
+import dev.insitu.protocol.proto.EditList;
 import dev.insitu.protocol.proto.ListComparison;
 import dev.insitu.protocol.proto.ListEntry;
 import dev.insitu.protocol.proto.ListHead;
-import dev.insitu.protocol.proto.ListVersion;
 import dev.insitu.protocol.proto.SavedCase;
 import dev.insitu.protocol.proto.SavedCases;
 import dev.insitu.protocol.proto.SavedList;
@@ -125,7 +125,9 @@ public final class RestorePlanner {
     ListHead own = rows.head();
     for (ListEntry entry : saved.getAnnotatedList()) {
       if (rows.find(own, entry.getText())
-          .filter(it -> saved.getOnlyLostReasons() ? hasLostReason(it, entry) : !ListRows.isAnnotated(it))
+          .filter(
+              it ->
+                  saved.getOnlyLostReasons() ? hasLostReason(it, entry) : !ListRows.isAnnotated(it))
           .isPresent()) {
         commands.add(
             ListCommands.edit(
@@ -272,9 +274,7 @@ public final class RestorePlanner {
     if (changedMs == 0 && state.catalog().extras().getFilledListsList().contains(name)) {
       return ListStanding.UNKNOWN;
     }
-    return changedMs > editedMs(saved.getVersion())
-        ? ListStanding.CHANGED
-        : ListStanding.OLDER;
+    return changedMs > editedMs(saved.getVersion()) ? ListStanding.CHANGED : ListStanding.OLDER;
   }
 
   /** The same alert as this log has it, or the one that stands for it here. */

@@ -1,8 +1,5 @@
 package dev.insitu.coordinator.catalog;
 
-import dev.insitu.protocol.proto.CommandBody;
-import dev.insitu.protocol.proto.SiteAnswered;
-import java.util.OptionalLong;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.coordinator.log.AlertProposer;
@@ -11,11 +8,14 @@ import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.proto.CommandBody;
+import dev.insitu.protocol.proto.SiteAnswered;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Script;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -107,7 +107,9 @@ public final class CatalogBootstrap {
     OptionalLong sinceMs = alertLog.awaitsSiteSinceMs();
     if (sinceMs.isPresent() && (answer == null || answer.isDone())) {
       SiteAnswered.Builder answered = SiteAnswered.newBuilder().setSinceMs(sinceMs.getAsLong());
-      answer = proposer.propose(new Command.Envelope(CommandBody.newBuilder().setSiteAnswered(answered).build()));
+      answer =
+          proposer.propose(
+              new Command.Envelope(CommandBody.newBuilder().setSiteAnswered(answered).build()));
     }
   }
 

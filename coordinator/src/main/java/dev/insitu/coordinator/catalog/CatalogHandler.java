@@ -1,8 +1,5 @@
 package dev.insitu.coordinator.catalog;
 
-import dev.insitu.protocol.message.Message;
-import dev.insitu.protocol.proto.SiteAnswered;
-import java.util.OptionalLong;
 import dev.insitu.coordinator.change.ChangeGuard;
 import dev.insitu.coordinator.gaps.GapHandler;
 import dev.insitu.coordinator.log.CommandRouter;
@@ -14,9 +11,12 @@ import dev.insitu.coordinator.sites.HeardHandler;
 import dev.insitu.coordinator.sites.SiteTable;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.proto.ChangeRule;
 import dev.insitu.protocol.proto.CommandBody;
+import dev.insitu.protocol.proto.SiteAnswered;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /**
@@ -73,7 +73,9 @@ public final class CatalogHandler implements StateHandler {
     router.on(Command.RuleProgress.class, this::noteProgress);
     router.on(Command.Signer.class, this::noteSigner);
     router.on(CommandBody.KindCase.RAISE_LEVEL, this::raiseLevel);
-    router.on(CommandBody.KindCase.SITE_ANSWERED, (batch, body) -> answered.put(batch, StateMap.LATEST, body.getSiteAnswered()));
+    router.on(
+        CommandBody.KindCase.SITE_ANSWERED,
+        (batch, body) -> answered.put(batch, StateMap.LATEST, body.getSiteAnswered()));
   }
 
   @Override

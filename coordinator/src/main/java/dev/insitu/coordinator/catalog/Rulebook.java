@@ -302,8 +302,7 @@ public final class Rulebook {
     if (onlyFiles) {
       streams.clear();
     }
-    // An emptied log was founded at the newest level, which the cluster may not have reached.
-    setLevel(onlyFiles ? lost.level() : catalog.level().max(lost.level()));
+    setLevel(onlyFiles ? lost.level() : leastLevelBeside(lost).max(lost.level()));
     lost.streams().forEach(stream -> streams.merge(stream.name(), stream, SchemaEvolution::widen));
     CatalogMerge merge = new CatalogMerge(catalog, history.stamps(), lost, newest);
     boolean merges = newest || merge.bringsLaterChange();
@@ -336,6 +335,17 @@ public final class Rulebook {
     long changedMs = Math.max(lost.changedMs(), onlyFiles ? Time.MIN_TIME : catalog.changedMs());
     publish(Math.max(catalog.version(), lost.version()), changedMs + 1);
     history.putReadableSince(lost.version(), catalog.version());
+  }
+
+  /**
+   * An emptied log was founded at the newest level, which the cluster may not have reached.
+   * Whatever clients have put since needs no more than level 10.
+   */
+  private FeatureLevel leastLevelBeside(Message.Catalog lost) {
+    boolean wasEmptied = lossFoundMs.isEmpty() && lost.beganMs() < foundedMs;
+    return wasEmptied && catalog.level().allows(FeatureLevel.V12)
+        ? FeatureLevel.V10
+        : catalog.level();
   }
 
   /** A rule was checked before it was proposed, but perhaps against streams that were then lost. */

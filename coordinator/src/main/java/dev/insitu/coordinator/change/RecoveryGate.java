@@ -12,7 +12,8 @@ public final class RecoveryGate {
   private RecoveryGate() {}
 
   public static boolean isClosed(AlertLogStateMachine state, long nowMs) {
-    OptionalLong sinceMs = awaitsWordOfList(state) ? state.lossFoundMs() : state.awaitsSiteSinceMs();
+    OptionalLong sinceMs =
+        awaitsWordOfList(state) ? state.lossFoundMs() : state.awaitsSiteSinceMs();
     return sinceMs.isPresent() && Math.abs(nowMs - sinceMs.getAsLong()) < PATIENCE_MS;
   }
 
@@ -21,6 +22,8 @@ public final class RecoveryGate {
     ListHandler lists = state.lists();
     return state.catalog().extras().getFilledListsList().stream()
         .map(lists::head)
-        .anyMatch(head -> head.getVersion().getNumber() == 0 && lists.holdersOfLostChanges(head).isEmpty());
+        .anyMatch(
+            head ->
+                head.getVersion().getNumber() == 0 && lists.holdersOfLostChanges(head).isEmpty());
   }
 }

@@ -1,7 +1,7 @@
 package dev.insitu.coordinator.list;
 
-import static dev.insitu.protocol.list.ListVersions.editedMs;
 import static dev.insitu.coordinator.log.KeyValueStore.Table.STATE;
+import static dev.insitu.protocol.list.ListVersions.editedMs;
 
 import dev.insitu.coordinator.catalog.CatalogHandler;
 import dev.insitu.coordinator.catalog.CatalogState;
@@ -177,7 +177,8 @@ public final class ListHandler implements StateHandler {
   /** A client has begun an upload since the recovery looked, or has even finished one. */
   private boolean isNeedlessRecovery(BeginListUpload begin, ListHead head) {
     return begin.hasRecoversInPlaceOf()
-        && (begin.getRecoversInPlaceOf() != head.getUpload() || holdersOfLostChanges(head).isEmpty());
+        && (begin.getRecoversInPlaceOf() != head.getUpload()
+            || holdersOfLostChanges(head).isEmpty());
   }
 
   /** The edits below the last upload's floor are gone, so no floor lies before that. */
@@ -247,7 +248,10 @@ public final class ListHandler implements StateHandler {
           STATE, rows.expiryKey(Long.MIN_VALUE, NOTHING), rows.expiryKey(Long.MAX_VALUE, NOTHING));
       next.clearNextExpiryMs();
     }
-    ListVersion version = commit.hasEditedMs() ? uneditedAfter(head, commit.getAtMs(), commit.getEditedMs()) : versionAfter(head, commit.getAtMs());
+    ListVersion version =
+        commit.hasEditedMs()
+            ? uneditedAfter(head, commit.getAtMs(), commit.getEditedMs())
+            : versionAfter(head, commit.getAtMs());
     publish(batch, next.setBaseVersion(version), version);
   }
 
@@ -276,7 +280,10 @@ public final class ListHandler implements StateHandler {
         || (old.isEmpty() && head.getSize() >= MOST_ENTRIES)) {
       return;
     }
-    ListVersion version = edit.getRestores() ? uneditedAfter(head, edit.getAtMs(), 0) : versionAfter(head, edit.getAtMs());
+    ListVersion version =
+        edit.getRestores()
+            ? uneditedAfter(head, edit.getAtMs(), 0)
+            : versionAfter(head, edit.getAtMs());
     write(batch, rows(head.getName()), wanted.toBuilder().setVersion(version).build());
     ListHead.Builder next =
         head.toBuilder()

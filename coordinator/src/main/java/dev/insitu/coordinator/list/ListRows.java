@@ -1,7 +1,7 @@
 package dev.insitu.coordinator.list;
 
-import static dev.insitu.protocol.list.ListVersions.editedMs;
 import static dev.insitu.coordinator.log.KeyValueStore.Table.STATE;
+import static dev.insitu.protocol.list.ListVersions.editedMs;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.insitu.coordinator.log.KeyValueStore;
@@ -123,7 +123,10 @@ public final class ListRows {
         || Arrays.equals(store.get(STATE, versionKey(version.getNumber())), version.toByteArray());
   }
 
-  /** The last version with no change by a user after this instant, but none before the floor of the last upload. */
+  /**
+   * The last version with no change by a user after this instant, but none before the floor of the
+   * last upload.
+   */
   public ListVersion versionAt(ListHead head, long atMs) {
     ListVersion lowest = head.getBase().getFloor();
     ListVersion version = head.getVersion();

@@ -1,7 +1,7 @@
 package dev.insitu.coordinator.list;
 
-import dev.insitu.protocol.cluster.FeatureLevel;
 import com.google.protobuf.ByteString;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.list.Change;
 import dev.insitu.protocol.list.ChangeWriter;
 import dev.insitu.protocol.proto.ListEdits;
@@ -87,7 +87,9 @@ final class ListTransfer {
     }
     ListRows rows = lists.rows(holding.getList());
     ListHead head = rows.head();
-    if (head.getVersion().equals(held()) || head.getVersion().getNumber() == 0 || isBeingTakenBack(head)) {
+    if (head.getVersion().equals(held())
+        || head.getVersion().getNumber() == 0
+        || isBeingTakenBack(head)) {
       return null;
     }
     try {

@@ -1,6 +1,7 @@
 package dev.insitu.coordinator.list;
 
 import static dev.insitu.protocol.list.ListVersions.editedMs;
+
 import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.list.Change;
@@ -23,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param head the list as the log has it
  * @param floor the log's last version from before the lost one
  */
-public record LostList(ListHead head, ListVersion version, List<String> holders, ListVersion floor) {
+public record LostList(
+    ListHead head, ListVersion version, List<String> holders, ListVersion floor) {
   /** The latest such version. */
   public static Optional<LostList> find(AlertLogStateMachine state, String list) {
     ListHandler lists = state.lists();
@@ -38,7 +40,13 @@ public record LostList(ListHead head, ListVersion version, List<String> holders,
         .stream()
         .filter(held -> held.getValue().size() > 1 || isOnlyCopy(state, list, held.getKey()))
         .max(Comparator.comparingLong(held -> held.getKey().getChangedMs()))
-        .map(held -> new LostList(head, held.getKey(), held.getValue(), rows.versionAt(head, editedMs(held.getKey()))));
+        .map(
+            held ->
+                new LostList(
+                    head,
+                    held.getKey(),
+                    held.getValue(),
+                    rows.versionAt(head, editedMs(held.getKey()))));
   }
 
   private static boolean isOnlyCopy(AlertLogStateMachine state, String list, ListVersion held) {
@@ -50,8 +58,8 @@ public record LostList(ListHead head, ListVersion version, List<String> holders,
   }
 
   /**
-   * The edit that gives one of its entries the sites' expiry, and the reason that the log still has.
-   * An upload would drop both. There is none for an entry that has been edited since the loss.
+   * The edit that gives one of its entries the sites' expiry, and the reason that the log still
+   * has. An upload would drop both. There is none for an entry that has been edited since the loss.
    */
   public Optional<ListEntry> annotated(ListRows rows, Change entry, @Nullable Long expiresMs) {
     ListEntry own = head.getVersion().getNumber() == 0 ? null : rows.editRow(entry.entry());

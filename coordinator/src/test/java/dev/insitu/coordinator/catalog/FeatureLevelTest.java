@@ -61,6 +61,21 @@ class FeatureLevelTest {
   }
 
   @Test
+  void norDoesAChangeThatComesBeforeTheFirstSite() {
+    Message.Catalog atSite = foundedAt(FeatureLevel.V11, 100).catalog();
+    AlertLogStateMachine emptied = foundedAt(FeatureLevel.NEWEST, 800);
+    apply(
+        emptied,
+        new Command.PutRule(
+            "CREATE RULE early ON calls PARTITION BY caller WITHIN 1 MINUTE HAVING COUNT(*) >= 2;",
+            850));
+
+    assertThat(apply(emptied, new Command.Recover(atSite, 0, 900)).level())
+        .isEqualTo(FeatureLevel.V11);
+    assertThat(emptied.ruleSet().named()).containsKey("early");
+  }
+
+  @Test
   void aSiteThatMissedTheRaiseDoesNotLowerTheLevelOfAnEmptiedLog() {
     AlertLogStateMachine lost = foundedAt(FeatureLevel.V8, 100);
     Command old = new Command.Recover(lost.catalog(), 0, 900);

@@ -32,10 +32,13 @@ import org.junit.jupiter.api.Test;
 class LostListTest {
   private static final Topology TOPOLOGY =
       new Topology(
-          Stream.of("s0", "s1", "s2").map(site -> new Topology.Group(site, List.of(site + "a"))).toList(),
+          Stream.of("s0", "s1", "s2")
+              .map(site -> new Topology.Group(site, List.of(site + "a")))
+              .toList(),
           List.of(new Topology.Group("l0", List.of("c0"))),
           500);
-  private static final ListVersion LOST = ListVersion.newBuilder().setNumber(7).setChangedMs(5_000).build();
+  private static final ListVersion LOST =
+      ListVersion.newBuilder().setNumber(7).setChangedMs(5_000).build();
 
   private AlertLogStateMachine log = foundedAt(1_000);
 
@@ -81,8 +84,10 @@ class LostListTest {
 
     ListRows rows = log.lists().rows("hot");
     assertThat(lost().floor()).isEqualTo(beforeTheLoss);
-    assertThat(lost().annotated(rows, Change.of("early", true), null)).contains(entry("early").setReason("ours").build());
-    assertThat(lost().annotated(rows, Change.of("new", true), 8_000L)).contains(entry("new").setExpiresMs(8_000).build());
+    assertThat(lost().annotated(rows, Change.of("early", true), null))
+        .contains(entry("early").setReason("ours").build());
+    assertThat(lost().annotated(rows, Change.of("new", true), 8_000L))
+        .contains(entry("new").setExpiresMs(8_000).build());
     assertThat(lost().annotated(rows, Change.of("late", true), 8_000L)).isEmpty();
   }
 
@@ -103,10 +108,13 @@ class LostListTest {
   @Test
   void anExpiryIsNoChangeThatARestoreMustKeep() {
     edit(entry("brief").setExpiresMs(3_000), 2_000);
-    ListComparison backup = ListComparison.newBuilder().setName("hot").setVersion(LOST).setSize(1).build();
+    ListComparison backup =
+        ListComparison.newBuilder().setName("hot").setVersion(LOST).setSize(1).build();
     RestorePlanner planner = new RestorePlanner(log, BackupHead.getDefaultInstance());
 
-    apply(CommandBody.newBuilder().setExpireListEntries(ExpireListEntries.newBuilder().setList("hot").setAtMs(6_000)));
+    apply(
+        CommandBody.newBuilder()
+            .setExpireListEntries(ExpireListEntries.newBuilder().setList("hot").setAtMs(6_000)));
     assertThat(planner.standingOf(backup)).isEqualTo(RestorePlanner.ListStanding.OLDER);
     edit(entry("late"), 7_000);
     assertThat(planner.standingOf(backup)).isEqualTo(RestorePlanner.ListStanding.CHANGED);

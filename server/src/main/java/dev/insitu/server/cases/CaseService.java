@@ -1,6 +1,5 @@
 package dev.insitu.server.cases;
 
-import dev.insitu.coordinator.gaps.GapHandler;
 import dev.insitu.api.http.FeatureGate;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.routes.Act;
@@ -10,6 +9,7 @@ import dev.insitu.api.routes.ChangeRequest;
 import dev.insitu.api.routes.SideThreads;
 import dev.insitu.coordinator.cases.CaseRows;
 import dev.insitu.coordinator.cases.CaseSearch;
+import dev.insitu.coordinator.gaps.GapHandler;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.host.config.Caller;
 import dev.insitu.protocol.cluster.FeatureLevel;

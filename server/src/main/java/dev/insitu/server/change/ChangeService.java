@@ -1,10 +1,10 @@
 package dev.insitu.server.change;
 
-import dev.insitu.coordinator.change.RecoveryGate;
 import com.google.protobuf.ByteString;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.routes.ChangeRequest;
 import dev.insitu.coordinator.change.ChangeHandler;
+import dev.insitu.coordinator.change.RecoveryGate;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.codec.CommandCodec;
@@ -68,7 +68,8 @@ public final class ChangeService {
       throw Problem.unavailable("this node does not know the time yet");
     }
     if (RecoveryGate.isClosed(state, runtime.nowMs())) {
-      throw Problem.unavailable("the coordinators' log is new or restored, and they are asking the sites what it lacks");
+      throw Problem.unavailable(
+          "the coordinators' log is new or restored, and they are asking the sites what it lacks");
     }
     ByteString id = idOf(request, scope);
     long lastMs = state.changes().lastAskedMs(commands, id);

@@ -1,6 +1,5 @@
 package dev.insitu.server.coordinator;
 
-import dev.insitu.server.list.ListRecovery;
 import dev.insitu.api.http.HttpServer;
 import dev.insitu.api.routes.Api;
 import dev.insitu.connectors.Connector;
@@ -16,6 +15,7 @@ import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.replication.ReplicatedLog;
 import dev.insitu.server.alertlog.AlertLogService;
+import dev.insitu.server.list.ListRecovery;
 import dev.insitu.server.runtime.CoreThread;
 import dev.insitu.server.runtime.NodeRuntime;
 import dev.insitu.server.runtime.Role;

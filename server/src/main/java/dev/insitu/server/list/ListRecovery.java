@@ -1,18 +1,19 @@
 package dev.insitu.server.list;
 
 import static dev.insitu.protocol.list.ListVersions.editedMs;
-import dev.insitu.protocol.proto.CommitListUpload;
+
 import com.google.protobuf.ByteString;
 import dev.insitu.coordinator.list.ListHandler;
 import dev.insitu.coordinator.list.ListRows;
 import dev.insitu.coordinator.list.LostList;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
-import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.list.Change;
 import dev.insitu.protocol.list.ChangeReader;
 import dev.insitu.protocol.list.ChangeWriter;
 import dev.insitu.protocol.list.ListCommands;
+import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.proto.BeginListUpload;
+import dev.insitu.protocol.proto.CommitListUpload;
 import dev.insitu.protocol.proto.EditList;
 import dev.insitu.protocol.proto.ListHead;
 import dev.insitu.protocol.proto.ListPage;
@@ -76,12 +77,15 @@ public final class ListRecovery implements AutoCloseable {
   public Optional<String> warning() {
     return incomplete.stream()
         .findFirst()
-        .map("its log has lost changes of the list %s, which have not come back from the sites: see 'insitu lists show %1$s', and put the list again"::formatted);
+        .map(
+            "its log has lost changes of the list %s, which have not come back from the sites: see 'insitu lists show %1$s', and put the list again"
+                ::formatted);
   }
 
   private void poll() {
     List<String> lacking = new ArrayList<>();
-    for (String list : caughtUp ? state.catalog().extras().getFilledListsList() : List.<String>of()) {
+    for (String list :
+        caughtUp ? state.catalog().extras().getFilledListsList() : List.<String>of()) {
       try {
         if (!state.lists().holdersOfLostChanges(state.lists().rows(list).head()).isEmpty()) {
           lacking.add(list);
@@ -147,7 +151,14 @@ public final class ListRecovery implements AutoCloseable {
       appender.addAll(pieces(list, run, List.of()));
     }
     appender.drain();
-    appender.add(List.of(ListCommands.commit(CommitListUpload.newBuilder().setList(list).setBase(run).setAtMs(Math.max(runtime.nowMs(), lost.version().getChangedMs() + 1)).setEditedMs(editedMs(lost.version())))));
+    appender.add(
+        List.of(
+            ListCommands.commit(
+                CommitListUpload.newBuilder()
+                    .setList(list)
+                    .setBase(run)
+                    .setAtMs(Math.max(runtime.nowMs(), lost.version().getChangedMs() + 1))
+                    .setEditedMs(editedMs(lost.version())))));
     appender.askAfterwards(() -> true);
   }
 
@@ -156,7 +167,9 @@ public final class ListRecovery implements AutoCloseable {
     List<Change> entries = ChangeReader.all(page.getChanges().toByteArray());
     Change last = Change.of(after, true);
     for (Change entry : entries) {
-      if (!entry.present() || Change.ORDER.compare(last, entry) >= 0 || ListEntries.refusal(entry.text()).isPresent()) {
+      if (!entry.present()
+          || Change.ORDER.compare(last, entry) >= 0
+          || ListEntries.refusal(entry.text()).isPresent()) {
         throw new IOException("a site gives entries that no list can have");
       }
       last = entry;
@@ -177,10 +190,17 @@ public final class ListRecovery implements AutoCloseable {
     return pieces;
   }
 
-  private List<Command> annotations(LostList lost, long upload, List<Change> entries, Map<String, Long> expiries) {
+  private List<Command> annotations(
+      LostList lost, long upload, List<Change> entries, Map<String, Long> expiries) {
     ListRows rows = state.lists().rows(lost.head().getName());
     EditList edit =
-        EditList.newBuilder().setList(lost.head().getName()).setAtMs(runtime.nowMs()).setRenews(true).setRestores(true).setOnlyDuring(upload).build();
+        EditList.newBuilder()
+            .setList(lost.head().getName())
+            .setAtMs(runtime.nowMs())
+            .setRenews(true)
+            .setRestores(true)
+            .setOnlyDuring(upload)
+            .build();
     return entries.stream()
         .flatMap(entry -> lost.annotated(rows, entry, expiries.get(entry.text())).stream())
         .map(entry -> ListCommands.edit(edit.toBuilder().setEntry(entry)))

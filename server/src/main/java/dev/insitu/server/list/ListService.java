@@ -1,6 +1,5 @@
 package dev.insitu.server.list;
 
-import dev.insitu.coordinator.list.LostList;
 import dev.insitu.api.http.FeatureGate;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.routes.Act;
@@ -9,6 +8,7 @@ import dev.insitu.api.routes.ListsApi;
 import dev.insitu.coordinator.catalog.RuleVersion;
 import dev.insitu.coordinator.list.ListHandler;
 import dev.insitu.coordinator.list.ListRows;
+import dev.insitu.coordinator.list.LostList;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.host.Folders;
 import dev.insitu.host.config.Caller;
@@ -271,7 +271,8 @@ public final class ListService implements ListsApi, AutoCloseable {
   }
 
   private Problem incomplete(String list) {
-    if (LostList.find(log.get(), list).isPresent() || status(rowsOf(list).head()).lost().isEmpty()) {
+    if (LostList.find(log.get(), list).isPresent()
+        || status(rowsOf(list).head()).lost().isEmpty()) {
       return Problem.unavailable(
           "the coordinators' log has lost changes of this list, and is taking them back from the sites");
     }

@@ -1,6 +1,5 @@
 package dev.insitu.server.list;
 
-import dev.insitu.protocol.proto.CommitListUpload;
 import com.google.protobuf.ByteString;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.routes.Act;
@@ -16,6 +15,7 @@ import dev.insitu.protocol.list.ListCommands;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.proto.BeginListUpload;
 import dev.insitu.protocol.proto.ChangeOutcome;
+import dev.insitu.protocol.proto.CommitListUpload;
 import dev.insitu.protocol.proto.ListHead;
 import dev.insitu.protocol.proto.ListVersion;
 import dev.insitu.protocol.proto.RequestStamp;

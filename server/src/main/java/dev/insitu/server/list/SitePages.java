@@ -1,12 +1,12 @@
 package dev.insitu.server.list;
 
 import dev.insitu.coordinator.list.LostList;
+import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.proto.ListPage;
 import dev.insitu.protocol.proto.ListPageQuestion;
 import dev.insitu.protocol.proto.ListVersion;
 import dev.insitu.protocol.proto.MessageBody;
-import dev.insitu.protocol.cluster.Topology;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -23,7 +23,9 @@ import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a lost list from the sites, a page at a time. One thread asks, and is blocked meanwhile. */
+/**
+ * Reads a lost list from the sites, a page at a time. One thread asks, and is blocked meanwhile.
+ */
 final class SitePages {
   private static final long PATIENCE_MS = 2_000;
 
@@ -85,12 +87,18 @@ final class SitePages {
     return agreed.build();
   }
 
-  private Optional<ListPage> ask(Topology.Group site, ListPageQuestion question, ListVersion version)
+  private Optional<ListPage> ask(
+      Topology.Group site, ListPageQuestion question, ListVersion version)
       throws InterruptedException {
-    for (String member : site.members().stream().sorted(Comparator.comparing(silent::contains)).toList()) {
-      Asked open = new Asked(member, ThreadLocalRandom.current().nextLong(), new CompletableFuture<>());
+    for (String member :
+        site.members().stream().sorted(Comparator.comparing(silent::contains)).toList()) {
+      Asked open =
+          new Asked(member, ThreadLocalRandom.current().nextLong(), new CompletableFuture<>());
       asked = open;
-      MessageBody body = MessageBody.newBuilder().setListPageQuestion(question.toBuilder().setId(open.id())).build();
+      MessageBody body =
+          MessageBody.newBuilder()
+              .setListPageQuestion(question.toBuilder().setId(open.id()))
+              .build();
       links.accept(member, new Message.Envelope(body));
       try {
         ListPage page = open.answer().get(PATIENCE_MS, TimeUnit.MILLISECONDS);

@@ -1,7 +1,5 @@
 package dev.insitu.server.site;
 
-import dev.insitu.protocol.proto.ListPageQuestion;
-import dev.insitu.protocol.proto.MessageBody;
 import dev.insitu.api.console.SiteStatsReporter;
 import dev.insitu.api.http.HttpServer;
 import dev.insitu.api.http.Problem;
@@ -17,6 +15,8 @@ import dev.insitu.protocol.clock.ClusterClock;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.proto.EventQuestions;
+import dev.insitu.protocol.proto.ListPageQuestion;
+import dev.insitu.protocol.proto.MessageBody;
 import dev.insitu.replication.RaftLog;
 import dev.insitu.replication.ReplicatedLog;
 import dev.insitu.replication.disk.DamagedFileException;
@@ -311,7 +311,8 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
       if (mayShowEventsTo(from)) {
         backtests.receive(from, envelope.body().getBacktestQuestion());
       }
-    } else if (message instanceof Message.Envelope envelope && envelope.body().hasListPageQuestion()) {
+    } else if (message instanceof Message.Envelope envelope
+        && envelope.body().hasListPageQuestion()) {
       sendListPage(from, envelope.body().getListPageQuestion());
     } else if (!(message instanceof Message.KeepMark keep)) {
       site.receive(from, message);
@@ -339,7 +340,8 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
 
   private void sendListPage(String coordinator, ListPageQuestion question) {
     if (mayShowEventsTo(coordinator)) {
-      MessageBody page = MessageBody.newBuilder().setListPage(site.lists().answer(question)).build();
+      MessageBody page =
+          MessageBody.newBuilder().setListPage(site.lists().answer(question)).build();
       runtime.links().send(coordinator, new Message.Envelope(page));
     }
   }

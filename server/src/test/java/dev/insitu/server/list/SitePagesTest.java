@@ -21,7 +21,11 @@ class SitePagesTest {
       List.of(new Topology.Group("s0", List.of("s0a")), new Topology.Group("s1", List.of("s1a")));
 
   private final ListPage honest =
-      ListPage.newBuilder().setVersion(VERSION).setChanges(ByteString.copyFromUtf8("entries")).putExpiries("a", 5).build();
+      ListPage.newBuilder()
+          .setVersion(VERSION)
+          .setChanges(ByteString.copyFromUtf8("entries"))
+          .putExpiries("a", 5)
+          .build();
   private final ListPage.Builder first = honest.toBuilder();
   private final SitePages pages = new SitePages(() -> SITES, this::answer);
 
@@ -31,7 +35,8 @@ class SitePagesTest {
     assertThat(pages.pageAfter(heldBy("s0", "s1"), "").getExpiriesMap()).isEqualTo(Map.of("a", 5L));
 
     first.setChanges(ByteString.copyFromUtf8("others"));
-    assertThatThrownBy(() -> pages.pageAfter(heldBy("s0", "s1"), "")).hasMessageContaining("different entries");
+    assertThatThrownBy(() -> pages.pageAfter(heldBy("s0", "s1"), ""))
+        .hasMessageContaining("different entries");
   }
 
   @Test
@@ -40,7 +45,8 @@ class SitePagesTest {
   }
 
   private static LostList heldBy(String... sites) {
-    return new LostList(ListHead.getDefaultInstance(), VERSION, List.of(sites), ListVersion.getDefaultInstance());
+    return new LostList(
+        ListHead.getDefaultInstance(), VERSION, List.of(sites), ListVersion.getDefaultInstance());
   }
 
   private void answer(String member, Message question) {

@@ -1,8 +1,8 @@
 package dev.insitu.site.list;
 
-import dev.insitu.protocol.list.Change;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.codec.UnknownFormatException;
+import dev.insitu.protocol.list.Change;
 import dev.insitu.protocol.list.ChangeReader;
 import dev.insitu.protocol.proto.ListAnchor;
 import dev.insitu.protocol.proto.ListEdits;

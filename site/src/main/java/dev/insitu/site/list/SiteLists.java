@@ -1,15 +1,15 @@
 package dev.insitu.site.list;
 
-import dev.insitu.protocol.proto.ListPageQuestion;
-import dev.insitu.protocol.proto.ListPage;
-import dev.insitu.protocol.list.ChangeWriter;
-import com.google.protobuf.ByteString;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.ByteString;
 import dev.insitu.protocol.codec.Protos;
 import dev.insitu.protocol.list.Change;
+import dev.insitu.protocol.list.ChangeWriter;
 import dev.insitu.protocol.proto.ListAnchor;
 import dev.insitu.protocol.proto.ListAnchors;
+import dev.insitu.protocol.proto.ListPage;
+import dev.insitu.protocol.proto.ListPageQuestion;
 import dev.insitu.protocol.proto.ListPiece;
 import dev.insitu.protocol.proto.ListUpdate;
 import dev.insitu.protocol.proto.ListVersion;
@@ -109,7 +109,8 @@ public final class SiteLists {
   /** Answers a coordinator that has lost a list. */
   public ListPage answer(ListPageQuestion question) {
     HeldList list = named(question.getList());
-    Iterator<Change> rest = list.latest().contents().entriesAfter(question.getAfterBytes().toByteArray());
+    Iterator<Change> rest =
+        list.latest().contents().entriesAfter(question.getAfterBytes().toByteArray());
     ByteString changes = ChangeWriter.piece(rest, PAGE_BYTES);
     return ListPage.newBuilder()
         .setId(question.getId())
@@ -270,6 +271,7 @@ public final class SiteLists {
             .mapToLong(Layer::size)
             .sum();
     long expiries = lists.values().stream().mapToLong(list -> list.expiries.size()).sum();
-    heldBytes = runs().mapToLong(SortedRun::heldBytes).sum() + (edits + expiries) * Edits.BYTES_EACH;
+    heldBytes =
+        runs().mapToLong(SortedRun::heldBytes).sum() + (edits + expiries) * Edits.BYTES_EACH;
   }
 }

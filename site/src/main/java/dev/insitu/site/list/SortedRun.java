@@ -1,12 +1,12 @@
 package dev.insitu.site.list;
 
-import dev.insitu.protocol.proto.ListVersion;
 import dev.insitu.protocol.list.Change;
 import dev.insitu.protocol.list.ChangeReader;
 import dev.insitu.protocol.list.ChangeWriter;
 import dev.insitu.protocol.list.Changes;
 import dev.insitu.protocol.proto.ListPiece;
 import dev.insitu.protocol.proto.ListRun;
+import dev.insitu.protocol.proto.ListVersion;
 import dev.insitu.site.store.PagedLog;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;

@@ -1,6 +1,5 @@
 package dev.insitu.site.list;
 
-import dev.insitu.protocol.proto.ListPageQuestion;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.protocol.list.Change;
@@ -8,6 +7,7 @@ import dev.insitu.protocol.list.ChangeWriter;
 import dev.insitu.protocol.list.Changes;
 import dev.insitu.protocol.proto.ListAnchors;
 import dev.insitu.protocol.proto.ListEdits;
+import dev.insitu.protocol.proto.ListPageQuestion;
 import dev.insitu.protocol.proto.ListPiece;
 import dev.insitu.protocol.proto.ListRun;
 import dev.insitu.protocol.proto.ListUpdate;
@@ -59,7 +59,10 @@ class SiteListsTest {
     void apply(ListUpdate given) {
       ListUpdate.Builder dated = given.toBuilder();
       if (given.hasCopy()) {
-        dated.getCopyBuilder().clearExpiries().putAllExpiries(lists.named(LIST).expiries.of(given.getCopy().getChanges()));
+        dated
+            .getCopyBuilder()
+            .clearExpiries()
+            .putAllExpiries(lists.named(LIST).expiries.of(given.getCopy().getChanges()));
       }
       ListUpdate update = dated.build();
       lists.noteIndex(log.size() + 1);
