@@ -19,7 +19,9 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 @Command(
     name = "bench",
@@ -87,6 +89,8 @@ public final class BenchCommand implements Callable<Integer> {
 
   @Mixin TrafficOptions options;
 
+  @Spec private CommandSpec command;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (seconds <= 0 || warmUpSeconds < 0 || historySeconds < 0 || historySeconds > 3000) {
@@ -108,7 +112,7 @@ public final class BenchCommand implements Callable<Integer> {
             newRules == null ? List.of() : Script.parse(Files.readString(newRules)).rules(),
             putEveryMs);
     BenchReport report = Bench.run(cluster, spec, System.err::println);
-    System.out.println(json ? report.toJson() : report.toText());
+    command.commandLine().getOut().println(json ? report.toJson() : report.toText());
     return report.violations().isEmpty() ? 0 : Failures.FAILED;
   }
 
