@@ -11,6 +11,7 @@ import dev.insitu.protocol.catalog.Plan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import dev.insitu.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -70,7 +71,7 @@ class RationedLookupsTest {
   @Test
   @ExpectedToFail(
       value = "A match waits for its turn while lookups are rationed.",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void matchesDuringTheLoadAreAlertedWithinTwoSeconds() {
     takeOver();
     storm(500, 8);
@@ -82,7 +83,7 @@ class RationedLookupsTest {
     if (!alerted.equals(completed)) {
       throw new IllegalStateException("the alerts are for " + alerted);
     }
-    assertThat(inTime).isEqualTo(completed.size());
+    KnownBug.breaks(() -> assertThat(inTime).isEqualTo(completed.size()));
   }
 
   private void takeOver() {

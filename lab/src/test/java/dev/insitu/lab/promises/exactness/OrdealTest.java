@@ -7,6 +7,7 @@ import dev.insitu.lab.simulator.Ordeal;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
+import dev.insitu.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -136,9 +137,13 @@ class OrdealTest {
   }
 
   @Test
-  @ExpectedToFail(value = "It is named for a moment.", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "It is named for a moment.", withExceptions = KnownBug.class)
   void norIsOneThatANewOwnerMustFirstDialAgain() {
-    assertAtWorstLate(900_610_000_442L, false);
+    var violations = new Ordeal(900_610_000_442L, false, null).run().verdict().violations();
+
+    var untrue = violations.stream().filter(it -> it.kind() != Violation.Kind.LATE).toList();
+    assertThat(untrue).allMatch(it -> it.kind() == Violation.Kind.STATUS);
+    KnownBug.breaks(() -> assertThat(untrue).isEmpty());
   }
 
   @Test

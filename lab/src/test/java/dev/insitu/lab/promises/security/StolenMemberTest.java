@@ -23,6 +23,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
+import dev.insitu.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -93,7 +94,7 @@ class StolenMemberTest {
   @Test
   @ExpectedToFail(
       value = "A leader's word is taken for as long as its reports do not break off",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void aLeaderThatReportsOnIntoAnOutageDoesNotMakeTheSiteLookRolledBack() {
     stage.pass(2_000);
     lieThroughAnOutage(leader(), 40, false);
@@ -135,7 +136,7 @@ class StolenMemberTest {
     stage.pass(10_000);
 
     assertThat(stage.alerts()).extracting(Command.Alert::key).containsExactly("+9");
-    assertThat(others.get(0).site().entryToAcceptLoss()).isEmpty();
+    KnownBug.breaks(() -> assertThat(others.get(0).site().entryToAcceptLoss()).isEmpty());
     assertOwnSiteWorks();
   }
 
