@@ -14,6 +14,7 @@ import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -56,12 +57,22 @@ final class Broker implements AutoCloseable {
 
   /** Starts a broker with the id 2 in this one's cluster. */
   Broker addSecond(Path folder) throws IOException, InterruptedException {
+    return startSecond(folder, "");
+  }
+
+  /** The same, but it tells clients a port at which nothing listens. */
+  Broker addHiddenSecond(Path folder) throws IOException, InterruptedException {
+    return startSecond(
+        folder, "advertised.listeners=PLAINTEXT://127.0.0.1:" + PortBlocks.next().port());
+  }
+
+  private Broker startSecond(Path folder, String more) throws IOException, InterruptedException {
     String plain =
         SETTINGS
             .replace("broker,controller", "broker")
             .replace("node.id=1", "node.id=2")
             .replace(",CONTROLLER://127.0.0.1:%2$d", "");
-    return new Broker(folder, cluster, controllerPort, plain);
+    return new Broker(folder, cluster, controllerPort, plain + more);
   }
 
   private Broker(Path folder, Uuid cluster, int controllerPort, String template)
@@ -119,6 +130,28 @@ final class Broker implements AutoCloseable {
   void addPartition(String topic) throws Exception {
     try (Admin admin = admin()) {
       admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(PARTITIONS + 1))).all().get();
+    }
+  }
+
+  void deleteBefore(TopicPartition partition, long offset) throws Exception {
+    try (Admin admin = admin()) {
+      admin.deleteRecords(Map.of(partition, RecordsToDelete.beforeOffset(offset))).all().get();
+    }
+  }
+
+  void addPartitionOnSecond(String topic) throws Exception {
+    try (Admin admin = admin()) {
+      admin
+          .createPartitions(Map.of(topic, NewPartitions.increaseTo(2, List.of(List.of(2)))))
+          .all()
+          .get();
+    }
+  }
+
+  /** Its only partition is on the first broker. */
+  void createSingle(String topic) throws Exception {
+    try (Admin admin = admin()) {
+      admin.createTopics(List.of(new NewTopic(topic, Map.of(0, List.of(1))))).all().get();
     }
   }
 

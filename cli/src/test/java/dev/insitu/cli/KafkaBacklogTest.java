@@ -1,56 +1,25 @@
 package dev.insitu.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.sun.management.ThreadMXBean;
-import dev.insitu.api.http.Problem;
-import dev.insitu.api.routes.CoordinatorApi;
 import dev.insitu.api.routes.Seen;
-import dev.insitu.api.routes.SiteApi;
-import dev.insitu.connectors.Connector;
-import dev.insitu.connectors.KafkaSink;
-import dev.insitu.connectors.KafkaSource;
-import dev.insitu.coordinator.alerts.AlertPage;
-import dev.insitu.host.config.AlertChoice;
-import dev.insitu.host.config.KafkaSettings;
-import dev.insitu.protocol.message.Command;
-import dev.insitu.rules.Schema;
-import dev.insitu.rules.Script;
-import dev.insitu.rules.Value;
-import dev.insitu.site.log.Batch;
-import dev.insitu.site.log.Receipt;
-import dev.insitu.site.store.EventPage;
-import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import java.lang.management.ManagementFactory;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.Proxy;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
-import java.util.function.IntFunction;
-import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.StringSerializer;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -59,43 +28,10 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A backlog in a real topic, read into a site that takes only so much at once. */
-@Timeout(60)
-@Tag("slow")
-class KafkaBacklogTest implements SiteApi, Connector.Assignment {
-  enum Failover {
-    NONE,
-    BEFORE_THE_SAVE,
-    AFTER_THE_SAVE
-  }
-
-  private static final Schema CALLS = Script.parseStream("CREATE STREAM calls (n INT)");
-  private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-  private static Broker broker;
-
-  private final List<Long> saved = Collections.synchronizedList(new ArrayList<>());
-  private final Map<String, Long> bookmarks = new HashMap<>();
-  private Failover failover = Failover.NONE;
-  private String firstAddresses = "";
-  private long passedMs;
-  private volatile long reachedMs;
-  private volatile String obstacle = "";
-  private int refused;
-  private boolean catalogIsLatest = true;
-  private final List<String> losses = new ArrayList<>();
-  private final List<Seen> witnessed = new ArrayList<>();
-  private volatile int recordsLeft;
-  private long allocatedAtLastSave;
-  private long mostAllocatedForASave;
-
+class KafkaBacklogTest extends KafkaFixture {
   @BeforeAll
-  static void startBroker(@TempDir Path folder) throws Exception {
-    broker = new Broker(folder);
+  static void createTopics() throws Exception {
     broker.create("packed", "costly", "huge", "packed-dead", "costly-dead", "huge-dead");
-  }
-
-  @AfterAll
-  static void stopBroker() {
-    broker.close();
   }
 
   @Test
@@ -184,70 +120,6 @@ class KafkaBacklogTest implements SiteApi, Connector.Assignment {
     copyRaised("far", after);
 
     assertThat(raisedTimesIn("far")).doesNotHaveDuplicates().hasSize(1500 + 100);
-  }
-
-  private static List<Long> raisedTimesIn(String topic) throws Exception {
-    List<Long> times = new ArrayList<>();
-    for (ConsumerRecord<String, String> record : broker.read(topic)) {
-      times.add(new ObjectMapper().readTree(record.value()).get("raised_at").asLong());
-    }
-    return times;
-  }
-
-  /** One turn on a log without jumps, whose records were raised at these times. */
-  private void copyRaised(String topic, long... raisedMs) throws Exception {
-    copy(topic, at -> raisedMs[(int) at], LongStream.range(0, raisedMs.length).toArray());
-  }
-
-  /** Each record is raised at a later time than the one before. */
-  private void copy(String topic, long... offsets) throws Exception {
-    copy(topic, at -> 100 + at, offsets);
-  }
-
-  /** One turn of the connector that copies alerts, on a log with records at these offsets. */
-  private void copy(String topic, LongUnaryOperator raisedMs, long[] offsets) throws Exception {
-    InvocationHandler log =
-        (proxy, method, arguments) ->
-            switch (method.getName()) {
-              case "records" ->
-                  completedFuture(
-                      pageOf(offsets, raisedMs, (long) arguments[1], (int) arguments[2]));
-              case "nextOffset" -> LongStream.of(offsets).max().orElse(-1) + 1;
-              case "seenBefore" -> Optional.of(new Seen((long) arguments[0] - 1, -1, 7));
-              case "witness" -> completedFuture(witnessed.add((Seen) arguments[0]));
-              case "severityOf" -> Optional.empty();
-              case "isRestored" -> false;
-              default -> 0L;
-            };
-    var coordinator =
-        (CoordinatorApi)
-            Proxy.newProxyInstance(
-                getClass().getClassLoader(), new Class<?>[] {CoordinatorApi.class}, log);
-    var kafka =
-        new KafkaSettings(Map.of("bootstrap.servers", broker.address), List.of(), List.of());
-    recordsLeft = Integer.MAX_VALUE;
-    new KafkaSink(
-            kafka,
-            new KafkaSettings.Sink(topic, AlertChoice.ALL),
-            coordinator,
-            () -> completedFuture(true))
-        .work(this);
-  }
-
-  /** The turn ends with the log. */
-  private AlertPage pageOf(long[] offsets, LongUnaryOperator raisedMs, long from, int limit) {
-    List<AlertPage.Item> items =
-        LongStream.of(offsets)
-            .filter(at -> at >= from)
-            .limit(limit)
-            .mapToObj(
-                at -> new AlertPage.Item(at, new Command.Gap("*", 0, 0, raisedMs.applyAsLong(at))))
-            .toList();
-    if (items.isEmpty()) {
-      recordsLeft = 0;
-      return new AlertPage(items, from);
-    }
-    return new AlertPage(items, items.get(items.size() - 1).offset() + 1);
   }
 
   @Test
@@ -379,14 +251,6 @@ class KafkaBacklogTest implements SiteApi, Connector.Assignment {
     assertThat(losses).singleElement().asString().contains("again from offset 1");
   }
 
-  /** The broker finds the leader epochs anew in the records. */
-  private static void restartWith(Path file, byte[] records) throws Exception {
-    broker.close();
-    Files.write(file, records);
-    Files.deleteIfExists(file.resolveSibling("leader-epoch-checkpoint"));
-    broker.start();
-  }
-
   @Test
   void aPartitionThatIsAddedIsSoonNoticed() throws Exception {
     broker.create("grown", "grown-dead");
@@ -428,17 +292,6 @@ class KafkaBacklogTest implements SiteApi, Connector.Assignment {
     assertThat(saved).containsExactly(0L);
   }
 
-  private FutureTask<Void> inBackground(String topic, int records) {
-    FutureTask<Void> turn =
-        new FutureTask<>(
-            () -> {
-              work(topic, records);
-              return null;
-            });
-    new Thread(turn).start();
-    return turn;
-  }
-
   @Test
   void anExtraFieldIsLeftOutOnlyUnderTheLatestCatalog() throws Exception {
     broker.create("extra", "extra-dead");
@@ -450,11 +303,6 @@ class KafkaBacklogTest implements SiteApi, Connector.Assignment {
     catalogIsLatest = true;
     work("extra", 1);
     assertThat(saved).containsExactly(0L);
-  }
-
-  @Override
-  public CompletableFuture<Boolean> isLatest(long catalogVersion) {
-    return completedFuture(catalogIsLatest);
   }
 
   @Test
@@ -503,155 +351,5 @@ class KafkaBacklogTest implements SiteApi, Connector.Assignment {
     }
     broker.awaitAlone();
     assertThat(saved).containsExactly(0L);
-  }
-
-  private static void write(String topic, int from, int until) throws Exception {
-    try (var producer = broker.producer()) {
-      for (int n = from; n < until; n++) {
-        producer.send(new ProducerRecord<>(topic, 0, null, event(n))).get();
-      }
-    }
-  }
-
-  private static String event(int n) {
-    return "{\"n\":" + n + "}\n";
-  }
-
-  private void read(String topic, int records, IntFunction<String> value) throws Exception {
-    readRecords(topic, "zstd", records, n -> new ProducerRecord<>(topic, 0, null, value.apply(n)));
-  }
-
-  private void readRecords(
-      String topic,
-      String compression,
-      int records,
-      IntFunction<ProducerRecord<String, String>> record)
-      throws Exception {
-    Map<String, Object> settings =
-        Map.of(
-            "bootstrap.servers",
-            broker.address,
-            "compression.type",
-            compression,
-            "max.request.size",
-            64 << 20,
-            "buffer.memory",
-            64 << 20);
-    try (var producer =
-        new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
-      for (int n = 0; n < records; n++) {
-        producer.send(record.apply(n));
-      }
-    }
-    work(topic, records);
-  }
-
-  private void work(String topic, int records) throws Exception {
-    recordsLeft = records;
-    var source = new KafkaSettings.Source(topic, "calls", topic + "-dead");
-    var kafka =
-        new KafkaSettings(
-            Map.of("bootstrap.servers", firstAddresses + broker.address),
-            List.of(source),
-            List.of());
-    allocatedAtLastSave = THREADS.getCurrentThreadAllocatedBytes();
-    new KafkaSource(kafka, source, this, () -> completedFuture(bookmarks)).work(this);
-  }
-
-  @Override
-  public CompletableFuture<Receipt> save(Batch batch, String source) {
-    long allocated = THREADS.getCurrentThreadAllocatedBytes();
-    mostAllocatedForASave = Math.max(mostAllocatedForASave, allocated - allocatedAtLastSave);
-    allocatedAtLastSave = allocated;
-    int count = batch.events().size();
-    if (count > 500) {
-      throw Problem.tooLarge("too large");
-    } else if (count > 100) {
-      return CompletableFuture.failedFuture(
-          Problem.overloaded("too costly").with("max_events", 50));
-    }
-    Batch.Bookmark move = batch.bookmark();
-    assertThat(move.from()).isEqualTo(bookmarks.getOrDefault(move.name(), 0L));
-    if (failover == Failover.BEFORE_THE_SAVE) {
-      return completedFuture(new Receipt.Overtaken());
-    }
-    move.applyTo(bookmarks);
-    batch.events().forEach(event -> saved.add(((Value.Int) event.value(0)).number()));
-    return failover == Failover.AFTER_THE_SAVE
-        ? CompletableFuture.failedFuture(Problem.unavailable("the answer was lost"))
-        : completedFuture(new Receipt.Saved(0, count, 0, 0));
-  }
-
-  @Override
-  public String site() {
-    return "s0";
-  }
-
-  @Override
-  public long clusterMs(long monotonicMs) {
-    return System.currentTimeMillis() + passedMs;
-  }
-
-  @Override
-  public CompletableFuture<Optional<Receipt>> receiptFor(Batch.Identity identity) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public CompletableFuture<EventPage> read(String stream, long fromSeq, int limit) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public Optional<String> hindrance() {
-    return Optional.empty();
-  }
-
-  @Override
-  public List<Schema> streams() {
-    return List.of(CALLS);
-  }
-
-  @Override
-  public long monotonicMs() {
-    return System.nanoTime() / 1_000_000;
-  }
-
-  @Override
-  public PrometheusRegistry metrics() {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public boolean lasts() {
-    return recordsLeft > 0;
-  }
-
-  @Override
-  public void carried(int records) {
-    recordsLeft -= records;
-  }
-
-  @Override
-  public void reached(long timeMs) {
-    reachedMs = timeMs;
-  }
-
-  @Override
-  public void caughtUp() {}
-
-  @Override
-  public void waitsFor(String obstacle) {
-    this.obstacle = obstacle;
-  }
-
-  @Override
-  public void refused(int records, String topic) {
-    refused += records;
-  }
-
-  @Override
-  public void warn(String loss) {
-    losses.add(loss);
   }
 }

@@ -8,15 +8,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.Consumer;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
-import org.apache.kafka.common.serialization.ByteArrayDeserializer;
-import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /**
  * The consumer and the producer of one assignment. The operator's properties prevail over our
@@ -40,6 +36,7 @@ record KafkaClients(Consumer<byte[], byte[]> consumer, Producer<byte[], byte[]> 
           "enable.idempotence", true,
           "isolation.level", "read_committed",
           "enable.auto.commit", false,
+          "group.protocol", "classic",
           "auto.offset.reset", "none");
 
   /** How long one broker may keep the partitions of the others waiting. */
@@ -52,12 +49,10 @@ record KafkaClients(Consumer<byte[], byte[]> consumer, Producer<byte[], byte[]> 
     properties.putAll(settings.client());
     properties.putAll(PROMISES);
     properties.putAll(own);
-    var consumer =
-        new KafkaConsumer<>(properties, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+    ProtocolGuard guard = new ProtocolGuard();
+    var consumer = guard.newConsumer(properties);
     try {
-      return new KafkaClients(
-          consumer,
-          new KafkaProducer<>(properties, new ByteArraySerializer(), new ByteArraySerializer()));
+      return new KafkaClients(consumer, guard.newProducer(properties));
     } catch (KafkaException misconfigured) {
       consumer.close();
       throw misconfigured;

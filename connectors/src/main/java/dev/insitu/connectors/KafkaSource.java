@@ -4,9 +4,9 @@ import dev.insitu.api.http.Problem;
 import dev.insitu.api.routes.SiteApi;
 import dev.insitu.coordinator.liveness.Assignment;
 import dev.insitu.host.config.KafkaSettings;
-import dev.insitu.ingest.BadValue;
 import dev.insitu.ingest.Intake;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.rules.Schema;
 import dev.insitu.site.log.Batch;
 import dev.insitu.site.log.Receipt;
@@ -15,7 +15,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -46,18 +45,16 @@ public final class KafkaSource implements Connector {
    * partition, and by default that comes every five minutes.
    */
   private static final Map<String, Object> CONSUMER =
-      Map.of(
-          "max.poll.records",
-          16,
-          "group.protocol",
-          "classic",
-          "metadata.max.age.ms",
-          CHECKPOINT_MS);
+      Map.of("max.poll.records", 16, "metadata.max.age.ms", CHECKPOINT_MS);
 
-  /** A producer that makes up names for its fields must not fill the heap or the log. */
-  private static final int MOST_EXTRA_FIELDS = 100;
-
-  private static final int LONGEST_EXTRA_FIELD = 200;
+  /** Asks the coordinators whether the site has heard of every change of its streams. */
+  public interface CatalogCheck {
+    /**
+     * Whether they are known to have had no catalog after this version at this reading of the
+     * monotonic clock. It does not block, so after a no it must be called again.
+     */
+    boolean confirms(long catalogVersion, long monotonicMs);
+  }
 
   private record Offer(
       PartitionBacklog backlog, PartitionBatch batch, CompletableFuture<Receipt> receipt) {}
@@ -66,19 +63,19 @@ public final class KafkaSource implements Connector {
   private final KafkaSettings.Source source;
   private final SiteApi site;
   private final Supplier<CompletableFuture<Map<String, Long>>> savedBookmarks;
-
-  /** The fields that the stream lacked under a catalog that was known to be the site's latest. */
-  private final Set<String> extraFields = new HashSet<>();
+  private final ExtraFields extraFields;
 
   public KafkaSource(
       KafkaSettings kafka,
       KafkaSettings.Source source,
       SiteApi site,
-      Supplier<CompletableFuture<Map<String, Long>>> savedBookmarks) {
+      Supplier<CompletableFuture<Map<String, Long>>> savedBookmarks,
+      CatalogCheck coordinators) {
     this.kafka = kafka;
     this.source = source;
     this.site = site;
     this.savedBookmarks = savedBookmarks;
+    this.extraFields = new ExtraFields(source, name(), site, coordinators);
   }
 
   @Override
@@ -96,7 +93,11 @@ public final class KafkaSource implements Connector {
       Set<String> answered = ConcurrentHashMap.newKeySet();
       TrimmedFetches.install(clients.consumer(), answered);
       PartitionStarts starts = new PartitionStarts(clients, source.topic(), assignment);
-      Map<TopicPartition, PartitionBacklog> backlogs = starts.seek(savedBookmarks.get().get());
+      Map<String, Long> saved = savedBookmarks.get().get();
+      extraFields.load(saved);
+      boolean mayAddTopics = site.level().allows(FeatureLevel.V12);
+      Map<TopicPartition, PartitionBacklog> backlogs =
+          starts.seek(new TopicBookmarks(source.topic(), saved, mayAddTopics));
       int partitions = clients.partitionsOf(source.topic()).size();
       if (backlogs.size() < partitions) {
         LOG.warn("Of {}, only {} can be reached and are read", source.topic(), backlogs.keySet());
@@ -110,12 +111,16 @@ public final class KafkaSource implements Connector {
         }
         if (backlogs.size() == partitions) {
           noteProgress(clients, answered, lags, assignment);
+        } else {
+          assignment.waitsFor(
+              "a partition of %s has no leader that answers".formatted(source.topic()));
         }
         if (site.monotonicMs() - countedMs > CHECKPOINT_MS) {
           countedMs = site.monotonicMs();
           if (clients.canReachMoreOf(source.topic())) {
             return;
           }
+          partitions = clients.partitionsOf(source.topic()).size();
         }
       }
     }
@@ -182,9 +187,11 @@ public final class KafkaSource implements Connector {
   private boolean save(
       KafkaClients clients, Map<TopicPartition, PartitionBacklog> backlogs, Assignment assignment)
       throws IOException, ExecutionException, InterruptedException {
+    long fetchedMs = site.monotonicMs();
+    extraFields.reportLosses(intake().stream(), assignment);
     writeDeadLetters(clients, backlogs.values(), assignment);
     do {
-      if (!settle(offer(backlogs.values()), assignment)) {
+      if (!settle(offer(backlogs.values(), fetchedMs, assignment), assignment)) {
         return false;
       }
       writeDeadLetters(clients, backlogs.values(), assignment);
@@ -208,7 +215,8 @@ public final class KafkaSource implements Connector {
   }
 
   /** Offers the site the next batch of each partition, as far as that takes little memory. */
-  private List<Offer> offer(Collection<PartitionBacklog> backlogs)
+  private List<Offer> offer(
+      Collection<PartitionBacklog> backlogs, long fetchedMs, Assignment assignment)
       throws IOException, ExecutionException, InterruptedException {
     long catalogVersion = site.catalogVersion();
     Intake intake = intake();
@@ -220,12 +228,15 @@ public final class KafkaSource implements Connector {
       }
       PartitionBatch batch = backlog.next(intake);
       bytes += batch.bytes();
-      if (!batch.deadLetters().isEmpty() || !extraFields.containsAll(batch.leftOut())) {
-        if (!site.isLatest(catalogVersion).get()) {
-          throw new IOException(
-              "this member has only just learned of a change of streams or rules");
-        }
-        batch.leftOut().forEach(this::noteExtraField);
+      boolean hasNewField = !batch.events().isEmpty() && !extraFields.areKnown(batch.leftOut());
+      if ((hasNewField || !batch.deadLetters().isEmpty()) && !site.isLatest(catalogVersion).get()) {
+        throw new IOException("this member has only just learned of a change of streams or rules");
+      }
+      if (hasNewField && !extraFields.admit(batch, intake.stream(), catalogVersion, fetchedMs)) {
+        assignment.waitsFor(
+            "records have a new field, and no coordinator says whether the stream has gained it");
+        Thread.sleep(POLL_MS);
+        break;
       }
       Batch events = new Batch(intake.stream(), null, backlog.move(batch), 0, batch.events());
       offers.add(
@@ -235,18 +246,6 @@ public final class KafkaSource implements Connector {
               CompletableFuture.completedFuture(events).thenCompose(it -> site.save(it, name()))));
     }
     return offers;
-  }
-
-  private void noteExtraField(String name) {
-    if (extraFields.size() < MOST_EXTRA_FIELDS
-        && name.length() <= LONGEST_EXTRA_FIELD
-        && extraFields.add(name)) {
-      LOG.warn(
-          "Records of {} have the field {}, which is left out, as the stream {} has no such column",
-          source.topic(),
-          BadValue.quote(name),
-          source.stream());
-    }
   }
 
   private Intake intake() throws IOException {

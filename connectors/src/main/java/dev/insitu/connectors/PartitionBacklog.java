@@ -37,8 +37,11 @@ final class PartitionBacklog {
 
   private long bookmark;
 
-  /** Where the site has the bookmark. It differs only until a step back has been saved. */
+  /** Where the site has the bookmark. It differs only until a jump has been saved. */
   private long savedBookmark;
+
+  /** A bookmark is saved even for an empty partition, so that later deletions count as losses. */
+  private boolean isNew;
 
   private PartitionHistory history;
   private ReadEnds read;
@@ -58,12 +61,13 @@ final class PartitionBacklog {
     bookmark = savedBookmarks.getOrDefault(name, 0L);
     awaited = new TreeSet<>(Batch.Bookmark.lastRefused(name, savedBookmarks));
     savedBookmark = bookmark;
+    isNew = !savedBookmarks.containsKey(name);
     history =
         awaited.headSet(0L).stream()
             .filter(note -> !ReadEnds.isEnd(note))
             .findAny()
             .map(PartitionHistory::ofNote)
-            .orElse(PartitionHistory.UNKNOWN);
+            .orElse(isNew ? new PartitionHistory(topic, -1) : PartitionHistory.UNKNOWN);
     boolean sameTopic = topic != 0 && topic == history.topic();
     read = ReadEnds.ofNotes(sameTopic ? awaited.headSet(0L) : List.of());
     awaited.headSet(0L).clear();
@@ -83,6 +87,12 @@ final class PartitionBacklog {
     bookmark = Math.min(bookmark, offset);
     awaited.tailSet(offset).clear();
     history = offset == 0 ? new PartitionHistory(topic, -1) : history;
+  }
+
+  /** Passes over the records before this offset. Call it before any is added. */
+  void skipTo(long offset) {
+    bookmark = Math.max(bookmark, offset);
+    awaited.headSet(offset).clear();
   }
 
   /**
@@ -128,10 +138,10 @@ final class PartitionBacklog {
     return records.isEmpty();
   }
 
-  /** A batch without records lets the site forget the last refusals, or saves a step back. */
+  /** A batch without records lets the site forget the last refusals, or saves a jump. */
   boolean hasNext() {
     return !records.isEmpty()
-        || ((lastMoveRefused || bookmark != savedBookmark) && awaited.isEmpty());
+        || ((isNew || lastMoveRefused || bookmark != savedBookmark) && awaited.isEmpty());
   }
 
   PartitionBatch next(Intake intake) {
@@ -183,6 +193,7 @@ final class PartitionBacklog {
     records.subList(0, batch.records()).clear();
     bookmark = batch.nextOffset();
     savedBookmark = bookmark;
+    isNew = false;
     unwritten.addAll(batch.deadLetters());
     lastMoveRefused = !batch.deadLetters().isEmpty();
     refusal = null;

@@ -29,6 +29,9 @@ final class PartitionStarts {
   private final Map<TopicPartition, Integer> leaderEpochs = new HashMap<>();
   private int topicDigest;
 
+  /** Whether the site has seen this topic before. What Kafka deleted until then is no loss. */
+  private boolean isKnown;
+
   PartitionStarts(KafkaClients clients, String topic, Connector.Assignment assignment) {
     this.clients = clients;
     this.consumer = clients.consumer();
@@ -42,7 +45,7 @@ final class PartitionStarts {
    *
    * @param saved the site's bookmarks, which must be older than anything that Kafka has said
    */
-  Map<TopicPartition, PartitionBacklog> seek(Map<String, Long> saved) throws IOException {
+  Map<TopicPartition, PartitionBacklog> seek(TopicBookmarks saved) throws IOException {
     List<TopicPartition> partitions = clients.reachablePartitionsOf(topic);
     if (partitions.isEmpty()) {
       throw new IOException("there is no topic %s, or it has no leader".formatted(topic));
@@ -54,9 +57,14 @@ final class PartitionStarts {
     Map<TopicPartition, Long> oldest = consumer.beginningOffsets(partitions);
     // The consumer answers no question about a position while any partition has none.
     oldest.forEach(consumer::seek);
+    isKnown = saved.knows(topicDigest);
+    if (!isKnown && saved.knowsOtherThan(topicDigest)) {
+      assignment.warn(
+          "found that %s was created anew, and reads it from its start".formatted(topic));
+    }
     Map<TopicPartition, PartitionBacklog> backlogs = new HashMap<>();
     for (TopicPartition partition : partitions) {
-      PartitionBacklog backlog = new PartitionBacklog(partition.toString(), topicDigest, saved);
+      PartitionBacklog backlog = saved.backlogOf(partition, topicDigest);
       backlogs.put(partition, backlog);
       seek(
           partition,
@@ -83,22 +91,21 @@ final class PartitionStarts {
   private void seek(TopicPartition partition, PartitionBacklog backlog, long oldestKept, long end)
       throws IOException {
     if (backlog.history().isOfOtherTopicThan(topicDigest)) {
-      assignment.warn(
-          "found that %s was created anew, and reads it from its start".formatted(topic));
       backlog.goBackTo(0);
     } else if (backlog.bookmark() > oldestKept) {
       goBackToFirstUnread(partition, backlog, end);
     }
     backlog.onLedIn(Objects.requireNonNull(leaderEpochs.get(partition)));
     long lost = oldestKept - backlog.bookmark();
-    if (backlog.bookmark() > 0 && lost == 1) {
+    if (isKnown && lost == 1 && backlog.bookmark() > 0) {
       LOG.warn("Kafka deleted an unread record of {}, or only a transaction's marker", partition);
-    } else if (backlog.bookmark() > 0 && lost > 1) {
+    } else if (isKnown && lost > 0) {
       assignment.warn(
           "missed up to %d records of %s, which Kafka deleted before they were read"
               .formatted(lost, partition));
     }
-    consumer.seek(partition, Math.max(backlog.firstOffset(), oldestKept));
+    backlog.skipTo(oldestKept);
+    consumer.seek(partition, backlog.firstOffset());
   }
 
   private void goBackToFirstUnread(TopicPartition partition, PartitionBacklog backlog, long end)

@@ -17,6 +17,8 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.record.TimestampType;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PartitionBatchTest {
   private static final long NOW_MS = 1_000_000_000_000L;
@@ -89,6 +91,28 @@ class PartitionBatchTest {
             reason -> assertThat(reason).contains("Avro"),
             reason -> assertThat(reason).contains("payload"),
             reason -> assertThat(reason).contains("decimals"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'payload':'v2','n':1}",
+        "{'schema':'v2','n':1}",
+        "{'schema':{},'payload':'v2','n':1}",
+        "{'schema':'v2','payload':'text'}",
+        "{'schema':null,'payload':{'n':1}}",
+        "{                                   'schema':null,'payload':{'n':1}}"
+      })
+  void aRecordMayHoldSeveralObjectsWhateverFieldTheyBeginWith(String object) {
+    Schema stream = Script.parseStream("CREATE STREAM s (n INT NULL, payload TEXT NULL)");
+    Intake intake = new Intake("s0", stream, NOW_MS, 0);
+    String line = object.replace('\'', '"') + "\n";
+
+    PartitionBatch batch =
+        PartitionBatch.of(List.of(record(0, NOW_MS, line), record(1, NOW_MS, line + line)), intake);
+
+    assertThat(batch.deadLetters()).isEmpty();
+    assertThat(batch.events()).hasSize(3).containsOnly(batch.events().get(0));
   }
 
   @Test

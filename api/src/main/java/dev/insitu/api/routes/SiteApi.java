@@ -1,6 +1,7 @@
 package dev.insitu.api.routes;
 
 import dev.insitu.ingest.Intake;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.site.list.SiteLists;
 import dev.insitu.site.log.Batch;
 import dev.insitu.site.log.Receipt;
@@ -39,6 +40,10 @@ public interface SiteApi extends NodeApi {
    */
   default CompletableFuture<Boolean> isLatest(long catalogVersion) {
     return CompletableFuture.completedFuture(true);
+  }
+
+  default FeatureLevel level() {
+    return FeatureLevel.NEWEST;
   }
 
   /** The version of the catalog. The streams that are read afterwards are no older. */

@@ -12,6 +12,7 @@ import dev.insitu.host.config.KafkaSettings;
 import dev.insitu.host.config.NodeConfig;
 import dev.insitu.ingest.Intake;
 import dev.insitu.protocol.clock.ClusterClock;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.proto.EventQuestions;
@@ -113,6 +114,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   private final SaveQueue saves;
   private final SenderWitnesses senders;
   private final IngestGate gate;
+  private final CatalogQuestions catalogQuestions;
   private final LookupServer lookups = new LookupServer(System::nanoTime);
   private final BacktestWorker backtests;
   private boolean leading;
@@ -148,6 +150,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
     site.keepListsOn(listPages);
     archives = new ArchiveStore(config.data().resolve("archive"));
     site.keepArchivesIn(archives);
+    catalogQuestions = new CatalogQuestions(runtime, this::level);
     senders = new SenderWitnesses(runtime, site);
     backtests =
         new BacktestWorker(
@@ -191,7 +194,8 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
     for (KafkaSettings kafka : runtime.config().connections().kafka().stream().toList()) {
       for (KafkaSettings.Source source : kafka.sources()) {
         connectors.add(
-            new KafkaSource(kafka, source, this, () -> runtime.askUpToDate(site::bookmarks)));
+            new KafkaSource(
+                kafka, source, this, () -> runtime.askUpToDate(site::bookmarks), catalogQuestions));
       }
     }
     return connectors;
@@ -306,6 +310,8 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
     attend();
     if (message instanceof Message.Envelope envelope && envelope.body().hasEventQuestions()) {
       lookUp(from, envelope.body().getEventQuestions());
+    } else if (message instanceof Message.Envelope envelope && envelope.body().hasCatalogAnswer()) {
+      catalogQuestions.receive(from, envelope.body().getCatalogAnswer());
     } else if (message instanceof Message.Envelope envelope
         && envelope.body().hasBacktestQuestion()) {
       if (mayShowEventsTo(from)) {
@@ -530,6 +536,11 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   @Override
   public CompletableFuture<EventPage> read(String stream, long fromSeq, int limit) {
     return runtime.askUpToDate(() -> site.read(stream, fromSeq, limit));
+  }
+
+  @Override
+  public FeatureLevel level() {
+    return catalog.level();
   }
 
   @Override

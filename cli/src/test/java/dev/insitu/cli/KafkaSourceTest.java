@@ -1,0 +1,147 @@
+package dev.insitu.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.insitu.protocol.cluster.FeatureLevel;
+import dev.insitu.rules.Script;
+import java.nio.file.Path;
+import java.util.concurrent.FutureTask;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What a source saves and reports when its topic, its Kafka or its stream changes. */
+class KafkaSourceTest extends KafkaFixture {
+  private static final String WITH_CHANNEL = "{\"n\":0,\"channel\":7}";
+  private static Broker otherCluster;
+
+  @BeforeAll
+  static void startOtherCluster(@TempDir Path folder) throws Exception {
+    otherCluster = new Broker(folder);
+  }
+
+  @AfterAll
+  static void stopOtherCluster() {
+    otherCluster.close();
+  }
+
+  private static void switchCluster() {
+    Broker left = broker;
+    broker = otherCluster;
+    otherCluster = left;
+  }
+
+  @Test
+  void eachOfTwoClustersIsReadOnceHoweverTheyTakeTurns() throws Exception {
+    broker.create("turns");
+    otherCluster.create("turns");
+    for (int n = 0; n < 8; n += 2) {
+      write("turns", n, n + 2);
+      work("turns", 2);
+      switchCluster();
+    }
+
+    assertThat(saved).containsExactly(0L, 1L, 2L, 3L, 4L, 5L, 6L, 7L);
+  }
+
+  @Test
+  void belowLevel12ANewTopicTakesOverTheBookmarksThatOlderBuildsKnow() throws Exception {
+    level = FeatureLevel.V11;
+    broker.create("old");
+    read("old", 3, KafkaFixture::event);
+    broker.createAnew("old");
+    write("old", 3, 4);
+    work("old", 1);
+    assertThat(bookmarks).containsEntry("old-0", 1L);
+
+    level = FeatureLevel.V12;
+    write("old", 4, 5);
+    work("old", 1);
+    assertThat(saved).containsExactly(0L, 1L, 2L, 3L, 4L);
+  }
+
+  @Test
+  void onlyWhatKafkaDeletesAfterTheFirstLookIsALossAndItIsToldOnce() throws Exception {
+    TopicPartition partition = new TopicPartition("trimmed", 0);
+    broker.create("trimmed");
+    write("trimmed", 0, 3);
+    broker.deleteBefore(partition, 3);
+    FutureTask<Void> turn = inBackground("trimmed", 1);
+    TestCluster.await(() -> reachedMs > 0);
+    recordsLeft = 0;
+    turn.get();
+    assertThat(losses).isEmpty();
+
+    write("trimmed", 3, 9);
+    broker.deleteBefore(partition, 8);
+    work("trimmed", 1);
+    assertThat(losses).singleElement().asString().contains("missed up to 5 records of trimmed-0");
+  }
+
+  @Test
+  @Timeout(120)
+  void aNewPartitionThatIsOutOfReachCountsAsLag(@TempDir Path folder) throws Exception {
+    broker.createSingle("beyond");
+    try (Broker unused = broker.addHiddenSecond(folder)) {
+      FutureTask<Void> turn = inBackground("beyond", 1);
+      TestCluster.await(() -> reachedMs > 0);
+      broker.addPartitionOnSecond("beyond");
+      TestCluster.await(() -> obstacle.contains("no leader that answers"));
+      long stoppedMs = reachedMs;
+      write("beyond", 0, 1);
+      turn.get();
+      assertThat(reachedMs).isEqualTo(stoppedMs);
+    }
+    broker.awaitAlone();
+  }
+
+  @Test
+  void aNewFieldWaitsUntilACutOffSiteHasHeardOfItsColumn() throws Exception {
+    FutureTask<Void> turn = awaitCoordinators("column");
+    assertThat(saved).isEmpty();
+
+    stream = Script.parseStream("CREATE STREAM calls (channel INT NULL, n INT)");
+    turn.get();
+    assertThat(saved).containsExactly(7L);
+  }
+
+  @Test
+  void aFieldThatWasLeftOutBeforeHoldsUpNoLaterLeaderOfACutOffSite() throws Exception {
+    FutureTask<Void> turn = awaitCoordinators("known");
+    hearsCoordinators = true;
+    turn.get();
+
+    hearsCoordinators = false;
+    read("known", 1, n -> WITH_CHANNEL);
+    assertThat(saved).containsExactly(0L, 0L);
+  }
+
+  @Test
+  void aLongCutCostsOnlyTheNewFieldAndThatIsTold() throws Exception {
+    FutureTask<Void> turn = awaitCoordinators("long");
+    recordsLeft = 2;
+    passedMs = 31 * 60_000;
+    TestCluster.await(() -> !saved.isEmpty());
+    assertThat(losses).isEmpty();
+
+    stream = Script.parseStream("CREATE STREAM calls (n INT, channel INT NULL)");
+    write("long", 1, 2);
+    turn.get();
+    assertThat(losses).singleElement().asString().contains("without their values for channel");
+  }
+
+  private FutureTask<Void> awaitCoordinators(String topic) throws Exception {
+    broker.create(topic);
+    try (var producer = broker.producer()) {
+      producer.send(new ProducerRecord<>(topic, 0, null, WITH_CHANNEL)).get();
+    }
+    hearsCoordinators = false;
+    FutureTask<Void> turn = inBackground(topic, 1);
+    TestCluster.await(() -> obstacle.contains("new field"));
+    return turn;
+  }
+}
